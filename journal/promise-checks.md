@@ -180,3 +180,7 @@ Again a test build, at a load of 11 to 33. **The same runs all passed,** but for
 Bug 65's reproduction no longer shows: the pop got its item after 7 s. So D55 and D58 hold there.
 
 That leaves **18 promises broken:** B1 to B5, B9, B10, D5, D10, D20, D37, D41, D44, D45, D49, and D66 to D68. Their bugs are 25, 49, 52, 69, 70, 72, 88, 90, 96, 97, 101 and 102.
+
+## Repeated at bc54ff3
+A release build, with its wheel, at a load of 4 to 44. Only tests and documents have changed since. **The runs of the first repeat all passed,** Python members included. The two storms and the checks of D50 and bug 65 were not run again.
+So did 4,700 fresh seeds of the simulator, from 777000000 on, across its six kinds of random run. Bug 106 was filed afterwards, under D41.

@@ -1,6 +1,6 @@
 //! Read-only inspection of a world.
 
-use super::{Body, Open, Ticket, World};
+use super::{Body, Open, Process, Ticket, World};
 use harbor_core::inspect::{Counters, Status};
 use harbor_core::views::{Member, View};
 use harbor_core::{Node, NodeId, Time};
@@ -115,8 +115,7 @@ impl<B: Body> World<B> {
 
     /// Transactions that a running node has accepted and not answered.
     pub fn open_txns(&self, id: NodeId) -> Vec<Ticket> {
-        let Some(process) = &self.machine(id).process else { return Vec::new() };
-        process.txns.values().chain(process.event_loop.submissions()).map(Open::ticket).collect()
+        self.machine(id).process.iter().flat_map(Process::tickets).collect()
     }
 
     /// The sum over every process that has run.
@@ -221,4 +220,10 @@ pub(super) fn shorten_bytes(line: &str) -> String {
         };
     }
     short
+}
+
+impl<B: Body> Process<B> {
+    pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.txns.values().chain(self.event_loop.submissions()).map(Open::ticket)
+    }
 }

@@ -5,7 +5,7 @@
 
 use super::disk::Disk;
 use super::network::Ends;
-use super::{Body, Event, Files, Process, World};
+use super::{Body, Event, Files, Process, Ticket, World};
 use harbor_core::{NodeId, Time};
 
 /// The machine that does not have the name.
@@ -75,6 +75,12 @@ impl<B: Body> World<B> {
         twin.process.into_iter().for_each(|process| self.bury(id, process));
         twin.disk.interrupt(&mut self.rng);
         twin.disk.files().clone()
+    }
+
+    /// Whether that transaction is open in the machine that does not have the name.
+    pub fn is_open_in_twin(&self, id: NodeId, ticket: Ticket) -> bool {
+        let process = self.machine(id).twin.as_ref().and_then(|twin| twin.process.as_ref());
+        process.is_some_and(|process| process.tickets().any(|open| open == ticket))
     }
 
     pub fn twin_is_alive(&self, id: NodeId) -> bool {

@@ -184,11 +184,12 @@ impl Runtime {
                     false => done(Err(Failure::Unknown.into()), Trace::default()),
                 }
             }
-            for (_, node, ticket) in
-                self.cancels.borrow_mut().extract_if(.., |(cancel, ..)| cancel.is_cancelled())
-            {
-                world.cancel(node, ticket);
-            }
+            // A frozen process must hear of it when it goes on, and not its stand-in.
+            let is_due = |(cancel, node, ticket): &mut (Cancel, NodeId, Ticket)| {
+                cancel.is_cancelled() && !world.is_open_in_twin(*node, *ticket)
+            };
+            let due = Vec::from_iter(self.cancels.borrow_mut().extract_if(.., is_due));
+            due.into_iter().for_each(|(_, node, ticket)| world.cancel(node, ticket));
             let had_work = had_work | world.deliver_wakes() | self.executor.try_tick();
             if let Some(cause) = self.panic.take() {
                 resume_unwind(cause);

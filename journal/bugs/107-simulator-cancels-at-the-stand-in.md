@@ -1,0 +1,13 @@
+# 107. The simulator tells a stand-in that a frozen process's client has gone
+
+**Status:** fixed
+
+**How it showed.** Seed 39 of `--stand-ins` failed as "stuck after the faults stop": a blocking pop with no timeout never ended, beside an empty list.
+
+**Cause.** The simulator's fault, and not Harbor's. The pop was cancelled while its process was frozen. The cancel went to whichever process had the node's name, and so was lost.
+
+**Fix.** The cancel waits until that process has the name again, as those of `random/waiting.rs` do.
+
+**Test.** `every_promise_holds_with_two_processes_under_one_id` in `crates/sim/tests/random.rs`, with its seeds and limits unchanged. Without the fix seed 39 fails.
+
+**Cost.** None.
