@@ -6,7 +6,7 @@
 
 **Cause.** Not known. The seed draws 600 nodes, the rival scheduler `naive`, and checks at every step. A run's time is bounded only in simulated seconds.
 
-**Tried.** We gave 86b2857 85 minutes of processor time, and bc54ff3 22. Neither ended. After some 55 minutes the first was waiting for its cluster to settle once the faults had stopped, so a hang is not ruled out. Next, print the open transactions as it goes, and give every run a budget of steps.
+**Tried.** We gave 86b2857 85 minutes of processor time, and bc54ff3 22. Neither ended. Both were then waiting for the cluster to settle once the faults had stopped, so a hang is not ruled out. The seed has stand-ins and Redis clients, so [107](107-simulator-cancels-at-the-wrong-twin.md) might explain it; it has not been run since that fix. Next, do that, print the open transactions as it goes, and give every run a budget of steps.
 
 **Test.** None yet: the only known case runs for longer than CI may.
 

@@ -134,7 +134,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [104](104-long-load-outlasts-the-lease.md) | Transactions fail while a start loads a long log | fixed |
 | [105](105-zeros-hide-a-segment.md) | Zeros at the start of a segment hide all of it | fixed |
 | [106](106-python-read-drops-a-duplicate.md) | Python's typed `get` can drop a duplicate, beside a `NamedTuple` that grows | open |
-| [107](107-simulator-cancels-at-the-stand-in.md) | The simulator tells a stand-in that a frozen process's client has gone | fixed |
+| [107](107-simulator-cancels-at-the-wrong-twin.md) | The simulator tells the wrong twin that a frozen process's client has gone | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

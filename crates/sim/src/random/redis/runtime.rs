@@ -184,7 +184,7 @@ impl Runtime {
                     false => done(Err(Failure::Unknown.into()), Trace::default()),
                 }
             }
-            // A frozen process must hear of it when it goes on, and not its stand-in.
+            // A frozen process must hear of it when it goes on. Its twin does not know the ticket.
             let is_due = |(cancel, node, ticket): &mut (Cancel, NodeId, Ticket)| {
                 cancel.is_cancelled() && !world.is_open_in_twin(*node, *ticket)
             };

@@ -1,4 +1,4 @@
-# 107. The simulator tells a stand-in that a frozen process's client has gone
+# 107. The simulator tells the wrong twin that a frozen process's client has gone
 
 **Status:** fixed
 
@@ -9,5 +9,7 @@
 **Fix.** The cancel waits until that process has the name again, as those of `random/waiting.rs` do.
 
 **Test.** `every_promise_holds_with_two_processes_under_one_id` in `crates/sim/tests/random.rs`, with its seeds and limits unchanged. Without the fix seed 39 fails.
+
+**Review.** Only read, with the failing trace: the cause is as said, and the test is as strict. A submission that is still in a frozen process's backlog could yet lose its cancel. That would fail a sound run, and hide nothing.
 
 **Cost.** None.
