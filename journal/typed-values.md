@@ -49,11 +49,12 @@ A small struct costs under a microsecond more each way, but a large one costs 23
 ## Strings
 To serde a `Vec<u8>` is a list like any other, and a `serde_json::Value` may be 42 or "42". So `set` tries the form of a string, and keeps it only
 if it reads back the same; and [the envelope](envelope.md) says whether digits were written as a number.
+It says too whether bytes were written as a list, and only then do they read as wider numbers.
 A tuple, an array or a set of `u8` is no string, and is stored as CBOR.
 
 ## What is not caught
 - Serde skips a stored field that the type lacks. Renaming an optional field with no `alias` therefore reads `None`.
 - Under an `alias`, only the rounding of numbers is noticed. `#[serde(skip)]` fields look the same to both checks.
-  So do untagged variants that hold the same type, if the enum is directly in an option, a box or a newtype, or in serde's buffer ([bug 25](bugs/25-typed-values.md)).
+  So do untagged variants that hold the same type, if the enum is directly in an option or a box, or in serde's buffer ([bug 25](bugs/25-typed-values.md)).
 - As in Redis, the text "7" is also the integer 7, and the byte 55.
 - A type that holds nothing but itself, such as `struct N(Option<Box<N>>)`, recurses without end if it reads from serde's buffer ([bug 102](bugs/102-endless-type-in-serdes-buffer.md)).

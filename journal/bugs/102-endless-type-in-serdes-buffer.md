@@ -3,16 +3,25 @@
 **Status:** open
 
 **How it showed.** A number was read as an untagged enum that holds `struct Endless(Option<Box<Endless>>)`. The process died of SIGSEGV.
+So it did if text was read as the untagged `enum Term { Number(u32), Bracketed(Box<Term>) }`, a sibling that a real program is likelier to have.
 
-**Cause.** For tagged, untagged and flattened types, serde first copies the data into a buffer, and then reads from that. Its reader has no limit on options and newtypes.
+**Cause.** For tagged, untagged and flattened types, serde first copies the data into a buffer, and then reads from that. Its reader has no limit on options, newtypes and untagged variants.
 
-**Tried.** The fix of [bug 53](53-recursive-type.md) counts wrappers in our reader, and does not help. No reader can: the recursion is between the program's type and serde, and calls nothing of Harbor's.
-It is a body that overflows its own stack. The fix would be a limit in serde.
+**Tried.** The sibling is fixed. A variant that fails makes an error of the reader's type, and ours unwinds the stack once a reading has used 2 MiB of it (`encoding/typed/runaway.rs`). `get` then gives `Encoding`.
 
-**Test.** `so_is_one_that_reads_from_serdes_own_buffer` in `crates/harbor/tests/library/values.rs` is expected to fail. It reads in a child process.
+That cannot reach `Endless`. Serde's reader is generic in nothing of ours but the error, and this type makes none: any data but null is `Some` of the same data. Nor does it allocate on its way down.
+So none of Harbor's code runs between the end of the copying and the overflow. Only what comes before and after is left. Neither was built:
+- **Before.** Nothing names the types that read from the buffer. They could be probed, with data that ends in null at one place after another. That is a reading for each part of the value, at every `get` of any tagged type.
+- **After.** A handler of SIGSEGV could leave the run's stack behind. But it cannot know that the fault was not within the allocator, and the frames would end with no destructor run. That is undefined behaviour.
+  It could soundly put the thread to sleep for ever. That gives no `Encoding`, costs a thread and 4 MiB each time, and hangs the whole node if the thread held a lock.
 
-**Review.** Read, and its test run. No way was found either: once serde has its buffer, none of Harbor's code is called.
+The fix belongs in serde, as a limit like that of [bug 53](53-recursive-type.md).
 
-**Cost.** None known.
+**Test.** In `crates/harbor/tests/library/values.rs`, `an_untagged_enum_that_holds_itself_is_refused_what_no_variant_takes` ends its process without the fix.
+`so_is_one_that_reads_from_serdes_own_buffer` is expected to fail. It reads in a child process.
+
+**Review.** The open part was read, and its test run. No way was found either. The fix of the sibling has had no second reader yet.
+
+**Cost.** None known. The fix needs unwinding, so a program that is built with `panic = "abort"` still ends. Until it is stopped, such an enum copies its data at each level, so a large list may still take all memory.
 
 **Known issue.** A type that wraps nothing but itself, such as `struct N(Option<Box<N>>)`, ends the process if it reads another type's value from within a tagged, untagged or flattened type. Give such a type a second field.

@@ -1,15 +1,18 @@
 # 106. Python's typed `get` can drop a duplicate, beside a `NamedTuple` that grows
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** `[["a", "a"], ["b"]]`, read as a tuple of a `set[str]` and a `NamedTuple` with one default, lost an `"a"` with no error. It is what is left of [13](README.md).
+**How it showed.** `[["a", "a"], ["b"]]`, read as a tuple of a `set[str]` and a `NamedTuple` with one default, lost an `"a"` with no error. It was what was left of [13](13-python-set-changes-values.md).
 
-**Cause.** `is_coerced` compares the lengths of all the lists at one level together, since a set has no order. So one that shrinks hides behind another that grows.
+**Cause.** `is_coerced` compared all the numbers and lengths at one level together, since a set has no order. So one list that shrank could hide behind another that grew.
 
-**Tried.** No code yet. Comparing item by item would refuse sets of tuples, whose order changes. Comparing lengths for equality, as the first fix did, refuses a `NamedTuple` that has gained a default. The check should walk the value that was read, which knows its sets from its tuples.
+**Fix.** It now walks the stored data, the value and its type together (`python/harbor/_compare.py`), and judges each place by itself. A set's items are read once more, as a list, to have them in their stored order.
+That also mends two siblings. Two keys of a dict, such as "1.0" and "1.00", became one `Decimal`. And a field's default could make a sound read fail.
 
-**Test.** `test_a_set_drops_no_duplicate_beside_a_tuple_that_grows` in `python/tests/test_values.py`, expected to fail.
+**Test.** `test_a_set_drops_no_duplicate_beside_a_tuple_that_grows` in `python/tests/test_values.py`. `test_a_read_is_refused_exactly_if_it_would_lose_something` in `python/tests/test_shapes.py` draws 2,000 types and
+20,000 values, and knows for each whether it loses anything. Both fail without the fix, the second at each of its four depths.
 
-**Cost.** None.
+**Review.** Not yet.
 
-**Known issue.** In Python, reading a stored list as a `set` may drop duplicates with no error, if a `NamedTuple` beside it in the same tuple has gained fields with defaults. Read such a list as a list.
+**Cost.** A typed `get` always walks what it read, and reads the items of a set twice. It no longer writes the value out again. Not measured.
+A number that a class's own `__post_init__` changes is no longer taken for a rounded one.

@@ -15,7 +15,7 @@ As in Rust, `get` does not judge text: a time that another program wrote in nano
 
 **Review.** Run, with some thirty awkward values. The fix had broken three things, which are mended. It refused a `datetime` in the hour that its zone repeats. It refused to read a `NamedTuple` that had gained a field with a default, or a class whose `__post_init__` makes a field that cannot be stored.
 `test_a_time_in_the_hour_that_its_zone_repeats_is_stored` and `test_a_type_may_add_to_what_it_reads` failed before. Such a time is still refused as a dict's key or in a set.
-Text is still not judged: another type's keys "1.0" and "1.00" read as one `Decimal`. An `IntEnum` under `Any` comes back as an equal `int`, as the guide now says.
-A third reader ran 13 more cases. One slips through, and is [bug 106](106-python-read-drops-a-duplicate.md).
+An `IntEnum` under `Any` comes back as an equal `int`, as the guide now says.
+A third reader ran 13 more cases. One slipped through, and is [bug 106](106-python-read-drops-a-duplicate.md).
 
 **Cost.** Each typed `set` and `get` of more than an `int`, `str` or `bytes` goes over the value once more, partly in Python. Not measured. A dict is no longer taken in the place of a dataclass, nor a list in that of a set.

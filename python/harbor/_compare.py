@@ -4,13 +4,21 @@ It goes by the names of fields, and not by classes. It rounds an `int` to a `flo
 """
 
 import dataclasses
-import operator
-from collections import Counter, OrderedDict, defaultdict
+from collections import OrderedDict
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
-from typing import Any
+from functools import partial
+from itertools import chain, repeat
+from types import GenericAlias
+from typing import Any, get_origin
 
+import msgspec
+from msgspec import inspect
+
+from ._types import annotation, options
+
+BINARY = (bytes, bytearray)
 _MISSING = object()
-_LENGTH = object()
 
 
 def is_same(value: Any, back: Any) -> bool:
@@ -52,40 +60,69 @@ def _field_names(value: Any) -> list[str] | None:
     return None
 
 
-# For each path of field names, the numbers and the lengths that lie there.
-_Places = defaultdict[tuple[object, ...], Counter[object]]
+# Some stored data, what it was read as, and the type that was declared for it.
+_Part = tuple[Any, Any, inspect.Type]
 
 
-def is_coerced(stored: Any, again: Any) -> bool:
-    """Compares stored data with what the value that was read from it would store, as Rust's `coercion.rs` does.
-
-    Fields may come and go, but a place that both have must hold the same numbers. All items of a list share a place.
-    """
-    if stored == again:
+def is_coerced(stored: Any, value: Any, type: inspect.Type) -> bool:
+    """Whether reading `stored` as `value` has rounded a number, or dropped an item or a key. Fields may come and go."""
+    if stored is value:
         return False
-    old: _Places = defaultdict(Counter)
-    new: _Places = defaultdict(Counter)
-    _note(old, (), stored)
-    _note(new, (), again)
-    return not all(_agrees(path, found, new[path]) for path, found in old.items())
+    if isinstance(stored, int):
+        # It need not equal `value`, which a `__post_init__` may have moved or changed on purpose.
+        return isinstance(value, float) and float(stored) != stored
+    if not isinstance(stored, (list, tuple, dict)):
+        return False
+    for option in options(type):
+        if _is_class_of(option, value):
+            parts = (
+                _entries(stored, value, option) if isinstance(stored, dict) else _items(stored, value, option)
+            )
+            if parts is None or any(is_coerced(*part) for part in parts):
+                return True
+    return False
 
 
-def _agrees(path: tuple[object, ...], old: Counter[Any], new: Counter[Any]) -> bool:
-    if path[-1:] == (_LENGTH,) and old.total() == new.total():
-        # A `NamedTuple` is a list, which grows if it is given a field with a default.
-        return all(map(operator.le, sorted(old.elements()), sorted(new.elements())))
-    return old <= new or new <= old
+def _is_class_of(type: inspect.Type, value: Any) -> bool:
+    """A union may have several tagged structs. And a `__post_init__` may have made anything of a field."""
+    if isinstance(type, (inspect.DataclassType, inspect.StructType, inspect.NamedTupleType)):
+        return isinstance(value, get_origin(type.cls) or type.cls)
+    if isinstance(type, (inspect.CollectionType, inspect.TupleType)):
+        return isinstance(value, (list, tuple, set, frozenset))
+    return isinstance(value, Mapping) and (
+        isinstance(type, inspect.TypedDictType) or hasattr(type, "key_type")
+    )
 
 
-def _note(places: _Places, path: tuple[object, ...], plain: Any) -> None:
-    if isinstance(plain, (int, float)):
-        places[path][plain if plain == plain else "nan"] += 1
-    elif isinstance(plain, (list, tuple)):
-        places[(*path, _LENGTH)][len(plain)] += 1
-        for item in plain:
-            _note(places, (*path, 0), item)
-    elif isinstance(plain, dict):
-        if keys := [key for key in plain if not isinstance(key, str)]:
-            _note(places, (*path, 1), keys)
-        for key, item in plain.items():
-            _note(places, (*path, key if isinstance(key, str) else 2), item)
+def _items(stored: Sequence[Any], value: Any, type: Any) -> Iterable[_Part] | None:
+    """`None` if one was dropped."""
+    if isinstance(type, inspect.CollectionType):
+        types: Iterable[inspect.Type] = repeat(type.item_type)
+    elif isinstance(type, inspect.TupleType):
+        types = type.item_types
+    elif isinstance(type, inspect.NamedTupleType) or getattr(type, "array_like", False):
+        types = [field.type for field in type.fields]
+        value = [getattr(value, field.name, _MISSING) for field in type.fields]
+        stored = stored if getattr(type, "tag", None) is None else stored[1:]
+    else:
+        return []
+    if len(value) < len(stored):
+        return None
+    if isinstance(value, (set, frozenset)):
+        if not isinstance(type, (inspect.SetType, inspect.FrozenSetType)):
+            return []
+        # A set has lost their order, so they are read once more.
+        items: Any = GenericAlias(list, annotation(type.item_type))
+        value = msgspec.convert(stored, items, builtin_types=BINARY)
+    return zip(stored, value, types)
+
+
+def _entries(stored: dict[Any, Any], value: Any, type: Any) -> Iterable[_Part] | None:
+    """`None` if two keys have become one."""
+    if hasattr(type, "key_type"):
+        keys = zip(stored, value, repeat(type.key_type))
+        values = zip(stored.values(), value.values(), repeat(type.value_type))
+        return None if len(value) < len(stored) else chain(keys, values)
+    found = value.get if isinstance(value, Mapping) else partial(getattr, value)
+    fields = [field for field in getattr(type, "fields", []) if field.encode_name in stored]
+    return [(stored[field.encode_name], found(field.name, _MISSING), field.type) for field in fields]

@@ -4,12 +4,12 @@ As in Rust, all stored ints sort before all stored floats. Python takes `14` and
 order. So each place in a key holds one kind: floats if `float` is the only number that its type names, and else ints.
 """
 
-import functools
 from collections.abc import Iterator
 from typing import Any, TypeVar
 
 from msgspec import inspect
 
+from ._types import describe, options
 from ._values import Codec
 
 T = TypeVar("T")
@@ -26,12 +26,12 @@ class KeyCodec(Codec[T]):
         key = self._convert(value)
         # Only its fields count, so a `NamedTuple` and a tuple may stand for each other.
         self._unchanged(_with_tuples(value), _with_tuples(key))
-        self._check_numbers(key, _describe(self._type))
+        self._check_numbers(key, [*options(describe(self._type))])
         return key
 
     def decode(self, plain: Any) -> T:
         key = self._convert(_with_tuples(plain))
-        self._check_numbers(plain, _describe(self._type))
+        self._check_numbers(plain, [*options(describe(self._type))])
         return key
 
     def _check_numbers(self, key: Any, types: list[inspect.Type]) -> None:
@@ -46,29 +46,14 @@ class KeyCodec(Codec[T]):
                 raise self._misfit(f"{rule}; found {key!r}")
 
 
-@functools.lru_cache
-def _describe(type: Any) -> list[inspect.Type]:
-    return list(_options(inspect.type_info(type)))
-
-
-def _options(type: inspect.Type) -> Iterator[inspect.Type]:
-    if isinstance(type, inspect.Metadata):
-        yield from _options(type.type)
-    elif isinstance(type, inspect.UnionType):
-        for option in type.types:
-            yield from _options(option)
-    else:
-        yield type
-
-
 def _field(type: inspect.Type, index: int) -> Iterator[inspect.Type]:
     """What one field may be, if `type` is that of a tuple."""
     if isinstance(type, inspect.CollectionType):
-        yield from _options(type.item_type)
+        yield from options(type.item_type)
     elif isinstance(type, inspect.TupleType) and index < len(type.item_types):
-        yield from _options(type.item_types[index])
+        yield from options(type.item_types[index])
     elif isinstance(type, inspect.NamedTupleType) and index < len(type.fields):
-        yield from _options(type.fields[index].type)
+        yield from options(type.fields[index].type)
 
 
 def _with_tuples(plain: Any) -> Any:

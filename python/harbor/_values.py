@@ -5,17 +5,16 @@ The native half knows only plain data. `msgspec` turns dataclasses, enums and th
 
 import re
 import reprlib
-from collections.abc import Callable
 from typing import Any, Generic, TypeVar, overload
 
 import msgspec
 
-from ._compare import is_coerced, is_same
+from ._compare import BINARY, is_coerced, is_same
 from ._errors import EncodingError
+from ._types import describe
 
 T = TypeVar("T")
 
-_BINARY = (bytes, bytearray)
 # As for Redis's INCR, a number has one spelling.
 _DIGITS = re.compile("0|-?[1-9][0-9]{0,38}")
 
@@ -38,7 +37,7 @@ class Codec(Generic[T]):
 
     def encode(self, value: T) -> Any:
         """Refuses a value that would not read back the same."""
-        if self._type is bytes and isinstance(value, _BINARY):
+        if self._type is bytes and isinstance(value, BINARY):
             # Text is stored as its bare bytes, as is a Redis string or a `Vec<u8>`.
             try:
                 return value.decode()
@@ -70,20 +69,19 @@ class Codec(Generic[T]):
 
     def _read(self, plain: Any) -> T:
         value = self._convert(plain)
-        # A `__post_init__` may have made anything of a field. That is not judged.
-        if is_coerced(plain, self._to_plain(value, otherwise=lambda _: "")):
+        if is_coerced(plain, value, describe(self._type)):
             raise self._misfit("a number would be rounded, or an item dropped")
         return value
 
-    def _to_plain(self, value: T, otherwise: Callable[[Any], str] | None = None) -> Any:
+    def _to_plain(self, value: T) -> Any:
         try:
-            return msgspec.to_builtins(value, builtin_types=_BINARY, enc_hook=otherwise)
+            return msgspec.to_builtins(value, builtin_types=BINARY)
         except (msgspec.MsgspecError, TypeError, RecursionError) as problem:
             raise self._misfit(problem) from None
 
     def _convert(self, plain: Any) -> T:
         try:
-            value: T = msgspec.convert(plain, self._type, builtin_types=_BINARY)
+            value: T = msgspec.convert(plain, self._type, builtin_types=BINARY)
         except (msgspec.MsgspecError, TypeError) as problem:
             raise self._misfit(problem) from None
         return value

@@ -191,11 +191,18 @@ def test_a_type_may_add_to_what_it_reads(node: Harbor) -> None:
         def __post_init__(self) -> None:
             self.file = Path(self.file)
 
+    @dataclass
+    class Tides:
+        heights: list[float]
+
+        def __post_init__(self) -> None:
+            self.heights.sort()
+
+    assert round_trip(node, {"heights": [2, 0.5]}, read_as=Tides) == Tides([0.5, 2])
     assert round_trip(node, [[1], [2, 9]], read_as=list[Berth]) == [Berth(1), Berth(2, 9)]
     assert round_trip(node, {"file": "aurora"}, read_as=Manifest) == Manifest(Path("aurora"))
 
 
-@pytest.mark.xfail(reason="bug 106", raises=pytest.fail.Exception)
 def test_a_set_drops_no_duplicate_beside_a_tuple_that_grows(node: Harbor) -> None:
     class Berth(NamedTuple):
         quay: str

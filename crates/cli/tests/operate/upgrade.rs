@@ -1,7 +1,7 @@
 //! This build beside the one before: on one network, on each other's disks, and with each other's values.
 
 use crate::support::{Bank, Cluster, Samples, eventually, expect, in_repository, say_skipped, signal};
-use harbor::{Format, Harbor};
+use harbor::{Format, Harbor, NodeId, Object, Queue};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -109,6 +109,40 @@ fn a_token_is_honoured_and_then_forgotten_by_either_build() {
     assert_eq!([pay(&fleet, "old"), pay(&fleet, "new")], [1, 1]);
 }
 
+#[test]
+fn a_list_of_bytes_is_a_string_to_redis_clients_of_either_build() {
+    let Some(old) = Build::previous() else { return say_skipped("the git history") };
+    let mut fleet = Fleet { cluster: Cluster::unfounded(NODES), processes: BTreeMap::new() };
+    fleet.cold_start(&old);
+    assert!(fleet.stop(0, Signal::TERM));
+    let harbor = Harbor::start(fleet.cluster.config(), NodeId(0)).unwrap();
+    let write = |name: &'static str| {
+        let bytes = b"42".to_vec();
+        let body = move |tx: &mut harbor::Tx| {
+            tx.set(&Object::new(name), &bytes)?;
+            Queue::new(format!("{name}-list")).push_back(tx, &bytes)
+        };
+        eventually(|| harbor.transaction().token(name).run(body.clone()));
+    };
+    let check = |fleet: &Fleet, name: &str| {
+        for command in [format!("GET {name}"), format!("LINDEX {name}-list 0")] {
+            assert_eq!(eventually(|| fleet.cluster.redis::<String>(1, &command)), "42");
+        }
+    };
+    write("mixed");
+    check(&fleet, "mixed");
+
+    let new = Build::at(env!("CARGO_BIN_EXE_harbor").into());
+    fleet.kill_all();
+    (1..NODES).for_each(|node| fleet.start(node, &new));
+    fleet.cluster.wait_until_healthy();
+    fleet.cluster.run("cluster upgrade");
+    eventually(|| expect(harbor.inspect().format() == Some(Format::NEWEST), || "not raised yet".into()));
+    write("raised");
+    check(&fleet, "raised");
+    assert_eq!(harbor.atomically(|tx| tx.get(&Object::new("raised"))).unwrap(), Some(vec![52u16, 50]));
+}
+
 /// A value may lie untouched through any number of upgrades, and a backup on a shelf.
 #[test]
 fn the_backup_and_the_values_of_every_format_are_still_read() {
@@ -136,7 +170,7 @@ fn the_backup_and_the_values_of_every_format_are_still_read() {
             assert_eq!(Samples::bytes_in(&fresh), Samples::bytes_in(&restored), "see journal/upgrades.md");
         }
         Samples("pinned").check(&address);
-        Samples("pinned").check_typed(&restored);
+        Samples("pinned").check_typed(&restored, format);
     }
 }
 

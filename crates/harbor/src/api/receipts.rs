@@ -58,6 +58,7 @@ impl ReceiptList {
             return Ok((receipt.kind, receipt.result.clone()));
         }
         let (kind, result) = body(tx)?;
+        let kind = kind.in_format(tx.format);
         let expires = tx.unix_millis().saturating_add(retention.millis());
         receipts.push((Receipt { digest, expires, kind, result: result.clone() }, retention.stamp(tx)));
         self.write(tx, &receipts).map(|()| (kind, result))

@@ -13,6 +13,7 @@ use std::sync::Arc;
 /// A value that was stored as another type is read rightly, or fails with [`Error::Encoding`](crate::Error::Encoding).
 /// - Fields and variants may be reordered. A field may be added if it is an `Option` or has `#[serde(default)]`.
 /// - A number may change its type, so long as each value fits exactly. Other changes need a new name for the field.
+///   Within a tagged, untagged or flattened type, turning floats into integers is slow, and may fail in a large value.
 /// - As always in serde, a stored field that the type lacks is skipped, and is lost at the next `set`. So rename a
 ///   field with `#[serde(alias)]`. `#[serde(deny_unknown_fields)]` makes skipping an error.
 /// - Within a tagged, untagged or flattened type, serde does the reading. There a type that wraps nothing but itself,
@@ -22,7 +23,7 @@ use std::sync::Arc;
 /// [`Tx::set`](crate::Tx::set) reads each value back, and fails unless it is the same. That rules out, for
 /// example, `Some(None)`, `Some(())`, `skip_serializing_if` with no default, and nesting much over 100 deep.
 /// It also rules out a variant of an untagged enum that would read back as another. That is **not** noticed if the enum is directly
-/// in an `Option`, a `Box` or a newtype, or within a tagged, untagged or flattened type: give such an enum a tag.
+/// in an `Option`, a `Box` or a transparent wrapper, or within a tagged, untagged or flattened type: give such an enum a tag.
 /// Long byte strings are far cheaper with [`Tx::set_raw`](crate::Tx::set_raw).
 pub struct Object<T> {
     key: Arc<[u8]>,

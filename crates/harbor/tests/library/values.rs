@@ -62,6 +62,8 @@ fn so_is_such_a_variant_within_a_value() {
         Plain(Booking),
         Dated { day: u8, booking: Booking },
     }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Newtype<T>(T);
     fn check<T>(around: fn(Booking) -> T)
     where
         T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug + Send + Sync + 'static,
@@ -74,6 +76,8 @@ fn so_is_such_a_variant_within_a_value() {
     check(|booking| BTreeMap::from([(1, booking)]));
     check(Entry::Plain);
     check(|booking| Some(Box::new(Entry::Dated { day: 1, booking })));
+    check(Newtype);
+    check(|booking| vec![Some(Box::new(Newtype(Newtype(booking))))]);
 }
 
 #[test]
@@ -109,9 +113,58 @@ fn integers_and_floats_read_as_each_other_if_they_fit() {
 
 #[test]
 fn a_list_of_bytes_reads_as_one_of_wider_numbers() {
-    expect_failure(25, "it is a string of bytes", || {
-        assert_eq!(round_trip::<_, Vec<u16>>(vec![1u8, 2]).unwrap(), [1, 2]);
+    assert_eq!(round_trip::<_, Vec<u16>>(vec![1u8, 2]).unwrap(), [1, 2]);
+    assert_eq!(round_trip::<_, Option<(i8, f32)>>(vec![1u8, 2]).unwrap(), Some((1, 2.0)));
+    assert_refused(round_trip::<_, Vec<i8>>(vec![200u8]));
+    assert_refused(round_trip::<_, Vec<u16>>("text".to_owned()));
+    let cluster = one_node();
+    let item = cluster.nodes[0].atomically(|tx| {
+        Queue::new("queue").push_back(tx, &vec![1u8, 2])?;
+        Queue::<Vec<u16>>::new("queue").pop_front(tx)
     });
+    assert_eq!(item.unwrap(), Some(vec![1, 2]));
+}
+
+#[test]
+fn a_set_drops_none_of_a_strings_bytes() {
+    assert_refused(round_trip::<_, BTreeSet<u8>>(vec![1u8, 1]));
+    assert_refused(round_trip::<_, BTreeSet<u8>>("aa".to_owned()));
+    assert_eq!(round_trip::<_, BTreeSet<u8>>(vec![2u8, 1]).unwrap(), [1, 2].into());
+}
+
+#[test]
+fn a_float_reads_as_an_integer_within_a_tagged_type_and_only_where_it_must() {
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Amount {
+        Pieces { size: u32 },
+        Tons { size: f64 },
+    }
+    #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Load<N> {
+        Bulk { amount: Amount, holds: N, note: serde_json::Value },
+    }
+    fn loads<N: Clone>(holds: N) -> Vec<Load<N>> {
+        vec![Load::Bulk { amount: Amount::Tons { size: 3.0 }, holds, note: 3.0.into() }; 20]
+    }
+    assert_eq!(round_trip::<_, Vec<Load<u8>>>(loads(3.0)).unwrap(), loads(3));
+    for misfit in [3.5, 300.0, -3.0] {
+        assert_refused(round_trip::<_, Vec<Load<u8>>>(loads(misfit)));
+    }
+}
+
+#[test]
+fn an_untagged_enum_that_holds_itself_is_refused_what_no_variant_takes() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Term {
+        Number(u32),
+        Bracketed(Box<Term>),
+    }
+    assert_refused(round_trip::<_, Term>("text".to_owned()));
+    assert_refused(round_trip::<_, Vec<Term>>(vec![true]));
+    assert_eq!(round_trip::<_, Term>(7).unwrap(), Term::Number(7));
 }
 
 #[test]

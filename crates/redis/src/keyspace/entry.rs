@@ -56,7 +56,7 @@ impl Entry {
 /// As `TYPE` says it.
 pub fn type_name(kind: Kind) -> &'static str {
     match kind {
-        Kind::String | Kind::Integer => "string",
+        Kind::String | Kind::Integer | Kind::Bytes => "string",
         Kind::List => "list",
         Kind::Hash => "hash",
         Kind::Set => "set",

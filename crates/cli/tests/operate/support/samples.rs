@@ -3,7 +3,7 @@
 //! The backups in `formats/` hold these, so what is here must stay. A new kind is checked only from its format on.
 
 use super::{connect, eventually};
-use harbor::{Harbor, Kind, Map, Object, Queue};
+use harbor::{Format, Harbor, Kind, Map, Object, Queue};
 use redis::cmd;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -91,9 +91,15 @@ impl Samples {
             });
             written.unwrap();
         }
+        let bytes = Object::new(self.key("bytes"));
+        harbor.atomically(move |tx| tx.set(&bytes, &vec![0u8, 255])).unwrap();
     }
 
-    pub fn check_typed(&self, harbor: &Harbor) {
+    pub fn check_typed(&self, harbor: &Harbor, format: Format) {
+        if format >= Format::FIXES {
+            let bytes = Object::new(self.key("bytes"));
+            assert_eq!(harbor.atomically(move |tx| tx.get(&bytes)).unwrap(), Some(vec![0u16, 255]));
+        }
         for size in SIZES {
             let (object, queue, map) = self.typed(size);
             let found = harbor

@@ -7,7 +7,9 @@
 
 mod coercion;
 mod fingerprint;
+mod floats;
 mod reader;
+mod runaway;
 mod string;
 #[cfg(test)]
 mod tests;
@@ -15,37 +17,46 @@ mod variants;
 
 use crate::encoding::envelope::Kind;
 use fingerprint::fingerprint;
-use reader::Relayed;
+use reader::Manner;
 use serde::{Serialize, de::DeserializeOwned};
 use variants::{Probes, variant};
 
 /// An error says what is wrong, for a person to read.
 type Checked<T> = std::result::Result<T, String>;
 
+/// The kind is that of the newest format: see [`Kind::in_format`].
 pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kind, Vec<u8>)> {
     // This comes first, for it stops at a depth that would overflow the stack.
     let plain = fingerprint(value, &Probes::default())?;
-    let is_same = |Relayed(back, probes): Relayed<T>| {
-        let expected = if probes.is_empty() { plain } else { fingerprint(value, &probes)? };
-        Ok(fingerprint(&back, &probes)? == expected && variant(&back) == variant(value))
+    let cbor = to_cbor(value)?;
+    let string = string::from_cbor::<T>(&cbor);
+    let (from_cbor, probes) = match reader::read::<T>(&cbor, Manner::AsStored) {
+        Ok((back, notes)) => (Ok(back), Probes::of::<T>(&cbor, notes)),
+        Err(problem) => (Err(problem), Probes::default()),
     };
-    let reads_back = |kind, bytes: &[u8]| match read(kind, bytes).and_then(is_same) {
-        Ok(true) => Ok(()),
+    let expected = if probes.is_empty() { plain } else { fingerprint(value, &probes)? };
+    let is_same = |back: T| Ok(fingerprint(&back, &probes)? == expected && variant(&back) == variant(value));
+    if let Some((kind, bytes)) = string
+        && string::read(kind, &bytes).and_then(is_same) == Ok(true)
+    {
+        return Ok((kind, bytes));
+    }
+    match from_cbor.and_then(is_same) {
+        Ok(true) => Ok((Kind::Typed, cbor)),
         Ok(false) => Err("it would read back as another value, as `Some(None)` does as `None`".to_owned()),
         Err(problem) => Err(format!("it could not be read back: {problem}")),
-    };
-    let cbor = to_cbor(value)?;
-    match string::from_cbor::<T>(&cbor) {
-        Some((kind, bytes)) if reads_back(kind, &bytes).is_ok() => Ok((kind, bytes)),
-        _ => reads_back(Kind::Typed, &cbor).map(|()| (Kind::Typed, cbor)),
     }
 }
 
 pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
-    let Relayed(value, _) = read(kind, bytes)?;
     match kind {
-        Kind::Typed => coercion::check(bytes, &to_cbor(&value)?)?,
+        Kind::Typed => {
+            let value =
+                from_cbor(bytes).or_else(|problem| floats::read_as_integers(bytes).ok_or(problem)?)?;
+            coercion::check(bytes, &to_cbor(&value)?).map(|()| value)
+        }
         Kind::Integer => {
+            let value = string::read(kind, bytes)?;
             let again = to_cbor(&value)?;
             // It may have become its digits as text, or a float.
             if string::from_cbor::<T>(&again).is_none_or(|(_, again)| again != bytes) {
@@ -53,16 +64,12 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
                 coercion::check(&stored, &again)
                     .map_err(|_| "it is an integer, which the type would turn into something else")?;
             }
+            Ok(value)
         }
-        _ => {}
-    }
-    Ok(value)
-}
-
-fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<Relayed<T>> {
-    match kind {
-        Kind::String | Kind::Integer => Ok(Relayed(string::read(kind, bytes)?, Probes::default())),
-        Kind::Typed => relay_cbor(bytes),
+        Kind::String => string::read_whole(bytes),
+        // It was a list, so it is also one of any other numbers.
+        Kind::Bytes => string::read_whole(bytes)
+            .or_else(|problem| decode(Kind::Typed, &to_cbor(&bytes)?).map_err(|_| problem)),
         _ => Err(format!("it is of the kind {kind:?}, which no Rust type can read")),
     }
 }
@@ -77,16 +84,5 @@ fn to_cbor(value: &impl Serialize) -> Checked<Vec<u8>> {
 }
 
 fn from_cbor<T: DeserializeOwned>(bytes: &[u8]) -> Checked<T> {
-    relay_cbor(bytes).map(|Relayed(value, _)| value)
-}
-
-fn relay_cbor<T: DeserializeOwned>(mut bytes: &[u8]) -> Checked<Relayed<T>> {
-    use ciborium::de::Error;
-    match ciborium::from_reader(&mut bytes) {
-        Ok(value) if bytes.is_empty() => Ok(value),
-        Ok(_) => Err("it holds more than the type has room for".into()),
-        Err(Error::Semantic(_, problem)) => Err(problem),
-        Err(Error::RecursionLimitExceeded) => Err(fingerprint::TOO_DEEP.into()),
-        Err(Error::Io(_) | Error::Syntax(_)) => Err("it is not well-formed CBOR".into()),
-    }
+    reader::read(bytes, Manner::AsStored).map(|(value, _)| value)
 }

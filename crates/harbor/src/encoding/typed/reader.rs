@@ -6,22 +6,64 @@
 //!   refuses any that was rounded.
 //! - Only a reader can learn the types within a value, which [`variants`](super::variants) needs.
 
+use super::Checked;
 use super::fingerprint::{MAX_DEPTH, TOO_DEEP};
+use super::runaway::{self, Watched};
 use super::variants::{Probe, Probes};
 use serde::de::{
-    self, Deserialize, DeserializeSeed, Deserializer, EnumAccess, MapAccess, SeqAccess, VariantAccess,
-    Visitor,
+    self, Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, MapAccess, SeqAccess,
+    VariantAccess, Visitor,
 };
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::fmt;
 
+/// How the data is given to the type.
+#[derive(Default, PartialEq)]
+pub enum Manner {
+    #[default]
+    AsStored,
+    /// Newtypes of this name get a tuple of one field, since only then do they show that field's type.
+    Opening(&'static str),
+    /// Each float with no fraction is an integer, but for those whose place in this list is `false`.
+    Integers(Vec<bool>),
+}
+
+/// What a reading has found out.
+#[derive(Default)]
+pub struct Notes {
+    manner: Manner,
+    pub probes: Probes,
+    /// The names of those whose field may be an untagged enum.
+    pub newtypes: RefCell<BTreeSet<&'static str>>,
+    pub whole_floats: Cell<usize>,
+}
+
+thread_local! {
+    /// Of the reading that is about to begin. The CBOR library has no other way to pass it on.
+    static MANNER: Cell<Manner> = const { Cell::new(Manner::AsStored) };
+}
+
+pub fn read<T: DeserializeOwned>(mut bytes: &[u8], manner: Manner) -> Checked<(T, Notes)> {
+    use ciborium::de::Error;
+    MANNER.set(manner);
+    match runaway::watch(|| ciborium::from_reader(&mut bytes))? {
+        Ok(Relayed(value, notes)) if bytes.is_empty() => Ok((value, notes)),
+        Ok(_) => Err("it holds more than the type has room for".into()),
+        Err(Error::Semantic(_, problem)) => Err(problem),
+        Err(Error::RecursionLimitExceeded) => Err(TOO_DEEP.into()),
+        Err(Error::Io(_) | Error::Syntax(_)) => Err("it is not well-formed CBOR".into()),
+    }
+}
+
 /// A value that is read through a [`Relay`].
-pub struct Relayed<T>(pub T, pub Probes);
+struct Relayed<T>(T, Notes);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Relayed<T> {
     fn deserialize<D: Deserializer<'de>>(reader: D) -> Result<Relayed<T>, D::Error> {
-        let probes = Probes::default();
-        let reader = Relay { inner: reader, wrappers: 0, wants_integer: false, probes: &probes, part: None };
-        Ok(Relayed(T::deserialize(reader)?, probes))
+        let notes = Notes { manner: MANNER.take(), ..Notes::default() };
+        let reader = Relay { inner: reader, wrappers: 0, role: Role::Other, notes: &notes };
+        Ok(Relayed(T::deserialize(reader).map_err(Watched::inner)?, notes))
     }
 }
 
@@ -30,23 +72,49 @@ struct Relay<'a, X> {
     inner: X,
     /// The options and newtypes round this place.
     wrappers: usize,
-    /// Of a visitor.
-    wants_integer: bool,
-    probes: &'a Probes,
-    /// Of a reader: the type of the field or item that it is to give.
-    part: Option<fn() -> [Probe; 2]>,
+    role: Role,
+    notes: &'a Notes,
+}
+
+/// What is known of the type that reads at a place.
+#[derive(Clone, Copy)]
+enum Role {
+    Integer,
+    /// It is that of a field or an item.
+    Part(fn() -> [Probe; 2]),
+    /// It is a newtype of this name, or its field.
+    Newtype(&'static str),
+    Other,
 }
 
 impl<'a, X> Relay<'a, X> {
     fn wrap<Y>(&self, inner: Y) -> Relay<'a, Y> {
-        Relay { inner, wrappers: self.wrappers, wants_integer: false, probes: self.probes, part: None }
+        Relay { inner, wrappers: self.wrappers, role: Role::Other, notes: self.notes }
     }
 
-    fn wrap_deeper<Y, E: de::Error>(&self, inner: Y) -> Result<Relay<'a, Y>, E> {
+    fn deeper<E: de::Error>(self) -> Result<Self, E> {
         match self.wrappers < MAX_DEPTH {
-            true => Ok(Relay { wrappers: self.wrappers + 1, ..self.wrap(inner) }),
+            true => Ok(Relay { wrappers: self.wrappers + 1, ..self }),
             false => Err(E::custom(TOO_DEEP)),
         }
+    }
+
+    /// Whether the next float that has no fraction is to be given as an integer.
+    fn takes_integer(&self) -> bool {
+        let place = self.notes.whole_floats.replace(self.notes.whole_floats.get() + 1);
+        matches!(self.role, Role::Integer)
+            || matches!(&self.notes.manner, Manner::Integers(chosen) if chosen.get(place) != Some(&false))
+    }
+}
+
+/// A newtype's field, as a tuple of one.
+struct OneField<D>(Option<D>);
+
+impl<'de, D: Deserializer<'de>> SeqAccess<'de> for OneField<D> {
+    type Error = D::Error;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, D::Error> {
+        self.0.take().map(|reader| seed.deserialize(reader)).transpose()
     }
 }
 
@@ -55,46 +123,56 @@ macro_rules! requests {
     ($($method:ident($($argument:ident: $type:ty),*))*) => {$(
         fn $method<V: Visitor<'de>>(self, $($argument: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
             let visitor = self.wrap(visitor);
-            self.inner.$method($($argument,)* visitor)
+            self.inner.$method($($argument,)* visitor).map_err(Watched)
         }
     )*};
 }
 
 macro_rules! numbers {
-    ($wants_integer:literal: $($method:ident)*) => {$(
+    ($role:ident: $($method:ident)*) => {$(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-            let visitor = Relay { wants_integer: $wants_integer, ..self.wrap(visitor) };
-            self.inner.deserialize_any(visitor)
+            let visitor = Relay { role: Role::$role, ..self.wrap(visitor) };
+            self.inner.deserialize_any(visitor).map_err(Watched)
         }
     )*};
 }
 
 impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<'_, D> {
-    type Error = D::Error;
+    type Error = Watched<D::Error>;
 
-    numbers!(true: deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64 deserialize_i128);
-    numbers!(true: deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128);
-    numbers!(false: deserialize_f32 deserialize_f64);
+    numbers!(Integer: deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64 deserialize_i128);
+    numbers!(Integer: deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128);
+    numbers!(Other: deserialize_f32 deserialize_f64);
 
     requests! {
         deserialize_bool() deserialize_char() deserialize_str() deserialize_string()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_unit() deserialize_seq()
         deserialize_map() deserialize_identifier() deserialize_ignored_any()
         deserialize_unit_struct(name: &'static str)
-        deserialize_newtype_struct(name: &'static str)
         deserialize_tuple(length: usize)
         deserialize_tuple_struct(name: &'static str, length: usize)
         deserialize_struct(name: &'static str, fields: &'static [&'static str])
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
     }
 
+    fn deserialize_newtype_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        visitor: V,
+    ) -> Result<V::Value, Self::Error> {
+        let visitor = Relay { role: Role::Newtype(name), ..self.wrap(visitor) };
+        self.inner.deserialize_newtype_struct(name, visitor).map_err(Watched)
+    }
+
     /// This is what an untagged enum asks.
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-        if let Some(pair) = self.part {
-            self.probes.add(pair());
+        match self.role {
+            Role::Part(pair) => self.notes.probes.add(pair()),
+            Role::Newtype(name) => _ = self.notes.newtypes.borrow_mut().insert(name),
+            Role::Integer | Role::Other => {}
         }
         let visitor = self.wrap(visitor);
-        self.inner.deserialize_any(visitor)
+        self.inner.deserialize_any(visitor).map_err(Watched)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -123,7 +201,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
     );
 
     fn visit_f64<E: de::Error>(self, float: f64) -> Result<V::Value, E> {
-        let whole = (self.wants_integer && float.fract() == 0.0).then_some(float as i128);
+        let whole = (float.fract() == 0.0 && self.takes_integer()).then_some(float as i128);
         match whole.map(|whole| (u64::try_from(whole), i64::try_from(whole))) {
             Some((Ok(whole), _)) => self.inner.visit_u64(whole),
             Some((_, Ok(whole))) => self.inner.visit_i64(whole),
@@ -140,28 +218,31 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
     }
 
     fn visit_some<D: Deserializer<'de>>(self, reader: D) -> Result<V::Value, D::Error> {
-        let reader = self.wrap_deeper(reader)?;
-        self.inner.visit_some(reader)
+        let reader = self.wrap(reader).deeper()?;
+        self.inner.visit_some(reader).map_err(Watched::inner)
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, reader: D) -> Result<V::Value, D::Error> {
-        let reader = self.wrap_deeper(reader)?;
-        self.inner.visit_newtype_struct(reader)
+        if matches!(self.role, Role::Newtype(name) if self.notes.manner == Manner::Opening(name)) {
+            return self.deeper()?.visit_seq(OneField(Some(reader)));
+        }
+        let reader = Relay { role: self.role, ..self.wrap(reader) }.deeper()?;
+        self.inner.visit_newtype_struct(reader).map_err(Watched::inner)
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, items: A) -> Result<V::Value, A::Error> {
         let items = self.wrap(items);
-        self.inner.visit_seq(items)
+        self.inner.visit_seq(items).map_err(Watched::inner)
     }
 
     fn visit_map<A: MapAccess<'de>>(self, entries: A) -> Result<V::Value, A::Error> {
         let entries = self.wrap(entries);
-        self.inner.visit_map(entries)
+        self.inner.visit_map(entries).map_err(Watched::inner)
     }
 
     fn visit_enum<A: EnumAccess<'de>>(self, variant: A) -> Result<V::Value, A::Error> {
         let variant = self.wrap(variant);
-        self.inner.visit_enum(variant)
+        self.inner.visit_enum(variant).map_err(Watched::inner)
     }
 }
 
@@ -169,16 +250,19 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Relay<'_, S> {
     type Value = S::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, reader: D) -> Result<S::Value, D::Error> {
-        let reader = Relay { part: Some(Probe::pair::<S::Value>), ..self.wrap(reader) };
-        self.inner.deserialize(reader)
+        let reader = Relay { role: Role::Part(Probe::pair::<S::Value>), ..self.wrap(reader) };
+        self.inner.deserialize(reader).map_err(Watched::inner)
     }
 }
 
 impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Relay<'_, A> {
-    type Error = A::Error;
+    type Error = Watched<A::Error>;
 
-    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
-        self.inner.next_element_seed(self.wrap(seed))
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, Self::Error> {
+        self.inner.next_element_seed(self.wrap(seed)).map_err(Watched)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -187,14 +271,14 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Relay<'_, A> {
 }
 
 impl<'de, A: MapAccess<'de>> MapAccess<'de> for Relay<'_, A> {
-    type Error = A::Error;
+    type Error = Watched<A::Error>;
 
-    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
-        self.inner.next_key_seed(self.wrap(seed))
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Self::Error> {
+        self.inner.next_key_seed(self.wrap(seed)).map_err(Watched)
     }
 
-    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
-        self.inner.next_value_seed(self.wrap(seed))
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Self::Error> {
+        self.inner.next_value_seed(self.wrap(seed)).map_err(Watched)
     }
 
     fn size_hint(&self) -> Option<usize> {
@@ -203,26 +287,29 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Relay<'_, A> {
 }
 
 impl<'a, 'de, A: EnumAccess<'de>> EnumAccess<'de> for Relay<'a, A> {
-    type Error = A::Error;
+    type Error = Watched<A::Error>;
     type Variant = Relay<'a, A::Variant>;
 
-    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
+    fn variant_seed<S: DeserializeSeed<'de>>(
+        self,
+        seed: S,
+    ) -> Result<(S::Value, Self::Variant), Self::Error> {
         let (seed, here) = (self.wrap(seed), self.wrap(()));
-        self.inner.variant_seed(seed).map(|(name, variant)| (name, here.wrap(variant)))
+        self.inner.variant_seed(seed).map(|(name, variant)| (name, here.wrap(variant))).map_err(Watched)
     }
 }
 
 impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Relay<'_, A> {
-    type Error = A::Error;
+    type Error = Watched<A::Error>;
 
     requests!(tuple_variant(length: usize) struct_variant(fields: &'static [&'static str]));
 
-    fn unit_variant(self) -> Result<(), A::Error> {
-        self.inner.unit_variant()
+    fn unit_variant(self) -> Result<(), Self::Error> {
+        self.inner.unit_variant().map_err(Watched)
     }
 
-    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, Self::Error> {
         let seed = self.wrap(seed);
-        self.inner.newtype_variant_seed(seed)
+        self.inner.newtype_variant_seed(seed).map_err(Watched)
     }
 }

@@ -1,10 +1,14 @@
 //! Strings, integers and byte strings, as Redis stores them: bare bytes, and decimal digits for an integer.
 
+use super::runaway::{self, Watched};
 use crate::encoding::envelope::Kind;
-use serde::de::value::{Error, SeqDeserializer};
+use serde::de::value::SeqDeserializer;
 use serde::de::{self, DeserializeOwned, Error as _, IntoDeserializer, Visitor};
 use serde::{Serialize, forward_to_deserialize_any};
+use std::cell::Cell;
 use std::str::FromStr;
+
+type Error = Watched<de::value::Error>;
 
 /// The value as a string, if its CBOR looks like one. Only reading it back can tell whether it is one.
 pub fn from_cbor<T: Serialize + DeserializeOwned>(cbor: &[u8]) -> Option<(Kind, Vec<u8>)> {
@@ -15,8 +19,8 @@ pub fn from_cbor<T: Serialize + DeserializeOwned>(cbor: &[u8]) -> Option<(Kind, 
         0x00..0x20 | 0xc2 => super::from_cbor::<u128>(cbor).ok().map(|n| integer(n.to_string())),
         0x20..0x40 | 0xc3 => super::from_cbor::<i128>(cbor).ok().map(|n| integer(n.to_string())),
         0x60..0x80 => super::from_cbor::<String>(cbor).ok().map(|text| string(text.into_bytes())),
-        0x80..0xa0 if !is_list_of_bytes::<T>() => None,
-        0x40..0x60 | 0x80..0xa0 => super::from_cbor(cbor).ok().map(string),
+        0x40..0x60 => super::from_cbor(cbor).ok().map(string),
+        0x80..0xa0 if is_list_of_bytes::<T>() => super::from_cbor(cbor).ok().map(|list| (Kind::Bytes, list)),
         _ => None,
     }
 }
@@ -29,7 +33,25 @@ fn is_list_of_bytes<T: Serialize + DeserializeOwned>() -> bool {
 }
 
 pub fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> super::Checked<T> {
-    T::deserialize(StringReader { kind, bytes, wrappers: 0 }).map_err(|error| error.to_string())
+    read_noting(kind, bytes, &Cell::default())
+}
+
+/// Refuses a type that would drop some of the bytes, as a set does.
+pub fn read_whole<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> super::Checked<T> {
+    let as_list = Cell::default();
+    let value = read_noting(Kind::String, bytes, &as_list)?;
+    if as_list.get()
+        && !is_list_of_bytes::<T>()
+        && super::from_cbor::<Vec<u8>>(&super::to_cbor(&value)?).is_ok_and(|kept| kept.len() < bytes.len())
+    {
+        return Err("it would be changed to fit the type".into());
+    }
+    Ok(value)
+}
+
+fn read_noting<T: DeserializeOwned>(kind: Kind, bytes: &[u8], as_list: &Cell<bool>) -> super::Checked<T> {
+    let reader = StringReader { kind, bytes, wrappers: 0, as_list };
+    runaway::watch(|| T::deserialize(reader))?.map_err(|error| error.to_string())
 }
 
 /// Gives the bytes as text, as a number or one by one, whichever the type asks for.
@@ -38,6 +60,8 @@ struct StringReader<'a> {
     bytes: &'a [u8],
     /// Options and newtypes so far. A type that wraps only itself would go on asking for ever.
     wrappers: usize,
+    /// Whether the type has asked for the bytes one by one.
+    as_list: &'a Cell<bool>,
 }
 
 impl<'a> StringReader<'a> {
@@ -112,6 +136,7 @@ impl<'de> de::Deserializer<'de> for StringReader<'_> {
 
     /// Serde takes a `Vec<u8>` for a list like any other. One that was a `u8` must not be given its digits.
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.as_list.set(true);
         match self.kind {
             Kind::Integer => self.deserialize_any(visitor),
             _ => SeqDeserializer::new(self.bytes.iter().copied().map(Byte)).deserialize_any(visitor),
@@ -162,7 +187,7 @@ impl<'de> de::Deserializer<'de> for Byte {
     }
 }
 
-impl IntoDeserializer<'_> for Byte {
+impl IntoDeserializer<'_, Error> for Byte {
     type Deserializer = Byte;
 
     fn into_deserializer(self) -> Byte {

@@ -92,6 +92,8 @@ fn a_number_changes_its_type_only_if_it_fits() {
     becomes(-5i8, -5i64);
     becomes(0.1f32, f64::from(0.1f32));
     becomes(1.5f64, 1.5f32);
+    becomes(-7.0f64, -7i8);
+    assert_eq!(change(&7.0), Ok(Untagged::<u8, ()>::A(7)));
     is_no::<i32>(u32::MAX);
     is_no::<u32>(-1);
     is_no::<u32>(1.5);
@@ -192,6 +194,12 @@ fn deep_nesting_reads_back_or_is_refused_and_overflows_no_stack() {
 }
 
 #[test]
+fn the_search_for_floats_that_must_be_integers_is_bounded() {
+    let problem = change::<Tagged<Vec<u8>>>(&Tagged::Full { field: vec![1.0; 20_000] }).unwrap_err();
+    assert!(problem.contains("too many"), "{problem}");
+}
+
+#[test]
 fn strings_and_integers_are_stored_as_redis_stores_them() {
     #[track_caller]
     fn is<T: Stored>(value: T, kind: Kind, bytes: &[u8]) {
@@ -207,8 +215,8 @@ fn strings_and_integers_are_stored_as_redis_stores_them() {
     is("Ærø".repeat(5000), Kind::String, "Ærø".repeat(5000).as_bytes());
     is(String::new(), Kind::String, b"");
     is(Class::First, Kind::String, b"First");
-    is(vec![0u8, 255], Kind::String, b"\0\xff");
-    is(Vec::<u8>::new(), Kind::String, b"");
+    is(vec![0u8, 255], Kind::Bytes, b"\0\xff");
+    is(Vec::<u8>::new(), Kind::Bytes, b"");
     assert_eq!(encode(&[1u8, 2, 3]), Ok((Kind::Typed, b"\x83\x01\x02\x03".to_vec())));
     assert_eq!(change(&[1u8, 2, 3]), Ok([1u8, 2, 3]));
     assert_eq!(decode(Kind::String, b"\x01\x02\x03"), Ok([1u8, 2, 3]), "as earlier builds stored it");
