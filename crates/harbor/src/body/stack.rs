@@ -5,7 +5,7 @@ use rustix::mm::{Advice, madvise};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-pub(crate) const BYTES: usize = 4 << 20;
+const BYTES: usize = 4 << 20;
 /// A stack takes two of the 65,530 mappings that Linux allows a process by default. A process that has used
 /// them all can allocate nothing, so we leave it a quarter.
 const MOST_IN_A_PROCESS: usize = 24_000;

@@ -31,7 +31,7 @@ pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kin
     let cbor = to_cbor(value)?;
     let string = string::from_cbor::<T>(&cbor);
     let (from_cbor, probes) = match reader::read::<T>(&cbor, Manner::AsStored) {
-        Ok((back, notes)) => (Ok(back), Probes::of::<T>(&cbor, notes)),
+        Ok((back, notes)) => (Ok(back), notes.into_probes::<T>(&cbor)),
         Err(problem) => (Err(problem), Probes::default()),
     };
     let expected = if probes.is_empty() { plain } else { fingerprint(value, &probes)? };

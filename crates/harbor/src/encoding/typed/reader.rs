@@ -33,10 +33,23 @@ pub enum Manner {
 #[derive(Default)]
 pub struct Notes {
     manner: Manner,
-    pub probes: Probes,
+    probes: Probes,
     /// The names of those whose field may be an untagged enum.
-    pub newtypes: RefCell<BTreeSet<&'static str>>,
+    newtypes: RefCell<BTreeSet<&'static str>>,
     pub whole_floats: Cell<usize>,
+}
+
+impl Notes {
+    /// Those that this reading of `cbor` has noted, and those that its newtypes hold.
+    pub fn into_probes<T: DeserializeOwned>(self, cbor: &[u8]) -> Probes {
+        for name in self.newtypes.into_inner() {
+            // A newtype that is read by hand may take no tuple.
+            if let Ok((_, opened)) = read::<T>(cbor, Manner::Opening(name)) {
+                self.probes.merge(opened.probes);
+            }
+        }
+        self.probes
+    }
 }
 
 thread_local! {
@@ -62,7 +75,7 @@ struct Relayed<T>(T, Notes);
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Relayed<T> {
     fn deserialize<D: Deserializer<'de>>(reader: D) -> Result<Relayed<T>, D::Error> {
         let notes = Notes { manner: MANNER.take(), ..Notes::default() };
-        let reader = Relay { inner: reader, wrappers: 0, role: Role::Other, notes: &notes };
+        let reader = Relay { inner: reader, wrappers: 0, asker: Asker::Other, notes: &notes };
         Ok(Relayed(T::deserialize(reader).map_err(Watched::inner)?, notes))
     }
 }
@@ -72,13 +85,13 @@ struct Relay<'a, X> {
     inner: X,
     /// The options and newtypes round this place.
     wrappers: usize,
-    role: Role,
+    asker: Asker,
     notes: &'a Notes,
 }
 
 /// What is known of the type that reads at a place.
 #[derive(Clone, Copy)]
-enum Role {
+enum Asker {
     Integer,
     /// It is that of a field or an item.
     Part(fn() -> [Probe; 2]),
@@ -89,7 +102,7 @@ enum Role {
 
 impl<'a, X> Relay<'a, X> {
     fn wrap<Y>(&self, inner: Y) -> Relay<'a, Y> {
-        Relay { inner, wrappers: self.wrappers, role: Role::Other, notes: self.notes }
+        Relay { inner, wrappers: self.wrappers, asker: Asker::Other, notes: self.notes }
     }
 
     fn deeper<E: de::Error>(self) -> Result<Self, E> {
@@ -102,7 +115,7 @@ impl<'a, X> Relay<'a, X> {
     /// Whether the next float that has no fraction is to be given as an integer.
     fn takes_integer(&self) -> bool {
         let place = self.notes.whole_floats.replace(self.notes.whole_floats.get() + 1);
-        matches!(self.role, Role::Integer)
+        matches!(self.asker, Asker::Integer)
             || matches!(&self.notes.manner, Manner::Integers(chosen) if chosen.get(place) != Some(&false))
     }
 }
@@ -129,9 +142,9 @@ macro_rules! requests {
 }
 
 macro_rules! numbers {
-    ($role:ident: $($method:ident)*) => {$(
+    ($asker:ident: $($method:ident)*) => {$(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-            let visitor = Relay { role: Role::$role, ..self.wrap(visitor) };
+            let visitor = Relay { asker: Asker::$asker, ..self.wrap(visitor) };
             self.inner.deserialize_any(visitor).map_err(Watched)
         }
     )*};
@@ -160,16 +173,16 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<'_, D> {
         name: &'static str,
         visitor: V,
     ) -> Result<V::Value, Self::Error> {
-        let visitor = Relay { role: Role::Newtype(name), ..self.wrap(visitor) };
+        let visitor = Relay { asker: Asker::Newtype(name), ..self.wrap(visitor) };
         self.inner.deserialize_newtype_struct(name, visitor).map_err(Watched)
     }
 
     /// This is what an untagged enum asks.
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-        match self.role {
-            Role::Part(pair) => self.notes.probes.add(pair()),
-            Role::Newtype(name) => _ = self.notes.newtypes.borrow_mut().insert(name),
-            Role::Integer | Role::Other => {}
+        match self.asker {
+            Asker::Part(pair) => self.notes.probes.add(pair()),
+            Asker::Newtype(name) => _ = self.notes.newtypes.borrow_mut().insert(name),
+            Asker::Integer | Asker::Other => {}
         }
         let visitor = self.wrap(visitor);
         self.inner.deserialize_any(visitor).map_err(Watched)
@@ -223,10 +236,10 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, reader: D) -> Result<V::Value, D::Error> {
-        if matches!(self.role, Role::Newtype(name) if self.notes.manner == Manner::Opening(name)) {
+        if matches!(self.asker, Asker::Newtype(name) if self.notes.manner == Manner::Opening(name)) {
             return self.deeper()?.visit_seq(OneField(Some(reader)));
         }
-        let reader = Relay { role: self.role, ..self.wrap(reader) }.deeper()?;
+        let reader = Relay { asker: self.asker, ..self.wrap(reader) }.deeper()?;
         self.inner.visit_newtype_struct(reader).map_err(Watched::inner)
     }
 
@@ -250,7 +263,7 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Relay<'_, S> {
     type Value = S::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, reader: D) -> Result<S::Value, D::Error> {
-        let reader = Relay { role: Role::Part(Probe::pair::<S::Value>), ..self.wrap(reader) };
+        let reader = Relay { asker: Asker::Part(Probe::pair::<S::Value>), ..self.wrap(reader) };
         self.inner.deserialize(reader).map_err(Watched::inner)
     }
 }

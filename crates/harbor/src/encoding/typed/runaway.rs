@@ -11,8 +11,8 @@ use std::cell::Cell;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-/// What one reading may use of the stack.
-const MOST_BYTES: usize = crate::body::stack::BYTES / 2;
+/// What one reading may use of the stack: half of a run's.
+const MOST_BYTES: usize = 2 << 20;
 
 thread_local! {
     /// The lowest address that the reading under way may reach.

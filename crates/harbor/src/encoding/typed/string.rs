@@ -8,7 +8,7 @@ use serde::{Serialize, forward_to_deserialize_any};
 use std::cell::Cell;
 use std::str::FromStr;
 
-type Error = Watched<de::value::Error>;
+type Misfit = Watched<de::value::Error>;
 
 /// The value as a string, if its CBOR looks like one. Only reading it back can tell whether it is one.
 pub fn from_cbor<T: Serialize + DeserializeOwned>(cbor: &[u8]) -> Option<(Kind, Vec<u8>)> {
@@ -71,29 +71,29 @@ impl<'a> StringReader<'a> {
         (number.to_string().as_bytes() == self.bytes).then_some(number)
     }
 
-    fn text(&self) -> Result<&'a str, Error> {
-        str::from_utf8(self.bytes).map_err(|_| Error::custom("it is not UTF-8 text"))
+    fn text(&self) -> Result<&'a str, Misfit> {
+        str::from_utf8(self.bytes).map_err(|_| Misfit::custom("it is not UTF-8 text"))
     }
 
-    fn unwrapped(self) -> Result<Self, Error> {
+    fn unwrapped(self) -> Result<Self, Misfit> {
         match self.wrappers < super::fingerprint::MAX_DEPTH {
             true => Ok(StringReader { wrappers: self.wrappers + 1, ..self }),
-            false => Err(Error::custom(super::fingerprint::TOO_DEEP)),
+            false => Err(Misfit::custom(super::fingerprint::TOO_DEEP)),
         }
     }
 }
 
 macro_rules! integers {
     ($($method:ident $visit:ident $type:ident),*) => {$(
-        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
             let problem = concat!("it is not an integer that fits in ", stringify!($type));
-            visitor.$visit(self.number::<$type>().ok_or_else(|| Error::custom(problem))?)
+            visitor.$visit(self.number::<$type>().ok_or_else(|| Misfit::custom(problem))?)
         }
     )*};
 }
 
 impl<'de> de::Deserializer<'de> for StringReader<'_> {
-    type Error = Error;
+    type Error = Misfit;
 
     integers!(
         deserialize_i8 visit_i8 i8, deserialize_i16 visit_i16 i16, deserialize_i32 visit_i32 i32,
@@ -105,7 +105,7 @@ impl<'de> de::Deserializer<'de> for StringReader<'_> {
     forward_to_deserialize_any!(bool f32 f64 char unit unit_struct tuple_struct map struct identifier ignored_any);
 
     /// For a type that takes what comes, such as `serde_json::Value`, the kind tells 42 from "42".
-    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         match self.kind {
             Kind::Integer if self.number::<u64>().is_some() => self.deserialize_u64(visitor),
             Kind::Integer if self.number::<i64>().is_some() => self.deserialize_i64(visitor),
@@ -118,24 +118,24 @@ impl<'de> de::Deserializer<'de> for StringReader<'_> {
         }
     }
 
-    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         visitor.visit_str(self.text()?)
     }
 
-    fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         self.deserialize_str(visitor)
     }
 
-    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         visitor.visit_bytes(self.bytes)
     }
 
-    fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         self.deserialize_bytes(visitor)
     }
 
     /// Serde takes a `Vec<u8>` for a list like any other. One that was a `u8` must not be given its digits.
-    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         self.as_list.set(true);
         match self.kind {
             Kind::Integer => self.deserialize_any(visitor),
@@ -144,20 +144,20 @@ impl<'de> de::Deserializer<'de> for StringReader<'_> {
     }
 
     /// Earlier builds stored tuples and arrays of bytes as strings.
-    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value, Misfit> {
         self.deserialize_seq(visitor)
     }
 
-    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         visitor.visit_some(self.unwrapped()?)
     }
 
-    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Misfit> {
         visitor.visit_newtype_struct(self.unwrapped()?)
     }
 
     /// A variant with no fields is stored as its name.
-    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Misfit> {
         visitor.visit_enum(self.text()?.into_deserializer())
     }
 
@@ -171,14 +171,14 @@ impl<'de> de::Deserializer<'de> for StringReader<'_> {
 struct Byte(u8);
 
 impl<'de> de::Deserializer<'de> for Byte {
-    type Error = Error;
+    type Error = Misfit;
 
-    fn deserialize_u8<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_u8<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
         visitor.visit_u8(self.0)
     }
 
-    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
-        Err(Error::custom("it is a string of bytes, and not a list of anything else"))
+    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Misfit> {
+        Err(Misfit::custom("it is a string of bytes, and not a list of anything else"))
     }
 
     forward_to_deserialize_any! {
@@ -187,7 +187,7 @@ impl<'de> de::Deserializer<'de> for Byte {
     }
 }
 
-impl IntoDeserializer<'_, Error> for Byte {
+impl IntoDeserializer<'_, Misfit> for Byte {
     type Deserializer = Byte;
 
     fn into_deserializer(self) -> Byte {

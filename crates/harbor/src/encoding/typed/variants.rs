@@ -4,9 +4,7 @@
 //! part. A reader is: each field and item that it is asked for. So the reader notes those types that may be untagged
 //! enums, and the [fingerprint](super::fingerprint) knows them again by their ids.
 
-use super::reader::{Manner, Notes, read};
 use foldhash::quality::FixedState;
-use serde::de::DeserializeOwned;
 use std::any::{TypeId, type_name};
 use std::cell::RefCell;
 use std::hash::BuildHasher;
@@ -47,19 +45,12 @@ impl Probe {
 pub struct Probes(RefCell<Vec<Probe>>);
 
 impl Probes {
-    /// Those that a reading of `cbor` has noted, and those that its newtypes hold.
-    pub fn of<T: DeserializeOwned>(cbor: &[u8], notes: Notes) -> Probes {
-        for name in notes.newtypes.into_inner() {
-            // A newtype that is read by hand may take no tuple.
-            if let Ok((_, opened)) = read::<T>(cbor, Manner::Opening(name)) {
-                notes.probes.add(opened.probes.0.into_inner());
-            }
-        }
-        notes.probes
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.borrow().is_empty()
+    }
+
+    pub fn merge(&self, other: Probes) {
+        self.add(other.0.into_inner());
     }
 
     pub fn add(&self, probes: impl IntoIterator<Item = Probe>) {
