@@ -75,7 +75,7 @@ struct Relayed<T>(T, Notes);
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Relayed<T> {
     fn deserialize<D: Deserializer<'de>>(reader: D) -> Result<Relayed<T>, D::Error> {
         let notes = Notes { manner: MANNER.take(), ..Notes::default() };
-        let reader = Relay { inner: reader, wrappers: 0, asker: Asker::Other, notes: &notes };
+        let reader = Relay { inner: reader, wrappers: 0, recipient: Recipient::Other, notes: &notes };
         Ok(Relayed(T::deserialize(reader).map_err(Watched::inner)?, notes))
     }
 }
@@ -85,13 +85,13 @@ struct Relay<'a, X> {
     inner: X,
     /// The options and newtypes round this place.
     wrappers: usize,
-    asker: Asker,
+    recipient: Recipient,
     notes: &'a Notes,
 }
 
 /// What is known of the type that reads at a place.
 #[derive(Clone, Copy)]
-enum Asker {
+enum Recipient {
     Integer,
     /// It is that of a field or an item.
     Part(fn() -> [Probe; 2]),
@@ -102,7 +102,7 @@ enum Asker {
 
 impl<'a, X> Relay<'a, X> {
     fn wrap<Y>(&self, inner: Y) -> Relay<'a, Y> {
-        Relay { inner, wrappers: self.wrappers, asker: Asker::Other, notes: self.notes }
+        Relay { inner, wrappers: self.wrappers, recipient: Recipient::Other, notes: self.notes }
     }
 
     fn deeper<E: de::Error>(self) -> Result<Self, E> {
@@ -115,7 +115,7 @@ impl<'a, X> Relay<'a, X> {
     /// Whether the next float that has no fraction is to be given as an integer.
     fn takes_integer(&self) -> bool {
         let place = self.notes.whole_floats.replace(self.notes.whole_floats.get() + 1);
-        matches!(self.asker, Asker::Integer)
+        matches!(self.recipient, Recipient::Integer)
             || matches!(&self.notes.manner, Manner::Integers(chosen) if chosen.get(place) != Some(&false))
     }
 }
@@ -142,9 +142,9 @@ macro_rules! requests {
 }
 
 macro_rules! numbers {
-    ($asker:ident: $($method:ident)*) => {$(
+    ($recipient:ident: $($method:ident)*) => {$(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-            let visitor = Relay { asker: Asker::$asker, ..self.wrap(visitor) };
+            let visitor = Relay { recipient: Recipient::$recipient, ..self.wrap(visitor) };
             self.inner.deserialize_any(visitor).map_err(Watched)
         }
     )*};
@@ -173,16 +173,16 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<'_, D> {
         name: &'static str,
         visitor: V,
     ) -> Result<V::Value, Self::Error> {
-        let visitor = Relay { asker: Asker::Newtype(name), ..self.wrap(visitor) };
+        let visitor = Relay { recipient: Recipient::Newtype(name), ..self.wrap(visitor) };
         self.inner.deserialize_newtype_struct(name, visitor).map_err(Watched)
     }
 
     /// This is what an untagged enum asks.
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-        match self.asker {
-            Asker::Part(pair) => self.notes.probes.add(pair()),
-            Asker::Newtype(name) => _ = self.notes.newtypes.borrow_mut().insert(name),
-            Asker::Integer | Asker::Other => {}
+        match self.recipient {
+            Recipient::Part(pair) => self.notes.probes.add(pair()),
+            Recipient::Newtype(name) => _ = self.notes.newtypes.borrow_mut().insert(name),
+            Recipient::Integer | Recipient::Other => {}
         }
         let visitor = self.wrap(visitor);
         self.inner.deserialize_any(visitor).map_err(Watched)
@@ -236,10 +236,10 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, reader: D) -> Result<V::Value, D::Error> {
-        if matches!(self.asker, Asker::Newtype(name) if self.notes.manner == Manner::Opening(name)) {
+        if matches!(self.recipient, Recipient::Newtype(name) if self.notes.manner == Manner::Opening(name)) {
             return self.deeper()?.visit_seq(OneField(Some(reader)));
         }
-        let reader = Relay { asker: self.asker, ..self.wrap(reader) }.deeper()?;
+        let reader = Relay { recipient: self.recipient, ..self.wrap(reader) }.deeper()?;
         self.inner.visit_newtype_struct(reader).map_err(Watched::inner)
     }
 
@@ -263,7 +263,7 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Relay<'_, S> {
     type Value = S::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, reader: D) -> Result<S::Value, D::Error> {
-        let reader = Relay { asker: Asker::Part(Probe::pair::<S::Value>), ..self.wrap(reader) };
+        let reader = Relay { recipient: Recipient::Part(Probe::pair::<S::Value>), ..self.wrap(reader) };
         self.inner.deserialize(reader).map_err(Watched::inner)
     }
 }
