@@ -133,7 +133,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [103](103-stopped-node-keeps-its-ports.md) | A stopped node's ports stay taken while its program starts a child | fixed |
 | [104](104-long-load-outlasts-the-lease.md) | Transactions fail while a start loads a long log | fixed |
 | [105](105-zeros-hide-a-segment.md) | Zeros at the start of a segment hide all of it | fixed |
-| [106](106-python-read-drops-a-duplicate.md) | Python's typed `get` can drop a duplicate, beside a `NamedTuple` that grows | open |
+| [106](106-python-read-drops-a-duplicate.md) | Python's typed `get` can drop a duplicate, beside a `NamedTuple` that grows | fixed |
 | [107](107-simulator-cancels-at-the-wrong-twin.md) | The simulator tells the wrong twin that a frozen process's client has gone | fixed |
 
 ## What the fixes cost the main job
