@@ -35,7 +35,7 @@ After 100 ms the next round begins anyway. So rounds only save work, and no wake
 
 ## A steady stream
 We first compared every turn. That was exact, one body for each item, and we took it for finished. A story with a stream of pushes showed otherwise. A turn that is compared must wait for the one ahead, and so takes no handoff.
-That costs a round trip to the hub for each item, on the hottest of objects. Now, once four of a round have committed, four times as many of the next take handoffs, and are not compared.
+That costs a round trip to the hub for each item, on the hottest of objects. Now, once four of a round have committed, the next is of four times as many, who take handoffs, and are not compared.
 
 Simulated: 60 nodes in 6 cells, one queue, 2 s of pushes from all nodes, one seed. Median ms from a push's submission until as many pops are durable, and wakings for each item:
 
