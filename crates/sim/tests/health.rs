@@ -254,11 +254,9 @@ fn a_majority_serves_with_no_operator_after_one_death_and_one_restart() {
 
 #[test]
 fn an_emptied_node_catches_up_before_it_answers() {
-    harbor_known_bugs::expect_failure(90, "answered before it had caught up", || {
-        let mut story = with_long_logs(1);
-        story.wipe(NodeId(2));
-        story.start(NodeId(2));
-        assert_eq!(story.read_on(NodeId(2), "crate7"), 1);
-        assert!(story.is_caught_up(NodeId(2)), "it answered before it had caught up");
-    });
+    let mut story = with_long_logs(1);
+    story.wipe(NodeId(2));
+    story.start(NodeId(2));
+    assert_eq!(story.read_on(NodeId(2), "crate7"), 1);
+    assert!(story.is_caught_up(NodeId(2)), "it answered before it had caught up");
 }

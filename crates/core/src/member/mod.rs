@@ -98,6 +98,16 @@ pub(crate) struct LocalMember {
     last_check: Option<Time>,
 }
 
+/// What the rest of the node tells its member.
+#[derive(Clone, Copy)]
+pub(crate) struct NodeHealth {
+    /// It has lately heard a leader.
+    pub is_led: bool,
+    /// Until it has, transactions and scans wait.
+    pub has_caught_up: bool,
+    pub disk_hangs: bool,
+}
+
 impl LocalMember {
     pub fn submit(
         &mut self,
@@ -262,8 +272,9 @@ impl LocalMember {
         }
     }
 
-    /// Returns when it next needs a call. `is_led`: this node has lately heard a leader.
-    pub fn tick(&mut self, cx: &mut Context, is_led: bool) -> Time {
+    /// Returns when it next needs a call.
+    pub fn tick(&mut self, cx: &mut Context, node: NodeHealth) -> Time {
+        self.places.is_open = node.has_caught_up;
         while let Some(&(_, id)) = self.sleepers.first().filter(|(due, _)| *due <= cx.now) {
             self.sleepers.pop_first();
             self.wake(cx, id);
@@ -273,7 +284,7 @@ impl LocalMember {
         }
         let alarm = if self.suspended.is_empty() { Time::NEVER } else { self.wake_those_due(cx) };
         let ping = self.heartbeat.tick(cx, !self.suspended.is_empty());
-        let check_timeouts = self.check_timeouts(cx, is_led);
+        let check_timeouts = self.check_timeouts(cx, node);
         while let Some((id, bounds, place)) = self.places.next(cx) {
             self.open(cx, id, bounds, place);
         }
@@ -287,7 +298,7 @@ impl LocalMember {
         if self.lease.has_run_out() {
             self.scans.give_up(cx);
         }
-        self.scans.follow(cx, self.session.id());
+        self.scans.follow(cx, self.session.id().filter(|_| node.has_caught_up));
         wake
     }
 
@@ -299,9 +310,9 @@ impl LocalMember {
 
     /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake
     /// anyway.
-    fn check_timeouts(&mut self, cx: &mut Context, is_led: bool) -> Time {
+    fn check_timeouts(&mut self, cx: &mut Context, node: NodeHealth) -> Time {
         // Those that sleep expect no commit. But if the leader or the hub is not heard, the node may be cut off.
-        let may_sleep = is_led && !self.heartbeat.is_missed() || self.suspended.is_empty();
+        let may_sleep = node.is_led && !self.heartbeat.is_missed() || self.suspended.is_empty();
         if self.places.is_idle() && may_sleep && !self.scans.is_waiting() && !self.lease.has_run_out() {
             self.last_check = None;
             self.lease.note_progress();
@@ -322,8 +333,10 @@ impl LocalMember {
         self.expire_offers(cx);
         self.time_bodies(cx);
         self.stop_slow_borrowers(cx);
-        if !cx.planted(Bug::NeverGiveUp) && self.lease.wait(elapsed, cx.settings.timing.give_up_after) {
-            self.test_cluster(cx, is_led);
+        // A node catches up while the cluster commits, unless its own disk hangs.
+        let may_answer = node.has_caught_up || !node.disk_hangs;
+        if !cx.planted(Bug::NeverGiveUp) && self.lease.wait(elapsed, cx.settings.timing.give_up_after) && may_answer {
+            self.test_cluster(cx, node.is_led);
         }
         if self.lease.has_run_out() {
             // Each gets the whole time: it may have been submitted just as the fault ended.
@@ -538,7 +551,7 @@ fn answer(cx: &mut Context, id: TxnId, result: Result<(), Failure>, trace: Trace
 /// Read-only inspection.
 impl LocalMember {
     pub fn is_serving(&self) -> bool {
-        self.session.stage() == SessionStage::Serving && !self.lease.has_run_out()
+        self.places.is_open && self.session.stage() == SessionStage::Serving && !self.lease.has_run_out()
     }
 
     /// Including those that wait for room.

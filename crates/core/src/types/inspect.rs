@@ -60,8 +60,8 @@ impl Counters {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub id: NodeId,
-    /// Whether it is attached to a hub in a live view, and has lately heard of a working majority. It can then run
-    /// transactions.
+    /// Whether it has caught up since its start, is attached to a hub in a live view, and has lately heard of a working
+    /// majority. It can then run transactions.
     pub serving: bool,
     pub open_txns: usize,
     /// Those that wait for a change. They do not count as open.

@@ -118,6 +118,7 @@ impl Control {
     ) {
         self.check_self(cx, store);
         match message {
+            _ if self.leader.is_none() && self.is_electoral(from, &message) && self.joining.abstains(cx) => {}
             ControlMessage::Raft(message, address) if message.from.node() == from => {
                 if let Some(candidate) = address.filter(|candidate| candidate.id == from) {
                     self.remember(&candidate);
@@ -179,6 +180,16 @@ impl Control {
             }
         }
         self.follow_raft(cx);
+    }
+
+    /// Whether it asks this node to vote or to stand, and may be ignored.
+    fn is_electoral(&self, from: NodeId, message: &ControlMessage) -> bool {
+        match message {
+            ControlMessage::Raft(message, _) => matches!(message.kind, RaftKind::PreVote | RaftKind::Vote),
+            // A leader that has been removed opens no view. If all who stay are behind, one of them must take over.
+            ControlMessage::TakeOver { .. } => self.state().is_member(from),
+            _ => matches!(message, ControlMessage::Nominate),
+        }
     }
 
     fn hear_of_load(&mut self, cx: &mut ControlContext, from: NodeId, sender: Incarnation) {
@@ -364,8 +375,10 @@ impl Control {
         self.pump(cx, store);
         let (retiring, condition) = (self.joining.retiring, self.joining.condition);
         let is_reluctant = retiring || self.disk_hangs();
+        let abstains = self.joining.abstains(cx);
         let mut wake = match (self.joining.group(), &mut self.leader) {
             (Some(group), Some((_, leader))) => leader.tick(cx, group, store, retiring, condition),
+            (Some(_), None) if abstains => cx.now + cx.timeouts.fast_heartbeat,
             (Some(group), None) => self.follower.tick(cx, group, store, is_reluctant),
             (None, _) => cx.now + cx.timeouts.slow_heartbeat,
         };

@@ -263,10 +263,21 @@ impl Views {
     pub fn note_log(&mut self, log: LogCondition) -> bool {
         let has_changed = self.control.self_check.note(self.clock.last_read(), log);
         let may_work_again = has_changed && !self.control.joining.condition.can_work();
-        if may_work_again {
+        let is_news = may_work_again || log.is_caught_up && !self.has_caught_up();
+        self.control.joining.has_caught_up |= log.is_caught_up;
+        if is_news {
             self.quiet_until = Time(0);
         }
-        may_work_again
+        is_news
+    }
+
+    /// Whether this process has ever been caught up.
+    pub fn has_caught_up(&self) -> bool {
+        self.control.joining.has_caught_up
+    }
+
+    pub fn disk_hangs(&self) -> bool {
+        self.control.disk_hangs()
     }
 
     /// Whether a leader with a working majority was heard, no longer ago than an election takes.

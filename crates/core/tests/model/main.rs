@@ -2,9 +2,11 @@
 //! recovery point and rewound disks. Each rule is then weakened, and the checker must find what that loses.
 
 mod cluster;
+mod elections;
 mod growth;
 
 use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
+use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
 use growth::{Growth, ONE_CLUSTER, STARTS_WITHOUT_JOINER};
 use harbor_core::quorum::{has_heard_enough, largest_minority, may_hide_growth, write_quorum};
 use stateright::{Checker, HasDiscoveries, Model};
@@ -167,5 +169,34 @@ fn each_rule_of_founding_is_needed() {
             growth.checker().finish_when(HasDiscoveries::AnyOf([ONE_CLUSTER].into())).spawn_bfs().join();
         let path = checker.discovery(ONE_CLUSTER).expect("the weakened rule went unnoticed");
         println!("{:?}", path.into_actions());
+    }
+}
+
+const ELECTIONS: Elections =
+    Elections { members: 3, abstains: true, cold_start_votes: true, empty_abstains: true, copies_count: true };
+
+#[test]
+fn no_member_votes_before_it_has_caught_up_and_yet_the_cluster_mends() {
+    for members in 1..=6 {
+        let checker = Elections { members, ..ELECTIONS }.checker().spawn_bfs().join();
+        println!("{members} members: {} states", checker.unique_state_count());
+        for property in [NO_EARLY_VOTE, NO_EMPTY_VOTE, ALL_SERVE, SOUND_MAJORITY_SERVES] {
+            checker.assert_no_discovery(property);
+        }
+        // The price: of six, two are down and a third is behind. That is one more than may fail.
+        assert_eq!(checker.discovery(NO_LONGER_WAIT).is_some(), members == 6, "{:?}", checker.discovery(NO_LONGER_WAIT));
+    }
+}
+
+#[test]
+fn each_rule_of_elections_is_needed_and_none_can_be_stricter() {
+    for (property, elections) in [
+        (NO_EARLY_VOTE, Elections { abstains: false, ..ELECTIONS }),
+        (NO_EMPTY_VOTE, Elections { empty_abstains: false, ..ELECTIONS }),
+        (ALL_SERVE, Elections { cold_start_votes: false, ..ELECTIONS }),
+        (ALL_SERVE, Elections { copies_count: false, ..ELECTIONS }),
+    ] {
+        let path = elections.checker().spawn_bfs().join().discovery(property);
+        println!("{:?}", path.expect("the changed rule went unnoticed").into_actions());
     }
 }

@@ -102,6 +102,9 @@ impl Harbor {
         }
         match self.runtime().status() {
             status if status.serving => Ok(()),
+            status if status.views.live && status.views.leader.is_some() && !status.log.caught_up => {
+                Err(Error::NotServing("this node is still catching up".into()))
+            }
             status => Err(status
                 .views
                 .trouble

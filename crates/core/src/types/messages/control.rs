@@ -224,7 +224,7 @@ pub(crate) struct Roster {
 pub(crate) struct Presence {
     pub member: Member,
     pub incarnation: Incarnation,
-    /// The voter id that it has, or would take.
+    /// The voter id that it has, or would take. The vacant one, if it abstains.
     pub voter_id: VoterId,
     pub position: Position,
     /// The greatest group number that it has confirmed. That group may exist on a missing member alone.

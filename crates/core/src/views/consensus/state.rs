@@ -311,6 +311,12 @@ impl ClusterState {
         }
     }
 
+    /// Whether the group lacks a member that is not written off.
+    pub fn starts_without_one(&self) -> bool {
+        let is_missing = |&id: &VoterId| id == VoterId::vacant(id.node()) && !self.written_off.contains(&id.node());
+        self.voter_config.voters.iter().any(is_missing)
+    }
+
     pub fn is_valid(&self) -> bool {
         let sorted = |members: &[Member]| members.is_sorted_by(|a, b| a.id < b.id);
         !self.members_before.is_empty()

@@ -279,6 +279,8 @@ impl Leader {
         let (&successor, _) = self.detector.peers.iter().filter(fit).max_by_key(|&(&node, peer)| {
             let is_quick = self.detector.is_among_most(peer, cx.timeouts);
             (
+                // Such a node most likely abstains.
+                peer.condition != Some(Condition::CatchingUp),
                 connectivity.placing(node),
                 connectivity.allows(node),
                 is_quick,

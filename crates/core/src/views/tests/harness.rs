@@ -16,7 +16,7 @@ use crate::types::settings::Settings;
 use crate::types::view::View;
 use crate::types::{Effect, Epoch, Incarnation, NodeId, Time, ViewId};
 use crate::views::joining::{OUTGROWN, REPLACED};
-use crate::views::{ViewEvent, Views};
+use crate::views::{LogCondition, ViewEvent, Views};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -312,8 +312,12 @@ impl Cluster {
             if self.garbling == 0.0 {
                 self.check(node, &process, &event);
             }
-            if let ViewEvent::Entered(view) = event {
-                process.enter(view);
+            match event {
+                ViewEvent::Entered(view) => process.enter(view),
+                // There is no data here, so a live view is all that it takes.
+                ViewEvent::Live(_) => {
+                    process.views.note_log(LogCondition { is_caught_up: true, ..LogCondition::default() });
+                }
             }
         };
         // As a role holder would that misses another.

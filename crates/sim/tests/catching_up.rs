@@ -1,0 +1,123 @@
+//! A node that comes back with an old or empty disk catches up before it votes or answers.
+
+use harbor_core::client::Failure;
+use harbor_core::scan::Scan;
+use harbor_core::{Format, MessageKind, NodeId};
+use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, reader, txn};
+use std::time::Duration;
+
+/// A node with no role is back, and lacks a write. Its hub's fragments are held, so it cannot catch up.
+fn with_one_behind(setup: Setup, is_empty: bool) -> (Story, NodeId) {
+    let mut story = Story::with(setup);
+    let (hub, leader) = (story.view().root, story.leader().unwrap());
+    let node = story.nodes().into_iter().rfind(|node| ![hub, leader].contains(node)).unwrap();
+    let disk = if is_empty { Default::default() } else { story.save_disk(node) };
+    story.commit(hub, txn().set("berth", 7));
+    story.rewind(node, disk);
+    story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(100))));
+    story.start(node);
+    story.run_until("it is admitted", |story| story.node(node).unwrap().status().views.live);
+    story.hold_from(hub, node, MessageKind::Store);
+    story.set_disk_trouble(node, None);
+    story.run_for(ms(500));
+    assert!(!story.is_caught_up(node));
+    (story, node)
+}
+
+fn in_each_case(nodes: usize, test: impl Fn(Story, NodeId)) {
+    for format in [Format::SHORT_CHECKPOINTS, Format::NEWEST] {
+        for is_empty in [true, false] {
+            let setup = Setup::new(nodes).with(|settings| settings.newest_format = format);
+            let (story, node) = with_one_behind(setup, is_empty);
+            test(story, node);
+        }
+    }
+}
+
+/// It stays with the majority, and catching up takes far longer than the lease.
+#[test]
+fn it_neither_answers_nor_refuses_until_it_has_caught_up() {
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = 8 << 10));
+    let (hub, node) = story.hub_and_member();
+    let old = story.save_disk(node);
+    (0..600).for_each(|n| _ = story.commit(hub, txn().set(&format!("crate{n}"), 1).padded_to(4000)));
+    story.rewind(node, old);
+    story.nodes().into_iter().for_each(|id| story.set_disk_trouble(id, Some(DiskTrouble::Slow(ms(40)))));
+    story.start(node);
+    let start = story.now();
+    let tickets = [txn().add("berth", 1), reader().read("crate7")].map(|txn| story.submit(node, txn));
+    let scan = story.scan(node, Scan::Snapshot, 10);
+    story.run_until("it has caught up", |story| {
+        let has_answered = tickets.iter().any(|&ticket| story.outcome(ticket).is_some());
+        assert!(story.is_caught_up(node) || !has_answered && !story.is_serving(node), "it has answered");
+        story.is_caught_up(node)
+    });
+    assert!(story.now() - start > ms(10_000), "it took only {:?}", story.now() - start);
+    assert!(story.take_page(node, scan).is_none());
+    tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    story.run_for(ms(1000));
+    assert!(story.take_page(node, scan).unwrap().is_ok());
+}
+
+#[test]
+fn it_gives_up_if_it_is_cut_off_or_its_disk_hangs() {
+    for is_cut_off in [true, false] {
+        let (mut story, node) = with_one_behind(Setup::new(3), true);
+        match is_cut_off {
+            true => _ = story.isolate(&[node]),
+            false => story.set_disk_trouble(node, Some(DiskTrouble::Slow(Duration::from_hours(1)))),
+        }
+        let hub = story.view().root;
+        story.release(hub, node);
+        let booking = story.submit(node, txn().add("berth", 1));
+        assert_eq!(story.wait_for(booking).outcome, Outcome::Failed(Failure::Unavailable));
+    }
+}
+
+/// What it stores must count meanwhile. Otherwise no checkpoint could become durable, and it would never catch up.
+#[test]
+fn it_has_no_vote_until_it_has_caught_up_from_a_bare_majority() {
+    in_each_case(3, |mut story, node| {
+        let leader = story.leader().unwrap();
+        story.kill(leader);
+        assert!(!story.happens_within(ms(1200), |story| story.leader().is_some()), "it has voted");
+        story.heal();
+        story.run_until("there is a leader", |story| story.leader().is_some());
+        assert!(story.is_caught_up(node));
+        story.expect("berth", 7);
+    });
+}
+
+#[test]
+fn a_sound_majority_elects_a_leader_without_it() {
+    in_each_case(5, |mut story, node| {
+        let leader = story.leader().unwrap();
+        story.kill(leader);
+        assert!(story.happens_within(ms(1200), |story| story.leader().is_some()));
+        assert!(story.leader() != Some(node) && !story.is_caught_up(node));
+    });
+}
+
+#[test]
+fn a_leader_that_stops_hands_over_to_a_node_that_may_stand() {
+    let (mut story, node) = with_one_behind(Setup::new(3), true);
+    let leader = story.leader();
+    story.command(leader.unwrap(), harbor_core::views::Command::StepDown);
+    story.run_until("another leads", |story| story.leader().is_some() && story.leader() != leader);
+    assert!(story.leader() != Some(node) && !story.is_caught_up(node));
+}
+
+/// Node 0 coordinates, and would be the first to stand.
+#[test]
+fn an_empty_disk_has_no_vote_in_a_cold_start_unless_a_member_is_missing() {
+    for (nodes, started) in [(3, 3), (4, 4), (4, 3)] {
+        let mut story = Story::new(nodes);
+        story.commit(NodeId(0), txn().set("berth", 7));
+        story.nodes().into_iter().for_each(|node| story.cut_power(node));
+        story.wipe(NodeId(0));
+        (0..started).for_each(|node| story.start(NodeId(node)));
+        story.run_until("there is a leader", |story| story.leader().is_some());
+        assert_eq!(story.leader() == Some(NodeId(0)), usize::from(started) < nodes);
+        story.expect("berth", 7);
+    }
+}

@@ -1,0 +1,46 @@
+# Catching up before voting or answering
+
+**Decision.** A node that has come back votes in no election, stands in none, and answers no client, until it has [caught up](../docs/glossary.md).
+It cannot tell whether its disk is old, so this holds after every start. The rule is the node's own, and needs no new message. So it holds in every format.
+
+## The problem
+The customer's rule is that a node with an old or empty disk "catches up before it votes or answers". We had read that as: it has Raft's whole log before it votes, and never answers from its own disk.
+That is [safe](views.md#why-it-is-safe), but it is not the rule. A node voted and answered while `harbor status` called it `catching-up`.
+
+## Answers
+The node has no places for transactions until it has caught up, and sends no scan. Its callers wait as they do on a full node, and a deadline ends the wait.
+It attaches to its hub all the same, and tests the cluster with empty records. So its lease is renewed for as long as the cluster commits, which is what catches it up.
+If it is cut off, or its own disk hangs, it gives up after the usual 8 seconds.
+
+A node reads its log back before it counts as caught up. That used to be paced, and now goes as fast as one read at a time allows.
+Damage that is found later takes away neither the vote nor the answers: that node has not come back, and what it remembers is true.
+
+## Votes
+| | |
+|---|---|
+| Make it a learner, and promote it later | Promotion is an entry, and needs a majority. Of three, let one be a learner and another die: the learner catches up, and two sound nodes wait for ever. It also needs a new format |
+| **It keeps its voter id, and abstains** | It votes again the moment that it has caught up, with nobody's leave |
+
+To a cold start it shows the vacant voter id. So if every member runs and too few may vote, they start cold at once.
+
+## Where the letter ends
+A node that lacks an epoch catches up when a checkpoint has made that epoch needless. That takes a live view, and a view takes a leader. So three things cannot wait.
+
+- **The first election of a cold start.** Nobody has caught up, since nobody can tell a sound disk from an old one before a recovery. If none voted, a power cut would be for ever.
+  By then each has been given the most advanced Raft log of [all members](cold-start.md). An empty disk *can* be told, and abstains, unless an even cluster starts without one member and needs it.
+  The leave ends when the view is live. A forced start has it too.
+- **A leader that has been removed** hands over to a member that stays, and no view opens until it has. If all of those are behind, one of them stands. The others still abstain.
+- **What it stores counts,** both Raft's entries and new fragments. It does hold them, and storing a checkpoint is how it catches up. If they did not count, nobody could catch up after a cold start, or beside a bare majority.
+
+The first process under a node's id has forgotten nothing, and votes from its admission on.
+
+## What it costs
+- After a start, a node's clients wait until it has read its log back. If it lacks an epoch that it may have acknowledged, as it often does after a crash under load, they wait for a checkpoint of all the data too. `/ready` always did.
+- A node of a cluster of one waits for that reading as well, so `Harbor::open` takes longer with a long log.
+- If more than f members are down or behind, no leader is elected until enough have caught up. In an odd cluster no recovery could have ended then anyway.
+  In an even one of six or more it could, if they were exactly half, and two or more were down. That cluster now waits for them, or for a write-off.
+
+## How we know
+`crates/core/tests/model/elections.rs` has every state of one to six members that stop, restart, lose disks, elect and catch up. No early vote is counted. A cluster mends if all run, or if a majority is sound.
+It finds the wait of six members, and no other. With no leave for a cold start, or if copies do not count, it finds a cluster that never serves again.
+`crates/sim/tests/catching_up.rs` has the stories.
