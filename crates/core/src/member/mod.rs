@@ -335,7 +335,10 @@ impl LocalMember {
         self.stop_slow_borrowers(cx);
         // A node catches up while the cluster commits, unless its own disk hangs.
         let may_answer = node.has_caught_up || !node.disk_hangs;
-        if !cx.planted(Bug::NeverGiveUp) && self.lease.wait(elapsed, cx.settings.timing.give_up_after) && may_answer {
+        if !cx.planted(Bug::NeverGiveUp)
+            && self.lease.wait(elapsed, cx.settings.timing.give_up_after)
+            && may_answer
+        {
             self.test_cluster(cx, node.is_led);
         }
         if self.lease.has_run_out() {

@@ -68,7 +68,13 @@ impl Model for Elections {
 
     fn init_states(&self) -> Vec<State> {
         let members = std::array::from_fn(|id| if id < self.members { Member::Sound } else { Member::Down });
-        vec![State { members, is_led: true, is_live: true, voted_early: false, empty_voted_needlessly: false }]
+        vec![State {
+            members,
+            is_led: true,
+            is_live: true,
+            voted_early: false,
+            empty_voted_needlessly: false,
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -93,7 +99,9 @@ impl Model for Elections {
                 next.is_led = true;
                 next.voted_early |= !self.is_majority(state.count(&EXCUSED));
             }
-            Step::Readmit => change(&|member| if OUTSIDE.contains(&member) { Member::Behind } else { member }),
+            Step::Readmit => {
+                change(&|member| if OUTSIDE.contains(&member) { Member::Behind } else { member })
+            }
             Step::Recover => {
                 change(&|member| if EXCUSED[1..].contains(&member) { Member::Behind } else { member });
                 next.is_live = true;
@@ -121,7 +129,9 @@ impl Model for Elections {
         vec![
             Property::always(NO_EARLY_VOTE, |_, state: &State| !state.voted_early),
             Property::always(NO_EMPTY_VOTE, |_, state: &State| !state.empty_voted_needlessly),
-            Property::always(ALL_SERVE, |model: &Elections, state| model.missing(state) > 0 || model.mends(state)),
+            Property::always(ALL_SERVE, |model: &Elections, state| {
+                model.missing(state) > 0 || model.mends(state)
+            }),
             Property::always(SOUND_MAJORITY_SERVES, |model: &Elections, state: &State| {
                 !model.is_majority(state.count(&[Member::Sound])) || model.mends(state)
             }),
@@ -140,11 +150,13 @@ const JOINED: [Member; 4] = [Member::Sound, Member::Founding, Member::FoundingEm
 impl Elections {
     /// What the members do by themselves.
     fn mending_steps(&self, state: &State, steps: &mut Vec<Step>) {
-        let (missing, joined, sound) = (self.missing(state), state.count(&JOINED), state.count(&[Member::Sound]));
+        let (missing, joined, sound) =
+            (self.missing(state), state.count(&JOINED), state.count(&[Member::Sound]));
         let voters = if self.abstains { state.count(&EXCUSED) } else { joined };
         let may_store = self.is_majority(if self.copies_count { joined } else { state.count(&EXCUSED) });
         let may_recover = has_heard_enough(self.members, self.members - joined, joined - sound);
-        let may_start = missing <= largest_minority(self.members) && has_heard_enough(self.members, missing, self.members);
+        let may_start = missing <= largest_minority(self.members)
+            && has_heard_enough(self.members, missing, self.members);
         let behind = state.members.iter().position(|&member| member == Member::Behind);
         steps.extend(behind.filter(|_| state.is_live && may_store).map(Step::CatchUp));
         steps.extend((!state.is_led && self.is_majority(voters)).then_some(Step::Elect));

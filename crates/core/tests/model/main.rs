@@ -172,8 +172,13 @@ fn each_rule_of_founding_is_needed() {
     }
 }
 
-const ELECTIONS: Elections =
-    Elections { members: 3, abstains: true, cold_start_votes: true, empty_abstains: true, copies_count: true };
+const ELECTIONS: Elections = Elections {
+    members: 3,
+    abstains: true,
+    cold_start_votes: true,
+    empty_abstains: true,
+    copies_count: true,
+};
 
 #[test]
 fn no_member_votes_before_it_has_caught_up_and_yet_the_cluster_mends() {
@@ -184,7 +189,12 @@ fn no_member_votes_before_it_has_caught_up_and_yet_the_cluster_mends() {
             checker.assert_no_discovery(property);
         }
         // The price: of six, two are down and a third is behind. That is one more than may fail.
-        assert_eq!(checker.discovery(NO_LONGER_WAIT).is_some(), members == 6, "{:?}", checker.discovery(NO_LONGER_WAIT));
+        assert_eq!(
+            checker.discovery(NO_LONGER_WAIT).is_some(),
+            members == 6,
+            "{:?}",
+            checker.discovery(NO_LONGER_WAIT)
+        );
     }
 }
 

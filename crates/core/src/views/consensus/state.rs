@@ -313,7 +313,8 @@ impl ClusterState {
 
     /// Whether the group lacks a member that is not written off.
     pub fn starts_without_one(&self) -> bool {
-        let is_missing = |&id: &VoterId| id == VoterId::vacant(id.node()) && !self.written_off.contains(&id.node());
+        let is_missing =
+            |&id: &VoterId| id == VoterId::vacant(id.node()) && !self.written_off.contains(&id.node());
         self.voter_config.voters.iter().any(is_missing)
     }
 
