@@ -291,6 +291,11 @@ impl Txn {
         Txn { discovers_from: self.discovers_from.or(Some(self.steps.len())), ..self }
     }
 
+    /// A slow turn is taken from it though it declares its objects, as from a Redis client's `WATCH`.
+    pub fn revocable(self) -> Txn {
+        Txn { reads: Reads::Revocable, ..self }
+    }
+
     /// Sets a deadline.
     pub fn deadline_in(self, span: Duration) -> Txn {
         Txn { within: Some(span), ..self }

@@ -236,7 +236,7 @@ fn a_member_that_turns_slow_in_a_long_wait_queue_is_answered_by_its_deadline() {
     let mut story = Story::with(Setup::new(9).spread(3, 1));
     let [member, holder, ..] = story.plain_members()[..] else { panic!("nine nodes have plain members") };
     // A long body loses two runs. Its third has a turn that is not taken away.
-    story.submit(holder, txn().add("berth", 1).work(ms(4900)));
+    story.submit(holder, txn().add("berth", 1).work(ms(4900)).revocable());
     for _ in 0..2 {
         story.run_for(ms(2000));
         story.submit(member, txn().add("berth", 1));

@@ -1,9 +1,9 @@
 //! Bodies and the few threads that they share.
 
 use harbor_core::NodeId;
-use harbor_core::Rare;
+use harbor_core::{MessageKind, Rare};
 use harbor_core::client::{Failure, MAX_RETRIES};
-use harbor_sim::{Outcome, Setup, Story, ms, txn};
+use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
 
 const STARTS_OVER: Rare = Rare::BodyHeldUpOnThreadStartsOver;
 
@@ -131,11 +131,72 @@ fn runs_that_are_suspended_on_a_stuck_thread_do_not_each_hold_up_their_object() 
 
 #[test]
 fn a_slow_body_that_keeps_to_its_declared_objects_is_not_run_again() {
-    harbor_known_bugs::expect_failure(72, "it was run again", || {
         let (mut story, member, other) = with_threads(32);
         let slow = story.submit(member, txn().add("berth", 1).work(ms(300)));
         story.run_for(ms(100));
         story.commit(other, txn().add("berth", 1));
         assert_eq!(story.expect_commit(slow).runs, 1, "it was run again");
-    });
+}
+
+#[test]
+fn a_declared_body_keeps_its_objects_for_its_whole_time_limit() {
+    let slow = || txn().add("berth", 1).work(ms(4900));
+    let (mut story, member, other) = with_threads(32);
+    let mut runs_once = |before: &[(NodeId, Txn)], body: Txn, meanwhile: Option<Txn>| {
+        before.iter().for_each(|(node, txn)| _ = story.commit(*node, txn.clone()));
+        let slow = story.submit(member, body);
+        story.run_for(ms(50));
+        meanwhile.into_iter().for_each(|txn| _ = story.commit(other, txn));
+        story.run_for(ms(50));
+        story.commit(other, txn().add("berth", 1));
+        let ended = story.expect_commit(slow);
+        assert_eq!((ended.runs - ended.waits, ended.trace.retries), (1, 0));
+    };
+    runs_once(&[], slow(), None);
+    // On what its member has cached, after a confirmation, and after a wait.
+    runs_once(&[(member, txn().add("berth", 1)), (member, txn().add("berth", 1))], slow(), None);
+    runs_once(&[], txn().add("berth", 1).reveal("berth").work(ms(4900)), None);
+    runs_once(&[], txn().take("berth 2").add("berth", 1).work(ms(4900)), Some(txn().add("berth 2", 1)));
+}
+
+#[test]
+fn a_declared_body_that_waits_for_a_thread_lets_others_in_and_runs_once() {
+    for commits_before in [0, 2] {
+        let (mut story, member, other) = with_threads(1);
+        (0..commits_before).for_each(|_| _ = story.commit(member, txn().add("berth", 1)));
+        story.submit(member, txn().work(ms(3000)));
+        let queued = story.submit(member, txn().add("berth", 1));
+        story.run_for(ms(10));
+        let rival = story.commit(other, txn().add("berth", 1));
+        assert!(rival.ended_at - rival.submitted_at < ms(500));
+        assert_eq!(story.expect_commit(queued).runs, 1);
+    }
+}
+
+#[test]
+fn a_declared_body_is_not_fed_by_a_turn_that_is_revoked_as_it_ends() {
+    let (mut story, member, hub) = with_threads(32);
+    story.hold_from(hub, member, MessageKind::Revoked);
+    let slow = story.submit(member, txn().add("berth", 1).work(ms(260)).revocable());
+    story.run_for(ms(20));
+    let next = story.submit(member, txn().add("berth", 1));
+    story.run_for(ms(260));
+    story.release(hub, member);
+    assert_eq!(story.expect_commit(next).runs, 1);
+    story.expect_commit(slow);
+    story.expect("berth", 2);
+}
+
+#[test]
+fn a_declared_body_keeps_nothing_on_a_paused_node_or_past_its_time_limit() {
+    for (pauses, most) in [(true, ms(500)), (false, ms(5500))] {
+        let (mut story, member, other) = with_threads(32);
+        story.submit(member, txn().add("berth", 1).work(ms(50_000)));
+        story.run_for(ms(10));
+        if pauses {
+            story.pause(member);
+        }
+        let rival = story.commit(other, txn().add("berth", 1));
+        assert!(rival.ended_at - rival.submitted_at < most);
+    }
 }

@@ -59,7 +59,7 @@ fn trap_6_one_record_is_refused_and_the_next_accepted_and_then_the_view_changes(
     let mut story = Story::with(port());
     let (hub, [alice]) = cell(&story, 0);
     // Alice never hears that her slow turn was revoked, nor what became of either record.
-    let slow = story.submit(alice, txn().add("berth", 1).work(ms(260)));
+    let slow = story.submit(alice, txn().add("berth", 1).work(ms(260)).revocable());
     story.run_until("the hub is about to revoke", |story| {
         story.node(hub).unwrap().sighting(named("berth")).wait_queue.iter().any(|turn| turn.waited > ms(190))
     });
@@ -151,7 +151,7 @@ fn a_slow_body_that_was_handed_its_object_has_its_turn_revoked_like_any_other() 
     let (_, [alice, bob, carol]) = cell(&story, 0);
     story.submit(alice, txn().add("berth", 1).work(ms(30)));
     story.run_for(ms(15));
-    let slow = story.submit(bob, txn().add("berth", 10).work(ms(900)));
+    let slow = story.submit(bob, txn().add("berth", 10).work(ms(900)).revocable());
     story.run_until("alice has handed off the berth", |story| story.counters().handoffs > 0);
     assert_eq!(story.commit(carol, txn().add("berth", 100)).body.saw("berth"), 1);
     assert!(story.outcome(slow).is_none() && story.counters().revocations > 0);
@@ -194,7 +194,7 @@ fn trap_9_a_skipped_turn_still_gathers_its_objects_and_their_copies() {
 fn trap_12_a_members_slow_bodies_do_not_cost_its_fast_ones_their_turns() {
     let mut story = Story::with(port());
     let (_, [alice]) = cell(&story, 0);
-    let slow = story.submit(alice, txn().add("plan", 1).work(ms(1500)));
+    let slow = story.submit(alice, txn().add("plan", 1).work(ms(1500)).revocable());
     while story.outcome(slow).is_none() {
         assert_eq!(
             story.commit(alice, txn().add("crane", 1).add(&format!("{:?}", story.now()), 1)).trace.retries,
@@ -211,7 +211,7 @@ fn trap_12_a_members_slow_bodies_do_not_cost_its_fast_ones_their_turns() {
 fn a_slow_body_gets_longer_turns_until_it_fits() {
     let mut story = Story::with(port());
     let ((_, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 3));
-    let slow = story.submit(alice, txn().add("berth", 1000).work(ms(1500)));
+    let slow = story.submit(alice, txn().add("berth", 1000).work(ms(1500)).revocable());
     let mut quick = 0;
     while story.outcome(slow).is_none() {
         story.commit(bob, txn().add("berth", 1));
@@ -245,7 +245,7 @@ fn trap_17_a_revoked_turns_record_is_refused_though_nobody_has_written_since() {
     let mut story = Story::with(port());
     let (hub, [alice]) = cell(&story, 0);
     story.hold_from(hub, alice, MessageKind::Revoked);
-    let slow = story.submit(alice, txn().add("berth", 1).work(ms(260)));
+    let slow = story.submit(alice, txn().add("berth", 1).work(ms(260)).revocable());
     story.run_until("the record has come", |story| story.reached(Rare::VoidTurnReportComesLate) == 1);
     story.release(hub, alice);
     story.expect_commit(slow);
@@ -286,7 +286,7 @@ fn a_late_revocation_does_not_void_a_record_made_on_cached_objects() {
     // Another body has borrowed the tariff, so this one asks for a turn. It overruns that, finds that it
     // needs the stack too, and commits on what Alice caches while the revocation is still on its way.
     story.submit(alice, txn().read("tariff").work(ms(10)));
-    let slow = story.submit(alice, txn().read("tariff").work(ms(260)).discover().add("stack", 100));
+    let slow = story.submit(alice, txn().read("tariff").work(ms(260)).discover().add("stack", 100).revocable());
     story.hold_from(hub, alice, MessageKind::Revoked);
     story.run_until("the revocation is on its way", |story| story.is_holding(hub, alice));
     let local_commits = story.counters().local_commits;
@@ -303,7 +303,7 @@ fn a_body_that_keeps_confirming_loses_its_turn_like_any_slow_one() {
     let mut story = Story::new(5);
     let (hub, member) = story.hub_and_member();
     let polling = (0..1000).fold(txn().add("berth", 1), |txn, _| txn.reveal("berth").work(ms(1)));
-    let poller = story.submit(member, polling);
+    let poller = story.submit(member, polling.revocable());
     story.run_for(ms(20));
     let writer = story.commit(hub, txn().add("berth", 10));
     let waited = writer.ended_at - writer.submitted_at;

@@ -131,9 +131,7 @@ impl LocalMember {
         }
         let bounds =
             TimeBounds { submitted: cx.now, deadline: within.map_or(Time::NEVER, |span| cx.now + span) };
-        let only_reads = !declared.is_empty() && declared.iter().all(|want| want.mode == Mode::Read);
-        let takes_snapshot = only_reads && reads == Reads::Snapshot;
-        if let Some(place) = self.places.arrive(cx, id, bounds, declared, takes_snapshot) {
+        if let Some(place) = self.places.arrive(cx, id, bounds, declared, reads) {
             self.open(cx, id, bounds, place);
         }
         Ok(id)

@@ -21,7 +21,7 @@ impl LocalMember {
             // The body has not been called, so this is no retry.
             let txn = self.txn(id.txn);
             txn.abandon_run(cx);
-            txn.has_met_thread = true;
+            txn.threads_met = txn.threads_met.saturating_add(1);
             self.proceed(cx, id.txn);
             return false;
         }
@@ -59,7 +59,7 @@ impl LocalMember {
     pub(super) fn stand_aside_if_far_from_a_thread(&mut self, cx: &mut Context, id: TxnId) {
         let is_behind = self.threadless.first().is_some_and(|&oldest| oldest < id);
         let txn = self.txn(id);
-        let is_new = !txn.has_met_thread && txn.run.as_ref().is_some_and(|run| !run.has_begun);
+        let is_new = txn.threads_met == 0 && txn.run.as_ref().is_some_and(|run| !run.has_begun);
         if is_behind && is_new && !txn.uses_token && matches!(&txn.hold, Hold::Turn(turn) if turn.hot) {
             self.stand_aside(cx, id);
         }
@@ -77,7 +77,7 @@ impl LocalMember {
             }
             let remedy: fn(&mut LocalMember, &mut Context, TxnId) = match run.state {
                 RunState::Queued | RunState::Running if run.spent > limit => LocalMember::stop,
-                RunState::Queued if !run.has_begun && run.queued > limit => LocalMember::stand_aside,
+                RunState::Queued if !run.has_begun && run.queued > txn.patience_for_thread(cx) => LocalMember::stand_aside,
                 _ if txn.should_start_over(cx) => LocalMember::start_over,
                 _ => continue,
             };
@@ -93,7 +93,7 @@ impl LocalMember {
     }
 
     /// Every thread is taken, perhaps for ever. It asks again when one has come to it.
-    fn stand_aside(&mut self, cx: &mut Context, id: TxnId) {
+    pub(super) fn stand_aside(&mut self, cx: &mut Context, id: TxnId) {
         cx.reached(Rare::BodyWithNoThreadGivesUpObjects);
         self.let_go(cx, id);
         self.release_token(cx, id);
@@ -117,6 +117,18 @@ impl LocalMember {
 }
 
 impl Txn {
+    /// For how long it holds its objects while it waits for its first thread. Where the hub would not revoke the turn,
+    /// the member ends it as soon. The wait grows likewise, until it outlasts the bodies that have the threads.
+    fn patience_for_thread(&self, cx: &Context) -> Duration {
+        let timing = &cx.settings.timing;
+        let hurries = self.keeps_its_objects() && matches!(self.hold, Hold::Turn(_));
+        match self.threads_met {
+            0 if hurries => timing.turn_deadline,
+            1 if hurries => timing.turn_deadline * 5,
+            _ => timing.body_limit,
+        }
+    }
+
     /// Starting over early frees bodies that all turn out to be long, and that began on one thread. Doing so each
     /// time would send a long chain of discoveries to the priority token.
     fn should_start_over(&self, cx: &Context) -> bool {

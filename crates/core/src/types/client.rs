@@ -119,6 +119,8 @@ pub enum Reads {
     #[default]
     Snapshot,
     Locked,
+    /// It locks them too, but its body waits for a client. So its turn is as short as that of a body that has strayed.
+    Revocable,
 }
 
 pub type Wants = SmallVec<[Want; 8]>;

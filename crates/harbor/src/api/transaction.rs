@@ -101,6 +101,12 @@ impl<'a> Transaction<'a> {
         Transaction { reads: Reads::Locked, ..self }
     }
 
+    /// As [`Transaction::lock_reads`], for a body that waits for a client. If that is slow, it lets rivals in, and is run again.
+    #[doc(hidden)]
+    pub fn revocable(self) -> Self {
+        Transaction { reads: Reads::Revocable, ..self }
+    }
+
     /// Gives the transaction up if it still waits for objects, or for a change, by then. It fails with
     /// [`Failure::DeadlineMissed`](crate::Failure::DeadlineMissed), about a tenth of a second later at most, and has
     /// certainly changed nothing. The time that its body runs, or waits for the disks, is not cut short.

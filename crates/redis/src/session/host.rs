@@ -163,6 +163,7 @@ impl Host for Harbor {
         match reads {
             Reads::Snapshot => transaction.submit(body, done),
             Reads::Locked => transaction.lock_reads().submit(body, done),
+            Reads::Revocable => transaction.revocable().submit(body, done),
         }
     }
 

@@ -48,6 +48,8 @@ pub(crate) struct Quirks {
     pub shadowed: u32,
     pub has_no_deadline: bool,
     pub locks_reads: bool,
+    /// If it takes a turn.
+    pub is_revocable: bool,
     pub reads_shadows: bool,
     pub declares_shadows: bool,
     /// Depending on what it reads, it may return an error, and so write nothing.
@@ -93,6 +95,7 @@ impl Body for Job {
         match self {
             Job::Real(_, reads) => *reads,
             Job::Story(txn) => txn.reads(),
+            Job::Work(work) if work.quirks.is_revocable && self.takes_turn(work) => Reads::Revocable,
             Job::Work(work) if work.quirks.locks_reads => Reads::Locked,
             _ => Reads::Snapshot,
         }
@@ -156,6 +159,10 @@ impl Body for Job {
 }
 
 impl Job {
+    fn takes_turn(&self, work: &Work) -> bool {
+        work.quirks.locks_reads || self.declared().iter().any(|want| want.mode == Mode::Write)
+    }
+
     fn story(&self) -> Option<&Txn> {
         if let Job::Story(txn) = self { Some(txn) } else { None }
     }

@@ -27,6 +27,8 @@ pub(super) struct Traffic {
     sent: u64,
 }
 
+const TARDY: &str = "tardy";
+
 /// Whether most transactions of this seed's run are calls of procedures.
 pub fn has_procedures(seed: u64) -> bool {
     seed % 11 < 3
@@ -125,6 +127,7 @@ impl Traffic {
                 shadowed: self.shadowed,
                 has_no_deadline: !self.has_deadlines || self.rng.bool(),
                 locks_reads: self.sent.is_multiple_of(5),
+                is_revocable: self.workload.streams[usize::from(stream)].name == TARDY || self.sent.is_multiple_of(3),
                 reads_shadows: self.rng.one_in(3),
                 declares_shadows: !self.rng.one_in(4),
                 may_fail: self.rng.one_in(10),
@@ -152,7 +155,7 @@ fn tardy_stream(rng: &mut Rng, objects: u32, deadline: Duration) -> Stream {
     let own =
         Pick { share: 1.0, range: [0, objects], zipf: 1.5, affinity: Affinity::Node, ..Pick::default() };
     Stream {
-        name: "tardy".into(),
+        name: TARDY.into(),
         writes: [0, 1],
         reads: [1, 1],
         access: rng.pick(&[AccessKind::Declared, AccessKind::Discovered]),

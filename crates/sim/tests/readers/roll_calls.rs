@@ -116,6 +116,6 @@ fn a_cell_that_is_mostly_down_costs_readers_a_sync_until_it_is_back() {
 fn a_turn_that_was_confirmed_by_a_roll_call_has_a_deadline_again() {
     let mut story = Story::new(5);
     let (_, member) = story.hub_and_member();
-    story.commit(member, txn().read("berth").reveal("berth").work(ms(500)));
+    story.commit(member, txn().read("berth").reveal("berth").work(ms(500)).revocable());
     assert_eq!(story.reached(Rare::TurnRevoked), 1);
 }

@@ -215,7 +215,7 @@ impl TurnRequest {
     }
 }
 
-/// How long a turn may last. Each revocation earns the next.
+/// How long a turn may last. A body that keeps to its declared objects has the last. For others, each revocation earns the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Allowance {
     Short,
