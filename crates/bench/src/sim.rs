@@ -43,6 +43,9 @@ pub struct SimArgs {
     /// Skew the random faults to disks that hang, and logs that take long to load
     #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins", "waiting", "collections"])]
     hung_disks: bool,
+    /// In place of faults, have clients that keep coming, and check that none starves
+    #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins", "waiting", "collections", "hung_disks"])]
+    arrivals: bool,
     /// Also write the report here. Several seeds of a file give a list of reports
     #[arg(long, value_name = "OUT")]
     json: Option<PathBuf>,
@@ -140,6 +143,7 @@ fn run_random(args: &SimArgs) -> anyhow::Result<()> {
     let skew = match (args.long_partitions, args.stand_ins) {
         (true, _) => Skew::Partitions,
         (_, true) => Skew::StandIns,
+        _ if args.arrivals => Skew::Arrivals,
         _ if args.hung_disks => Skew::Disks,
         _ if args.waiting => Skew::Waiting,
         _ if args.collections => Skew::Collections,

@@ -11,6 +11,7 @@
 //! | No doubt and no refusal on a node that stays with the majority | each answer, in `judge.rs` |
 //! | A node that is cut off gives up in time | `isolated.rs` |
 //! | Once faults stop, all commits within `MAX_RETRIES` | a last wave of traffic, in `trial.rs` |
+//! | That holds while clients keep coming too: nobody starves | `arrivals/`, with [`Skew::Arrivals`] |
 //! | No frame, queue or epoch is over its limit | every step, in `world/bytes.rs` |
 //! | `OutOfMemory` at the memory limit, and only there | `memory.rs` |
 //! | Redis clients: all of the above as they see it, `WATCH`, and tokens | their own history, in `redis/` |
@@ -18,6 +19,7 @@
 //! | No wake-up is lost, and each item is taken once; what a waiter reads is current and durable | `waiting.rs`, with [`Skew::Waiting`] |
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |
 
+mod arrivals;
 mod chaos;
 pub(crate) mod dice;
 mod isolated;
@@ -40,6 +42,7 @@ pub use redis::{has_redis_clients, has_redis_collections};
 pub use traffic::has_procedures;
 
 use crate::Setup;
+use arrivals::Arrivals;
 use rayon::prelude::*;
 use serde::Serialize;
 use std::cell::{Cell, RefCell};
@@ -96,9 +99,14 @@ pub fn run(seed: u64, skew: Skew, adjust: impl FnOnce(&mut Setup)) -> Result<Pas
         // A trace ends with the panic's backtrace.
         QUIET.set(!setup.trace);
     };
-    let mut trial = None;
-    catch_panic(|| trial.insert(Trial::new(seed, skew, adjust)).run()).map_err(|(place, message)| {
-        let circumstances = trial.map_or("at the start".to_owned(), |trial| trial.describe());
+    let (mut trial, mut arrivals) = (None, None);
+    let run = || match skew {
+        Skew::Arrivals => arrivals.insert(Arrivals::new(seed, adjust)).run(),
+        _ => trial.insert(Trial::new(seed, skew, adjust)).run(),
+    };
+    catch_panic(run).map_err(|(place, message)| {
+        let circumstances = trial.map(|trial| trial.describe()).or(arrivals.map(|arrivals| arrivals.describe()));
+        let circumstances = circumstances.unwrap_or("at the start".to_owned());
         Failed { seed, skew, place, message, circumstances }
     })
 }
@@ -179,6 +187,7 @@ impl fmt::Display for Failed {
             Skew::StandIns => " --stand-ins",
             Skew::Disks => " --hung-disks",
             Skew::Waiting => " --waiting",
+            Skew::Arrivals => " --arrivals",
             Skew::Collections => " --collections",
         };
         write!(f, "To see every step: harbor sim --seeds {seed}..{}{flag} --trace", seed + 1)

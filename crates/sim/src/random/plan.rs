@@ -38,6 +38,8 @@ pub enum Skew {
     Collections,
     /// Disks that hang, and logs that load, for longer than a node waits before it refuses. A majority always stays sound.
     Disks,
+    /// No faults, and clients that keep coming. These runs are drawn and judged in a way of their own.
+    Arrivals,
 }
 
 pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {

@@ -123,6 +123,8 @@ pub(crate) struct Open<B> {
     submitted_at: Time,
     pub taken_at: Time,
     runs: u32,
+    /// How often its body was started or resumed.
+    steps: u32,
     pub waits: u32,
     runs_before_last_wait: u32,
     most_runs_in_a_row: u32,
@@ -170,6 +172,7 @@ impl<B: Body> Open<B> {
             submitted_at,
             taken_at: submitted_at,
             runs: 0,
+            steps: 0,
             waits: 0,
             runs_before_last_wait: 0,
             most_runs_in_a_row: 0,
@@ -274,12 +277,18 @@ impl<B: Body> Open<B> {
         self.ticket
     }
 
+    /// Its steps, and the most runs that it has had with no wait between them.
+    pub fn progress(&self) -> (u32, u32) {
+        (self.steps, self.most_runs_in_a_row)
+    }
+
     fn run_with(&mut self, id: RunId) -> Option<&mut Run> {
         self.run.as_mut().filter(|run| run.id == id)
     }
 
     fn play(&mut self, now: Time, objects: &Objects) -> Played {
         debug_assert!(objects.is_sorted_by(|a, b| a.0 < b.0), "a body's objects are not sorted");
+        self.steps += 1;
         let run = self.run.as_mut().expect("only a run is played");
         let mut tx = Tx {
             now,

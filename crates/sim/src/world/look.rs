@@ -118,6 +118,11 @@ impl<B: Body> World<B> {
         self.machine(id).process.iter().flat_map(Process::tickets).collect()
     }
 
+    /// See [`Open::progress`]. `None` unless the node has come to that transaction, and has not answered it.
+    pub(crate) fn progress(&self, id: NodeId, ticket: Ticket) -> Option<(u32, u32)> {
+        self.machine(id).process.as_ref()?.txns.values().find(|open| open.ticket() == ticket).map(Open::progress)
+    }
+
     /// The sum over every process that has run.
     pub fn counters(&self) -> Counters {
         let mut total = self.past_counters.clone();

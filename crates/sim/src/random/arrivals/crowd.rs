@@ -1,0 +1,160 @@
+//! Draws a kind of client.
+
+use super::super::dice::Dice;
+use crate::{Setup, Txn, ms, reader, txn};
+use fastrand::Rng;
+use harbor_core::{NodeId, Time};
+use std::time::Duration;
+
+/// A crowd's clients together submit about so many objects a second at most. That only keeps a run cheap: its
+/// cluster has small limits and slow bodies, and is overloaded by less.
+const PACE: u32 = 600;
+/// Those who sleep until the traffic ends wait for this object.
+pub(super) const CLOSING_TIME: &str = "closing time";
+
+/// Clients that are all alike. Each submits its next transaction once its last has ended.
+#[derive(Debug)]
+pub(super) struct Crowd {
+    number: usize,
+    pub nodes: Vec<NodeId>,
+    pub clients: usize,
+    pub habit: Habit,
+    /// The hot objects that it writes, and one that it only reads. Of the `berths`, each client writes one.
+    writes: Vec<usize>,
+    reads: Option<usize>,
+    berths: usize,
+    /// Objects that no other client uses. They come first, and may be new in each transaction.
+    own: usize,
+    reads_own: bool,
+    is_own_new: bool,
+    /// It declares only so many of its objects.
+    declares: usize,
+    pub confirmations: usize,
+    pub work: Duration,
+    bytes: usize,
+    pub deadline: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Habit {
+    Plain,
+    Snapshot,
+    Call,
+    /// One client in four puts an item on a queue. The others wait for one, for so long at most.
+    Pop(Duration),
+    /// It waits for closing time, and is woken in vain by its alarm, and by whatever else it has read.
+    Restless,
+}
+
+impl Crowd {
+    pub fn draw(number: usize, setup: &Setup, nodes: Vec<NodeId>, hot: usize, longest: Duration, rng: &mut Rng) -> Crowd {
+        let limits = &setup.settings.limits;
+        let habit = match rng.u32(..12) {
+            0 => Habit::Snapshot,
+            1 | 2 => Habit::Call,
+            3 => Habit::Pop(rng.span(ms(50)..=ms(2000))),
+            4 => Habit::Restless,
+            _ => Habit::Plain,
+        };
+        let narrow = limits.window_objects.div_ceil(512);
+        let own = match rng.u32(..8) {
+            0 => rng.usize(narrow + 1..=narrow + 12),
+            1 => rng.usize(8..=10),
+            2..5 => 1,
+            _ => 0,
+        };
+        let count = rng.pick(&[0, 1, 1, 1, 2]);
+        let writes = rng.some(&Vec::from_iter(0..hot), count);
+        let reads = rng.one_in(4).then(|| rng.usize(..hot)).filter(|object| !writes.contains(object));
+        let mut crowd = Crowd {
+            number,
+            nodes,
+            clients: match rng.u32(..40) {
+                0 => rng.usize(1000..=6000),
+                1..10 => 1,
+                10..20 => rng.usize(2..=40),
+                _ => rng.usize(40..=400),
+            },
+            habit,
+            writes,
+            reads,
+            berths: if rng.one_in(4) { rng.usize(2..=6) } else { 0 },
+            own,
+            reads_own: rng.bool(),
+            is_own_new: rng.bool(),
+            declares: usize::MAX,
+            confirmations: if rng.one_in(6) { rng.pick(&[1, 1, 2, 5, 12]) } else { 0 },
+            work: rng.pick(&[Duration::ZERO, ms(1), longest / 4, longest, longest]),
+            bytes: match rng.u32(..6) {
+                0 => rng.scale(8..=limits.window_bytes.min(1 << 18) as u64 / 16) as usize,
+                1 => limits.window_bytes / 4096 + rng.usize(..2),
+                _ => 8,
+            },
+            deadline: rng.one_in(8).then(|| rng.span(ms(20)..=ms(2000))),
+        };
+        if rng.one_in(3) && own <= 10 {
+            crowd.declares = rng.pick(&[0, 0, own, own + 1]);
+        }
+        if matches!(habit, Habit::Pop(_) | Habit::Restless) {
+            (crowd.confirmations, crowd.deadline) = (0, None);
+        }
+        if habit == Habit::Restless {
+            // They may fill every thread, and each of their runs costs as much as a transaction.
+            crowd.nodes.truncate(1);
+            crowd.work = crowd.work.max(ms(1) * setup.threads as u32);
+        }
+        crowd
+    }
+
+    /// From one of a client's transactions to its next, at the least.
+    pub fn gap(&self) -> Duration {
+        let weight = self.stops() + self.objects() * (1 + self.bytes / 1000) / 4;
+        Duration::from_secs(1) * (self.clients * weight) as u32 / PACE
+    }
+
+    /// How often one run of its body stops: to discover, to confirm, and at its end.
+    pub fn stops(&self) -> usize {
+        self.objects().saturating_sub(self.declares) + self.confirmations + 1
+    }
+
+    /// Whether nothing but a fault may cost it a run. The exceptions are those of `docs/promises.md`.
+    pub fn runs_once(&self, setup: &Setup) -> bool {
+        let is_light = self.objects() * self.bytes <= setup.settings.limits.window_bytes / 4096;
+        self.habit == Habit::Plain && self.stops() == 1 && is_light
+    }
+
+    fn objects(&self) -> usize {
+        self.own + self.writes.len() + usize::from(self.reads.is_some()) + usize::from(self.berths > 0)
+    }
+
+    /// The client's next transaction, and when that is sure to wait for no change.
+    pub fn transaction(&self, client: usize, serial: u64, now: Time) -> (Txn, Time) {
+        let Crowd { number, habit, .. } = *self;
+        let serial = if self.is_own_new { serial } else { 0 };
+        let own = (0..self.own).map(|n| (format!("own {number}.{client}.{serial}.{n}"), !self.reads_own));
+        let berth = (self.berths > 0).then(|| (format!("berth {}", client % self.berths), true));
+        let reads = self.reads.map(|object| (format!("hot {object}"), false));
+        let writes = self.writes.iter().map(|object| (format!("hot {object}"), true));
+        let mut body = if habit == Habit::Snapshot { reader() } else { txn() }.padded_to(self.bytes);
+        let mut awake_from = now;
+        match habit {
+            Habit::Pop(_) if client % 4 == 3 => body = body.add("queue", 1),
+            Habit::Pop(patience) => {
+                awake_from = now + patience;
+                body = body.take("queue").timeout_at(awake_from);
+            }
+            Habit::Call => body = body.calling(&number.to_string()),
+            _ => {}
+        }
+        for (index, (name, is_written)) in own.chain(berth).chain(reads).chain(writes).enumerate() {
+            body = if index == self.declares { body.discover() } else { body };
+            body = if is_written && habit != Habit::Snapshot { body.add(&name, 1) } else { body.read(&name) };
+            body = (0..self.confirmations).filter(|_| index == 0).fold(body, |body, _| body.reveal(&name));
+        }
+        body = body.work(self.work);
+        if habit == Habit::Restless {
+            return (body.await_value(CLOSING_TIME, 1..=1).waking_after(self.gap()), Time::NEVER);
+        }
+        (self.deadline.into_iter().fold(body, Txn::deadline_in), awake_from)
+    }
+}

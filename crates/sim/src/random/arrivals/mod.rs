@@ -1,0 +1,256 @@
+//! Clients that keep coming, on a cluster with no faults: nobody starves. The other random runs cannot show that, since
+//! their traffic stops.
+//!
+//! Crowds of all kinds join in the first seconds. They go on until every transaction of that time has ended, however long
+//! that takes. So a run in which nobody starves is short.
+
+mod bound;
+mod crowd;
+
+use super::Passed;
+use super::dice::Dice;
+use crate::{Ended, Outcome, Setup, Story, Ticket, Txn, World, ms, txn};
+use crowd::{CLOSING_TIME, Crowd};
+use fastrand::Rng;
+use harbor_core::client::{Failure, MAX_RETRIES};
+use harbor_core::{NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Crowds join, and links change their speed, for so long.
+const OPENING: Duration = Duration::from_secs(4);
+/// Whatever is submitted in this time must end while the clients still come.
+const WATCHED: Duration = Duration::from_secs(6);
+const LONGEST_ROUND: Duration = Duration::from_secs(20);
+
+pub(super) struct Arrivals {
+    setup: Setup,
+    story: Story,
+    crowds: Vec<Crowd>,
+    slow: Vec<NodeId>,
+    delay: Duration,
+    /// When the slow nodes' links change, and to which delay. The latest is first.
+    changes: Vec<(Time, Duration)>,
+    due: BTreeSet<(Time, Client)>,
+    /// With when each is sure to wait for no change. Its age counts from then.
+    open: BTreeMap<Ticket, (Time, Client)>,
+    by_age: BTreeSet<(Time, Ticket)>,
+    oldest: Option<Oldest>,
+    bound: Duration,
+    submitted: u64,
+    commits: u64,
+    /// A crowd whose body was run again, though only a fault may cause that.
+    run_again: Option<usize>,
+    worst: (f64, Duration),
+}
+
+/// Its crowd, and its number there.
+type Client = (usize, usize);
+
+struct Oldest {
+    ticket: Ticket,
+    steps: u32,
+    /// When it took its last step or became the oldest, and how many had committed by then.
+    since: (Time, u64),
+}
+
+impl Arrivals {
+    pub fn new(seed: u64, adjust: impl FnOnce(&mut Setup)) -> Arrivals {
+        let rng = &mut Rng::with_seed(crate::object_id(seed).0);
+        let mut setup = cluster(rng).seed(seed);
+        adjust(&mut setup);
+        let story = Story::with(setup.clone());
+        let (start, nodes) = (story.now(), story.nodes());
+        let mut plain = story.plain_members();
+        plain.retain(|&node| Some(node) != story.leader());
+        let count = if rng.one_in(3) { rng.usize(..=(nodes.len() - 1) / 2) } else { 0 };
+        let (slow, delay) = (rng.some(&plain, count), rng.span(ms(20)..=ms(160)));
+        // They stay slow, or recover, or do so by turns.
+        let mut times = Vec::from_iter((0..rng.pick(&[0, 0, 1, 2, 3])).map(|_| start + rng.span(ms(500)..=OPENING)));
+        times.push(start);
+        times.sort_unstable();
+        let changes = Vec::from_iter(times.into_iter().zip([delay, Duration::ZERO].into_iter().cycle()));
+        let quick = Vec::from_iter(nodes.iter().copied().filter(|node| !slow.contains(node)));
+        let hot = rng.usize(1..=3);
+        let longest = ms(rng.pick(&[2, 3, 5, 5, 10, 10, 30, 100, 400, 4000]));
+        let (mut crowds, mut due) = (Vec::new(), BTreeSet::new());
+        for number in 0..rng.usize(2..=6) {
+            let among = if !slow.is_empty() && (number == 0 || rng.one_in(4)) { &slow } else { &quick };
+            let count = rng.pick(&[1, 1, 2, among.len()]);
+            crowds.push(Crowd::draw(number, &setup, rng.some(among, count), hot, longest, rng));
+        }
+        // The longer its turns, the fewer clients a run has. Otherwise the bound would be hours.
+        let longest_round = LONGEST_ROUND * if crowds.iter().any(|crowd| crowd.clients >= 1000) { 3 } else { 1 };
+        while bound::round(&setup, &crowds, &slow, delay) > longest_round
+            && let Some(largest) = crowds.iter_mut().max_by_key(|crowd| crowd.clients).filter(|crowd| crowd.clients > 3)
+        {
+            largest.clients = largest.clients * 3 / 4;
+        }
+        for (number, crowd) in crowds.iter().enumerate() {
+            let from = start + OPENING.mul_f64(rng.f64() * rng.f64());
+            let spread = if rng.bool() { crowd.gap().min(ms(1000)) } else { Duration::ZERO };
+            due.extend((0..crowd.clients).map(|client| (from + spread.mul_f64(rng.f64()), (number, client))));
+        }
+        let mut bound = bound::longest_wait(&setup, &crowds, &slow, delay);
+        if let Ok(s) = std::env::var("ARR_BOUND") { bound = bound.min(Duration::from_secs(s.parse().unwrap())) }
+        Arrivals {
+            bound,
+            setup,
+            story,
+            crowds,
+            slow,
+            delay,
+            changes: changes.into_iter().rev().collect(),
+            due,
+            open: BTreeMap::new(),
+            by_age: BTreeSet::new(),
+            oldest: None,
+            submitted: 0,
+            commits: 0,
+            run_again: None,
+            worst: Default::default(),
+        }
+    }
+
+    pub fn run(&mut self) -> Passed {
+        let t0 = std::time::Instant::now();
+        let (view, watched_until) = (self.story.view().id, self.story.now() + WATCHED);
+        while self.story.now() < watched_until || self.by_age.first().is_some_and(|oldest| oldest.0 <= watched_until) {
+            self.submit_due();
+            self.step();
+            if let Ok(s) = std::env::var("ARR_MOST") { assert!(t0.elapsed().as_secs() < s.parse().unwrap(), "SLOW {:?} {:?} of {:?}", self.by_age.first().map(|o| self.open[&o.1]), self.worst, self.bound); }
+        }
+        let t1 = self.story.now();
+        self.close();
+        while !self.open.is_empty() {
+            self.step();
+        }
+        let counters = self.story.counters();
+        // A link that turns slow all at once looks like a pause.
+        let had_fault = counters.fencings > 0 || self.story.view().id != view;
+        assert!(had_fault || self.run_again.is_none(), "a declared body of crowd {:?} was run again", self.run_again);
+        if std::env::var_os("ARR_STAT").is_some() { eprintln!("STAT {} cpu {:.2} ratio {:.3} wait {:.1} bound {:.0} traffic {:.0} end {:.0} txns {} fenc {} views {}", self.setup.seed, t0.elapsed().as_secs_f64(), self.worst.0, self.worst.1.as_secs_f64(), self.bound.as_secs_f64(), t1.0 as f64 / 1e6, self.story.now().0 as f64 / 1e6, self.submitted, counters.fencings, self.story.view().id.0); }
+        Passed {
+            nodes: self.story.nodes().len(),
+            simulated: Duration::from_micros(self.story.now().0),
+            transactions: self.submitted,
+            views: self.story.view().id.0,
+            fingerprint: self.story.fingerprint(),
+            faults: BTreeMap::new(),
+            rare: counters.rare.into_iter().collect(),
+        }
+    }
+
+    pub fn describe(&self) -> String {
+        let Arrivals { setup, slow, delay, .. } = self;
+        let crowds: String = self.crowds.iter().map(|crowd| format!("\n{crowd:?}")).collect();
+        format!(
+            "at {:?}, with {} threads, {:?}, and {slow:?} slowed by {delay:?}{crowds}\n{}",
+            self.story.now(),
+            setup.threads,
+            setup.settings.limits,
+            self.story.describe()
+        )
+    }
+
+    fn submit_due(&mut self) {
+        let now = self.story.now();
+        while let Some((_, delay)) = self.changes.pop_if(|change| change.0 <= now) {
+            self.slow.iter().for_each(|&node| self.story.slow(node, delay));
+        }
+        while let Some(&(_, client)) = self.due.first().filter(|due| due.0 <= now) {
+            self.due.pop_first();
+            self.submitted += 1;
+            let (body, awake_from) = self.crowds[client.0].transaction(client.1, self.submitted, now);
+            let node = self.node_of(client);
+            let ticket = self.story.submit(node, body);
+            self.open.insert(ticket, (awake_from, client));
+            self.by_age.insert((awake_from, ticket));
+        }
+    }
+
+    /// No more come, and those who have waited for that may end.
+    fn close(&mut self) {
+        self.story.submit(NodeId(0), txn().set(CLOSING_TIME, 1));
+        let now = self.story.now();
+        self.open.values_mut().filter(|open| open.0 == Time::NEVER).for_each(|open| open.0 = now);
+        self.by_age = self.open.iter().map(|(&ticket, open)| (open.0, ticket)).collect();
+    }
+
+    fn step(&mut self) {
+        let world: &mut World<Txn> = &mut self.story;
+        world.run_for(ms(1));
+        world.take_ended().into_iter().for_each(|ended| self.judge(&ended));
+        if self.story.now().0 / 1000 % 100 == 0 {
+            self.look_at_oldest();
+        }
+    }
+
+    fn judge(&mut self, ended: &Ended<Txn>) {
+        let Some((awake_from, client)) = self.open.remove(&ended.ticket) else { return };
+        self.by_age.remove(&(awake_from, ended.ticket));
+        let (number, crowd) = (client.0, &self.crowds[client.0]);
+        let is_late = crowd.deadline.is_some_and(|span| ended.ended_at >= ended.submitted_at + span);
+        match ended.outcome {
+            Outcome::Committed => self.commits += 1,
+            Outcome::Failed(Failure::DeadlineMissed) if is_late => {}
+            outcome => panic!("a transaction was turned away: one of crowd {number} got {outcome:?}"),
+        }
+        check_retries(number, ended.most_runs_in_a_row.saturating_sub(1).max(ended.trace.retries.into()));
+        if ended.runs > 1 && crowd.runs_once(&self.setup) {
+            self.run_again = Some(number);
+        }
+        self.due.insert((ended.submitted_at + crowd.gap(), client));
+    }
+
+    fn look_at_oldest(&mut self) {
+        let now = self.story.now();
+        let Some(&(_, ticket)) = self.by_age.first().filter(|oldest| oldest.0 <= now) else { return };
+        let client = self.open[&ticket].1;
+        let (number, node) = (client.0, self.node_of(client));
+        let (steps, runs) = self.story.progress(node, ticket).unwrap_or_default();
+        check_retries(number, runs.saturating_sub(1));
+        self.oldest.take_if(|oldest| (oldest.ticket, oldest.steps) != (ticket, steps));
+        let (since, commits) = self.oldest.get_or_insert(Oldest { ticket, steps, since: (now, self.commits) }).since;
+        let (waited, others) = (now - since, self.commits - commits);
+        if waited > self.worst.1 { self.worst = (waited.div_duration_f64(self.bound), waited); }
+        assert!(
+            waited <= self.bound,
+            "a transaction is overtaken without bound, or never answered: {ticket:?}, of crowd {number} on node {node}, is \
+             the oldest. After {steps} steps it has had none for {waited:?}, in which {others} others have committed"
+        );
+    }
+
+    fn node_of(&self, (crowd, client): Client) -> NodeId {
+        let nodes = &self.crowds[crowd].nodes;
+        // Those of one node have different berths.
+        nodes[client / 7 % nodes.len()]
+    }
+}
+
+fn check_retries(crowd: usize, retries: u32) {
+    assert!(retries <= MAX_RETRIES.into(), "too many retries: one of crowd {crowd} has had {retries}");
+}
+
+/// Small limits let a few clients overload it, and long epochs make it cheap to run.
+fn cluster(rng: &mut Rng) -> Setup {
+    let nodes = rng.pick(&[1, 3, 3, 5, 5, 7, 9, 12]);
+    let mut setup = Setup::new(nodes).spread(rng.usize(1..=3), 1);
+    setup.thorough = false;
+    setup.threads = rng.pick(&[1, 4, setup.threads, setup.threads]);
+    setup.loop_time = rng.span(Duration::from_micros(100)..=ms(1));
+    let settings = &mut setup.settings;
+    let epoch = ms(rng.pick(&[5, 10, 20]));
+    (settings.timing.epoch_interval, settings.timing.longest_epoch_interval) = (epoch, epoch);
+    settings.cell_size = rng.bool().then(|| rng.usize(2..=5));
+    settings.cache = !rng.one_in(6);
+    settings.handoff = !rng.one_in(6);
+    // Reservations leave little work for the priority token.
+    settings.reservations = !rng.one_in(8);
+    let limits = &mut settings.limits;
+    limits.open_txns = rng.pick(&[16, 64, 256, limits.open_txns, limits.open_txns]);
+    limits.window = rng.pick(&[1, 2, 8, limits.window]);
+    limits.window_bytes = rng.pick(&[1 << 16, 1 << 18, limits.window_bytes]);
+    limits.window_objects = rng.pick(&[16, 1024, 8192]);
+    setup
+}
