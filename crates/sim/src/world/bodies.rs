@@ -123,14 +123,25 @@ pub(crate) struct Open<B> {
     submitted_at: Time,
     pub taken_at: Time,
     runs: u32,
-    /// How often its body was started or resumed.
-    steps: u32,
+    stepped_at: Time,
+    waited_at: Option<Time>,
     pub waits: u32,
     runs_before_last_wait: u32,
     most_runs_in_a_row: u32,
     pub is_cancelled: bool,
     run: Option<Run>,
     has_result: bool,
+}
+
+/// How far an open transaction has got.
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    pub ticket: Ticket,
+    pub submitted_at: Time,
+    /// When its body was last started or resumed, if ever, and when it last asked to wait.
+    pub stepped_at: Time,
+    pub waited_at: Option<Time>,
+    pub most_runs_in_a_row: u32,
 }
 
 struct Run {
@@ -172,7 +183,8 @@ impl<B: Body> Open<B> {
             submitted_at,
             taken_at: submitted_at,
             runs: 0,
-            steps: 0,
+            stepped_at: submitted_at,
+            waited_at: None,
             waits: 0,
             runs_before_last_wait: 0,
             most_runs_in_a_row: 0,
@@ -220,13 +232,14 @@ impl<B: Body> Open<B> {
     }
 
     /// The body's time is up. The node hears even of an abandoned run, as it may from a real thread.
-    pub fn report(open: Option<&mut Open<B>>, played: Played) -> (RunId, Step) {
+    pub fn report(now: Time, open: Option<&mut Open<B>>, played: Played) -> (RunId, Step) {
         if let Some(open) = open
             && let Some(run) = open.run_with(played.run)
         {
             run.state = played.next;
             if matches!(played.step, Step::Wait { .. }) {
                 (open.waits, open.runs_before_last_wait) = (open.waits + 1, open.runs);
+                open.waited_at = Some(now);
             }
         }
         (played.run, played.step)
@@ -277,9 +290,9 @@ impl<B: Body> Open<B> {
         self.ticket
     }
 
-    /// Its steps, and the most runs that it has had with no wait between them.
-    pub fn progress(&self) -> (u32, u32) {
-        (self.steps, self.most_runs_in_a_row)
+    pub fn progress(&self) -> Progress {
+        let Open { ticket, submitted_at, stepped_at, waited_at, most_runs_in_a_row, .. } = *self;
+        Progress { ticket, submitted_at, stepped_at, waited_at, most_runs_in_a_row }
     }
 
     fn run_with(&mut self, id: RunId) -> Option<&mut Run> {
@@ -288,7 +301,7 @@ impl<B: Body> Open<B> {
 
     fn play(&mut self, now: Time, objects: &Objects) -> Played {
         debug_assert!(objects.is_sorted_by(|a, b| a.0 < b.0), "a body's objects are not sorted");
-        self.steps += 1;
+        self.stepped_at = now;
         let run = self.run.as_mut().expect("only a run is played");
         let mut tx = Tx {
             now,

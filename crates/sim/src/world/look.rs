@@ -1,5 +1,6 @@
 //! Read-only inspection of a world.
 
+use super::bodies::Progress;
 use super::{Body, Open, Process, Ticket, World};
 use harbor_core::inspect::{Counters, Status};
 use harbor_core::views::{Member, View};
@@ -118,9 +119,10 @@ impl<B: Body> World<B> {
         self.machine(id).process.iter().flat_map(Process::tickets).collect()
     }
 
-    /// See [`Open::progress`]. `None` unless the node has come to that transaction, and has not answered it.
-    pub(crate) fn progress(&self, id: NodeId, ticket: Ticket) -> Option<(u32, u32)> {
-        self.machine(id).process.as_ref()?.txns.values().find(|open| open.ticket() == ticket).map(Open::progress)
+    /// Of every transaction that a running node has come to, and has not answered.
+    pub(crate) fn progress(&self) -> impl Iterator<Item = Progress> {
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        processes.flat_map(|process| process.txns.values().map(Open::progress))
     }
 
     /// The sum over every process that has run.

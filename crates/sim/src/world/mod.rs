@@ -31,6 +31,7 @@ pub(crate) use agenda::Agenda;
 pub use outcome::Outcome;
 pub(crate) use real_body::Real;
 
+pub(crate) use bodies::Progress;
 use bodies::{Open, Played};
 use bytes::Bytes;
 use disk::Disk;
@@ -331,7 +332,7 @@ impl<B: Body> World<B> {
             }
             Input::Played(played) if played.run.is_hosted() => self.end_hosted(id, clock, played),
             Input::Played(played) => {
-                let (run, step) = Open::report(txns.get_mut(&played.run.txn), played);
+                let (run, step) = Open::report(now, txns.get_mut(&played.run.txn), played);
                 threads.release(run);
                 if matches!(step, Step::Finished { .. } | Step::Wait { .. }) {
                     threads.forget(run);

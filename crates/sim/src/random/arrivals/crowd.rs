@@ -127,8 +127,12 @@ impl Crowd {
         self.own + self.writes.len() + usize::from(self.reads.is_some()) + usize::from(self.berths > 0)
     }
 
-    /// The client's next transaction, and when that is sure to wait for no change.
-    pub fn transaction(&self, client: usize, serial: u64, now: Time) -> (Txn, Time) {
+    /// From when its body asks to wait, until its alarm rings.
+    pub fn longest_sleep(&self) -> Duration {
+        if let Habit::Pop(patience) = self.habit { patience } else { self.gap() }
+    }
+
+    pub fn transaction(&self, client: usize, serial: u64, now: Time) -> Txn {
         let Crowd { number, habit, .. } = *self;
         let serial = if self.is_own_new { serial } else { 0 };
         let own = (0..self.own).map(|n| (format!("own {number}.{client}.{serial}.{n}"), !self.reads_own));
@@ -136,13 +140,9 @@ impl Crowd {
         let reads = self.reads.map(|object| (format!("hot {object}"), false));
         let writes = self.writes.iter().map(|object| (format!("hot {object}"), true));
         let mut body = if habit == Habit::Snapshot { reader() } else { txn() }.padded_to(self.bytes);
-        let mut awake_from = now;
         match habit {
             Habit::Pop(_) if client % 4 == 3 => body = body.add("queue", 1),
-            Habit::Pop(patience) => {
-                awake_from = now + patience;
-                body = body.take("queue").timeout_at(awake_from);
-            }
+            Habit::Pop(patience) => body = body.take("queue").timeout_at(now + patience),
             Habit::Call => body = body.calling(&number.to_string()),
             _ => {}
         }
@@ -153,8 +153,8 @@ impl Crowd {
         }
         body = body.work(self.work);
         if habit == Habit::Restless {
-            return (body.await_value(CLOSING_TIME, 1..=1).waking_after(self.gap()), Time::NEVER);
+            body = body.await_value(CLOSING_TIME, 1..=1).waking_after(self.gap());
         }
-        (self.deadline.into_iter().fold(body, Txn::deadline_in), awake_from)
+        self.deadline.into_iter().fold(body, Txn::deadline_in)
     }
 }

@@ -9,6 +9,7 @@ mod crowd;
 
 use super::Passed;
 use super::dice::Dice;
+use crate::world::Progress;
 use crate::{Ended, Outcome, Setup, Story, Ticket, Txn, World, ms, txn};
 use crowd::{CLOSING_TIME, Crowd};
 use fastrand::Rng;
@@ -32,10 +33,8 @@ pub(super) struct Arrivals {
     /// When the slow nodes' links change, and to which delay. The latest is first.
     changes: Vec<(Time, Duration)>,
     due: BTreeSet<(Time, Client)>,
-    /// With when each is sure to wait for no change. Its age counts from then.
-    open: BTreeMap<Ticket, (Time, Client)>,
-    by_age: BTreeSet<(Time, Ticket)>,
-    oldest: Option<Oldest>,
+    open: BTreeMap<Ticket, Client>,
+    oldest: Oldest,
     bound: Duration,
     submitted: u64,
     commits: u64,
@@ -47,10 +46,14 @@ pub(super) struct Arrivals {
 /// Its crowd, and its number there.
 type Client = (usize, usize);
 
+/// A waiter's age counts from its last waking, which its caller does not see. So several may be the oldest.
+#[derive(Default)]
 struct Oldest {
-    ticket: Ticket,
-    steps: u32,
-    /// When it took its last step or became the oldest, and how many had committed by then.
+    /// By then it was submitted or woken.
+    awake_by: Time,
+    /// How many may be as old, and when any of them last took a step.
+    candidates: (usize, Time),
+    /// When those figures last changed, and how many had committed by then.
     since: (Time, u64),
 }
 
@@ -103,8 +106,7 @@ impl Arrivals {
             changes: changes.into_iter().rev().collect(),
             due,
             open: BTreeMap::new(),
-            by_age: BTreeSet::new(),
-            oldest: None,
+            oldest: Oldest::default(),
             submitted: 0,
             commits: 0,
             run_again: None,
@@ -115,13 +117,13 @@ impl Arrivals {
     pub fn run(&mut self) -> Passed {
         let t0 = std::time::Instant::now();
         let (view, watched_until) = (self.story.view().id, self.story.now() + WATCHED);
-        while self.story.now() < watched_until || self.by_age.first().is_some_and(|oldest| oldest.0 <= watched_until) {
+        while self.oldest.awake_by <= watched_until {
             self.submit_due();
             self.step();
-            if let Ok(s) = std::env::var("ARR_MOST") { assert!(t0.elapsed().as_secs() < s.parse().unwrap(), "SLOW {:?} {:?} of {:?}", self.by_age.first().map(|o| self.open[&o.1]), self.worst, self.bound); }
+            if let Ok(s) = std::env::var("ARR_MOST") { assert!(t0.elapsed().as_secs() < s.parse().unwrap(), "SLOW {:?} {:?} of {:?}", self.oldest.awake_by, self.worst, self.bound); }
         }
         let t1 = self.story.now();
-        self.close();
+        self.story.submit(NodeId(0), txn().set(CLOSING_TIME, 1));
         while !self.open.is_empty() {
             self.step();
         }
@@ -161,20 +163,11 @@ impl Arrivals {
         while let Some(&(_, client)) = self.due.first().filter(|due| due.0 <= now) {
             self.due.pop_first();
             self.submitted += 1;
-            let (body, awake_from) = self.crowds[client.0].transaction(client.1, self.submitted, now);
+            let body = self.crowds[client.0].transaction(client.1, self.submitted, now);
             let node = self.node_of(client);
             let ticket = self.story.submit(node, body);
-            self.open.insert(ticket, (awake_from, client));
-            self.by_age.insert((awake_from, ticket));
+            self.open.insert(ticket, client);
         }
-    }
-
-    /// No more come, and those who have waited for that may end.
-    fn close(&mut self) {
-        self.story.submit(NodeId(0), txn().set(CLOSING_TIME, 1));
-        let now = self.story.now();
-        self.open.values_mut().filter(|open| open.0 == Time::NEVER).for_each(|open| open.0 = now);
-        self.by_age = self.open.iter().map(|(&ticket, open)| (open.0, ticket)).collect();
     }
 
     fn step(&mut self) {
@@ -187,8 +180,7 @@ impl Arrivals {
     }
 
     fn judge(&mut self, ended: &Ended<Txn>) {
-        let Some((awake_from, client)) = self.open.remove(&ended.ticket) else { return };
-        self.by_age.remove(&(awake_from, ended.ticket));
+        let Some(client) = self.open.remove(&ended.ticket) else { return };
         let (number, crowd) = (client.0, &self.crowds[client.0]);
         let is_late = crowd.deadline.is_some_and(|span| ended.ended_at >= ended.submitted_at + span);
         match ended.outcome {
@@ -205,19 +197,30 @@ impl Arrivals {
 
     fn look_at_oldest(&mut self) {
         let now = self.story.now();
-        let Some(&(_, ticket)) = self.by_age.first().filter(|oldest| oldest.0 <= now) else { return };
-        let client = self.open[&ticket].1;
-        let (number, node) = (client.0, self.node_of(client));
-        let (steps, runs) = self.story.progress(node, ticket).unwrap_or_default();
-        check_retries(number, runs.saturating_sub(1));
-        self.oldest.take_if(|oldest| (oldest.ticket, oldest.steps) != (ticket, steps));
-        let (since, commits) = self.oldest.get_or_insert(Oldest { ticket, steps, since: (now, self.commits) }).since;
-        let (waited, others) = (now - since, self.commits - commits);
+        let with_client = |txn: Progress| Some((txn, *self.open.get(&txn.ticket)?));
+        let open = Vec::from_iter(self.story.progress().filter_map(with_client));
+        open.iter().for_each(|(txn, client)| check_retries(client.0, txn.most_runs_in_a_row.saturating_sub(1)));
+        let awake_by = |&(txn, client): &(Progress, Client)| {
+            txn.waited_at.map_or(txn.submitted_at, |at| at + self.crowds[client.0].longest_sleep())
+        };
+        let Some(&(txn, client)) = open.iter().min_by_key(|open| (awake_by(open), open.0.ticket)) else {
+            self.oldest.awake_by = now;
+            return;
+        };
+        let awake_by = awake_by(&(txn, client)).min(now);
+        let as_old = open.iter().filter(|(txn, _)| txn.waited_at.unwrap_or(txn.submitted_at) <= awake_by);
+        let candidates = as_old.fold((0, Time(0)), |(count, last), (txn, _)| (count + 1, last.max(txn.stepped_at)));
+        if (awake_by, candidates) != (self.oldest.awake_by, self.oldest.candidates) {
+            self.oldest = Oldest { awake_by, candidates, since: (now, self.commits) };
+        }
+        let (waited, others) = (now - self.oldest.since.0, self.commits - self.oldest.since.1);
+        let (node, ticket) = (self.node_of(client), txn.ticket);
         if waited > self.worst.1 { self.worst = (waited.div_duration_f64(self.bound), waited); }
         assert!(
             waited <= self.bound,
-            "a transaction is overtaken without bound, or never answered: {ticket:?}, of crowd {number} on node {node}, is \
-             the oldest. After {steps} steps it has had none for {waited:?}, in which {others} others have committed"
+            "a transaction is overtaken without bound, or never answered: {ticket:?}, of crowd {} on node {node}, is the \
+             oldest. It has had no step for {waited:?}, in which {others} others have committed",
+            client.0
         );
     }
 
