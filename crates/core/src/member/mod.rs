@@ -91,8 +91,8 @@ pub(crate) struct LocalMember {
     stray_handoffs: Map<GrantId, Vec<(ObjectId, Value)>>,
     /// Transactions that wait out a random delay.
     sleepers: BTreeSet<(Time, TxnId)>,
-    /// Transactions whose runs had long waited for their first thread, at the last check.
-    threadless: BTreeSet<TxnId>,
+    /// Transactions whose runs had long waited for their first thread, at the last check. Oldest first.
+    threadless: BTreeSet<(Time, TxnId)>,
     memory_full: bool,
     /// `None` while there is nothing to watch.
     last_check: Option<Time>,

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 impl LocalMember {
     pub fn body_begins(&mut self, cx: &mut Context, id: RunId) -> bool {
-        self.threadless.remove(&id.txn);
+        self.threadless.remove(&(id.since, id.txn));
         let Some(run) = self.run(id) else { return false };
         if matches!(run.state, RunState::Overdue) {
             // The body has not been called, so this is no retry.
@@ -57,8 +57,8 @@ impl LocalMember {
     /// For a run that has just been given its objects. Threads take the oldest first, so that one keeps what it has.
     /// But the driver may let some wait for longer, so one that a thread has come to does not stand aside again.
     pub(super) fn stand_aside_if_far_from_a_thread(&mut self, cx: &mut Context, id: TxnId) {
-        let is_behind = self.threadless.first().is_some_and(|&oldest| oldest < id);
-        let txn = self.txn(id);
+        let txn = &self.txns[&id];
+        let is_behind = self.threadless.first().is_some_and(|&oldest| oldest < (txn.bounds.submitted, id));
         let is_new = txn.threads_met == 0 && txn.run.as_ref().is_some_and(|run| !run.has_begun);
         if is_behind && is_new && !txn.uses_token && matches!(&txn.hold, Hold::Turn(turn) if turn.hot) {
             self.stand_aside(cx, id);
@@ -73,7 +73,7 @@ impl LocalMember {
             txn.run.iter_mut().for_each(|run| run.book_time(cx));
             let Some(run) = &txn.run else { continue };
             if !run.has_begun && (run.queued > soon || matches!(run.state, RunState::Overdue)) {
-                self.threadless.insert(txn.id);
+                self.threadless.insert((run.id.since, txn.id));
             }
             let remedy: fn(&mut LocalMember, &mut Context, TxnId) = match run.state {
                 RunState::Queued | RunState::Running if run.spent > limit => LocalMember::stop,

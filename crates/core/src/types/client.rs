@@ -20,7 +20,7 @@
 //! A call of a procedure may instead be run by the member's hub. Its own driver then sees only `Returned` and `Done`,
 //! and the hub's sees `Host`, which it answers with a [`HostedRun`] unless `Abandon` comes first.
 
-use super::ids::{ObjectId, Value, ViewId};
+use super::ids::{ObjectId, Time, Value, ViewId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -50,9 +50,11 @@ pub const MAX_MOVED_BYTES: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId(pub u64);
 
-/// One run of a body. Steps of an abandoned run are ignored.
+/// One run of a body. Steps of an abandoned run are ignored. Threads take the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RunId {
+    /// When its transaction was submitted or last woken. By their ids, old waiters would pass every newcomer for ever.
+    pub since: Time,
     pub txn: TxnId,
     pub run: u32,
 }
@@ -62,7 +64,7 @@ impl RunId {
 
     /// A hub's run of a member's call. No transaction of the hub's own node has such an id.
     pub(crate) fn hosted(turn: u64, view: ViewId) -> RunId {
-        RunId { txn: TxnId(Self::HOSTED | turn), run: view.0 as u32 }
+        RunId { since: Time::NEVER, txn: TxnId(Self::HOSTED | turn), run: view.0 as u32 }
     }
 
     pub(crate) fn hosted_turn(self) -> Option<u64> {
