@@ -1,7 +1,7 @@
 //! Nobody is overtaken for ever. Starvation needs clients that keep coming, so these do. No transaction has a deadline.
 
-use harbor_core::NodeId;
 use harbor_core::client::MAX_RETRIES;
+use harbor_core::{NodeId, Rare};
 use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, World, ms, txn};
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -272,4 +272,47 @@ fn a_storm_of_undeclared_bodies_has_no_more_aborts_than_commits() {
     let aborts: u32 = storm.into_iter().map(|ticket| story.expect_commit(ticket).runs - 1).sum();
     // Real nodes lose a few hundred more, so the promise needs this margin.
     assert!(aborts <= 2200, "3000 commits had {aborts} aborts");
+}
+
+/// Each meets a storm at its member, and so asks for reservations with its very first request.
+#[test]
+fn a_storm_of_undeclared_bodies_does_not_keep_every_place_at_its_hub() {
+    let mut crowd = Crowd::new(Story::with(setup(5)), |_| txn().discover().add("berth", 1).work(ms(1)));
+    crowd.trickle(ms(1), (0..2000).map(|client| NodeId(client % 5)));
+    crowd.join((0..8000).map(|client| NodeId(client % 5)));
+    crowd.run_for(seconds(12));
+    crowd.lets_commit(seconds(30), [(NodeId(0), txn().add("logbook", 1))]);
+}
+
+/// They have stepped back, and so take no handoffs. Each would have a visit to itself, long after it has given up.
+#[test]
+fn a_slow_member_does_not_wait_for_visits_of_transactions_that_have_given_up() {
+    let mut story = Story::with(setup(7).with(|settings| settings.limits.open_txns = 128));
+    let [hasty, member, ..] = story.plain_members()[..] else { panic!("seven nodes have plain members") };
+    for node in [hasty, member] {
+        story.slow(node, ms(100));
+        (0..3).for_each(|_| _ = story.commit(node, txn().add("logbook", 1)));
+    }
+    (0..128).for_each(|_| _ = story.submit(hasty, txn().discover().add("berth", 1).deadline_in(seconds(8))));
+    story.run_for(seconds(9));
+    Crowd::new(story, |_| txn()).lets_commit(seconds(8), [(member, txn().add("berth", 1))]);
+}
+
+/// Whoever has waited for the token's holder goes before the next one. If it starved, so would the token.
+#[test]
+fn a_request_that_has_waited_for_the_token_does_not_keep_it_from_everybody() {
+    let mut story = Story::with(setup(9).with(|settings| settings.reservations = false));
+    let plain = story.plain_members();
+    plain[..3].iter().for_each(|&node| story.slow(node, ms(20)));
+    let mut crowd = Crowd::new(story, |client| match client {
+        ..9 => txn().add("ledger", 1).work(ms(400)),
+        _ => txn().add("ledger", 1).work(ms(1)),
+    });
+    crowd.join(plain[..3].repeat(3));
+    crowd.join([plain[3]; 20]);
+    let chase = || txn().discover().add("ledger", 1);
+    let chase = || (0..8).fold(chase(), |chase, link| chase.add(&format!("link {link}"), 1).work(ms(1)));
+    crowd.lets_commit(seconds(200), (0..4).map(|_| (plain[4], chase())));
+    assert!(crowd.story.reached(Rare::RequestWaitsForTokenHolder) > 0);
+    assert!(crowd.story.reached(Rare::BodyResortsToPriorityToken) > 1);
 }
