@@ -45,6 +45,11 @@ fn collections_stay_whole_and_leave_nothing_under_random_faults() {
     all_pass(200, Skew::Collections);
 }
 
+#[test]
+fn nobody_starves_while_clients_keep_coming() {
+    all_pass(400, Skew::Arrivals);
+}
+
 /// Outside CI, a machine of under 16 cores runs its share of the seeds.
 fn all_pass(most: u64, skew: Skew) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;

@@ -35,10 +35,6 @@ impl<T> MemberQueues<T> {
         });
     }
 
-    pub fn drop_all_of(&mut self, member_index: MemberIndex) {
-        self.0.retain(|(waiting, _)| *waiting != member_index);
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -192,6 +192,13 @@ impl Gate {
         held.for_each(|request| request.lag_us = 0);
     }
 
+    /// Takes out those of these requests that rest, and returns them.
+    pub fn withdraw_resting(&mut self, tickets: Vec<Ticket>) -> Vec<Ticket> {
+        let withdrawn = self.scheduler.withdraw_resting(&tickets.into_iter().collect());
+        withdrawn.iter().for_each(|&ticket| self.note_decided(ticket));
+        withdrawn
+    }
+
     /// Whether a member with this round trip has its contended requests rest.
     pub fn is_slow_link(&self, lag_us: u32) -> bool {
         self.scheduler.is_slow_link(lag_us)

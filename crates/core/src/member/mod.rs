@@ -48,7 +48,7 @@ use crate::types::messages::{
 use crate::types::planted::Bug;
 use crate::types::scan::{Scan, ScanId};
 use crate::types::view::View;
-use crate::types::{Effect, NodeId, ObjectId, Time, Value};
+use crate::types::{Effect, Format, NodeId, ObjectId, Time, Value};
 use cache::Cache;
 use calls::Calls;
 use heartbeat::HubHeartbeat;
@@ -76,6 +76,8 @@ pub(crate) struct LocalMember {
     /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or
     /// such requests could pile up there without bound.
     orphans: Map<TxnId, (Ask, Place)>,
+    /// Whether the view's format has a message for that.
+    tells_of_orphans: bool,
     /// Transactions that wait in `places` for a second time. They have no run, and hold nothing.
     stepped_back: Map<TxnId, Box<Txn>>,
     suspended: Suspended,
@@ -180,6 +182,7 @@ impl LocalMember {
         self.hub = view.cell_of(cx.me).map(|cell| view.cells[cell].hub);
         self.heartbeat = HubHeartbeat::new(cx, view, self.hub);
         self.session.leave_view();
+        self.tells_of_orphans = view.format >= Format::FIXES;
         self.lose_session(cx);
     }
 
@@ -488,7 +491,12 @@ impl LocalMember {
         self.release_token(cx, id);
         let place = self.finish(cx, id, Err(failure));
         match unanswered {
-            Some(ask) => _ = self.orphans.insert(id, (ask, place)),
+            Some(ask) => {
+                self.orphans.insert(id, (ask, place));
+                if self.tells_of_orphans && self.session.stage() == SessionStage::Serving {
+                    self.session.send(cx, false, ToHub::GaveUp(id));
+                }
+            }
             None => self.places.leave(&place),
         }
     }

@@ -32,6 +32,7 @@ mod scales;
 mod wait_queues;
 
 use crate::context::Context;
+use crate::table::Set;
 use crate::types::client::Mode;
 use crate::types::inspect::{HotObject, Waiter};
 use crate::types::messages::{Claim, Level, Request, Ticket};
@@ -159,6 +160,10 @@ impl TourScheduler {
     /// That member's link has recovered.
     pub fn wake(&mut self, now: Time, member: NodeId) {
         self.resting.wake(now, member);
+    }
+
+    pub fn withdraw_resting(&mut self, tickets: &Set<Ticket>) -> Vec<Ticket> {
+        self.resting.withdraw(tickets)
     }
 
     /// A request that need rest no longer. Offer it again.

@@ -61,6 +61,12 @@ impl Resting {
         }
     }
 
+    /// Returns those of them that rested.
+    pub fn withdraw(&mut self, tickets: &Set<Ticket>) -> Vec<Ticket> {
+        let withdrawn = self.requests.extract_if(.., |_, request| tickets.contains(&request.ticket));
+        withdrawn.map(|(_, request)| request.ticket).collect()
+    }
+
     /// Whether anybody rests for it. A newcomer must not pass them whenever the object happens to be idle.
     pub fn wants(&self, object: ObjectId) -> bool {
         !self.requests.is_empty() && self.wanted.contains(&object)

@@ -94,6 +94,11 @@ impl Vertex {
                 }
             }
             (Up::Recovered(member), None) => self.gate.wake(cx.now, member),
+            (Up::GaveUp(tickets), None) => {
+                for ticket in self.gate.withdraw_resting(tickets) {
+                    self.fork.tell(cx, ticket, Down::Withdrawn(ticket));
+                }
+            }
             (Up::Done { .. }, None) => {}
         }
     }

@@ -67,6 +67,8 @@ pub(crate) enum ToHub {
     Landed {
         bytes: usize,
     },
+    /// The transaction has ended while its request was out. From `Format::FIXES` on.
+    GaveUp(TxnId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -70,8 +70,7 @@ impl Crowd {
             number,
             nodes,
             clients: match rng.u32(..40) {
-                0 => rng.usize(1000..=6000),
-                1..10 => 1,
+                0..10 => 1,
                 10..20 => rng.usize(2..=40),
                 _ => rng.usize(40..=400),
             },

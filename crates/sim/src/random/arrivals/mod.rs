@@ -82,6 +82,9 @@ impl Arrivals {
             let count = rng.pick(&[1, 1, 2, among.len()]);
             crowds.push(Crowd::draw(number, &setup, rng.some(among, count), hot, longest, rng));
         }
+        if rng.one_in(12) {
+            crowds[0].clients = rng.usize(1500..=6000);
+        }
         // The longer its turns, the fewer clients a run has. Otherwise the bound would be hours.
         let longest_round = LONGEST_ROUND * if crowds.iter().any(|crowd| crowd.clients >= 1000) { 3 } else { 1 };
         while bound::round(&setup, &crowds, &slow, delay) > longest_round
