@@ -129,6 +129,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | Under load | |
 |---|---|
 | [Overload](overload.md), [push-back](push-back.md) | A window at each hub; callers that wait, and deadlines |
+| [Starvation](starvation.md) | Every queue, who may pass in it, and a random run in which clients keep coming |
 | [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch |
 | [Stability](stability.md) | Drawn workloads that must not collapse |
 | [Pacing](pacing.md), [processor time](processor-time.md) | Waking less, and batching more as a machine fills |

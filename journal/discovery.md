@@ -157,7 +157,7 @@ Redis scripts do not use this: their dry run shows the modes, unless a missing k
 A retry is a run beyond the first, or a turn taken away. Once failures stop there are five causes, all on one counter:
 
 1. **A handoff fell** with the turn before it. Only a first try takes handoffs, so this happens once at most.
-2. **The turn was revoked.** Each revocation earns a longer deadline. The third deadline, and every one from the fifth retry on,
+2. **The turn was revoked.** A body that has not strayed has [the longest deadline at once](bugs/72-declared-body-runs-again.md). For any other, each revocation earns a longer one. The third deadline, and every one from the fifth retry on,
    outlasts the body's time limit and its longest wait for a thread, so the body ends, fails or stands aside first. Only one that [waits anew after each confirmation](bugs/60-confirming-body-is-retried-without-end.md) can outlast that, or one that is [kept from its core](running-bodies.md#what-a-body-is-charged).
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
 4. **A long body held up its thread**, while it was suspended there. [It starts over](running-bodies.md#a-run-cannot-change-threads), and at its sixth retry takes the token, and a thread to itself.
@@ -165,7 +165,7 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
 
 A run is also dropped if its node has [no room for its values](bugs/45-runs-keep-their-values.md) between turns, which leads to the token like cause 3. And one that was [refused for memory](bugs/30-refusals-from-old-values.md) runs once more if there is room after all, as does one that was found too large by a hub whose session has ended.
 
-So a body that never strays, and is never held up, has 4 retries at most. Any that comes to its sixth, whatever the cause, gives up everything, and queues for
+So a body that never strays, and is never held up, has 4 retries at most, and on a healthy node none that a rival alone could cause. Any that comes to its sixth, whatever the cause, gives up everything, and queues for
 the token. The holder's requests are admitted at the root, and pin their objects on the way down. No vertex admits a writer
 of a pinned object, so nothing that the holder has read can change. Those who wait for it claim nothing, so it never waits for them. That run commits. The published bound of 8 leaves two to spare, and the simulator's random runs assert it.
 
@@ -187,21 +187,4 @@ So a declared transaction that meets no reservation, pin or separate tour waits 
 nothing. A body that discovers *m* objects makes at most *m* + 1 requests a run, in at most 9 runs. The token goes to the oldest, so
 it adds at most *n* holders' runs. The rows on rests and tours are as the sweep had them: [the ring](ring.md) and [slow members](slow-members.md) have today's rules. These are worst cases, and far from tight.
 
-That argument left out most of the queues, and [bugs 57 to 66](bugs/README.md) were in those. Here is each place where a transaction waits, who may pass it there, and why that ends.
-
-| It waits for | In the order of | Who may pass | Why that ends |
-|---|---|---|---|
-| A place at its member | Age, since its last waking | Older ones | They are finitely many |
-| Its member's window of objects, if it is wide | Age | Narrow ones, and those that use the token | Narrow ones take no room. The others were in the window before |
-| Its member's budget | As they came | Light records, and the token's holder | They take no room |
-| A shard that is being rebuilt | | Urgent requests | The rebuild ends |
-| An object's share, at member or hub | Age; the shares take turns | Guests | They are not counted against it |
-| The hub's window | Age; the members take turns, and alternate with those who waited for a share | Urgent requests | Each transaction's first request queues too, so they drain |
-| The hub's window of objects, if it is wide | Age; the members take turns | Narrow ones, and those that use the token | As at the member |
-| The next poll, at any part that has spent its quota | As they came | Those of the other width | Each width has its own quota |
-| The token | Age | Older ones, and whoever the last holder held up | They are finitely many |
-| Room in its object's wait queue, parked | Cell by cell, oldest first | Those parked elsewhere, or not at all | After a hundred trips, one joins for each that has passed |
-| A slow member's visit | Age | Quick members | A visit comes after each rest, however busy the object, once the last visit's turns have ended |
-| Its member's window of bytes | As they came | Light turns | They take no room |
-
-A transaction with a deadline is an exception: once it is about to miss it, it goes last.
+That argument left out most of the queues, and [bugs 57 to 66](bugs/README.md) were in those. [Another entry](starvation.md) has them all.

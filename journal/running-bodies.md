@@ -75,8 +75,8 @@ Its stack may refer to thread-locals, so moving it would be unsound. A long body
 - Starting over is a retry. So the run that holds the priority token has a thread to itself, for which a 33rd may be made.
 
 ## Waiting for a thread
-The driver tells the node when a thread takes a run up, and the 5 seconds count only from there. The oldest transaction goes first. Meanwhile the run holds its turn, which may be revoked like
-any other. So that the longest turn is never revoked, it lasts for twice the limit, and a run that has not started within the limit stands aside: it gives up its objects, and asks again
+The driver tells the node when a thread takes a run up, and the 5 seconds count only from there. The oldest transaction goes first. Meanwhile the run holds its turn. If its body has strayed, that may be revoked like
+any other. If not, the run stands aside after 200 ms, and the next time after 1 s. So that the longest turn is never revoked, it lasts for twice the limit, and a run that has not started within the limit stands aside: it gives up its objects, and asks again
 when a thread comes to it. Its body has not been called, so that is no retry.
 
 The simulator had endless threads, which is why it saw none of this. It now shares them out as the driver does, and four random runs in seven have only 1 to 4. Of 6,000 seeds, a run started over

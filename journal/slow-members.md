@@ -42,4 +42,4 @@ Three more things were needed.
 | The audit's crawl, on 15 real processes (a busy 32-core EPYC) | 7.9, 11.8, 9.8 s | 8.8, 8.5 s |
 
 **What is left.** `limp`'s 0.5 s is not a bound. A cold request may meet three slow turns one after another, each on an object that was idle when it began. Letting only hot requests step aside changed nothing.
-Many slow members that want one object take turns, one a visit, and so may miss deadlines that they met before. A request whose caller has given up still has its place in a visit.
+Many slow members that want one object take turns, one a visit, and so may miss deadlines that they met before. A request whose caller has given up [is withdrawn](bugs/120-visits-for-those-who-gave-up.md).

@@ -54,6 +54,7 @@ another. The same value is what the hub sends as the acknowledgement, and on att
 ## Silence and slowness
 There are no heartbeats between a hub and its members. A member is watched only while it owes a turn, a recalled object or the priority
 token. After 50 ms of silence it is pinged, and after 150 more it is fenced. If it answers but a turn is late, only that turn is revoked.
+A body that keeps to its declared objects [is not late](bugs/72-declared-body-runs-again.md) within its time limit.
 Asking before accusing means that a hub which was itself stalled fences nobody.
 
 **Wrong guess:** that a revocation concerns the transaction's latest record. A body can overrun its turn, hand it back on

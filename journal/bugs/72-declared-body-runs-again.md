@@ -1,20 +1,32 @@
 # 72. A declared body is run again, where the rustdoc said that it is not
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** A body that kept to its declared key, and took 300 ms, ran twice as soon as a rival wanted that key.
 
-**Cause.** A first turn is revoked after 200 ms. The rustdoc of `Transaction` and of Python's `atomically` said that such a body "is not run again however many others want them".
+**Cause.** Every first turn was revoked after 200 ms, and cached objects were taken after 100. The rustdoc of `Transaction` and of Python's `atomically` said that such a body "is not run again however many others want them".
 
-**Tried.** No code, for that sentence cannot be kept while a paused holder freezes nobody. After 200 ms, nothing tells a body that is about to return from one that is stuck.
-If the turn is taken away, the rival commits, and the first body has read an old value: it must run again. If it is not, each stuck body freezes its keys on every node for its whole time limit, one after another, as in [bug 41](41-no-thread-keeps-a-hot-key.md).
-Both sentences now say what [the promises](../../docs/promises.md) always did: it holds for a body that returns within 200 ms.
+**Fix.** A body that has not strayed has its objects for its whole time limit (`Txn::keeps_its_objects`): in a turn, in the cache, after a confirmation and after a wait. Three rules keep the other promises.
+- A paused node is fenced for its silence, as before, whatever its turns may last.
+- A run that has no thread gives its objects up by itself, after 200 ms, then 1 s, then 5 s. It has not begun, so that is no retry, and [bug 41](41-no-thread-keeps-a-hot-key.md) stays fixed.
+- A `WATCH` turn asks for a short deadline (`Reads::Revocable`). Such a turn, or a strayed body's, hands nothing off once it has taken 100 ms. It may just have been revoked, and would take its followers' runs with it.
 
-**Test.** `a_slow_body_that_keeps_to_its_declared_objects_is_not_run_again` in `crates/sim/tests/threads.rs`, expected to fail.
+A declared body can still be run again, but never for a rival's sake alone:
 
-**Review.** Read. The argument above holds for a node that pauses in mid-body. Its rival must commit, or it would be frozen. The first body has then read an old value, and must still commit. So it runs again, and only because another wanted its key: the old sentence cannot be kept as it stood.
-It does not show that 200 ms is needed. A hub can tell a paused node from a slow body, by its probes, and shuts the former out. So a healthy node's declared body could keep its keys for its whole 5 s. That is a choice against [holding others up](41-no-thread-keeps-a-hot-key.md), and no proof. The bug is rightly open.
+| If | Because |
+|---|---|
+| A node pauses or fails, or a link stalls | Its rival must commit, or a paused holder would freeze it. The body has then read an old value |
+| It writes over 4 KiB, and its node's [budget](../large-values.md) of 16 MiB is spent | It must not hold others up while it waits for room. Beyond 64 MiB its run is dropped, with or without a rival |
+| It has confirmed or called `block_on`, and a long body has its thread | [A run cannot change threads](../running-bodies.md#a-run-cannot-change-threads) |
+| It is kept from its core, or from its thread, until its turn has lasted 12 s | That is a pause too |
+| It declares only reads, and then writes or confirms | It began on a snapshot, which locks nothing. `lock_reads` avoids that |
+| It is a procedure, and its hub's run fails or is slow | That costs [one retry at most](../../docs/promises.md#procedures) |
 
-**Cost.** None known.
+**Test.** `a_slow_body_that_keeps_to_its_declared_objects_is_not_run_again` in `crates/sim/tests/threads.rs`, and the four after it. Three fail without the first rule, one without that on handoffs, and bug 41's without that on threads.
+[The random run](../starvation.md#the-random-run) checks it too.
+Nine old stories used a slow declared body to get a turn revoked: seven in `turns.rs`, and one each in `slow_links.rs` and `readers/roll_calls.rs`. That body is now `revocable()`, and nothing else in them has changed.
+So are the random runs' tardy bodies, and a third of their others.
 
-**Known issue.** A body that takes over 200 ms may be run again, even if it keeps to its declared keys. Give no body an effect outside its transaction.
+**Review.** Left for a second reader.
+
+**Cost.** A declared body that is stuck keeps its keys for 5 s, where it lost them after 200 ms. Several on one key do so one after another. No format has changed.

@@ -77,9 +77,9 @@ class Harbor:
         The body runs on one of the node's threads, perhaps more than once. So it should affect the world only through
         its `Tx` and its result. If it raises an exception, nothing is written, and the exception is raised here.
 
-        reads, writes: Keys to fetch in one trip. A body may use others too, but one that keeps to these, and returns
-            within 200 ms, is normally not run again however many others want them. One that declares only reads runs
-            on a snapshot.
+        reads, writes: Keys to fetch in one trip. A body may use others too, but one that keeps to these is not run
+            again however many others want them. It still may be if a node pauses or fails, or for want of memory or of
+            its thread. One that declares only reads runs on a snapshot.
         deadline: Raises `DeadlineMissed` if it still waits for objects after so many seconds.
         timeout: Raises `TimedOut` if the body still calls `Tx.retry` after so many seconds.
         token: Makes it safe to send again, to any node, for ten minutes. A repeat of one that has committed is not

@@ -253,10 +253,10 @@ fn old_waiters_do_not_starve_a_newer_transaction() {
 /// There are places for all, but the waiters' alarms ring faster than the threads run them.
 #[test]
 fn old_waiters_do_not_keep_every_thread_from_a_newer_transaction() {
-    let mut story = Story::with(setup(3));
+    let mut story = Story::with(Setup { threads: 2, ..setup(3) });
     let (_, member) = story.hub_and_member();
-    let waiter = || txn().work(ms(50)).await_value("tide", 1..=1).waking_after(ms(10));
-    (0..100).for_each(|_| _ = story.submit(member, waiter()));
+    let waiter = || txn().work(ms(10)).await_value("tide", 1..=1).waking_after(ms(10));
+    (0..20).for_each(|_| _ = story.submit(member, waiter()));
     story.run_for(seconds(1));
     Crowd::new(story, |_| txn()).lets_commit(seconds(5), [(member, txn().add("logbook", 1))]);
 }

@@ -15,8 +15,11 @@ use std::time::{Duration, Instant};
 /// A transaction in the making, from [`Harbor::transaction`](crate::Harbor::transaction).
 ///
 /// Declaring keys is never required, and a body may use others too. But a body that keeps to declared keys
-/// gets them all in one trip, and if it returns within 200 ms, is normally not run again however many others want them.
-/// A slower one may lose them to a rival. So no body can count on running only once.
+/// gets them all in one trip, and is not run again however many others want them: it has them for its whole time limit.
+///
+/// Still, no body can count on running only once. It may be run again if a node pauses or fails, if it
+/// [confirms](Tx::confirm) or [waits](Tx::block_on) and then finds its thread taken, or if it writes over 4 KiB while its
+/// node has 16 MiB of such writes under way.
 ///
 /// ```
 /// # let dir = tempfile::tempdir().unwrap();
@@ -189,7 +192,7 @@ impl<'a> Transaction<'a> {
     /// This is the cheapest form, for `done` runs on the node's own thread. Only if the node is stopping is it called
     /// here and now, so it must not submit again for ever.
     ///
-    /// While the node holds 65,536 transactions, this blocks. A callback is never blocked, so one that submits more
+    /// While the node holds 65,536 transactions, this blocks, at most until as many have ended. A callback is never blocked, so one that submits more
     /// than it is answered must set its own limit, or deadlines.
     pub fn submit<T: Send + 'static>(
         self,

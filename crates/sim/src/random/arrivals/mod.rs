@@ -40,7 +40,6 @@ pub(super) struct Arrivals {
     commits: u64,
     /// A crowd whose body was run again, though only a fault may cause that.
     run_again: Option<usize>,
-    worst: (f64, Duration),
 }
 
 /// Its crowd, and its number there.
@@ -97,10 +96,8 @@ impl Arrivals {
             let spread = if rng.bool() { crowd.gap().min(ms(1000)) } else { Duration::ZERO };
             due.extend((0..crowd.clients).map(|client| (from + spread.mul_f64(rng.f64()), (number, client))));
         }
-        let mut bound = bound::longest_wait(&setup, &crowds, &slow, delay);
-        if let Ok(s) = std::env::var("ARR_BOUND") { bound = bound.min(Duration::from_secs(s.parse().unwrap())) }
         Arrivals {
-            bound,
+            bound: bound::longest_wait(&setup, &crowds, &slow, delay),
             setup,
             story,
             crowds,
@@ -113,19 +110,15 @@ impl Arrivals {
             submitted: 0,
             commits: 0,
             run_again: None,
-            worst: Default::default(),
         }
     }
 
     pub fn run(&mut self) -> Passed {
-        let t0 = std::time::Instant::now();
         let (view, watched_until) = (self.story.view().id, self.story.now() + WATCHED);
         while self.oldest.awake_by <= watched_until {
             self.submit_due();
             self.step();
-            if let Ok(s) = std::env::var("ARR_MOST") { assert!(t0.elapsed().as_secs() < s.parse().unwrap(), "SLOW {:?} {:?} of {:?}", self.oldest.awake_by, self.worst, self.bound); }
         }
-        let t1 = self.story.now();
         self.story.submit(NodeId(0), txn().set(CLOSING_TIME, 1));
         while !self.open.is_empty() {
             self.step();
@@ -134,7 +127,6 @@ impl Arrivals {
         // A link that turns slow all at once looks like a pause.
         let had_fault = counters.fencings > 0 || self.story.view().id != view;
         assert!(had_fault || self.run_again.is_none(), "a declared body of crowd {:?} was run again", self.run_again);
-        if std::env::var_os("ARR_STAT").is_some() { eprintln!("STAT {} cpu {:.2} ratio {:.3} wait {:.1} bound {:.0} traffic {:.0} end {:.0} txns {} fenc {} views {}", self.setup.seed, t0.elapsed().as_secs_f64(), self.worst.0, self.worst.1.as_secs_f64(), self.bound.as_secs_f64(), t1.0 as f64 / 1e6, self.story.now().0 as f64 / 1e6, self.submitted, counters.fencings, self.story.view().id.0); }
         Passed {
             nodes: self.story.nodes().len(),
             simulated: Duration::from_micros(self.story.now().0),
@@ -218,7 +210,6 @@ impl Arrivals {
         }
         let (waited, others) = (now - self.oldest.since.0, self.commits - self.oldest.since.1);
         let (node, ticket) = (self.node_of(client), txn.ticket);
-        if waited > self.worst.1 { self.worst = (waited.div_duration_f64(self.bound), waited); }
         assert!(
             waited <= self.bound,
             "a transaction is overtaken without bound, or never answered: {ticket:?}, of crowd {} on node {node}, is the \

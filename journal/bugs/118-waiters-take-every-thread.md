@@ -1,0 +1,15 @@
+# 118. Old waiters keep every thread from a newer transaction
+
+**Status:** fixed
+
+**How it showed.** [The random run](../starvation.md#the-random-run) had waiters whose alarms rang faster than their node ran them. A newer transaction on that node had no thread in 332 s.
+
+**Cause.** That of [66](66-old-waiters-starve-newer-transactions.md), one queue further on. Threads took runs in the order of their transactions' ids, and a waiter keeps its id.
+
+**Fix.** A `RunId` begins with when its transaction was submitted or last woken. Both drivers take runs in that order.
+
+**Test.** `old_waiters_do_not_keep_every_thread_from_a_newer_transaction` in `crates/sim/tests/starvation.rs`. Without the fix the newer one starves. The seed that showed it passes.
+
+**Review.** Left for a second reader.
+
+**Cost.** None known.

@@ -1,0 +1,15 @@
+# 121. A blocked `submit` is passed for ever
+
+**Status:** fixed
+
+**How it showed.** By reading, as [the queues were listed](../starvation.md). `submit` blocks while its node holds 65,536 transactions. Futures and callbacks never block, so they could keep it that full for good.
+
+**Cause.** The caller waited for a count that others were free to raise.
+
+**Fix.** It also goes on each time that 65,536 have ended on a full node.
+
+**Test.** `a_blocked_caller_goes_on_though_others_keep_the_node_full` in `crates/harbor/src/runtime/capacity.rs`. It was not run without the fix, and the bug was not shown on a whole node.
+
+**Review.** Left for a second reader.
+
+**Cost.** A full node may hold one more transaction for each thread that blocks.
