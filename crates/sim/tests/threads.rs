@@ -1,8 +1,8 @@
 //! Bodies and the few threads that they share.
 
 use harbor_core::NodeId;
-use harbor_core::{MessageKind, Rare};
 use harbor_core::client::{Failure, MAX_RETRIES};
+use harbor_core::{MessageKind, Rare};
 use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
 
 const STARTS_OVER: Rare = Rare::BodyHeldUpOnThreadStartsOver;
@@ -131,11 +131,11 @@ fn runs_that_are_suspended_on_a_stuck_thread_do_not_each_hold_up_their_object() 
 
 #[test]
 fn a_slow_body_that_keeps_to_its_declared_objects_is_not_run_again() {
-        let (mut story, member, other) = with_threads(32);
-        let slow = story.submit(member, txn().add("berth", 1).work(ms(300)));
-        story.run_for(ms(100));
-        story.commit(other, txn().add("berth", 1));
-        assert_eq!(story.expect_commit(slow).runs, 1, "it was run again");
+    let (mut story, member, other) = with_threads(32);
+    let slow = story.submit(member, txn().add("berth", 1).work(ms(300)));
+    story.run_for(ms(100));
+    story.commit(other, txn().add("berth", 1));
+    assert_eq!(story.expect_commit(slow).runs, 1, "it was run again");
 }
 
 #[test]

@@ -286,7 +286,8 @@ fn a_late_revocation_does_not_void_a_record_made_on_cached_objects() {
     // Another body has borrowed the tariff, so this one asks for a turn. It overruns that, finds that it
     // needs the stack too, and commits on what Alice caches while the revocation is still on its way.
     story.submit(alice, txn().read("tariff").work(ms(10)));
-    let slow = story.submit(alice, txn().read("tariff").work(ms(260)).discover().add("stack", 100).revocable());
+    let slow =
+        story.submit(alice, txn().read("tariff").work(ms(260)).discover().add("stack", 100).revocable());
     story.hold_from(hub, alice, MessageKind::Revoked);
     story.run_until("the revocation is on its way", |story| story.is_holding(hub, alice));
     let local_commits = story.counters().local_commits;

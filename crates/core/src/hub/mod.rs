@@ -38,8 +38,8 @@ use crate::admission::{AdmissionQueue, Waiting};
 use crate::context::Context;
 use crate::directory::{Decision, Gate, Tree, VertexAddress};
 use crate::log::{Epochs, Log};
-use crate::types::Rare;
 use crate::table::Set;
+use crate::types::Rare;
 use crate::types::client::{Failure, TxnId};
 use crate::types::inspect::{HotObject, Sighting};
 use crate::types::messages::{
@@ -176,7 +176,9 @@ impl Hub {
             ToHub::Report(report) => self.take_report(cx, member_index, *report),
             ToHub::Wait { grant, read } => self.take_wait(cx, member_index, grant, read),
             ToHub::StopWaiting(txn) => self.waiters.forget(member_index, txn),
-            ToHub::GaveUp(txn) if self.sessions.may_rest(member_index) => _ = self.given_up.insert((member_index, txn)),
+            ToHub::GaveUp(txn) if self.sessions.may_rest(member_index) => {
+                _ = self.given_up.insert((member_index, txn))
+            }
             ToHub::Return(object) => self.take_return(member_index, object),
             ToHub::Test(record) => self.take_test(cx, member_index, *record),
             ToHub::ReleaseToken(txn) => {
@@ -447,12 +449,14 @@ impl Hub {
     /// Those requests are older than the live ones, and each might have a visit to itself.
     fn withdraw_given_up(&mut self, cx: &mut Context) {
         let given_up = std::mem::take(&mut self.given_up);
-        let is_given_up = |member_index, request: &TurnRequest| given_up.contains(&(member_index, request.ask.txn));
+        let is_given_up =
+            |member_index, request: &TurnRequest| given_up.contains(&(member_index, request.ask.txn));
         for Waiting { member_index, request, .. } in self.admission_queue.remove_all(is_given_up) {
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
         }
         let numbers = self.turns.not_yet_admitted(is_given_up);
-        self.parent.send_up(cx, Up::GaveUp(numbers.map(|number| Ticket { cell: self.cell, number }).collect()));
+        self.parent
+            .send_up(cx, Up::GaveUp(numbers.map(|number| Ticket { cell: self.cell, number }).collect()));
     }
 
     /// Ends a member's session: its later records are refused, and its turns run empty.

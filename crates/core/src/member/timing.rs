@@ -77,7 +77,9 @@ impl LocalMember {
             }
             let remedy: fn(&mut LocalMember, &mut Context, TxnId) = match run.state {
                 RunState::Queued | RunState::Running if run.spent > limit => LocalMember::stop,
-                RunState::Queued if !run.has_begun && run.queued > txn.patience_for_thread(cx) => LocalMember::stand_aside,
+                RunState::Queued if !run.has_begun && run.queued > txn.patience_for_thread(cx) => {
+                    LocalMember::stand_aside
+                }
                 _ if txn.should_start_over(cx) => LocalMember::start_over,
                 _ => continue,
             };

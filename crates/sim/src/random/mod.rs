@@ -105,7 +105,8 @@ pub fn run(seed: u64, skew: Skew, adjust: impl FnOnce(&mut Setup)) -> Result<Pas
         _ => trial.insert(Trial::new(seed, skew, adjust)).run(),
     };
     catch_panic(run).map_err(|(place, message)| {
-        let circumstances = trial.map(|trial| trial.describe()).or(arrivals.map(|arrivals| arrivals.describe()));
+        let circumstances =
+            trial.map(|trial| trial.describe()).or(arrivals.map(|arrivals| arrivals.describe()));
         let circumstances = circumstances.unwrap_or("at the start".to_owned());
         Failed { seed, skew, place, message, circumstances }
     })

@@ -127,7 +127,8 @@ impl Traffic {
                 shadowed: self.shadowed,
                 has_no_deadline: !self.has_deadlines || self.rng.bool(),
                 locks_reads: self.sent.is_multiple_of(5),
-                is_revocable: self.workload.streams[usize::from(stream)].name == TARDY || self.sent.is_multiple_of(3),
+                is_revocable: self.workload.streams[usize::from(stream)].name == TARDY
+                    || self.sent.is_multiple_of(3),
                 reads_shadows: self.rng.one_in(3),
                 declares_shadows: !self.rng.one_in(4),
                 may_fail: self.rng.one_in(10),

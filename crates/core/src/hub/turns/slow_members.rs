@@ -24,7 +24,10 @@ impl Turns {
     }
 
     /// The numbers of such turns among those that may be resting.
-    pub fn not_yet_admitted(&self, is_such: impl Fn(MemberIndex, &TurnRequest) -> bool) -> impl Iterator<Item = u64> {
+    pub fn not_yet_admitted(
+        &self,
+        is_such: impl Fn(MemberIndex, &TurnRequest) -> bool,
+    ) -> impl Iterator<Item = u64> {
         let turns = self.turns.iter().filter(|(_, turn)| turn.uncleared.is_none());
         turns.filter_map(move |(&number, turn)| is_such(turn.member_index, &turn.request).then_some(number))
     }

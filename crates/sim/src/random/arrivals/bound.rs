@@ -33,7 +33,8 @@ pub(super) fn round(setup: &Setup, crowds: &[Crowd], slow: &[NodeId], delay: Dur
     let (mut clients, mut longest, mut visits) = (0, Duration::ZERO, Duration::ZERO);
     for crowd in crowds {
         clients += crowd.clients as u32;
-        longest = longest.max(crowd.work + trip(timing) * crowd.stops() as u32 + commit * crowd.confirmations as u32);
+        longest = longest
+            .max(crowd.work + trip(timing) * crowd.stops() as u32 + commit * crowd.confirmations as u32);
         if crowd.nodes.iter().any(|node| slow.contains(node)) {
             visits += delay * 2 * VISIT * (crowd.stops() * crowd.clients) as u32;
         }

@@ -47,7 +47,14 @@ pub(super) enum Habit {
 }
 
 impl Crowd {
-    pub fn draw(number: usize, setup: &Setup, nodes: Vec<NodeId>, hot: usize, longest: Duration, rng: &mut Rng) -> Crowd {
+    pub fn draw(
+        number: usize,
+        setup: &Setup,
+        nodes: Vec<NodeId>,
+        hot: usize,
+        longest: Duration,
+        rng: &mut Rng,
+    ) -> Crowd {
         let limits = &setup.settings.limits;
         let habit = match rng.u32(..12) {
             0 => Habit::Snapshot,

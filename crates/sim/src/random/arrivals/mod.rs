@@ -68,7 +68,8 @@ impl Arrivals {
         let count = if rng.one_in(3) { rng.usize(..=(nodes.len() - 1) / 2) } else { 0 };
         let (slow, delay) = (rng.some(&plain, count), rng.span(ms(20)..=ms(160)));
         // They stay slow, or recover, or do so by turns.
-        let mut times = Vec::from_iter((0..rng.pick(&[0, 0, 1, 2, 3])).map(|_| start + rng.span(ms(500)..=OPENING)));
+        let mut times =
+            Vec::from_iter((0..rng.pick(&[0, 0, 1, 2, 3])).map(|_| start + rng.span(ms(500)..=OPENING)));
         times.push(start);
         times.sort_unstable();
         let changes = Vec::from_iter(times.into_iter().zip([delay, Duration::ZERO].into_iter().cycle()));
@@ -85,9 +86,11 @@ impl Arrivals {
             crowds[0].clients = rng.usize(1500..=6000);
         }
         // The longer its turns, the fewer clients a run has. Otherwise the bound would be hours.
-        let longest_round = LONGEST_ROUND * if crowds.iter().any(|crowd| crowd.clients >= 1000) { 3 } else { 1 };
+        let longest_round =
+            LONGEST_ROUND * if crowds.iter().any(|crowd| crowd.clients >= 1000) { 3 } else { 1 };
         while bound::round(&setup, &crowds, &slow, delay) > longest_round
-            && let Some(largest) = crowds.iter_mut().max_by_key(|crowd| crowd.clients).filter(|crowd| crowd.clients > 3)
+            && let Some(largest) =
+                crowds.iter_mut().max_by_key(|crowd| crowd.clients).filter(|crowd| crowd.clients > 3)
         {
             largest.clients = largest.clients * 3 / 4;
         }
@@ -126,7 +129,11 @@ impl Arrivals {
         let counters = self.story.counters();
         // A link that turns slow all at once looks like a pause.
         let had_fault = counters.fencings > 0 || self.story.view().id != view;
-        assert!(had_fault || self.run_again.is_none(), "a declared body of crowd {:?} was run again", self.run_again);
+        assert!(
+            had_fault || self.run_again.is_none(),
+            "a declared body of crowd {:?} was run again",
+            self.run_again
+        );
         Passed {
             nodes: self.story.nodes().len(),
             simulated: Duration::from_micros(self.story.now().0),
@@ -194,7 +201,8 @@ impl Arrivals {
         let now = self.story.now();
         let with_client = |txn: Progress| Some((txn, *self.open.get(&txn.ticket)?));
         let open = Vec::from_iter(self.story.progress().filter_map(with_client));
-        open.iter().for_each(|(txn, client)| check_retries(client.0, txn.most_runs_in_a_row.saturating_sub(1)));
+        open.iter()
+            .for_each(|(txn, client)| check_retries(client.0, txn.most_runs_in_a_row.saturating_sub(1)));
         let awake_by = |&(txn, client): &(Progress, Client)| {
             txn.waited_at.map_or(txn.submitted_at, |at| at + self.crowds[client.0].longest_sleep())
         };
@@ -204,7 +212,8 @@ impl Arrivals {
         };
         let awake_by = awake_by(&(txn, client)).min(now);
         let as_old = open.iter().filter(|(txn, _)| txn.waited_at.unwrap_or(txn.submitted_at) <= awake_by);
-        let candidates = as_old.fold((0, Time(0)), |(count, last), (txn, _)| (count + 1, last.max(txn.stepped_at)));
+        let candidates =
+            as_old.fold((0, Time(0)), |(count, last), (txn, _)| (count + 1, last.max(txn.stepped_at)));
         if (awake_by, candidates) != (self.oldest.awake_by, self.oldest.candidates) {
             self.oldest = Oldest { awake_by, candidates, since: (now, self.commits) };
         }
