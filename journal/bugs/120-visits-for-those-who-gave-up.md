@@ -12,4 +12,4 @@
 
 **Review.** Left for a second reader.
 
-**Cost.** Two new messages, both called `GaveUp`, in format 28: the fix works only from that format on. A member sends one for each transaction that ends while its request is out.
+**Cost.** Two new messages, both called `Abandoned`, in format 28: the fix works only from that format on. A member sends one for each transaction that ends while its request is out.

@@ -176,7 +176,7 @@ impl Hub {
             ToHub::Report(report) => self.take_report(cx, member_index, *report),
             ToHub::Wait { grant, read } => self.take_wait(cx, member_index, grant, read),
             ToHub::StopWaiting(txn) => self.waiters.forget(member_index, txn),
-            ToHub::GaveUp(txn) if self.sessions.may_rest(member_index) => {
+            ToHub::Abandoned(txn) if self.sessions.may_rest(member_index) => {
                 _ = self.given_up.insert((member_index, txn))
             }
             ToHub::Return(object) => self.take_return(member_index, object),
@@ -456,7 +456,7 @@ impl Hub {
         }
         let numbers = self.turns.not_yet_admitted(is_given_up);
         self.parent
-            .send_up(cx, Up::GaveUp(numbers.map(|number| Ticket { cell: self.cell, number }).collect()));
+            .send_up(cx, Up::Abandoned(numbers.map(|number| Ticket { cell: self.cell, number }).collect()));
     }
 
     /// Ends a member's session: its later records are refused, and its turns run empty.

@@ -494,7 +494,7 @@ impl LocalMember {
             Some(ask) => {
                 self.orphans.insert(id, (ask, place));
                 if self.tells_of_orphans && self.session.stage() == SessionStage::Serving {
-                    self.session.send(cx, false, ToHub::GaveUp(id));
+                    self.session.send(cx, false, ToHub::Abandoned(id));
                 }
             }
             None => self.places.leave(&place),

@@ -94,7 +94,7 @@ impl Vertex {
                 }
             }
             (Up::Recovered(member), None) => self.gate.wake(cx.now, member),
-            (Up::GaveUp(tickets), None) => {
+            (Up::Abandoned(tickets), None) => {
                 for ticket in self.gate.withdraw_resting(tickets) {
                     self.fork.tell(cx, ticket, Down::Withdrawn(ticket));
                 }

@@ -70,7 +70,7 @@ pub(crate) enum Up {
     /// That member's link is slow no longer, so its requests need not rest.
     Recovered(NodeId),
     /// Nobody waits for these requests any more. Those that rest are withdrawn. From `Format::FIXES` on.
-    GaveUp(Vec<Ticket>),
+    Abandoned(Vec<Ticket>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -68,7 +68,7 @@ pub(crate) enum ToHub {
         bytes: usize,
     },
     /// The transaction has ended while its request was out. From `Format::FIXES` on.
-    GaveUp(TxnId),
+    Abandoned(TxnId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
