@@ -176,7 +176,7 @@ impl Arrivals {
         let world: &mut World<Txn> = &mut self.story;
         world.run_for(ms(1));
         world.take_ended().into_iter().for_each(|ended| self.judge(&ended));
-        if self.story.now().0 / 1000 % 100 == 0 {
+        if (self.story.now().0 / 1000).is_multiple_of(100) {
             self.look_at_oldest();
         }
     }
