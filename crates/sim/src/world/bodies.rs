@@ -135,7 +135,7 @@ pub(crate) struct Open<B> {
 
 /// How far an open transaction has got.
 #[derive(Clone, Copy)]
-pub(crate) struct Progress {
+pub(crate) struct Standing {
     pub ticket: Ticket,
     pub submitted_at: Time,
     /// When its body was last started or resumed, if ever, and when it last asked to wait.
@@ -290,9 +290,9 @@ impl<B: Body> Open<B> {
         self.ticket
     }
 
-    pub fn progress(&self) -> Progress {
+    pub fn progress(&self) -> Standing {
         let Open { ticket, submitted_at, stepped_at, waited_at, most_runs_in_a_row, .. } = *self;
-        Progress { ticket, submitted_at, stepped_at, waited_at, most_runs_in_a_row }
+        Standing { ticket, submitted_at, stepped_at, waited_at, most_runs_in_a_row }
     }
 
     fn run_with(&mut self, id: RunId) -> Option<&mut Run> {

@@ -1,6 +1,6 @@
 //! Read-only inspection of a world.
 
-use super::bodies::Progress;
+use super::bodies::Standing;
 use super::{Body, Open, Process, Ticket, World};
 use harbor_core::inspect::{Counters, Status};
 use harbor_core::views::{Member, View};
@@ -120,7 +120,7 @@ impl<B: Body> World<B> {
     }
 
     /// Of every transaction that a running node has come to, and has not answered.
-    pub(crate) fn progress(&self) -> impl Iterator<Item = Progress> {
+    pub(crate) fn progress(&self) -> impl Iterator<Item = Standing> {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         processes.flat_map(|process| process.txns.values().map(Open::progress))
     }

@@ -31,7 +31,7 @@ pub(crate) use agenda::Agenda;
 pub use outcome::Outcome;
 pub(crate) use real_body::Real;
 
-pub(crate) use bodies::Progress;
+pub(crate) use bodies::Standing;
 use bodies::{Open, Played};
 use bytes::Bytes;
 use disk::Disk;

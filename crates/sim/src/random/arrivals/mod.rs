@@ -9,7 +9,7 @@ mod crowd;
 
 use super::Passed;
 use super::dice::Dice;
-use crate::world::Progress;
+use crate::world::Standing;
 use crate::{Ended, Outcome, Setup, Story, Ticket, Txn, World, ms, txn};
 use crowd::{CLOSING_TIME, Crowd};
 use fastrand::Rng;
@@ -32,8 +32,8 @@ pub(super) struct Arrivals {
     delay: Duration,
     /// When the slow nodes' links change, and to which delay. The latest is first.
     changes: Vec<(Time, Duration)>,
-    due: BTreeSet<(Time, Client)>,
-    open: BTreeMap<Ticket, Client>,
+    due: BTreeSet<(Time, ClientId)>,
+    open: BTreeMap<Ticket, ClientId>,
     oldest: Oldest,
     bound: Duration,
     submitted: u64,
@@ -43,7 +43,7 @@ pub(super) struct Arrivals {
 }
 
 /// Its crowd, and its number there.
-type Client = (usize, usize);
+type ClientId = (usize, usize);
 
 /// A waiter's age counts from its last waking, which its caller does not see. So several may be the oldest.
 #[derive(Default)]
@@ -199,11 +199,11 @@ impl Arrivals {
 
     fn look_at_oldest(&mut self) {
         let now = self.story.now();
-        let with_client = |txn: Progress| Some((txn, *self.open.get(&txn.ticket)?));
+        let with_client = |txn: Standing| Some((txn, *self.open.get(&txn.ticket)?));
         let open = Vec::from_iter(self.story.progress().filter_map(with_client));
         open.iter()
             .for_each(|(txn, client)| check_retries(client.0, txn.most_runs_in_a_row.saturating_sub(1)));
-        let awake_by = |&(txn, client): &(Progress, Client)| {
+        let awake_by = |&(txn, client): &(Standing, ClientId)| {
             txn.waited_at.map_or(txn.submitted_at, |at| at + self.crowds[client.0].longest_sleep())
         };
         let Some(&(txn, client)) = open.iter().min_by_key(|open| (awake_by(open), open.0.ticket)) else {
@@ -227,7 +227,7 @@ impl Arrivals {
         );
     }
 
-    fn node_of(&self, (crowd, client): Client) -> NodeId {
+    fn node_of(&self, (crowd, client): ClientId) -> NodeId {
         let nodes = &self.crowds[crowd].nodes;
         // Those of one node have different berths.
         nodes[client / 7 % nodes.len()]
