@@ -87,7 +87,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | open |
 | [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | open |
 | [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | fixed |
-| [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | open |
+| [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | fixed |
 | [73](73-long-waits-after-a-disturbance.md) | Some workloads wait for over 12 s, or never drain their backlog | open |
 
 ## A sound majority that does not serve, status that lies, and space that never comes back
@@ -135,6 +135,10 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [105](105-zeros-hide-a-segment.md) | Zeros at the start of a segment hide all of it | fixed |
 | [106](106-python-read-drops-a-duplicate.md) | Python's typed `get` can drop a duplicate, beside a `NamedTuple` that grows | fixed |
 | [107](107-simulator-cancels-at-the-wrong-twin.md) | The simulator tells the wrong twin that a frozen process's client has gone | fixed |
+| [118](118-waiters-take-every-thread.md) | Old waiters keep every thread from a newer transaction | fixed |
+| [119](119-storm-takes-every-place-at-a-hub.md) | A storm of undeclared bodies keeps everybody else out of its hub | fixed |
+| [120](120-visits-for-those-who-gave-up.md) | Slow members wait for the visits of transactions that have given up | fixed |
+| [121](121-blocked-submit-is-passed.md) | A blocked `submit` is passed for ever | fixed |
 | [124](124-waiters-stall-in-a-stream.md) | Now and then, waiters fall far behind a steady stream | fixed |
 
 ## What the fixes cost the main job
