@@ -112,7 +112,8 @@ impl<'a> Transaction<'a> {
 
     /// Gives the transaction up if it still waits for objects, or for a change, by then. It fails with
     /// [`Failure::DeadlineMissed`](crate::Failure::DeadlineMissed), about a tenth of a second later at most, and has
-    /// certainly changed nothing. The time that its body runs, or waits for the disks, is not cut short.
+    /// certainly changed nothing. The time that its body runs, or waits for the disks, is not cut short. A call of a
+    /// procedure counts as running from when it is sent to a hub, until that hub or the log tells what became of it.
     ///
     /// Without a deadline it waits for as long as it must: overload refuses nobody.
     pub fn deadline(self, deadline: Instant) -> Self {

@@ -23,6 +23,10 @@ use harbor_core::{NodeId, Settings, Time};
 use harbor_workload::Anomaly;
 use std::time::Duration;
 
+/// Under `naive`, n rivals for one object take n²/2 runs, which for thousands is hours of simulating. More than these,
+/// if they outlast a whole deadline, are left to finish under `window`.
+const NAIVE_BACKLOG: usize = 200;
+
 pub(super) struct Trial {
     rng: Rng,
     settings: Settings,
@@ -265,6 +269,9 @@ impl Trial {
             let still_open = self.chaos.living().into_iter().map(|id| self.world.open_txns(id).len()).sum();
             assert!(still_open < open && still_open > 0, "stuck after {after}\n{}", self.world.describe());
             open = still_open;
+            if open > NAIVE_BACKLOG {
+                self.world.stop_being_naive();
+            }
         }
         redundancy::check(&self.world);
     }
@@ -501,5 +508,27 @@ impl Trial {
             self.traffic.submit_due(&mut self.world, &mut self.clients);
             self.waiting.iter_mut().for_each(|waiting| waiting.submit_due(&mut self.world));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::story::txn;
+    use harbor_core::settings::Scheduler;
+
+    #[test]
+    fn a_storm_under_the_naive_scheduler_gets_a_verdict() {
+        let mut trial = Trial::new(1, Skew::None, |setup| {
+            *setup = Setup::new(5).spread(3, 1).with(|settings| settings.scheduler = Scheduler::Naive);
+        });
+        trial.found();
+        let first = trial.deadline();
+        let second = first + (first - trial.world.now());
+        for node in trial.chaos.living().into_iter().cycle().take(600) {
+            trial.world.submit(node, Job::Story(Box::new(txn().add("berth", 1).work(ms(2)))));
+        }
+        trial.settle("a storm");
+        assert!((first..second).contains(&trial.world.now()), "it ended {}", trial.describe());
     }
 }

@@ -24,6 +24,13 @@ impl<B: Body> World<B> {
         }
     }
 
+    /// See [`Node::stop_being_naive`]. It holds for the processes that run now.
+    pub fn stop_being_naive(&mut self) {
+        for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
+            process.node.stop_being_naive();
+        }
+    }
+
     /// From its next start on, the node says that it should hold roles.
     pub fn prefer_roles_on(&mut self, id: NodeId) {
         self.setup.prefer_roles.insert(id);
