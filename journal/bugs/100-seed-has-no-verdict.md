@@ -1,15 +1,17 @@
 # 100. A random run of 600 nodes has no verdict
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** `harbor sim --seeds 555084059..555084060` was stopped after 20 minutes of processor time.
+**How it showed.** `harbor sim --seeds 555084059..555084060` was stopped after 20 minutes of processor time, and later after 85.
 
-**Cause.** Not known. The seed draws 600 nodes, the rival scheduler `naive`, and checks at every step. A run's time is bounded only in simulated seconds.
+**Cause.** It was slow, and not stuck. The seed draws 600 nodes and the rival scheduler `naive`, which promises no bound. We printed its open transactions as it went.
+Some 2,200 were left, and one committed every 12 simulated seconds. That is what `naive` does on one object: all run, one wins, and all the rest run again. To drain so would take some ten hours of processor time.
+The simulator waited for as long as the backlog shrank at all.
 
-**Tried.** We gave 86b2857 85 minutes of processor time, and bc54ff3 22. Neither ended. Both were then waiting for the cluster to settle once the faults had stopped, so a hang is not ruled out. The seed has stand-ins and Redis clients, so [107](107-simulator-cancels-at-the-wrong-twin.md) might explain it; it has not been run since that fix. Next, do that, print the open transactions as it goes, and give every run a budget of steps.
+**Fix.** If more than 200 transactions outlast a whole deadline of 120 s under `naive`, the simulator has them finish under `window` (`random/trial.rs`). That differs only in what follows a lost check.
+Each must still be answered, and every check is made as before. Harbor itself is unchanged.
 
-**Test.** None yet: the only known case runs for longer than CI may.
+**Test.** `a_storm_under_the_naive_scheduler_gets_a_verdict` in `crates/sim/src/random/trial.rs`. Without the fix it takes 417 simulated seconds, where it may take 240.
+The seed now passes, in 7.5 minutes of processor time, which is too long for CI. None of CI's 90 seeds with `naive` has such a backlog, so they run as before.
 
-**Cost.** None.
-
-**Known issue.** One seed of the simulator, with 600 nodes and a rival scheduler, does not end in over an hour. It may be slow or stuck. It concerns only those who run `harbor sim`, unless it proves to be a hang.
+**Cost.** In such a run, the rest of the run is under `window`. The seed was never run to its end under `naive` alone.
