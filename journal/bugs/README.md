@@ -123,7 +123,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 |--:|---|---|
 | [98](98-tests-that-fail-now-and-then.md) | Tests that fail now and then, hang, or skip themselves | fixed |
 | [99](99-judge-misses-two-planted-bugs.md) | The simulator's judge misses two planted bugs | fixed |
-| [100](100-seed-has-no-verdict.md) | A random run of 600 nodes has no verdict | open |
+| [100](100-seed-has-no-verdict.md) | A random run of 600 nodes has no verdict | fixed |
 
 ## Found since
 | | What went wrong | |
