@@ -1,5 +1,6 @@
 //! A local cluster, worked through the `harbor` command as an operator would.
 
+use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -12,12 +13,15 @@ use serde::Deserialize;
 
 use crate::history::NodeId;
 use crate::load::Server;
+use crate::process::Process;
+use crate::shim::Shim;
 
 const STOPS_WITHIN: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub program: PathBuf,
     pub dir: PathBuf,
+    shim: Option<Shim>,
     /// Takes the cluster down when its input closes, so that no node outlives us, however we end.
     undertaker: Child,
 }
@@ -32,6 +36,12 @@ pub struct Status {
 #[derive(Deserialize)]
 struct Problem {
     what: String,
+}
+
+impl Status {
+    pub fn running(&self) -> usize {
+        self.nodes.iter().filter(|node| node.pid.is_some()).count()
+    }
 }
 
 impl fmt::Display for Status {
@@ -58,24 +68,51 @@ impl Node {
 }
 
 impl Cluster {
-    pub fn up(program: &Path, dir: &Path, nodes: usize, sites: usize) -> Result<Self> {
+    pub fn up(program: &Path, dir: &Path, nodes: usize, sites: usize, shim: Option<Shim>) -> Result<Self> {
         let undertaker = Command::new("sh")
             .args(["-c", r#"read -r _; exec "$0" cluster down --release-ports --dir "$1" >/dev/null 2>&1"#])
             .args([program, dir])
             .stdin(Stdio::piped())
             .process_group(0)
             .spawn()?;
-        let cluster = Cluster { program: program.into(), dir: dir.into(), undertaker };
+        let cluster = Cluster { program: program.into(), dir: dir.into(), shim, undertaker };
         cluster.run(&format!("cluster up --nodes {nodes} --sites {sites}"))?;
         Ok(cluster)
     }
 
     pub fn run(&self, arguments: &str) -> Result<Vec<u8>> {
-        let mut command = Command::new(&self.program);
-        command.args(arguments.split(' ')).env("HARBOR_DIR", &self.dir);
-        let output = command.output().with_context(|| format!("cannot run {}", self.program.display()))?;
+        let output = self.command(arguments).output();
+        let output = output.with_context(|| format!("cannot run {}", self.program.display()))?;
         ensure!(output.status.success(), "harbor {arguments}: {}", String::from_utf8_lossy(&output.stderr));
         Ok(output.stdout)
+    }
+
+    /// The same, in the background.
+    pub fn begin(&self, arguments: &str) -> Result<Process> {
+        Process::spawn(self.command(arguments).stdout(Stdio::null()).stderr(Stdio::piped()))
+    }
+
+    /// Starts a node from another file than the cluster's own. No `harbor cluster` command knows of that process.
+    pub fn start_from(&self, file: &Path, node: NodeId) -> Result<Process> {
+        let name = file.file_stem().unwrap_or_default().display();
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.dir.join(format!("logs/{name}-{node}.log")))?;
+        let mut command =
+            self.command(&format!("node --id {node} --die-with {} --config", std::process::id()));
+        Process::spawn(command.arg(file).stderr(log))
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(arguments.split(' ')).env("HARBOR_DIR", &self.dir);
+        self.shim.iter().for_each(|shim| shim.preload(&mut command));
+        command
+    }
+
+    pub fn shim(&self) -> Result<&Shim> {
+        self.shim.as_ref().context("the nodes were started without the shim")
     }
 
     pub fn status(&self) -> Result<Status> {

@@ -9,7 +9,9 @@ mod cluster;
 mod faults;
 mod history;
 mod load;
+mod process;
 mod run;
+mod shim;
 
 pub use check::{Promise, Violation, check};
 pub use faults::Episode;

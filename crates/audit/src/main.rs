@@ -27,9 +27,12 @@ struct Local {
     #[arg(long)]
     seed: Option<u64>,
     /// What to do to each cluster; by default, every kind once and the short ones thrice, in random order
-    /// but for the partial partitions, which come last, and `crawl`, `stand-in`, `lull` and `rolling`, which are left out
+    /// but for the partial partitions, which come last, and `crawl`, `stand-in`, `lull`, `rolling` and the hard ones, which are left out
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<Episode>,
+    /// Instead, each of the hard episodes once, in random order: the faults behind the known bugs
+    #[arg(long, conflicts_with = "episodes")]
+    hard: bool,
     #[command(flatten)]
     clients: Clients,
     /// A running node must answer within this: the published 8 s, and some slack
@@ -88,12 +91,16 @@ impl Local {
     fn plan(&self, nodes: u16, seed: u64) -> Result<Plan> {
         let seed = seed.wrapping_mul(1000).wrapping_add(nodes.into());
         let mut episodes = self.episodes.clone();
-        if episodes.is_empty() {
+        if self.hard {
+            episodes.extend(Episode::value_variants().iter().filter(|episode| episode.is_hard()));
+            fastrand::Rng::with_seed(seed).shuffle(&mut episodes);
+        } else if episodes.is_empty() {
             let short = [Episode::Minority, Episode::Flurry, Episode::Blackout, Episode::Membership];
             let partial = [Episode::Halves, Episode::Bridge, Episode::DeadLink];
             episodes = [Episode::value_variants(), &short, &short].concat();
             episodes.retain(|episode| {
                 !partial.contains(episode)
+                    && !episode.is_hard()
                     && ![Episode::Crawl, Episode::StandIn, Episode::Lull, Episode::Rolling].contains(episode)
             });
             fastrand::Rng::with_seed(seed).shuffle(&mut episodes);

@@ -16,6 +16,7 @@ use crate::cluster::{Cluster, Node};
 use crate::faults::{Episode, FaultInjector};
 use crate::history::{Answer, History, Request, State, Way};
 use crate::load::{Clients, Load, Login, Server};
+use crate::shim::Shim;
 
 /// Only a cluster that is stuck takes this long, even on a crowded machine.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -44,7 +45,9 @@ pub struct Verdict {
 pub fn audit(plan: &Plan) -> Result<Verdict> {
     fs::create_dir(&plan.dir).with_context(|| format!("cannot make {}", plan.dir.display()))?;
     let mut rng = Rng::with_seed(plan.seed);
-    let cluster = Cluster::up(&plan.program, &plan.dir, plan.nodes, if rng.bool() { 3 } else { 1 })?;
+    let shim = plan.episodes.iter().any(|episode| episode.needs_shim()).then(|| Shim::build(&plan.dir));
+    let sites = if rng.bool() { 3 } else { 1 };
+    let cluster = Cluster::up(&plan.program, &plan.dir, plan.nodes, sites, shim.transpose()?)?;
     let load =
         Load::new(cluster.status()?.nodes.iter().map(Node::server).collect(), Login::default(), TIMEOUT);
     let mut injector = FaultInjector::new(&cluster, &load, rng.fork());
@@ -130,6 +133,10 @@ impl fmt::Display for Verdict {
         }
         if !self.history.collection_calls.is_empty() {
             write!(f, "; {} calls on collections", self.history.collection_calls.len())?;
+        }
+        let hang_ups = self.count(|answer| matches!(answer, Answer::HungUp { .. }));
+        if hang_ups > 0 {
+            write!(f, "; {hang_ups} hang-ups")?;
         }
         let moved = self.history.requests.iter().filter(|request| request.moved).count();
         if moved > 0 {

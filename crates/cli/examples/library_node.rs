@@ -108,6 +108,7 @@ struct Request {
     element: String,
     declares: Declares,
     is_call: bool,
+    dawdle_ms: u64,
     deadline_ms: Option<u64>,
     token: Option<String>,
 }
@@ -158,6 +159,7 @@ fn run(harbor: &Harbor, request: Request) -> (harbor::Result<Outcome>, u8) {
 fn body(tx: &mut Tx, request: &Request) -> harbor::Result<Outcome> {
     let read = |tx: &mut Tx, key| tx.get(&Object::<String>::new(key)).map(Option::unwrap_or_default);
     let lists = request.reads.iter().map(|key| read(tx, key)).collect::<harbor::Result<_>>()?;
+    thread::sleep(Duration::from_millis(request.dawdle_ms));
     for key in &request.appends {
         let before = read(tx, key)?;
         // No run may see this, not even one that is thrown away. The audit finds the panic in the log.

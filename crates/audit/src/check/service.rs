@@ -35,7 +35,7 @@ fn broken_by(request: &Request, history: &History) -> Option<Promise> {
         Answer::Strange(_) => Some(Promise::OnlyDocumentedAnswers),
         Answer::Balances(balances) if balances.iter().sum::<i64>() != 0 => Some(Promise::MoneyIsConserved),
         Answer::Lists(_) | Answer::Balances(_) => states.any(cuts_off).then_some(Promise::CutOffNodesRefuse),
-        Answer::Conflict | Answer::Overran => None,
+        Answer::Conflict | Answer::Overran | Answer::HungUp { .. } => None,
         Answer::DeadlineMissed => {
             let has_passed = request.txn.deadline_ms.is_some_and(|ms| Duration::from_millis(ms) <= wait);
             (!has_passed).then_some(Promise::DeadlineIsTheCallers)
@@ -95,8 +95,9 @@ pub fn was_paused(request: &Request, history: &History) -> bool {
 
 /// The slowest request to a node that was not paused meanwhile, and its wait. `waiting.rs` times blocking pops.
 pub fn longest_wait(history: &History) -> Option<(Duration, &Request)> {
-    let requests =
-        history.requests.iter().filter(|r| r.txn.way != Way::BlockingPop && !was_paused(r, history));
+    let is_timed =
+        |r: &&Request| !matches!(r.txn.way, Way::BlockingPop | Way::Backup) && !was_paused(r, history);
+    let requests = history.requests.iter().filter(is_timed);
     requests.map(|request| (wait_of(request, history), request)).max_by_key(|&(wait, _)| wait)
 }
 

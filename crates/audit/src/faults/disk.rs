@@ -23,6 +23,10 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     }))
 }
 
+pub fn size(dir: &Path) -> io::Result<u64> {
+    fs::read_dir(dir)?.map(|file| Ok(file?.metadata()?.len())).sum()
+}
+
 /// Flips a bit, overwrites a stretch, cuts short or deletes, in about half of the files.
 pub fn corrupt(dir: &Path, rng: &mut Rng) -> io::Result<()> {
     if !dir.exists() {

@@ -16,7 +16,7 @@ const PARTIAL_OUTAGE: Duration = Duration::from_secs(15);
 const LULL: Duration = Duration::from_secs(2);
 const ROLLED: usize = 5;
 
-#[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, PartialEq, PartialOrd, clap::ValueEnum)]
 pub enum Episode {
     /// Up to the largest minority is killed, wiped, rewound, corrupted, paused, isolated or slowed.
     Minority,
@@ -51,6 +51,41 @@ pub enum Episode {
     Lull,
     /// Up to five nodes in turn are asked to stop, and started again, as in an upgrade. Only if asked for.
     Rolling,
+    /// The disks of a minority hang, while a hub dies. This one and all below are the hard ones.
+    HungDisks,
+    /// The disks of a minority hang for a moment, several times.
+    StallingDisks,
+    /// Every disk hangs, and then everything is killed.
+    AllDisksHung,
+    /// A minority's syncs take up to 1.5 s.
+    SlowDisks,
+    /// A minority restarts, and reads its logs very slowly, while a hub dies.
+    LongLoad,
+    /// All restart, and read their logs slowly.
+    SlowStart,
+    /// The disks of a minority fill up, or all do.
+    FullDisks,
+    /// Wall clocks jump by seconds, minutes or days, and stay so. Then as `minority`.
+    WrongClocks,
+    /// An `add` is killed, and run again twice at once while a node fails. Then a `remove` is killed, and run again.
+    InterruptedChange,
+    /// The cluster doubles, and its old members start alone, with old cluster files or old disks.
+    OldFiles,
+    /// Backups to one file freeze, are killed, and overlap, while nodes fail. The file is then restored and read.
+    Backups,
+    /// A restore from an old cluster file freezes, nodes fail, and it is run again.
+    Restores,
+}
+
+impl Episode {
+    /// One of the faults behind the known bugs (`journal/bugs`). No old seed draws those.
+    pub fn is_hard(self) -> bool {
+        self >= Episode::HungDisks
+    }
+
+    pub(crate) fn needs_shim(self) -> bool {
+        (Episode::HungDisks..=Episode::WrongClocks).contains(&self)
+    }
 }
 
 impl FaultInjector<'_> {
@@ -76,6 +111,18 @@ impl FaultInjector<'_> {
             Episode::StandIn => self.stand_in(),
             Episode::Lull => self.lull(),
             Episode::Rolling => self.rolling(),
+            Episode::HungDisks => self.hung_disks(),
+            Episode::StallingDisks => self.stalling_disks(),
+            Episode::AllDisksHung => self.all_disks_hung(),
+            Episode::SlowDisks => self.slow_disks(),
+            Episode::LongLoad => self.long_load(),
+            Episode::SlowStart => self.slow_start(),
+            Episode::FullDisks => self.full_disks(),
+            Episode::WrongClocks => self.wrong_clocks(),
+            Episode::InterruptedChange => self.interrupted_change(),
+            Episode::OldFiles => self.old_files(),
+            Episode::Backups => self.backups(),
+            Episode::Restores => self.restores(),
         }
         .and_then(|()| self.recover())
         .with_context(|| format!("in a {episode:?} episode"))?;
@@ -96,7 +143,7 @@ impl FaultInjector<'_> {
         Ok(())
     }
 
-    fn minority(&mut self) -> Result<()> {
+    pub(super) fn minority(&mut self) -> Result<()> {
         use Harm::*;
         let nodes = self.line_up();
         let most = self.largest_minority();

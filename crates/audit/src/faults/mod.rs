@@ -5,6 +5,8 @@
 
 mod disk;
 mod episodes;
+mod hardware;
+mod operators;
 mod stand_in;
 
 use std::collections::BTreeSet;
@@ -18,6 +20,7 @@ use fastrand::Rng;
 use crate::cluster::{Cluster, Node, Status};
 use crate::history::{NodeId, State};
 use crate::load::Load;
+use crate::shim::Knob;
 pub use episodes::Episode;
 
 pub struct FaultInjector<'a> {
@@ -33,6 +36,8 @@ pub struct FaultInjector<'a> {
     struck: BTreeSet<NodeId>,
     /// States that last until the next healing, and since when.
     open: Vec<(Duration, State)>,
+    /// What is wrong with the disks of running nodes, until then too.
+    spoilt: Vec<(NodeId, Knob)>,
     /// When the last fault was ended, or the last node started.
     mended: Duration,
 }
@@ -54,8 +59,8 @@ impl Harm {
 
 impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a Cluster, load: &'a Load, rng: Rng) -> Self {
-        let (members, dead, damaged, struck, open, mended) = Default::default();
-        FaultInjector { cluster, load, rng, members, dead, damaged, struck, open, mended }
+        let (members, dead, damaged, struck, open, spoilt, mended) = Default::default();
+        FaultInjector { cluster, load, rng, members, dead, damaged, struck, open, spoilt, mended }
     }
 
     /// Ends all faults, and waits until every node is up and commits.
@@ -151,11 +156,12 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    /// Ends pauses, partitions and delays.
+    /// Ends pauses, partitions, delays, and the troubles of disks.
     fn heal(&mut self) -> Result<()> {
         let (at_most, at_least): (Vec<_>, _) =
             self.open.drain(..).partition(|(_, s)| matches!(s, State::Paused(_) | State::Severed(_)));
         at_least.into_iter().for_each(|(from, state)| self.load.note(from, state));
+        self.spoilt.drain(..).try_for_each(|(node, knob)| self.cluster.shim()?.turn(node, knob, 0))?;
         self.cluster.heal()?;
         at_most.into_iter().for_each(|(from, state)| self.load.note(from, state));
         Ok(())
@@ -181,6 +187,13 @@ impl<'a> FaultInjector<'a> {
             nodes.sort_by_key(|node| node.roles.is_empty());
         }
         nodes.iter().map(|node| node.id).collect()
+    }
+
+    /// A minority of any size, and the rest.
+    fn some_minority(&mut self) -> (Vec<NodeId>, Vec<NodeId>) {
+        let mut nodes = self.line_up();
+        let rest = nodes.split_off(self.rng.usize(1..=self.largest_minority()));
+        (nodes, rest)
     }
 
     fn largest_minority(&self) -> usize {

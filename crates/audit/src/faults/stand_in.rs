@@ -1,19 +1,18 @@
 //! A node's machine freezes, a stand-in is started under its name, and the first goes on.
 
-use std::fs::{self, File};
-use std::io;
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::process::{Child, Command};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, sleep};
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use super::{FaultInjector, Harm, disk};
 use crate::history::{NodeId, State};
 use crate::load::Server;
+use crate::process::Process;
 
 /// From `docs/runbook.md`.
 const EXIT_REPLACED: i32 = 3;
@@ -31,7 +30,7 @@ impl FaultInjector<'_> {
 
         self.say(format!("{node} freezes, and a stand-in starts"));
         let frozen = self.load.now();
-        first.signal(Signal::STOP)?;
+        first.process.signal(Signal::STOP)?;
         self.wait_up_to(2000);
         let second = self.start_machine(node, "127.0.0.3", &["peer", "resp", "metrics", "data_dir"])?;
         name.point_at(&second.peer);
@@ -48,14 +47,9 @@ impl FaultInjector<'_> {
         if second.is_none() {
             name.point_at(&first.peer);
         }
-        first.signal(Signal::CONT)?;
+        first.process.signal(Signal::CONT)?;
         self.load.note(frozen, State::Paused(vec![node]));
-        let deadline = self.load.now() + self.load.timeout;
-        while first.process.try_wait()?.is_none() {
-            ensure!(self.load.now() < deadline, "the replaced process does not stop");
-            sleep(Duration::from_millis(50));
-        }
-        let status = first.process.wait()?;
+        let status = first.process.wait(self.load.timeout).context("the replaced process does not stop")?;
         ensure!(status.code() == Some(EXIT_REPLACED), "the replaced process ended with {status}");
         if second.is_some() {
             self.load.commit_on(&stand_in)?;
@@ -81,11 +75,7 @@ impl FaultInjector<'_> {
         }
         let file = dir.join(format!("{host}.toml"));
         fs::write(&file, toml::to_string(&config)?)?;
-        let log = File::options().create(true).append(true).open(dir.join(format!("logs/{host}.log")))?;
-        let mut command = Command::new(&self.cluster.program);
-        command.args(["node", "--id", &node.to_string(), "--die-with", &std::process::id().to_string()]);
-        let process = command.arg("--config").arg(file).stderr(log).spawn()?;
-        Ok(Machine { process, peer: on_host(&name, host), name })
+        Ok(Machine { process: self.cluster.start_from(&file, node)?, peer: on_host(&name, host), name })
     }
 }
 
@@ -94,24 +84,11 @@ fn on_host(address: &str, host: &str) -> String {
 }
 
 struct Machine {
-    process: Child,
+    process: Process,
     /// Where the others call it.
     name: String,
     /// Where it listens for them.
     peer: String,
-}
-
-impl Machine {
-    fn signal(&self, signal: Signal) -> Result<()> {
-        Ok(kill_process(Pid::from_child(&self.process), signal)?)
-    }
-}
-
-impl Drop for Machine {
-    fn drop(&mut self) {
-        // It may have ended already.
-        let _ = (self.process.kill(), self.process.wait());
-    }
 }
 
 /// An address that leads to one machine at a time: a TCP proxy.

@@ -62,6 +62,10 @@ pub struct Txn {
     pub locks: bool,
     /// It also writes nearly as much as a transaction may.
     pub large: bool,
+    /// It also reads and writes nearly as many keys as a transaction may. Each holds the last id of its list.
+    pub wide: bool,
+    /// For how long it computes, or as a body sleeps, after its first read.
+    pub dawdle_ms: u64,
     pub deadline_ms: Option<u64>,
 }
 
@@ -109,6 +113,8 @@ pub enum Way {
     BlockingPop,
     /// `KEYS`, `DBSIZE`, or a page of `SCAN`.
     AllKeys,
+    /// No client's: an operator saved a backup, or restored one.
+    Backup,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -140,6 +146,10 @@ pub enum Answer {
     Unknown(String),
     /// The connection broke, or stayed silent until the client gave up.
     Broken,
+    /// The client did not wait for one.
+    HungUp {
+        may_apply: bool,
+    },
     /// Nothing that the documents allow.
     Strange(String),
 }
@@ -150,7 +160,14 @@ impl Answer {
     }
 
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Answer::Conflict | Answer::Overran | Answer::DeadlineMissed | Answer::TryAgain(_))
+        matches!(
+            self,
+            Answer::Conflict
+                | Answer::Overran
+                | Answer::DeadlineMissed
+                | Answer::TryAgain(_)
+                | Answer::HungUp { may_apply: false }
+        )
     }
 }
 
@@ -208,7 +225,7 @@ pub enum State {
     CutOff(Vec<NodeId>),
     /// For the whole period at most, these nodes were stopped.
     Paused(Vec<NodeId>),
-    /// This node's links were slow, in a `crawl`. The period ends just before they are mended.
+    /// This node's links were slow, in a `crawl`, or a disk that it needs was bad. The period ends just before the mending.
     Crawling(NodeId),
     /// For the whole period at most, these nodes could reach only some of the others.
     Severed(Vec<NodeId>),

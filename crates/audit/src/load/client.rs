@@ -14,7 +14,7 @@ use crate::history::{Answer, Call, Request, Txn, WatchLoop, Way};
 const TURN_DEADLINE: Duration = Duration::from_millis(200);
 const BACK_OFF: Duration = Duration::from_millis(30);
 
-/// Between two large transactions of one client, at most.
+/// Between two large, wide or long transactions of one client, at most.
 const REST_MS: u64 = 2000;
 
 /// What a client sends.
@@ -25,6 +25,9 @@ pub enum Habit {
     Locking,
     Large,
     Library,
+    Wide,
+    LongScripts,
+    LongBodies,
 }
 
 pub struct Client<'a> {
@@ -44,26 +47,12 @@ impl<'a> Client<'a> {
     pub fn work(mut self, habit: Habit) {
         self.habit = habit;
         while !self.load.is_stopping() {
-            let mix = &self.load.mix;
-            let txn = match habit {
-                Habit::Mixed => mix.any(self.server.id, &mut self.rng),
-                Habit::Chasing => mix.chase(&mut self.rng),
-                Habit::Locking => mix.locking(&mut self.rng),
-                Habit::Large => mix.large(&mut self.rng),
-                Habit::Library => mix.library(self.server.id, &mut self.rng),
-            };
-            let txn =
-                if self.load.may_write_on(&self.server) { txn } else { mix.read_only(txn, &mut self.rng) };
-            let acknowledged = match txn.way {
-                Way::Watch => self.watch_loop(&txn),
-                _ if txn.token => self.exactly_once(&txn),
-                _ => self.send(&txn).is_some(),
-            };
+            let (txn, acknowledged) = self.transact();
             if !acknowledged {
                 sleep(BACK_OFF);
             } else if txn.locks {
                 self.unlock();
-            } else if txn.large {
+            } else if txn.large || txn.wide || txn.dawdle_ms > 0 {
                 sleep(Duration::from_millis(self.rng.u64(..REST_MS)));
             }
             // Mostly stay, even with a node in trouble: that is where wrong answers would come from.
@@ -71,6 +60,29 @@ impl<'a> Client<'a> {
                 self.move_on();
             }
         }
+    }
+
+    /// Draws a transaction, and sees it through. Tells whether it was acknowledged.
+    pub fn transact(&mut self) -> (Txn, bool) {
+        let mix = &self.load.mix;
+        let txn = match self.habit {
+            Habit::Mixed => mix.any(self.server.id, &mut self.rng),
+            Habit::Chasing => mix.chase(&mut self.rng),
+            Habit::Locking => mix.locking(&mut self.rng),
+            Habit::Large => mix.large(&mut self.rng),
+            Habit::Library => mix.library(self.server.id, &mut self.rng),
+            Habit::Wide => mix.wide(&mut self.rng),
+            Habit::LongScripts | Habit::LongBodies => {
+                mix.long(self.habit == Habit::LongBodies, &mut self.rng)
+            }
+        };
+        let txn = if self.may_write() { txn } else { mix.read_only(txn, &mut self.rng) };
+        let acknowledged = match txn.way {
+            Way::Watch => self.watch_loop(&txn),
+            _ if txn.token => self.exactly_once(&txn),
+            _ => self.send(&txn).is_some(),
+        };
+        (txn, acknowledged)
     }
 
     /// The answer, if it is an acknowledgement.
@@ -112,13 +124,32 @@ impl<'a> Client<'a> {
         }
     }
 
+    /// Has `send` do what it likes with the connection, and then closes that.
+    pub fn hang_up(&mut self, txn: &Txn, send: impl FnOnce(&mut Connection) -> Answer) -> Option<Answer> {
+        let sent = self.load.now();
+        let answer = send(self.connect()?);
+        self.connection = None;
+        self.load.record(self.request(txn, sent, self.load.now(), answer.clone()));
+        Some(answer)
+    }
+
+    pub fn may_write(&self) -> bool {
+        self.load.may_write_on(&self.server)
+    }
+
+    /// Another client like this one, of any node.
+    pub fn twin(&mut self) -> Self {
+        let other = Client::new(self.load, self.load.any_server(&mut self.rng), self.rng.fork());
+        Client { habit: self.habit, ..other }
+    }
+
     /// A lock that stays behind does no harm, so the answer does not matter.
     fn unlock(&mut self) {
         let unlock = [self.load.codec.unlock()];
         self.connection.take_if(|connection| connection.call(&unlock).is_err());
     }
 
-    fn move_on(&mut self) {
+    pub fn move_on(&mut self) {
         self.server = self.load.any_server(&mut self.rng);
         self.connection = None;
     }
@@ -133,8 +164,7 @@ impl<'a> Client<'a> {
             self.move_on();
         }
         if self.rng.u32(0..8) == 0 {
-            let other = Client::new(self.load, self.load.any_server(&mut self.rng), self.rng.fork());
-            Client { habit: self.habit, ..other }.send(txn);
+            self.twin().send(txn);
         }
         true
     }
@@ -199,23 +229,18 @@ impl<'a> Client<'a> {
         if answer == Answer::Broken {
             self.connection = None;
         }
-        let request = Request {
-            txn: txn.clone(),
-            node: self.server.id,
-            connected: self.connected,
-            sent,
-            answered,
-            answer,
-            retries,
-            moved,
-        };
-        Some((request, reply))
+        Some((Request { retries, moved, ..self.request(txn, sent, answered, answer) }, reply))
+    }
+
+    fn request(&self, txn: &Txn, sent: Duration, answered: Duration, answer: Answer) -> Request {
+        let (node, connected) = (self.server.id, self.connected);
+        Request { txn: txn.clone(), node, connected, sent, answered, answer, retries: 0, moved: false }
     }
 
     fn connect(&mut self) -> Option<&mut Connection> {
         if self.connection.is_none() {
             let address = match self.habit {
-                Habit::Library => self.server.library_address(),
+                Habit::Library | Habit::LongBodies => self.server.library_address(),
                 _ => self.server.address.clone(),
             };
             self.connected = self.load.now();

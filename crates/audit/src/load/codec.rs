@@ -14,6 +14,9 @@ const BALLAST_KEYS: TxnId = 64;
 const BALLAST_BYTES: usize = 32 << 10;
 /// A large transaction writes so many values of a megabyte.
 const LARGE_KEYS: TxnId = 15;
+/// A wide transaction writes so many keys. Those of one list in four make 9 MB.
+const WIDE_KEYS: usize = 9000;
+const WIDE_PADDING: usize = 1000;
 
 /// Encodes the transactions of one run, whose keys and tokens all begin with `prefix`.
 pub struct Codec {
@@ -29,7 +32,7 @@ impl Codec {
             Way::Library { declares, is_call } => return vec![self.body(txn, declares, is_call)],
             Way::WatchOnly if txn.locks => command("WATCH", [self.lock()]),
             Way::WatchOnly => command("WATCH", self.lists(&txn.reads)),
-            Way::Collection | Way::BlockingPop | Way::AllKeys => {
+            Way::Collection | Way::BlockingPop | Way::AllKeys | Way::Backup => {
                 unreachable!("their clients write their own commands")
             }
             Way::Balances => command("MGET", (0..ACCOUNTS).map(|account| self.account(account))),
@@ -64,6 +67,7 @@ impl Codec {
         let body = json!({
             "reads": self.lists(&txn.reads), "appends": self.lists(&txn.appends), "changes": self.changes(txn),
             "element": element(txn), "declares": declares, "is_call": is_call, "deadline_ms": txn.deadline_ms,
+            "dawdle_ms": txn.dawdle_ms,
             "token": txn.token.then(|| format!("{}:{}", self.prefix, txn.id)),
         });
         vec![body.to_string()]
@@ -94,10 +98,13 @@ impl Codec {
 
     fn script(&self, txn: &Txn) -> Command {
         let (reads, appends, changes) = (self.lists(&txn.reads), self.lists(&txn.appends), self.changes(txn));
+        let wide = if txn.wide { WIDE_KEYS } else { 0 };
+        let padding = if txn.wide && txn.reads[0].is_multiple_of(4) { WIDE_PADDING } else { 0 };
         let argument = json!({
             "reads": reads, "appends": appends, "changes": changes,
             "element": element(txn), "fail": txn.way == Way::Failing, "slow": txn.way == Way::Slow,
             "chase": txn.way == Way::Chasing, "hops": HOPS,
+            "dawdle_ms": txn.dawdle_ms, "wide": wide, "padding": padding,
         });
         let mut declared = Vec::new();
         if !matches!(txn.way, Way::Discovering | Way::Chasing) {
@@ -106,6 +113,7 @@ impl Codec {
         if txn.way == Way::Slow {
             declared.truncate(1);
         }
+        declared.extend((0..wide).map(|n| format!("{}:wide:{}:{n}", self.prefix, txn.reads[0])));
         let head = [SCRIPT.into(), declared.len().to_string()];
         command("EVAL", head.into_iter().chain(declared).chain([argument.to_string()]))
     }

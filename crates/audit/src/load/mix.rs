@@ -15,6 +15,8 @@ const HOT: Range<u64> = 0..3;
 const WARM: Range<u64> = 3..40;
 /// Whoever appends to one of these makes the lock key too.
 const LOCKED: Range<u64> = 40..60;
+/// Only wide transactions use these, and stay with their first keys.
+const WIDE: Range<u64> = 60..64;
 const LOCAL: Range<u64> = 100..500;
 const LOCAL_TO_EACH: u64 = 4;
 const COLD: Range<u64> = 500..SLOTS;
@@ -95,6 +97,29 @@ impl Mix {
     pub fn large(&self, rng: &mut Rng) -> Txn {
         let reads = vec![self.key_to_read(shared_slot(rng), rng)];
         Txn { reads, way: Way::Multi, large: true, ..self.write(rng) }
+    }
+
+    pub fn wide(&self, rng: &mut Rng) -> Txn {
+        let keys = vec![rng.u64(WIDE)];
+        Txn { reads: keys.clone(), appends: keys, wide: true, ..self.blank(Way::Script) }
+    }
+
+    /// A script or a body that outstays its turn, within its time limit.
+    pub fn long(&self, is_body: bool, rng: &mut Rng) -> Txn {
+        let declares = if rng.bool() { Declares::All } else { Declares::Nothing };
+        let (way, most_ms) = match declares {
+            _ if is_body => (Way::Library { declares, is_call: rng.bool() }, 1500),
+            Declares::All => (Way::Script, 600),
+            _ => (Way::Discovering, 600),
+        };
+        Txn { way, dawdle_ms: rng.u64(40..most_ms), ..self.two_writes(rng) }
+    }
+
+    /// It moves no money, so the census holds even if it lands late.
+    pub fn two_writes(&self, rng: &mut Rng) -> Txn {
+        let (warm, cold) = (rng.u64(WARM), rng.u64(COLD));
+        let appends = vec![self.key_to_append(warm), self.key_to_append(cold)];
+        Txn { reads: vec![self.key_to_read(warm, rng)], appends, ..self.blank(Way::Multi) }
     }
 
     /// Any transaction's keys. A token is sent again until it is answered, so it goes with no deadline.

@@ -1,11 +1,13 @@
 //! The clients, and the record that they keep.
 
+mod backups;
 mod client;
 mod codec;
 mod collector;
 mod mix;
 mod queues;
 mod resp;
+mod rude;
 
 use std::collections::BTreeSet;
 use std::iter::repeat_n;
@@ -27,6 +29,7 @@ pub use resp::Login;
 
 const PROBE_EVERY: Duration = Duration::from_millis(40);
 const PROBES_TO_A_SLOW_ONE: u32 = 25;
+const PROBED_AT_ONCE: usize = 40;
 const CENSUS_BATCH: usize = 500;
 
 pub struct Load {
@@ -34,6 +37,8 @@ pub struct Load {
     servers: Mutex<Vec<Server>>,
     /// The clients of these nodes only read.
     hushed: Mutex<Vec<NodeId>>,
+    /// If there are any, the probes read these keys and no others.
+    probed: Mutex<Vec<Key>>,
     login: Login,
     /// How long to wait for an answer, or for the cluster to recover.
     pub timeout: Duration,
@@ -69,6 +74,21 @@ pub struct Clients {
     /// Further clients, which share large lists, hashes, sets and sorted sets. Needs a cluster with no other keys
     #[arg(long, default_value_t = 0, value_parser = RangedU64ValueParser::<usize>::new().range(..=16))]
     pub collectors: usize,
+    /// Further clients, whose scripts read and write 9,000 keys at a time
+    #[arg(long, default_value_t = 0)]
+    pub wide: usize,
+    /// Further clients, whose scripts compute for up to 0.6 s. With --library, as many again whose bodies take up to 1.5 s
+    #[arg(long, default_value_t = 0)]
+    pub long: usize,
+    /// Further clients, which hang up in a block, or behind a blocking pop
+    #[arg(long, default_value_t = 0)]
+    pub quitters: usize,
+    /// Further clients, which send each token to two nodes at once, and to others for minutes
+    #[arg(long, default_value_t = 0)]
+    pub repeaters: usize,
+    /// So many new clients come each second, with a transaction each, however many still wait
+    #[arg(long, default_value_t = 0)]
+    pub arrivals: u32,
 }
 
 #[derive(Debug, Clone)]
@@ -99,6 +119,7 @@ impl Load {
             began: Instant::now(),
             servers: Mutex::new(servers),
             hushed: Mutex::default(),
+            probed: Mutex::default(),
             login,
             timeout,
             mix: Mix::new(),
@@ -120,6 +141,9 @@ impl Load {
                 repeat_n(Habit::Locking, clients.lockers),
                 repeat_n(Habit::Large, clients.large),
                 repeat_n(Habit::Library, clients.library),
+                repeat_n(Habit::Wide, clients.wide),
+                repeat_n(Habit::LongScripts, clients.long),
+                repeat_n(Habit::LongBodies, if clients.library > 0 { clients.long } else { 0 }),
             ];
             for (server, habit) in self.servers().into_iter().cycle().zip(habits.into_iter().flatten()) {
                 let client = Client::new(self, server, rng.fork());
@@ -141,6 +165,17 @@ impl Load {
                 let client = newcomer();
                 scope.spawn(|| collector::list_keys(client));
             }
+            for number in 0..clients.quitters {
+                let client = newcomer();
+                scope.spawn(move || rude::keep_hanging_up(client, number));
+            }
+            for client in Vec::from_iter((0..clients.repeaters).map(|_| newcomer())) {
+                scope.spawn(|| rude::keep_repeating(client));
+            }
+            if clients.arrivals > 0 {
+                let client = newcomer();
+                scope.spawn(move || rude::keep_coming(client, clients.arrivals));
+            }
             scope.spawn(|| self.probe(rng));
             direct()
         })
@@ -153,12 +188,27 @@ impl Load {
             while !self.is_stopping() {
                 let server = self.any_server(&mut rng);
                 let slow = rng.u32(..PROBES_TO_A_SLOW_ONE) == 0 && self.may_write_on(&server);
-                let txn = if slow { self.mix.slow(server.id, &mut rng) } else { self.mix.probe(&mut rng) };
+                let mut txn =
+                    if slow { self.mix.slow(server.id, &mut rng) } else { self.mix.probe(&mut rng) };
+                let probed = self.probed.lock().expect("no client panics");
+                if !probed.is_empty() {
+                    txn.reads = (0..PROBED_AT_ONCE).map(|_| probed[rng.usize(..probed.len())]).collect();
+                }
+                drop(probed);
                 let mut client = Client::new(self, server, rng.fork());
                 scope.spawn(move || client.send(&txn));
                 sleep(PROBE_EVERY);
             }
         });
+    }
+
+    pub fn probe_among(&self, keys: &[Key]) {
+        *self.probed.lock().expect("no client panics") = keys.to_vec();
+    }
+
+    /// Tries one write.
+    pub fn commits_on(&self, server: &Server) -> bool {
+        Client::new(self, server.clone(), Rng::new()).send(&self.mix.write(&mut Rng::new())).is_some()
     }
 
     /// Waits until `server` commits a write.
@@ -179,16 +229,20 @@ impl Load {
     /// Reads everything that was ever named, through all nodes.
     pub fn take_census(&self) -> Result<()> {
         let from = self.now();
-        let named = |request: &Request| [&request.txn.reads[..], &request.txn.appends].concat();
-        let keys: BTreeSet<Key> = self.history().requests.iter().flat_map(named).collect();
         let servers = self.servers();
-        for (keys, server) in Vec::from_iter(keys).chunks(CENSUS_BATCH).zip(servers.iter().cycle()) {
+        for (keys, server) in self.named_keys().chunks(CENSUS_BATCH).zip(servers.iter().cycle()) {
             self.insist(server, || Txn { reads: keys.to_vec(), ..self.mix.blank(Way::Command) })?;
         }
         self.insist(&servers[0], || self.mix.blank(Way::Balances))?;
         collector::take_census(Client::new(self, servers[0].clone(), Rng::new()))?;
         self.note(from, State::Census);
         Ok(())
+    }
+
+    fn named_keys(&self) -> Vec<Key> {
+        let named = |request: &Request| [&request.txn.reads[..], &request.txn.appends].concat();
+        let keys: BTreeSet<Key> = self.history().requests.iter().flat_map(named).collect();
+        Vec::from_iter(keys)
     }
 
     fn insist(&self, server: &Server, mut txn: impl FnMut() -> Txn) -> Result<()> {

@@ -18,6 +18,8 @@ const RESTS_MS: [u64; 5] = [20, 20_000, 300, 2000, 100];
 /// So many items, of so many bytes, make a queue split.
 const BURST: u32 = 60;
 const ITEM_BYTES: usize = 600;
+/// Beyond those of `--queues`, and a list's.
+const FIRST_PRIVATE: usize = 1_000_000;
 const POLL: Duration = Duration::from_millis(20);
 
 pub struct Queue {
@@ -37,6 +39,19 @@ impl Queue {
             demands_met: AtomicU32::new(0),
             gone: AtomicU32::new(0),
         }
+    }
+
+    /// A list that only one client uses.
+    pub fn private(client: usize) -> Self {
+        Queue::new(FIRST_PRIVATE + 4 * client)
+    }
+
+    /// Pushes an item, and takes it. The checker tells if somebody else did. False if the push is in doubt.
+    pub fn pass_through(&self, client: &mut Client, item: u32) -> bool {
+        let pushed = self.push(client, item..item + 1);
+        sleep(POLL);
+        self.pop(client, Some(POLL), true);
+        pushed
     }
 
     pub fn poppers(&self) -> usize {
@@ -150,7 +165,7 @@ impl Queue {
         client.load.history().queue_calls.push(QueueCall { call, queue: self.number, op });
     }
 
-    fn key(&self, load: &Load) -> String {
+    pub fn key(&self, load: &Load) -> String {
         format!("{}:queue:{}", load.codec.prefix, self.number)
     }
 

@@ -1,7 +1,7 @@
 //! Just enough of a Redis client. It never retries or reconnects, so the history misses nothing.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{Shutdown, TcpStream, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +18,21 @@ pub struct Connection {
     received: Vec<u8>,
 }
 
-trait Stream: Read + Write + Send {}
-impl<S: Read + Write + Send> Stream for S {}
+trait Stream: Read + Write + Send {
+    fn close_output(&mut self) -> io::Result<()>;
+}
+
+impl Stream for TcpStream {
+    fn close_output(&mut self) -> io::Result<()> {
+        self.shutdown(Shutdown::Write)
+    }
+}
+
+impl Stream for StreamOwned<ClientConnection, TcpStream> {
+    fn close_output(&mut self) -> io::Result<()> {
+        self.sock.close_output()
+    }
+}
 
 pub type Command = Vec<String>;
 
@@ -88,16 +101,19 @@ impl Connection {
 
     /// Sends the commands together, and returns the last one's reply.
     pub fn call(&mut self, commands: &[Command]) -> io::Result<Reply> {
-        let mut bytes = Vec::new();
-        for command in commands {
-            write!(bytes, "*{}\r\n", command.len())?;
-            for word in command {
-                write!(bytes, "${}\r\n{word}\r\n", word.len())?;
-            }
-        }
-        self.stream.write_all(&bytes)?;
-        self.stream.flush()?;
+        self.write(&encode(commands))?;
         commands.iter().try_fold(Reply::Nil, |_, _| self.read())
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.stream.write_all(bytes)?;
+        self.stream.flush()
+    }
+
+    /// Closes the sending half, and counts the bytes that come until the node closes its own.
+    pub fn hang_up(&mut self) -> io::Result<u64> {
+        self.stream.close_output()?;
+        io::copy(&mut self.stream, &mut io::sink())
     }
 
     fn read(&mut self) -> io::Result<Reply> {
@@ -125,6 +141,15 @@ impl Connection {
             length => self.received.write_all(&chunk[..length?]),
         }
     }
+}
+
+pub fn encode(commands: &[Command]) -> Vec<u8> {
+    let mut text = String::new();
+    for command in commands {
+        text += &format!("*{}\r\n", command.len());
+        text.extend(command.iter().map(|word| format!("${}\r\n{word}\r\n", word.len())));
+    }
+    text.into_bytes()
 }
 
 impl Reply {
@@ -172,6 +197,12 @@ mod tests {
         }
 
         fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    impl Stream for Trickle {
+        fn close_output(&mut self) -> io::Result<()> {
             Ok(())
         }
     }

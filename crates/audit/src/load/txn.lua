@@ -4,6 +4,11 @@ local function micros()
   local time = redis.call('TIME')
   return time[1] * 1e6 + time[2]
 end
+-- The clock may jump, either way.
+local function compute(ms)
+  local began = micros()
+  while math.abs(micros() - began) < ms * 1e3 do end
+end
 local lists = {}
 for i = 1, txn.chase and txn.hops or #txn.reads do
   local place = i
@@ -12,8 +17,19 @@ for i = 1, txn.chase and txn.hops or #txn.reads do
   end
   lists[i] = redis.call('GET', txn.reads[place]) or ''
   if txn.slow and i == 1 then
-    local done = micros() + (150 + tonumber(txn.element:sub(1, -2)) % 110) * 1e3
-    while micros() < done do end
+    compute(150 + tonumber(txn.element:sub(1, -2)) % 110)
+  elseif txn.dawdle_ms > 0 and i == 1 then
+    compute(txn.dawdle_ms)
+  end
+end
+-- The last of the declared keys are a wide transaction's.
+if txn.wide > 0 then
+  local last, padding = lists[1]:match('%d+,$'), string.rep('.', txn.padding)
+  local old, new = last and last .. padding or false, txn.element .. padding
+  for i = #KEYS - txn.wide + 1, #KEYS do
+    if redis.call('SET', KEYS[i], new, 'GET') ~= old then
+      error('a wide transaction is torn at ' .. KEYS[i])
+    end
   end
 end
 for _, key in ipairs(txn.appends) do
