@@ -7,7 +7,8 @@ We repeat it after each batch of changes. These audits are our own: most were ru
 That is weaker evidence than it sounds. After six such audits, one reading of the code with intent to break it found [sixteen bugs](sixteen-bugs.md), five of them wrong answers. So we now do both.
 
 ```sh
-scripts/audit.sh                        # clusters of 3, 4, 5, 9, 24 and 60 nodes; a minute or two each
+scripts/audit.sh                        # clusters of 3, 4, 5, 9, 24 and 60 nodes, then the hard episodes; a minute or two each
+scripts/audit.sh --hard --nodes 5 --quitters 2 --repeaters 2    # the faults behind the known bugs, and some rude clients
 scripts/audit.sh --nodes 12 --seed 9    # the same faults again, though never the same timing
 harbor-audit remote --cacert ca.pem quay-a:6379 quay-b:6379 quay-c:6379    # your cluster, and your faults
 ```
@@ -53,7 +54,7 @@ Later promises added these checks.
 | Their parts are hidden | `KEYS` and `SCAN` list every collection and nothing else. In the end both agree with `DBSIZE` |
 | While a node restarts, no other refuses anything | `rolling` |
 
-**It does not check** `HSCAN` and its like, whether the memory of a deleted collection comes back, what idle waiters cost, the library's waiting and collections, backups, expiry, clocks, the limits on sizes, the 10 minutes of a token, a forced start, full or slow disks, one-way cuts, or a loss of power.
+**It does not check** `HSCAN` and its like, whether the memory of a deleted collection comes back, what idle waiters cost, the library's waiting, scans and collections, Python, expiry, the limits on sizes, the second half of a token's 10 minutes, an aborted restore, a forced start, one-way cuts, or a loss of power.
 Throwaway scripts covered some of those in [the runs](audit-runs.md); they are not in this repository. It judges the bound on retries from 3 s of calm a run. `harbor-audit remote` judges answers, but not how long they took, or who may be in doubt.
 
 ## The method
@@ -83,6 +84,33 @@ on some queues a popper takes only one item of each push, and after each episode
 **Appending would not test a collection,** for its writers would all meet at its end, and nothing would shrink. So each writer keeps a stack of scattered members, which grows and shrinks by a fixed rule.
 Its newest member tells how many steps a read has seen. Each step then counts as an append to a list of its own, and the same checker looks for a cycle.
 
+### The hard episodes, and rude clients
+Random faults found none of [the known bugs](bugs/README.md), so we added the faults and requests behind them. They too run only if asked for: the episodes by name, or all by `--hard`.
+For bad disks and clocks the nodes preload a small library, which needs `cc`. It also denies them asynchronous writes, so such a run does not test those.
+
+| Episode | What happens | What must hold, beside the usual |
+|---|---|---|
+| `hung-disks`, `long-load` | A standby's disk hangs, or it restarts and reads very slowly. Meanwhile its hub dies, if the minority has room | No other node refuses, or waits for 12 s |
+| `stalling-disks`, `slow-disks` | A minority's disks hang for 1.5 to 3.5 s at a time, or take up to 1.5 s to sync | The same |
+| `all-disks-hung` | Every disk hangs. Then all are killed, and a minority is wiped | Nothing that was acknowledged is missing |
+| `slow-start` | All restart, on disks that take 14 s to read | The cluster starts while they stay slow |
+| `full-disks` | Writes fail with `ENOSPC`, on a minority or on all | Those nodes stop |
+| `wrong-clocks` | Wall clocks jump by up to two days, and stay so | Only the usual |
+| `interrupted-change` | An `add` is killed, and run again twice at once while a node fails. A `remove` is killed, and run again | They end, with the right number of members |
+| `old-files` | The cluster grows until its old members are a minority. They start alone: with the old file on empty disks, with it on later disks, and with the new file on old disks | They acknowledge nothing. Old disks with the old file are [bug 101](bugs/101-old-disks-with-old-files.md), and are left out |
+| `backups` | Of three backups to one file, one freezes, one is killed, and one meets a fault | The file is restored elsewhere, and counts as one read of every list |
+| `restores` | A restore, from a cluster file that lacks a member, freezes or is killed. Nodes fail, and it is run again | It counts as one write of 20,000 lists, which new clients keep reading |
+
+A node with a bad disk is excused as one with a slow link is: its requests may wait until the disk is mended. It may also refuse them.
+
+| Option | Clients that |
+|---|---|
+| `--quitters` | Hang up in a block, or behind a blocking pop and up to 900 kB more. A block that was cut short is never applied. The node must close such a pop's connection; after that the pop takes no item, and the write behind it does not run |
+| `--repeaters` | Send each token to two nodes at once, and to others for five minutes |
+| `--wide` | Read and write 9,000 keys in one script, of up to 9 MB in all. Each key must hold what the last such script wrote |
+| `--long` | Compute for up to 0.6 s in a script. With `--library`, others sleep for up to 1.5 s in a body |
+| `--arrivals` | Keep coming, at so many a second, however many still wait |
+
 ## Can it fail?
 The checker has a test for each anomaly. For the whole audit, we built `harbor` with each of the simulator's planted bugs, and gave it one
 run of 5 nodes; if that found nothing, one of 9 nodes.
@@ -108,6 +136,23 @@ The checks on waiting and collections had planted bugs of their own, on 9 nodes,
 | A scan shows hidden keys | In 12 listings |
 | `COPY` shares its original's parts | A cycle, and errors once those parts were freed |
 | `WriteDespiteCopies`; `MixSnapshotWithTable` | **Not found** by these clients, in four short runs of 9 to 24 nodes and in one |
+
+The hard episodes had real bugs to find. We ran each against a release build of `86b2857`, on 3 or 5 nodes. [The runs](promise-checks.md#the-audits-new-parts-against-86b2857) include our drafts.
+
+| Run | Found at `86b2857` | Bug |
+|---|---|--:|
+| `old-files` | A second cluster: 419 lost writes, and 591 answers from a minority | [2](bugs/02-emptied-founder.md) |
+| `backups` | The saved file was damaged | [6](bugs/06-overlapping-backups.md) |
+| `restores` | A client read part of the backup | [8](bugs/08-member-serves-half-a-restore.md) |
+| `--quitters` | The node never noticed a hang-up | [14](bugs/14-closed-connection-takes-item.md) |
+| `wrong-clocks`, with `--repeaters` | 263 appends were applied twice | [15](bugs/15-token-on-a-wrong-clock.md) |
+| `--wide 100` | The run did not get to its first episode in 250 s. On `9c169ae` it passes in 35 s, if 120 s are allowed for an answer | Probably [35](bugs/35-large-transactions-freeze-hub.md) |
+| `long-load` | 903 refusals, and `UNKNOWN` from spared nodes | [75](bugs/75-loading-node-gets-a-role.md) |
+| `hung-disks` | 105 refusals, and the same | [76](bugs/76-hung-disk-keeps-its-role.md) |
+| `slow-start`, with `--large` | Nothing committed for 120 s | [77](bugs/77-slow-read-never-recovers.md) |
+| `interrupted-change`, and the other episodes and clients | **Nothing.** Bug 3 needs a cluster that grows from one node, and bug 36 a node that embeds that build | |
+
+We named each bug by its symptom, and did not trace it.
 
 Narrow races are the simulator's to find. The audit also missed a real one, a late revocation that applied a transaction twice, which a reading of the code found.
 After the sixteen bugs it gained the checks on refusals and deadlines, `stand-in`, and three kinds of client. Against `07b6fc3` it now finds 1,436 refusals in two crawls, a replaced process that goes on, and a `WATCH` that misses a lock.

@@ -184,3 +184,25 @@ That leaves **18 promises broken:** B1 to B5, B9, B10, D5, D10, D20, D37, D41, D
 ## Repeated at bc54ff3
 A release build, with its wheel, at a load of 4 to 44. Only tests and documents have changed since. **The runs of the first repeat all passed,** Python members included. The two storms and the checks of D50 and bug 65 were not run again.
 So did 4,700 fresh seeds of the simulator, from 777000000 on, across its six kinds of random run. Bug 106 was filed afterwards, under D41.
+
+## The audit's new parts, against 86b2857
+The faults and requests of the throwaway scripts above are now [in the audit](audit.md#the-hard-episodes-and-rude-clients). To see that they can fail, we ran them against a release build of `86b2857`, at a load of 31 to 113.
+All had `--clients 8`, but for the wide ones, which had 4. A *draft* is an episode as we first wrote it.
+
+| Episodes, and further flags | Nodes | Seed | Verdict |
+|---|--:|--:|---|
+| `backups` three times | 3 | 392821 | **Failed** in the first: the file "goes on past its end" |
+| `restores` twice | 3 | 392821 | **Failed:** a cycle through the restore |
+| `old-files` | 3 | 392821 | **Failed:** lost writes, forked keys, answers from a minority, and no recovery |
+| `interrupted-change` twice | 3 | 392821 | All kept |
+| `wrong-clocks`; `--repeaters 2` | 5 | 392823 | **Failed:** applied twice, and the balances were wrong |
+| `minority`; `--quitters 2` | 3 | 392824 | **Failed:** a connection stayed open for 120 s |
+| A draft of `hung-disks`, twice | 5 | 392822 | All kept, though nothing committed for 15 s. Its two stages struck a majority between them, which excused every refusal. So we split it |
+| `hung-disks,stalling-disks` | 5 | 392822 | **Failed:** spared nodes refused, and were in doubt |
+| Drafts of `long-load`, in three runs | 5, 3, 3 | 392822, 392825 | All kept. No view began while the node loaded |
+| `long-load` three times | 5 | 392828 | **Failed:** spared nodes refused, and were in doubt |
+| `slow-start`; `--large 1` | 3 | 392827 | All kept. It came before any large write |
+| `minority,slow-start`; `--large 1` | 3 | 392827 | **Failed:** no commit in 120 s |
+| `slow-disks`; `--wide 24` | 3 | 392826 | **Failed** its 12 s, by 1.4 s. Overload may do that to any build |
+| `wrong-clocks`; `--wide 100 --answer-within-s 120` | 3 | 392829 | **Failed:** we ended it after 250 s, before its first episode |
+| `all-disks-hung,slow-disks,full-disks,stalling-disks`, `interrupted-change` twice; `--long 2 --arrivals 100` | 5 | 392830 | All kept |

@@ -1,7 +1,15 @@
 #!/usr/bin/env bash
 # The long audit: clusters of 3 to 60 real processes under load and random faults, checked against every
-# promise (journal/audit.md). About 13 minutes. Flags are those of `harbor-audit local --help`.
+# promise (journal/audit.md). Then the faults and the clients behind the known bugs, on 3 to 9. About 23 minutes.
+# With flags, which are those of `harbor-audit local --help`, it makes only the run that they ask for.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 cargo build --release -p harbor-stm-cli -p harbor-audit --bins --examples
-exec "${CARGO_TARGET_DIR:-target}/release/harbor-audit" local "$@"
+built=${CARGO_TARGET_DIR:-target}/release
+[ $# = 0 ] || exec "$built/harbor-audit" local "$@"
+
+status=0
+"$built/harbor-audit" local || status=$?
+"$built/harbor-audit" local --hard --nodes 3,4,5,9 --harbor "$built/examples/library_node" \
+    --clients 8 --library 2 --queues 2 --wide 1 --long 1 --quitters 2 --repeaters 2 --arrivals 30 || status=$?
+exit $status

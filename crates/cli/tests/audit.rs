@@ -43,6 +43,13 @@ fn five_nodes_keep_every_promise_to_blocking_pops_and_large_collections() {
     assert!(history.queue_calls.len() >= 100 && history.collection_calls.len() >= 100, "too little load");
 }
 
+/// Of the hard episodes and clients, those that ask nothing of the machine's speed.
+#[test]
+fn three_nodes_keep_every_promise_to_rude_clients_with_wrong_clocks_and_bad_disks() {
+    let further = Clients { quitters: 2, repeaters: 2, ..Clients::default() };
+    run_with(3, further, &[WrongClocks, AllDisksHung, FullDisks]);
+}
+
 fn run(nodes: usize, episodes: &[Episode]) {
     run_with(nodes, Clients::default(), episodes);
 }

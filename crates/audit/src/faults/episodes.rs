@@ -83,6 +83,7 @@ impl Episode {
         self >= Episode::HungDisks
     }
 
+    /// Those of `hardware.rs`.
     pub(crate) fn needs_shim(self) -> bool {
         (Episode::HungDisks..=Episode::WrongClocks).contains(&self)
     }

@@ -59,6 +59,7 @@ impl FaultInjector<'_> {
             self.harm(Harm::Pause, &new)?;
             self.say(format!("{old:?} start on {disks} disks, with {}", file.display()));
             earlier.iter().try_for_each(|(node, dir)| disk::copy(&self.set_aside_dir(disks, *node), dir))?;
+            old.iter().try_for_each(|&node| disk::wipe(&self.set_aside_dir(disks, node)))?;
             self.damaged.extend(&old);
             self.open.push((self.load.now(), State::CutOff(old.clone())));
             let processes =
@@ -122,6 +123,7 @@ impl FaultInjector<'_> {
             if self.rng.bool() { (nodes, Harm::Kill) } else { (self.some_minority().0, Harm::Wipe) };
         self.harm(harm, &victims)?;
         self.start_the_dead()?;
+        self.await_all_up()?;
         sleep(EXPOSURE / 2);
 
         // Of two that overlap, either may find that the other has ended the restore.

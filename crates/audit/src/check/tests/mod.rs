@@ -96,6 +96,29 @@ fn a_lost_write() {
 }
 
 #[test]
+fn a_client_that_hung_up_may_have_written_only_if_it_sent_all() {
+    let hang_up = |may_apply| {
+        let mut story = Story::default();
+        story.txn(1, [0, 1], &[], &[X]).answer = Answer::HungUp { may_apply };
+        story.ending_with(&[1], &[])
+    };
+    assert_eq!(hang_up(true), []);
+    assert_eq!(hang_up(false), [RefusedIsNotApplied]);
+}
+
+#[test]
+fn a_backup_may_take_long_but_not_be_stale() {
+    let backup = |x: &[TxnId]| {
+        let mut story = Story::default();
+        story.txn(1, [0, 1], &[], &[X]);
+        story.txn(2, [2, 90], &[(X, x)], &[]).txn.way = Way::Backup;
+        story.ending_with(&[1], &[])
+    };
+    assert_eq!(backup(&[1]), []);
+    assert_eq!(backup(&[]), [StrictlySerializable]);
+}
+
+#[test]
 fn a_stale_read() {
     let mut story = Story::default();
     story.txn(1, [0, 1], &[], &[X]);
