@@ -9,7 +9,7 @@
 use crate::fork::{UsageError, refuse_in_child};
 use crate::held::{Held, free_dropped};
 use harbor::Tx;
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockReadGuard};
 use pyo3::ffi;
 use pyo3::prelude::*;
 use std::cell::{Cell, RefCell};
@@ -25,11 +25,19 @@ thread_local! {
     /// Null until this thread first runs a body.
     static THREAD_STATE: Cell<*mut ffi::PyThreadState> = const { Cell::new(null_mut()) };
     static HOLDS_GIL: Cell<bool> = const { Cell::new(false) };
+    static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
+    static LAST_HOLD: Cell<Option<LastHold>> = const { Cell::new(None) };
     static SPARES: RefCell<Spares> = const { RefCell::new(Spares(Vec::new())) };
 }
 
 /// Dropped as the thread ends, and then removes its thread state too.
 struct Spares(Vec<Py<PyAny>>);
+
+/// The GIL, for while greenlet's own thread-local ends. That calls `Py_AddPendingCall`, which before Python 3.12 reads the
+/// state of whichever thread has the GIL, even as that thread frees it.
+struct LastHold {
+    _keeps_exit_out: RwLockReadGuard<'static, bool>,
+}
 
 /// Does some of a body's work in Python. The thread has the GIL afterwards too, until the node has it released.
 pub fn enter<R>(tx: &mut Tx, work: impl FnOnce(Python) -> R + Send) -> R {
@@ -46,6 +54,18 @@ pub fn enter<R>(tx: &mut Tx, work: impl FnOnce(Python) -> R + Send) -> R {
 #[pyfunction]
 pub fn is_in_body() -> bool {
     !THREAD_STATE.get().is_null()
+}
+
+/// For `gc.callbacks`. A callback in Python could swallow a Ctrl-C.
+#[pyfunction]
+pub fn note_collection(phase: &str, _info: &Bound<PyAny>) {
+    IS_COLLECTING.set(phase == "start");
+}
+
+/// Whether Python's collector is at work on this thread.
+#[pyfunction]
+pub fn is_collecting() -> bool {
+    IS_COLLECTING.get()
 }
 
 /// A greenlet of this thread that waits to be given a function to run. See `serve` in `harbor/_tx.py`.
@@ -106,15 +126,16 @@ fn release_gil() {
 }
 
 fn make_thread_state() {
-    unless_exiting(|| {
+    unless_exiting(|_guard| {
         // SAFETY: the interpreter is running. The state lasts until the matching release, as the thread ends.
         THREAD_STATE.set(unsafe {
             ffi::PyGILState_Ensure();
             ffi::PyThreadState_Get()
         });
         HOLDS_GIL.set(true);
-        // Thread-locals end in reverse order, so greenlet's own must exist before ours. If this fails, so will
-        // `take_greenlet`, which can say why.
+        // Thread-locals end in reverse order, and greenlet's own must end between these two. If the import fails, so
+        // will `take_greenlet`, which can say why.
+        LAST_HOLD.set(None);
         with_gil(|py| _ = py.import("greenlet").and_then(|module| module.call_method0("getcurrent")));
         SPARES.with(|_| ());
     });
@@ -122,21 +143,31 @@ fn make_thread_state() {
 
 impl Drop for Spares {
     fn drop(&mut self) {
-        unless_exiting(|| {
+        unless_exiting(|guard| {
             with_gil(|_| self.0.clear());
             // SAFETY: this matches the call in `make_thread_state`, and the thread has the GIL.
             unsafe { ffi::PyGILState_Release(ffi::PyGILState_STATE::PyGILState_UNLOCKED) };
+            // SAFETY: the interpreter is running, and the guard keeps it so.
+            unsafe { ffi::PyGILState_Ensure() };
+            LAST_HOLD.set(Some(LastHold { _keeps_exit_out: guard }));
         });
     }
 }
 
-fn unless_exiting(work: impl FnOnce()) {
+impl Drop for LastHold {
+    fn drop(&mut self) {
+        // SAFETY: this matches the call that was made for it, and the thread has had the GIL since.
+        unsafe { ffi::PyGILState_Release(ffi::PyGILState_STATE::PyGILState_UNLOCKED) };
+    }
+}
+
+fn unless_exiting(work: impl FnOnce(RwLockReadGuard<'static, bool>)) {
     let is_exiting = IS_EXITING.read();
     if *is_exiting {
         drop(is_exiting);
         sleep_for_ever();
     }
-    work();
+    work(is_exiting);
 }
 
 fn sleep_for_ever() -> ! {

@@ -26,7 +26,7 @@ mod native {
     #[pymodule_export]
     use crate::fork::local_port;
     #[pymodule_export]
-    use crate::interpreter::{is_in_body, prepare_for_exit};
+    use crate::interpreter::{is_collecting, is_in_body, note_collection, prepare_for_exit};
     #[pymodule_export]
     use crate::node::{Node, log_to_stderr};
 

@@ -1,6 +1,7 @@
 """Ctrl-C, fork and exit, each in an interpreter of its own."""
 
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -234,3 +235,54 @@ def test_ctrl_c_ends_a_close_that_waits_for_a_backlog(script: Spawn) -> None:
             sys.exit(7)
     """)
     assert process.wait() == 7
+
+
+def test_a_finalizer_cannot_use_a_tx_in_the_middle_of_a_collection(script: Spawn) -> None:
+    """If it could, and were suspended, freeing one of the objects that are being collected would wreck the heap."""
+    process = script("""
+        import gc
+        class Lease:
+            def __del__(self):
+                try:
+                    self.tx.get("tide")
+                except UsageError:
+                    print("refused")
+        def body(tx):
+            gc.disable()
+            lease = Lease()
+            lease.tx, lease.cycle = tx, lease
+            del lease
+            gc.collect()
+            return tx.get("tide", "low")
+        print(Harbor.open("data").atomically(body))
+    """)
+    assert process.communicate()[0].split() == ["refused", "low"]
+
+
+def test_a_thread_of_the_node_has_the_gil_while_greenlet_forgets_it(
+    script: Spawn, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Without the GIL, that call of greenlet's reads the state of another thread, which may be ending too."""
+    spy = """
+        #include <stdio.h>
+        int PyGILState_Check(void) __attribute__((weak));
+        int Py_AddPendingCall(void *function, void *argument) {
+            puts(PyGILState_Check() ? "held" : "free");
+            return fflush(stdout);
+        }
+    """
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "spy.so"], input=spy, text=True, check=True
+    )
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "spy.so"))
+    process = script("""
+        node = Harbor.open("data")
+        thread = node.atomically(lambda tx: threading.get_native_id())
+        node.close()
+        while os.path.exists(f"/proc/self/task/{thread}"):
+            time.sleep(0.01)
+    """)
+    calls = set(process.communicate()[0].split())
+    assert calls <= {"held"} and process.returncode == 0
+    if not calls:
+        pytest.skip("this interpreter is linked statically, so the call cannot be seen")
