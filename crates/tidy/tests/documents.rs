@@ -37,3 +37,21 @@ fn dead_links_headings_paths_and_functions_are_found() {
     ];
     assert_eq!(check(dir.path()).unwrap(), expected);
 }
+
+/// Its commands are run in the checkout, and these hold the cluster's secrets or its data.
+#[test]
+fn what_the_guide_to_deploying_makes_is_ignored_by_git_and_docker() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap();
+    let read = |name| fs::read_to_string(root.join(name)).unwrap();
+    let guide = read("docs/deploy.md");
+    let word_after = |start: &str| guide.split_once(start).unwrap().1.split_whitespace().next().unwrap();
+    let folder = word_after("harbor init --dir ");
+    for made in [folder, word_after(&format!("harbor backup --dir {folder} "))] {
+        for list in [".gitignore", ".dockerignore"] {
+            assert!(
+                read(list).lines().any(|line| line.trim_start_matches('/') == made),
+                "{list} lacks {made}"
+            );
+        }
+    }
+}
