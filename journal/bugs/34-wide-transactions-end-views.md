@@ -12,6 +12,7 @@ A batch may so leave the ring over several polls, and its requests age meanwhile
 A member no longer counts each object of a wide transaction for its shares. Evictions go a quota at a time, and the parts of a table no longer all grow in the same poll.
 
 **Test.** The first three in `crates/sim/tests/wide.rs`. Without the fix one poll works on 49,000 to 288,000 objects. The simulator counts the objects that each poll works on, and fails any run at 200,000. One random seed in eleven has a window of 16 objects.
+`a_request_keeps_its_seniority_though_its_batch_leaves_over_several_polls` in `crates/core/src/directory/scheduler/ring.rs` fails without the ageing.
 The first reproduction no longer shows: all 300 committed in one view, and no step of a loop took 100 ms of processor time. An earlier run, before the tables' growth was spread, had three view changes on an overloaded machine.
 
 **Review.** A second reader found a new bug. A hub's wide requests waited in one queue, by age. So behind six slow members' backlogs, a healthy member's transaction on 65 objects of its own waited 35 to 67 s in the simulator.

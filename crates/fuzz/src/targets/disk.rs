@@ -65,6 +65,28 @@ fn damage(rng: &mut Rng, file: File, bytes: &mut Vec<u8>) {
 mod tests {
     use super::*;
 
+    /// The disk on which that seed failed at 86b2857. Each line has a file, its length, an offset, and the bytes there.
+    #[test]
+    fn a_node_comes_to_rest_on_the_disk_of_seed_773000475() {
+        let mut disk = Disk::new();
+        for line in include_str!("seed-773000475.txt").lines() {
+            let [kind, number, length, offset, hex] = Vec::from_iter(line.split(' '))[..] else {
+                panic!("{line}")
+            };
+            let file = match kind {
+                "Views" => File::Views(number.parse().unwrap()),
+                _ => File::Segment(number.parse().unwrap()),
+            };
+            let bytes = disk.entry(file).or_insert_with(|| vec![0; length.parse().unwrap()]);
+            for (byte, at) in bytes[offset.parse().unwrap()..].iter_mut().zip((0..hex.len()).step_by(2)) {
+                *byte = u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+            }
+        }
+        let mut restarted = Cluster::start(Rng::with_seed(5712240093173388122), vec![disk]);
+        restarted.offer_work();
+        (0..100).for_each(|_| restarted.run_honestly(STEP));
+    }
+
     /// A log that began far beyond its end had the node log every epoch between.
     #[test]
     fn no_forged_number_in_the_views_files_keeps_a_node_from_rest() {

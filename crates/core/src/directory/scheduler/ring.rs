@@ -167,3 +167,38 @@ fn put_in_layers(batch: &mut Vec<Parked>, wait_queues: &QueueEstimates) {
     layered.sort_by_key(|&(layer, _)| layer);
     batch.extend(layered.into_iter().map(|(_, parked)| parked));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::messages::Level;
+    use crate::types::settings::Settings;
+    use crate::types::{Incarnation, NodeId};
+
+    /// Precedence knows a request by when it began to wait, and makes it wait behind all that began earlier.
+    #[test]
+    fn a_request_keeps_its_seniority_though_its_batch_leaves_over_several_polls() {
+        let mut cx =
+            Context::new(Time(1000), Settings::new(NodeId(0), Vec::new()), Incarnation::default(), 0);
+        let (mut ring, mut wait_queues) = (Ring::new(1), QueueEstimates::default());
+        let scales = Scales::new(&cx.settings.timing, 1, Level::Root);
+        let requests = [1, 2].map(|number| Request {
+            ticket: Ticket { cell: 0, number },
+            member: NodeId(0),
+            claims: Vec::new(),
+            priority: 0,
+            age_us: 500,
+            lag_us: 0,
+            token_id: None,
+            reserved: None,
+            is_urgent: false,
+        });
+        let seniorities = requests.each_ref().map(|request| request.seniority(cx.now));
+        requests.into_iter().for_each(|request| ring.park(Parked::follower(cx.now, request.into(), false)));
+        for seniority in seniorities {
+            cx.now = cx.now + PAUSE;
+            let Released { request, .. } = ring.release(&mut cx, &mut wait_queues, &scales).unwrap();
+            assert!(request.seniority(cx.now) == seniority, "it has become younger");
+        }
+    }
+}
