@@ -161,6 +161,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The list of promises](promises-list.md), [its checks](promise-checks.md) | All 92, frozen; and a verdict on each after the fixes |
 | [Sixteen bugs](sixteen-bugs.md), [a second reading](review-of-fixes.md) | What reading found, and why our checks had missed it |
 | [The bugs](bugs/README.md) | A hundred more that reading found, each with its cause, fix, test and cost |
+| [Suspicions](suspicions.md) | What that reading only suspected, and a verdict on each |
 | [Fuzzing](fuzzing.md) | Clients, peers and disks that lie |
 | [The structure of the core](structure.md), [crates](crates.md) | One folder for each part, and no cycles |
 

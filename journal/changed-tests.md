@@ -150,3 +150,5 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | In format 28 a member finds out by itself (bug 65), which hides the planted bug. Both old cases run in format 27, and the sound one in the newest too | As strict. No step or assertion changed, the planted bug must still be caught, and the sound case runs in one more format |
 | `watch_bound.rs`, the demo's watch on the machine, and the test of bug 103, as above | Their moves and changes were read once more, by someone who did not make them | Agreed. The loops keep their bound of 8 and their think times, and nothing is run again |
 | The random runs' Redis clients | A cancel waits while its transaction's process is frozen (bug 107). Seed 39 of `--stand-ins` had failed without that | As strict. No limit, seed or assertion changed, and a cancel that Harbor mishandles still fails the run |
+| `scripts_that_wait_for_their_ration_keep_no_hot_object_from_others` | It blocks 32 scripts, where it blocked 24, since the ration has grown (bug 43) | Awaits a second reader. No assertion changed |
+| The random runs' judge | A pop whose client has hung up may fail though it has not waited (bug 108) | Awaits a second reader. Any other transaction still needs to have waited |

@@ -85,7 +85,7 @@ in 933, and stood aside in 362. With the old rules planted (`WaitOnThreads`), se
 A node that is short of threads would keep a hot object for one whole turn after another. So while a run has waited over 100 ms for its first thread, each younger one that is granted a hot turn stands aside at once.
 The oldest keeps its objects, so that a thread which comes free has something to run. So does one that a thread has come to already, for it may have passed an older script (see below). And a run that is resumed on a busy thread counts as having waited since that thread's job began.
 
-Scripts come from clients, and each may keep a thread until it has had a second of processor time. So they are *rationed*: none starts while 24 have threads.
+Scripts come from clients, and each may keep a thread until it has had a second of processor time. So they are *rationed*: they take 24 of the 32 threads at most, and get up to 8 more of their own.
 
 ## Threads that are stuck
 Nothing can stop a body that was given up and goes on. Its worker leaves the pool of 32, and another may be started. That is done for 256 at most, as each keeps its memory and perhaps a core.
@@ -107,7 +107,8 @@ By the wall clock, 32 bodies that share one core or one GIL each pay for all, an
 | Start no body while those that run are short of a core | Then one endless script on a busy machine stops every short command |
 
 A turn is still timed by the wall clock. A body that is starved of a core for longer than the longest turn loses that turn, and runs again if what it read has changed.
-The priority token outlasts a turn. So from then on its holder pays by the wall clock, or one that waited for a GIL that is never released would freeze its keys on every node.
+The priority token outlasts a turn. From then on its holder keeps it only while it gets a 64th of the time, or one that waited for a GIL that is never released would freeze its keys on every node.
+One that falls 5 s behind that pace gives the token up, and its run goes on. A node's own bodies cannot slow it so far, even on one core.
 
 ## What it costs the user
 A body must hold no lock across a call on its `Tx`, and the compiler cannot say so. Another body on that thread may want the lock, and then both are stuck for good.

@@ -20,6 +20,10 @@ Redis's receipts now have stamps only from format 28 on. `a_token_is_honoured_an
 The library's receipts keep their Unix time beside the stamp, so an older release treats them as its own; that was only read.
 With the root of five nodes killed every 2.6 s, tokens with a retention of 15 s were forgotten after 15 to 24 s.
 
+**Why a token may last longer.** That takes nothing from a promise: D30 in [the list](../promises-list.md) says "at least", as the setting always has. A token must be unique, so no client may count on its being forgotten.
+Nor can another node forget it on time. The receipt is all that it has of the writer's clock, and it cannot tell a receipt of a second ago from one of an hour ago unless it has watched it, or trusts the wall clocks, which was this bug.
+Only the sweeper's pace could be had otherwise, by an index of receipts, at a second write for each token. What the wait does cost is memory.
+
 **Cost.** 16 bytes for each receipt. Other nodes remember a token for longer: by an eighth of the retention, and two passes of the sweeper. A pass over 5 million keys takes half an hour.
 The library's stamps follow the old value, where older releases pass over them, so they are written in any format. Redis's need format 28.
 A receipt with no stamp still ends by the wall clock, so a cluster must be upgraded to be rid of this bug.

@@ -16,6 +16,6 @@ Without the fix the second night's invoice is not written, and the receipts stay
 **Review.** A second reader sent `ONCE` to three nodes at about 50,000 tokens a second, in a build with little optimization, on a busy machine. The sweeper fell behind, and then freed about 50,000 a second.
 Tokens that come faster than it frees them pile up, as expired keys always have. Tokens that were restored from a backup were honoured.
 
-**Cost.** Receipts are freed at the pace of a scan of all keys. While there are other nodes' receipts, the root commits up to once a second, to a new hidden key of format 28.
+**Cost.** Receipts are freed at the pace of a scan of all keys, which [breaks no promise](15-token-on-a-wrong-clock.md). While there are other nodes' receipts, the root commits up to once a second, to a new hidden key of format 28.
 No monotonic clock spans a reboot. So after one, a token lasts for another retention from when the sweeper first sees it.
 During an upgrade, a root of the older release frees none of the library's receipts that newer nodes write.

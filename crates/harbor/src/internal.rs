@@ -6,15 +6,16 @@ use crate::api::{Harbor, Page, Snapshot};
 use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
 use crate::runtime::Input;
+use parking_lot::MutexGuard;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-pub use crate::api::receipts::REDIS_RECEIPTS;
 pub use crate::api::retention::{Retention, Stamp};
 pub use crate::body::handle::RunHandle;
 pub use crate::body::interpreter_lock::{keep_interpreter_lock, locate_interpreter_lock};
+pub use crate::encoding::keys::REDIS_RECEIPTS;
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use harbor_core::ObjectId;
@@ -46,6 +47,8 @@ pub mod simulation {
 
 /// Short enough for `harbor status`, which must answer in two seconds.
 const RESTORE_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
+/// A search for names holds the node up for about this long, and then leaves it alone for as long.
+const SEARCH_SLICE: Duration = Duration::from_millis(1);
 
 /// From `Harbor::internal`.
 #[derive(Clone, Copy)]
@@ -95,19 +98,27 @@ impl Internal<'_> {
         self.keys_of(&[object]).pop().flatten()
     }
 
+    /// There may be gigabytes of names to hash, so it lets the node go on in between.
     fn keys_of(self, objects: &[ObjectId]) -> Vec<Option<Vec<u8>>> {
         let mut keys = vec![None; objects.len()];
-        let driver = self.0.runtime().driver.lock();
-        let slow = driver.stats.slow.iter().flat_map(|slow| &slow.keys).map(Vec::as_slice);
-        for name in driver.runs.names().chain(slow) {
-            if keys.iter().all(Option::is_some) {
-                break;
-            }
+        let look_at = |name: &[u8], keys: &mut [Option<Vec<u8>>]| {
             let id = self.object_id(name);
             if let Some(index) = objects.iter().position(|&object| object == id) {
                 keys[index].get_or_insert_with(|| name.to_vec());
             }
+        };
+        let (mut driver, mut since) = (self.0.runtime().driver.lock(), Instant::now());
+        for txn in driver.runs.ids() {
+            if keys.iter().all(Option::is_some) {
+                return keys;
+            }
+            driver.runs.names(txn).for_each(|name| look_at(name, &mut keys));
+            if since.elapsed() > SEARCH_SLICE {
+                MutexGuard::unlocked(&mut driver, || std::thread::sleep(SEARCH_SLICE));
+                since = Instant::now();
+            }
         }
+        driver.stats.slow.iter().flat_map(|slow| &slow.keys).for_each(|name| look_at(name, &mut keys));
         keys
     }
 

@@ -211,6 +211,7 @@ enum Action {
     Set(ObjectId, i64),
     /// The least and the most that it waits for.
     Await(ObjectId, i64, i64),
+    StopAt(ObjectId, i64),
     Take([ObjectId; 2]),
     Work(Duration),
     Compare(ObjectId, ObjectId),
@@ -249,6 +250,11 @@ impl Txn {
     /// Retries until the object holds such a number.
     pub fn await_value(self, name: &str, wanted: RangeInclusive<i64>) -> Txn {
         self.then(Action::Await(named(name), *wanted.start(), *wanted.end()))
+    }
+
+    /// Leaves out the later steps if the object holds this number.
+    pub fn stop_at(self, name: &str, value: i64) -> Txn {
+        self.then(Action::StopAt(named(name), value))
     }
 
     /// Retries until the object holds something, and subtracts 1: a queue's blocking pop.
@@ -344,7 +350,9 @@ impl Body for Txn {
     fn declared(&self) -> Wants {
         let declaring = &self.steps[..self.discovers_from.unwrap_or(self.steps.len())];
         let want = |action: &Action| match *action {
-            Action::Read(object) | Action::Await(object, ..) => Some(Want { object, mode: Mode::Read }),
+            Action::Read(object) | Action::Await(object, ..) | Action::StopAt(object, _) => {
+                Some(Want { object, mode: Mode::Read })
+            }
             Action::Add(object, _) | Action::Set(object, _) | Action::Take([object, _]) => {
                 Some(Want { object, mode: Mode::Write })
             }
@@ -390,6 +398,11 @@ impl Body for Txn {
                 Action::Await(object, least, most) => {
                     if !(least..=most).contains(&self.look(tx, object, Mode::Read)?) {
                         return self.retry(tx);
+                    }
+                }
+                Action::StopAt(object, value) => {
+                    if self.look(tx, object, Mode::Read)? == value {
+                        break;
                     }
                 }
                 Action::Take([first, second]) => {

@@ -71,6 +71,21 @@ fn what_an_old_hub_has_weighed_counts_for_nothing_in_a_new_view() {
 }
 
 #[test]
+fn a_transaction_is_not_too_large_for_what_only_an_older_run_has_read() {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(3) });
+    let (hub, member) = story.hub_and_member();
+    // It looks at the manifests only while there is no job.
+    let idle = each(txn().stop_at("jobs", 1).discover(), 0..70, Txn::read);
+    let waiter = story.submit(member, idle.take("jobs"));
+    story.run_until("it waits", |story| story.node(member).unwrap().status().waiting_txns == 1);
+    story.pause(member);
+    story.commit(hub, txn().add("jobs", 1));
+    set_manifests(&mut story, hub, 1);
+    story.resume(member);
+    story.expect_commit(waiter);
+}
+
+#[test]
 fn a_node_that_is_cut_off_does_not_say_that_an_emptied_cluster_is_full() {
     let mut story = full_cluster();
     let (hub, member) = story.hub_and_member();

@@ -320,3 +320,21 @@ fn a_body_that_confirms_for_ever_meets_the_time_limit() {
     let poller = story.submit(member, (0..2000).fold(txn().add("berth", 1), |txn, _| txn.reveal("berth")));
     assert_eq!(story.wait_for(poller).outcome, Outcome::Failed(Failure::TimeLimit));
 }
+
+/// With the usual timing a turn is over long before its node gives up.
+#[test]
+fn a_turn_ends_at_once_if_its_transaction_fails_while_the_hub_holds_its_confirmation() {
+    let mut story = Story::with(Setup::new(5).with(|settings| {
+        (settings.timing.turn_deadline, settings.timing.give_up_after) = (ms(4000), ms(500));
+    }));
+    let (hub, member) = story.hub_and_member();
+    story.hold_from(member, hub, MessageKind::Record);
+    let shown = story.submit(member, txn().add("berth", 1).reveal("berth"));
+    assert_eq!(story.wait_for(shown).outcome, Outcome::Failed(Failure::Unavailable));
+    story.set_give_up_after(ms(60_000));
+    story.run_for(ms(10));
+    story.release(member, hub);
+    story.commit(hub, txn().add("berth", 1));
+    assert_eq!((story.counters().revocations, story.counters().fencings), (0, 0));
+    story.expect("berth", 1);
+}

@@ -16,6 +16,17 @@ fn stand_in_for(story: &mut Story, node: NodeId) {
     story.run_until("the stand-in serves", |story| story.serves_newest(node) && story.is_caught_up(node));
 }
 
+/// The random runs ask this, to tell the right twin of a client that has gone.
+#[test]
+fn a_transaction_that_a_paused_process_has_yet_to_take_is_open_in_it() {
+    let mut story = Story::new(3);
+    let (_, member) = story.hub_and_member();
+    story.pause(member);
+    let ticket = story.submit(member, txn().add("berth", 1));
+    story.start_stand_in(member, Default::default());
+    assert!(story.is_open_in_twin(member, ticket));
+}
+
 #[test]
 fn trap_21_a_process_that_returns_does_not_run_again_what_has_committed() {
     let mut story = Story::new(7);

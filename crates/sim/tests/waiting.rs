@@ -162,6 +162,21 @@ fn a_timeout_a_deadline_and_a_cancelling_leave_nothing_at_the_hub() {
 }
 
 #[test]
+fn a_waiter_that_is_cancelled_while_its_record_is_out_takes_nothing_if_that_is_lost() {
+    let mut story = Story::new(5);
+    let (hub, member) = story.hub_and_member();
+    let pop = suspend_one(&mut story, member, txn().take("jobs"));
+    story.hold_from(member, hub, MessageKind::Record);
+    let push = story.submit(hub, txn().add("jobs", 1));
+    story.expect_commit(push);
+    story.run_until("its record is on its way", |story| story.is_holding(member, hub));
+    story.cancel(member, pop);
+    story.kill(hub);
+    assert_eq!(story.wait_for(pop).outcome, Outcome::Failed(Failure::DeadlineMissed));
+    story.expect("jobs", 1);
+}
+
+#[test]
 fn trap_56_the_change_comes_before_the_waiter_is_known_to_its_hub() {
     let mut story = Story::with(port());
     let ((hub, [crane]), (_, [ship])) = (cell(&story, 0), cell(&story, 3));

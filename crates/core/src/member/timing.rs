@@ -10,8 +10,12 @@ use super::LocalMember;
 use super::txn::{Hold, Run, RunState, Txn};
 use crate::context::Context;
 use crate::types::Rare;
-use crate::types::client::{Failure, RunId, TxnId};
+use crate::types::client::{Failure, MAX_BUSY_BODIES, RunId, TxnId};
 use std::time::Duration;
+
+/// A body that takes this many times as long as its own work is kept from running by a fault. All the bodies that a
+/// node lets in cannot do that, even on one core.
+const SLOWEST: u32 = 2 * MAX_BUSY_BODIES as u32;
 
 impl LocalMember {
     pub fn body_begins(&mut self, cx: &mut Context, id: RunId) -> bool {
@@ -36,13 +40,19 @@ impl LocalMember {
         }
     }
 
-    /// The priority token outlasts a revocation. So a holder that has outstayed even the longest turn pays by the wall
-    /// clock, or one that is kept from running would shut its rivals out for ever.
-    pub fn charge_body(&mut self, cx: &Context, id: RunId, span: Duration) {
+    /// The priority token outlasts a revocation. So a holder that has outstayed even the longest turn keeps it only while
+    /// it gets on, or one that is kept from running would shut its rivals out for ever. Its run goes on either way.
+    pub fn charge_body(&mut self, cx: &mut Context, id: RunId, span: Duration) {
         let has_outstayed =
             self.txns.get(&id.txn).is_some_and(|txn| txn.uses_token && matches!(txn.hold, Hold::Nothing));
-        if let Some(run) = self.run(id) {
-            if has_outstayed { run.book_time(cx) } else { run.charge(cx, span) }
+        let Some(run) = self.run(id) else { return };
+        let elapsed = run.charge(cx, span);
+        if has_outstayed {
+            run.stalled = (run.stalled + elapsed).saturating_sub(span.saturating_mul(SLOWEST));
+            if run.stalled > cx.settings.timing.body_limit {
+                run.stalled = Duration::ZERO;
+                self.release_token(cx, id.txn);
+            }
         }
     }
 

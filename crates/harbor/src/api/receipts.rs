@@ -7,13 +7,11 @@
 use super::retention::{Horizon, Retention, Stamp};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
-use crate::encoding::keys::Key;
+use crate::encoding::keys::{Key, REDIS_RECEIPTS};
 use crate::error::Result;
 use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
 
-/// How the key of a receipt of Redis begins. If it has an expiry, it is from an older format, and has no stamp.
-pub const REDIS_RECEIPTS: &[u8] = b"\xffharbor:receipt:";
 const LISTS: u32 = 1 << 22;
 
 #[derive(Serialize, Deserialize)]

@@ -21,6 +21,8 @@ use std::time::Duration;
 
 /// Each page costs the cluster an epoch, so they are large and few.
 const PAGE: usize = 2560;
+/// A page of large values has fewer keys, and is followed by a shorter pause: a whole one for so many bytes.
+const BYTES_PER_PAUSE: u64 = 8 << 20;
 const PAUSE_AFTER_PAGE: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_PASS: Duration = Duration::from_secs(2);
 /// After a pass that met nothing that ever ends.
@@ -94,7 +96,8 @@ impl Sweeper {
         self.began.take_if(|_| ended.is_err());
         let pause = match (page.cursor, ended) {
             (Some(_), Ok(ended)) if ended * HURRY_AT > page.entries.len() => return Ok(Duration::ZERO),
-            (Some(_), _) => PAUSE_AFTER_PAGE,
+            (Some(_), Ok(_)) => pause_after(&page.entries),
+            (Some(_), Err(_)) => PAUSE_AFTER_PAGE,
             (None, ended) => {
                 let pause = self.end_pass();
                 if was_partial && ended.is_ok() { Duration::ZERO } else { pause }
@@ -165,5 +168,28 @@ impl Sweeper {
             .run(move |tx| tx.write(SIGHTINGS, bytes.as_deref().map(|it| (Envelope::default(), it))))?;
         self.sightings.take_if(|sightings| sightings.is_empty());
         Ok(())
+    }
+}
+
+fn pause_after(page: &[Entry]) -> Duration {
+    let bytes: u64 = page.iter().map(Entry::size).sum();
+    PAUSE_AFTER_PAGE.mul_f64((page.len() as f64 / PAGE as f64).max(bytes as f64 / BYTES_PER_PAUSE as f64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_over_a_few_large_values_rests_little() {
+        let dir = tempfile::tempdir().unwrap();
+        let harbor = Harbor::open(dir.path()).unwrap();
+        harbor.atomically(|tx| (0..16).try_for_each(|key| tx.set_raw([key], vec![0; 1_000_000]))).unwrap();
+        let view = View::clone(&harbor.runtime().view().unwrap());
+        let mut sweeper = Sweeper { cursor: 0, ..Sweeper::new(harbor, view) };
+        let pauses =
+            std::iter::from_fn(|| Some(sweeper.sweep_page().unwrap()).filter(|_| sweeper.cursor != 0));
+        let rest: Duration = pauses.sum();
+        assert!((1..2).contains(&rest.as_secs()), "{rest:?}");
     }
 }

@@ -16,7 +16,8 @@ use serde::{Serialize, de::DeserializeOwned};
 /// A transaction that takes effect at most once, however often it is sent and to whichever nodes.
 ///
 /// After [`Failure::Unknown`](crate::Failure::Unknown), send it again with the same token: if the first attempt
-/// committed, the body is not run, and the first result is returned. A body that fails stores nothing. Tokens are
+/// committed, the body is not run, and the first result is returned. An error is about its own attempt alone, so go on
+/// until there is a result. A body that fails stores nothing. Tokens are
 /// remembered for `token_retention_s` (ten minutes by default) at least, whatever the wall clocks say, and often
 /// for longer: other nodes forget one only after a slow walk over all keys has freed it.
 ///

@@ -47,6 +47,7 @@ pub struct Transaction<'a> {
     waits_until: Option<Instant>,
     /// The caller's, and that of its [`Pending`].
     cancels: [Option<Cancel>; 2],
+    is_withdrawable: bool,
     /// Only the library's own transactions may enter a half-restored cluster, or pass the memory limit.
     is_exempt: bool,
     is_rationed: bool,
@@ -66,6 +67,7 @@ impl<'a> Transaction<'a> {
             deadline: None,
             waits_until: None,
             cancels: [None, None],
+            is_withdrawable: false,
             is_exempt: false,
             is_rationed: false,
             call: None,
@@ -131,6 +133,12 @@ impl<'a> Transaction<'a> {
     pub fn cancel_with(mut self, cancel: &Cancel) -> Self {
         self.cancels[0] = Some(cancel.clone());
         self
+    }
+
+    /// The same, and also from committing, once it has been let in. For a client that may hang up.
+    #[doc(hidden)]
+    pub fn withdraw_with(self, cancel: &Cancel) -> Self {
+        Transaction { is_withdrawable: true, ..self.cancel_with(cancel) }
     }
 
     /// Declares a part of a [raw collection](crate::collections::raw), as its hints foresee it.
@@ -235,6 +243,7 @@ impl<'a> Transaction<'a> {
             id,
             permit: Some(self.node.capacity.take()),
             cancels: self.cancels,
+            is_withdrawable: self.is_withdrawable,
             ignores_memory_limit: self.is_exempt,
             is_rationed: self.is_rationed,
             body: Arc::new(move |tx| {

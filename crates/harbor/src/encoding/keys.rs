@@ -11,6 +11,9 @@ use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use std::ops::Range;
 
+/// How the key of a receipt of Redis begins. If it has an expiry, it is from an older format, and has no stamp.
+pub const REDIS_RECEIPTS: &[u8] = b"\xffharbor:receipt:";
+
 /// Hidden keys are the library's own. They never clash with a user's, and only backups list them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Key<'a> {
@@ -145,7 +148,9 @@ fn append_field(bytes: &mut Buffer, field: &impl serde::Serialize) {
 pub struct Names(Vec<u8>);
 
 impl Names {
+    /// Any user may be shown these, so a token is left out.
     pub fn push(&mut self, name: &[u8]) {
+        let name = if name.starts_with(REDIS_RECEIPTS) { REDIS_RECEIPTS } else { name };
         if self.0.is_empty() {
             self.0.reserve(128);
         }

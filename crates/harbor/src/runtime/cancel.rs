@@ -9,7 +9,7 @@ use std::sync::Arc;
 ///
 /// A transaction that is cancelled while it waits, or when it would next wait, fails with
 /// [`Error::Cancelled`](crate::Error::Cancelled), and has certainly changed nothing. One that needs no wait goes on, and so
-/// does one that is already committing. Either way, its caller is told the truth.
+/// does one that is already committing, unless a fault undoes that. Either way, its caller is told the truth.
 #[derive(Clone, Default)]
 pub struct Cancel(Arc<Mutex<CancelState>>);
 
@@ -59,6 +59,12 @@ impl Cancel {
         }
         drop(state);
         Subscription { cancel: self, key }
+    }
+}
+
+impl Subscription {
+    pub fn is_cancelled(&self) -> bool {
+        self.cancel.is_cancelled()
     }
 }
 

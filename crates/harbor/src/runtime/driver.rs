@@ -345,6 +345,7 @@ impl Driver {
             tracing::error!("the node stops: {reason}");
         }
         self.resources = Err(why);
+        self.workers.drop_own_calls();
         self.scans.clear();
         self.on_stop.clear();
         self.fail_open_transactions();

@@ -24,11 +24,17 @@ pub(super) struct Open {
     /// Of the last run that ended.
     pub outcome: Option<Outcome>,
     pub waiter: Option<Box<WaitState>>,
+    pub withdrawal: Option<Subscription>,
 }
 
 impl Open {
     pub fn new(submission: Submission, since: Time) -> Box<Open> {
-        Box::new(Open { submission, since, running: None, outcome: None, waiter: None })
+        Box::new(Open { submission, since, running: None, outcome: None, waiter: None, withdrawal: None })
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.waiter.as_ref().is_some_and(|waiter| waiter.is_cancelled)
+            || self.withdrawal.as_ref().is_some_and(Subscription::is_cancelled)
     }
 }
 
@@ -73,8 +79,12 @@ impl Runs {
         self.open.is_empty()
     }
 
-    pub fn names(&self) -> impl Iterator<Item = &[u8]> {
-        self.open.values().flat_map(|open| open.submission.names.iter())
+    pub fn ids(&self) -> Vec<TxnId> {
+        self.open.keys().copied().collect()
+    }
+
+    pub fn names(&self, txn: TxnId) -> impl Iterator<Item = &[u8]> {
+        self.open.get(&txn).into_iter().flat_map(|open| open.submission.names.iter())
     }
 
     /// Whether the run has neither ended nor been abandoned.

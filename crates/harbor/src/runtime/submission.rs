@@ -26,6 +26,8 @@ pub(crate) struct Submission {
     pub id: Option<Arc<OnceLock<TxnId>>>,
     pub permit: Option<Permit>,
     pub cancels: [Option<Cancel>; 2],
+    /// The first of those ends it whether it waits or not, unless it has committed.
+    pub is_withdrawable: bool,
     pub ignores_memory_limit: bool,
     /// Its runs start only while few enough of their kind have threads.
     pub is_rationed: bool,
@@ -46,6 +48,7 @@ impl Submission {
             id,
             permit,
             cancels,
+            is_withdrawable: false,
             ignores_memory_limit: false,
             is_rationed: false,
             body,

@@ -4,6 +4,7 @@ use super::driver::Driver;
 use super::inbox::Input;
 use super::runs::{Account, Open, Running, Task};
 use super::submission::{Returned, Submission};
+use super::waiting::subscribe;
 use super::workers::WorkerId;
 use crate::body::handle::{Pause, RunHandle};
 use crate::body::run::Progress;
@@ -21,7 +22,12 @@ impl Driver {
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {
                 submission.id.take().inspect(|id| _ = id.set(txn));
-                self.runs.open.insert(txn, Open::new(submission, now));
+                let mut open = Open::new(submission, now);
+                if open.submission.is_withdrawable {
+                    open.withdrawal =
+                        open.submission.cancels[0].clone().map(|it| subscribe(it, &self.inbox, txn));
+                }
+                self.runs.open.insert(txn, open);
             }
             Err(failure) => self.refuse(submission, failure),
         }
@@ -65,7 +71,7 @@ impl Driver {
                 let took = if open.waiter.is_some() { trace.total() } else { now - open.since };
                 self.stats.record(now, took, trace, result.err(), &open.submission.names);
                 let result = result.map_err(|failure| match (failure, &open.waiter) {
-                    (Failure::DeadlineMissed, Some(waiter)) if waiter.is_cancelled => Error::Cancelled,
+                    (Failure::DeadlineMissed, _) if open.is_cancelled() => Error::Cancelled,
                     (Failure::DeadlineMissed, Some(_)) if self.inbox.is_draining() => {
                         Failure::Unavailable.into()
                     }

@@ -1,10 +1,12 @@
 //! The driver's part in waiting: the node decides when a transaction runs again, and the driver when it may stop.
 
+use super::cancel::{Cancel, Subscription};
 use super::driver::Driver;
-use super::inbox::Input;
+use super::inbox::{Inbox, Input};
 use super::runs::{Open, WaitState};
 use harbor_core::Time;
 use harbor_core::client::TxnId;
+use std::sync::Arc;
 
 impl Driver {
     /// Call it once the node has had the body's `Step::Wait`.
@@ -15,15 +17,12 @@ impl Driver {
         submission.permit = None;
         // It has run here, so the hub has not committed it.
         submission.call = None;
-        let subscribe = || {
+        let begin = || {
             let cancels = submission.cancels.iter_mut().filter_map(Option::take);
-            let subscriptions = cancels.map(|cancel| {
-                let inbox = self.inbox.clone();
-                cancel.subscribe(move || inbox.post(Input::Cancel(txn)))
-            });
+            let subscriptions = cancels.map(|cancel| subscribe(cancel, &self.inbox, txn));
             Box::new(WaitState { _subscriptions: subscriptions.collect(), is_cancelled: false })
         };
-        if waiter.get_or_insert_with(subscribe).is_cancelled || self.inbox.is_draining() {
+        if waiter.get_or_insert_with(begin).is_cancelled || self.inbox.is_draining() {
             self.guarded(|driver| driver.node_mut().cancel(now, &[txn]));
         }
     }
@@ -49,4 +48,9 @@ impl Driver {
     pub fn runs_own_body(&mut self) -> bool {
         self.workers.runs_on_threads().any(|run| !run.is_hosted() && self.runs.is_wanted(run))
     }
+}
+
+pub(super) fn subscribe(cancel: Cancel, inbox: &Arc<Inbox>, txn: TxnId) -> Subscription {
+    let inbox = inbox.clone();
+    cancel.subscribe(move || inbox.post(Input::Cancel(txn)))
 }

@@ -90,3 +90,27 @@ fn a_transaction_that_misses_its_deadline_is_not_applied() {
     assert_eq!(patient.wait().unwrap(), 1);
     assert_eq!((read(&node, "crane"), has_run.load(SeqCst)), (Some(1), false));
 }
+
+/// Any user's look at the hottest keys leads here.
+#[test]
+fn a_node_commits_while_it_searches_many_transactions_for_the_name_of_an_object() {
+    let (cluster, long) =
+        (Cluster::start(1, |config, _| config.settings.slow_ms = Some(0.001)), vec![0; 1_000_000]);
+    let node = &cluster.nodes[0];
+    let wait = |_| node.transaction().reads([&long]).run_async(|tx| tx.get_raw("tide").and(tx.retry::<()>()));
+    let _waiters = Vec::from_iter((0..200).map(wait));
+    eventually(|| node.internal().status().waiting_txns == 200);
+    // The slow log is searched last, so it can have a transaction that came after the search had begun.
+    let finds_later_key = |key: String| {
+        let object = node.internal().object_id(&key);
+        std::thread::scope(|scope| {
+            let search = scope.spawn(|| node.internal().key_of(object));
+            std::thread::sleep(Duration::from_millis(20));
+            node.transaction().writes([&key]).run(|_| Ok(())).unwrap();
+            search.join().unwrap().is_some()
+        })
+    };
+    assert!(
+        (0..50).map(|key| format!("berth {key}")).filter(|key| finds_later_key(key.clone())).nth(4).is_some()
+    );
+}

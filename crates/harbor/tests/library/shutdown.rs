@@ -1,9 +1,9 @@
 //! What becomes of open transactions when their node is shut down.
 
-use crate::{Cluster, add};
-use harbor::{Error, Failure, Pending, Result, Tx};
-use std::sync::{Arc, RwLock};
-use std::time::Duration;
+use crate::{Cluster, TIMEOUT, add};
+use harbor::{Error, Failure, MAX_BUSY_BODIES, Pending, Result, Tx};
+use std::sync::{Arc, RwLock, mpsc};
+use std::time::{Duration, Instant};
 
 /// Its shutdown has patience for four seconds.
 fn impatient_node() -> Cluster {
@@ -40,4 +40,44 @@ fn a_shutdown_that_leaves_a_transaction_open_says_so() {
     let is_cut_off = |result: &Result<bool>| !matches!(result, Err(Error::Failed(Failure::TimeLimit)));
     let cut_off = stuck.into_iter().map(Pending::wait).filter(is_cut_off).count();
     assert_eq!(verdict.is_err(), cut_off > 0, "{verdict:?}, with {cut_off} cut off");
+}
+
+/// The last callback blocks the thread that polls. A body then ends, and queues a write that nobody is left to make.
+#[test]
+fn a_node_halts_though_callbacks_block_all_its_threads() {
+    for _ in 0..3 {
+        let cluster = Cluster::start(5, |config, _| config.settings.body_limit_ms = Some(600_000.0));
+        let view = cluster.nodes[0].internal().view().unwrap();
+        let node = cluster.nodes.iter().rfind(|node| !view.holders.contains_key(&node.id())).unwrap().clone();
+        let writer = cluster.nodes[usize::from(view.root.0)].clone();
+        let [for_body, for_callbacks] = [(); 2].map(|()| Arc::new(RwLock::new(())));
+        let (body_waits, callbacks_wait) = (for_body.write().unwrap(), for_callbacks.write().unwrap());
+        let ((tell, told), gate) = (mpsc::channel(), for_body.clone());
+        let (has_begun, long_name) = (tell.clone(), vec![0; 100 << 20]);
+        let body = move |_: &mut Tx| Ok((has_begun.send(()).is_ok(), gate.read().is_ok()));
+        let _pending = node.transaction().reads([long_name]).run_async(body);
+        told.recv().unwrap();
+        let block = || {
+            let (gate, has_begun) = (for_callbacks.clone(), tell.clone());
+            let late = node.transaction().deadline(Instant::now());
+            late.submit(|_| Ok(()), move |_, _| drop((has_begun.send(()), gate.read())));
+            told.recv().unwrap();
+        };
+        (1..MAX_BUSY_BODIES).for_each(|_| block());
+        let _write = std::thread::scope(|scope| {
+            // This holds the node up, so that it meets a piece of the log and the last callback together.
+            scope.spawn(|| node.internal().key_of(node.internal().object_id("none")));
+            std::thread::sleep(Duration::from_millis(5));
+            let write = writer.transaction().run_async(|tx| add(tx, "berth", 1));
+            std::thread::sleep(Duration::from_millis(15));
+            block();
+            write
+        });
+        drop(body_waits);
+        std::thread::sleep(Duration::from_millis(50));
+        std::thread::spawn(move || (node.halt(), tell.send(())));
+        let halted = told.recv_timeout(TIMEOUT);
+        drop(callbacks_wait);
+        halted.expect("it does not halt");
+    }
 }

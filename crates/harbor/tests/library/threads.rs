@@ -7,7 +7,7 @@ use rustix::time::{ClockId, clock_gettime};
 use std::cell::Cell;
 use std::io::Write;
 use std::net::TcpStream;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,14 @@ fn compute_for(span: Duration) {
     let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let end = used() + span;
     while used() < end {}
+}
+
+/// A process has one place for these, so the tests share it.
+static GILS: [Mutex<()>; 12] = [const { Mutex::new(()) }; 12];
+
+fn locate_gils() {
+    let range = GILS.as_ptr_range();
+    harbor::internal::locate_interpreter_lock(range.start.addr()..range.end.addr());
 }
 
 fn yield_once() -> impl Future<Output = ()> {
@@ -94,15 +102,13 @@ fn a_body_is_charged_for_its_work_between_wakings_on_a_node_that_polls_often() {
 
 #[test]
 fn a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever() {
-    // One for each run.
-    static GILS: [Mutex<()>; 10] = [const { Mutex::new(()) }; 10];
-    let range = GILS.as_ptr_range();
-    harbor::internal::locate_interpreter_lock(range.start.addr()..range.end.addr());
+    locate_gils();
     let cluster = Cluster::start(1, |config, _| {
         (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(50.0), Some(200.0));
     });
     let (node, runs, (began, beginnings)) = (&cluster.nodes[0], AtomicUsize::new(0), mpsc::channel());
-    let held = Vec::from_iter(GILS.iter().map(|gil| gil.lock().unwrap()));
+    // One for each run.
+    let held = Vec::from_iter(GILS[..10].iter().map(|gil| gil.lock().unwrap()));
     let _starved = node.transaction().writes(["berth"]).run_async(move |tx| {
         let gil = &GILS[runs.fetch_add(1, SeqCst)];
         began.send(()).unwrap();
@@ -114,6 +120,57 @@ fn a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever() 
         let rival = node.transaction().writes(["berth"]).deadline(Instant::now() + TIMEOUT);
         rival.run(|tx| add(tx, "berth", 1)).expect("the rival was shut out");
     }
+}
+
+#[test]
+fn a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token() {
+    let cluster = Cluster::start(1, |config, _| {
+        (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(20.0), Some(200.0));
+    });
+    locate_gils();
+    let (node, gil, is_done) = (&cluster.nodes[0], &GILS[11], AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(SeqCst) {
+                let held = gil.lock();
+                std::thread::sleep(Duration::from_millis(40));
+                drop(held);
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        scope.spawn(|| {
+            while !is_done.load(SeqCst) {
+                node.transaction().writes(["berth"]).run(|tx| add(tx, "berth", 1)).unwrap();
+            }
+        });
+        // A run takes 1.5 s, of which 75 ms are its own.
+        let starved = node.atomically(move |tx| {
+            let count = add(tx, "berth", 1)?;
+            for _ in 0..37 {
+                drop(gil.lock());
+                compute_for(Duration::from_millis(2));
+                tx.check()?;
+            }
+            Ok(count)
+        });
+        is_done.store(true, SeqCst);
+        starved.unwrap();
+    });
+}
+
+#[test]
+fn scripts_get_as_many_threads_as_other_bodies_and_still_leave_them_some() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(600_000.0));
+    let (node, gate, blocked) = (&cluster.nodes[0], Arc::new(RwLock::new(())), Arc::new(AtomicUsize::new(0)));
+    let _closed = gate.write().unwrap();
+    let block = |transaction: harbor::Transaction| {
+        let (gate, blocked) = (gate.clone(), blocked.clone());
+        transaction.run_async(move |_| Ok((blocked.fetch_add(1, SeqCst), gate.read().is_ok())))
+    };
+    let _scripts = Vec::from_iter((0..100).map(|_| block(node.transaction().rationed())));
+    eventually(|| blocked.load(SeqCst) == MAX_BUSY_BODIES);
+    node.atomically(|_| Ok(())).unwrap();
+    assert_eq!(blocked.load(SeqCst), MAX_BUSY_BODIES);
 }
 
 #[test]
@@ -130,8 +187,8 @@ fn scripts_that_wait_for_their_ration_keep_no_hot_object_from_others() {
             Ok(0)
         })
     };
-    let mut pending = Vec::from_iter((0..24).map(block));
-    eventually(|| blocked.load(SeqCst) >= 24);
+    let mut pending = Vec::from_iter((0..MAX_BUSY_BODIES).map(block));
+    eventually(|| blocked.load(SeqCst) >= MAX_BUSY_BODIES);
     let revocations = || cluster.nodes.iter().map(|node| node.internal().counters().revocations).sum::<u64>();
     let book = |node: &Harbor| node.transaction().writes(["berth"]).run(|tx| add(tx, "berth", 1)).unwrap();
     let script = |_| node.transaction().rationed().writes(["berth"]).run_async(|tx| add(tx, "berth", 1));

@@ -27,7 +27,7 @@ pub type Sleep = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// The node that runs a session's transactions.
 pub trait Host: Send + Sync {
-    /// As [`harbor::Transaction::submit`], with these keys declared. `cancel` ends its waiting.
+    /// As [`harbor::Transaction::submit`], with these keys declared. `cancel` ends it, unless it has committed.
     fn submit(
         &self,
         keys: &mut dyn Iterator<Item = (Declared, Mode)>,
@@ -159,7 +159,7 @@ impl Host for Harbor {
             }
             (Declared::Part(part), mode) => transaction.part(part, mode),
         });
-        let transaction = cancel.iter().fold(transaction, harbor::Transaction::cancel_with);
+        let transaction = cancel.iter().fold(transaction, harbor::Transaction::withdraw_with);
         match reads {
             Reads::Snapshot => transaction.submit(body, done),
             Reads::Locked => transaction.lock_reads().submit(body, done),

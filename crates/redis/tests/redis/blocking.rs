@@ -99,6 +99,28 @@ fn a_client_that_hangs_up_takes_nothing_and_its_later_commands_do_not_run() {
     producer.converse("LRANGE jobs 0 -1 -> *[\"b\"]\nEXISTS ran -> :0");
 }
 
+/// The pop runs on a hub that is cut off, so its record is lost.
+#[test]
+fn a_client_that_hangs_up_during_a_failover_takes_nothing_after_it() {
+    let cluster = Cluster::start_with(3, |config, _| {
+        (config.settings.give_up_after_ms, config.settings.suspect_after_ms) =
+            (Some(120_000.0), Some(3000.0));
+    });
+    let view = cluster.nodes[0].internal().view().unwrap();
+    let hub = usize::from(view.cells[0].hub.0);
+    let mut gone = cluster.client(hub);
+    gone.converse("RPUSH jobs a -> :1");
+    isolate(&cluster, hub);
+    gone.send(b"BLPOP jobs 0\r\n");
+    std::thread::sleep(Duration::from_millis(200));
+    gone.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    let mut other = cluster.client(hub + 1);
+    other.converse("LLEN jobs -> :1");
+    cluster.nodes[hub].internal().inject(Fault::Heal).unwrap();
+    assert!(gone.reply().starts_with('-'));
+    other.converse("LLEN jobs -> :1");
+}
+
 #[test]
 fn a_pop_that_is_sent_twice_with_one_token_takes_one_item() {
     let cluster = Cluster::start(3);

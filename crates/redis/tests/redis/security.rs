@@ -14,6 +14,16 @@ pub fn users() -> Vec<User> {
 }
 
 #[test]
+fn the_slow_log_does_not_show_tokens() {
+    let cluster = Cluster::start_with(1, |config, _| config.settings.slow_ms = Some(0.001));
+    cluster.client(0).converse("ONCE 6f1c0a INCR fees -> :1");
+    let slow = cluster.nodes[0].inspect().slow_transactions();
+    let keys =
+        Vec::from_iter(slow.iter().flat_map(|slow| &slow.keys).map(|key| String::from_utf8_lossy(key)));
+    assert!(keys.contains(&"fees".into()) && !keys.concat().contains("6f1c0a"), "{keys:?}");
+}
+
+#[test]
 fn a_client_without_a_password_is_refused() {
     let cluster = Cluster::start_with(1, |config, _| config.users = users());
     cluster.client(0).converse(

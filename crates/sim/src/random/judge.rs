@@ -43,7 +43,8 @@ impl Judge<'_> {
                     && !self.chaos.has_spared(node)
                     && self.chaos.struck.contains_key(&Kind::ClockJump);
                 let is_over = |span| ended.ended_at - ended.submitted_at >= span || has_jumped;
-                ended.body.within().is_some_and(is_over) || ended.is_cancelled && waits > 0
+                let heeds_cancel = waits > 0 || matches!(ended.body, Job::Real(..));
+                ended.body.within().is_some_and(is_over) || ended.is_cancelled && heeds_cancel
             }
             Outcome::Failed(Failure::TimeLimit) => overruns || !(is_calm || self.chaos.has_spared(node)),
             Outcome::Failed(Failure::Unknown | Failure::Unavailable) | Outcome::Lost => !is_spared,

@@ -42,6 +42,14 @@ pub enum Skew {
     Arrivals,
 }
 
+impl Skew {
+    /// Waiters meet the rarer faults too, and with those a limit on memory.
+    pub(super) fn has_waiters(self, seed: u64) -> bool {
+        self == Skew::Waiting
+            || seed % 4 == 1 && matches!(self, Skew::Partitions | Skew::StandIns | Skew::Disks)
+    }
+}
+
 pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     let nodes = match rng.u32(..1000) {
         0 => 600,

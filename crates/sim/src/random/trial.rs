@@ -81,8 +81,10 @@ impl Trial {
             snapshots: Snapshots::new(rng.fork(), traffic.workload.objects, traffic.shadowed),
             // What the Redis clients write would blur the point at which the memory is full.
             redis: Redis::draw(&setup, skew == Skew::Collections).filter(|_| memory.is_none()),
-            waiting: (skew == Skew::Waiting)
-                .then(|| Waiting::new(rng.fork(), traffic.workload.value_bytes[1])),
+            // So would large values of the waiters.
+            waiting: skew.has_waiters(seed).then(|| {
+                Waiting::new(rng.fork(), if memory.is_some() { 0 } else { traffic.workload.value_bytes[1] })
+            }),
             world: World::new(setup),
             traffic,
             chaos,

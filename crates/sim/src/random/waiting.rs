@@ -1,4 +1,4 @@
-//! Transactions that wait for a change, and those that bring it, in runs with [`Skew::Waiting`](super::Skew).
+//! Transactions that wait for a change, and those that bring it, in runs with [`Skew::Waiting`](super::Skew) and some others.
 //!
 //! They have objects of their own. A *stock* is added to and taken from, and does not exist while it is empty. A *level*
 //! only rises. Whenever the faults have stopped, a snapshot of these must come to show that no waiter's condition holds. A
@@ -135,13 +135,14 @@ impl Waiting {
         body = match impatience {
             0 => body.timeout_at(world.now() + span),
             1 => body.deadline_in(span),
+            3 => body.timeout_at(world.now() + span).waking_after(span / 8),
             _ => body,
         };
         let ticket = world.submit(node, Job::Story(Box::new(body.padded_to(self.value_bytes))));
         if impatience == 2 {
             self.due.add(world.now() + span, Errand::Cancel(node, ticket));
         }
-        self.open.insert(ticket, Plan { goal, is_tallied, is_patient: waits && impatience > 2 });
+        self.open.insert(ticket, Plan { goal, is_tallied, is_patient: waits && impatience > 3 });
     }
 
     pub fn note(&mut self, ended: &Ended<Job>) {

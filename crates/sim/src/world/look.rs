@@ -1,7 +1,7 @@
 //! Read-only inspection of a world.
 
 use super::bodies::Standing;
-use super::{Body, Open, Process, Ticket, World};
+use super::{Body, Input, Open, Process, Ticket, World};
 use harbor_core::inspect::{Counters, Status};
 use harbor_core::views::{Member, View};
 use harbor_core::{Node, NodeId, Time};
@@ -231,6 +231,9 @@ pub(super) fn shorten_bytes(line: &str) -> String {
 
 impl<B: Body> Process<B> {
     pub(super) fn tickets(&self) -> impl Iterator<Item = Ticket> {
-        self.txns.values().chain(self.event_loop.submissions()).map(Open::ticket)
+        let backlog = self.backlog.iter().flatten();
+        let untaken =
+            backlog.filter_map(|input| if let Input::Submit(open) = input { Some(open) } else { None });
+        self.txns.values().chain(self.event_loop.submissions()).chain(untaken).map(Open::ticket)
     }
 }

@@ -325,7 +325,8 @@ impl<B: Body> World<B> {
             Input::Cancel(ticket) => {
                 if let Some((&txn, open)) = txns.iter_mut().find(|(_, open)| open.ticket() == ticket) {
                     open.is_cancelled = true;
-                    if open.waits > 0 {
+                    // A blocking pop is withdrawn whether it has waited or not.
+                    if open.waits > 0 || open.real.is_some() {
                         node.cancel(clock, &[txn]);
                     }
                 }

@@ -1,0 +1,15 @@
+# 111. `halt` never returns while callbacks block every thread
+
+**Status:** fixed
+
+**How it showed.** On a member with no role, callbacks blocked all threads, the watchdog's included. `halt` did not return until they did.
+
+**Cause.** A write to the disk was queued for the thread that polls, and held the data directory. `halt` waits for that to be free.
+
+**Fix.** A node that stops drops the writes that it has not begun, as a crash would.
+
+**Test.** `a_node_halts_though_callbacks_block_all_its_threads` in `crates/harbor/tests/library/shutdown.rs`. Without the fix it does not halt.
+
+**Review.** Left for a second reader.
+
+**Cost.** None known.

@@ -1,0 +1,15 @@
+# 112. Any user can hold a node up by asking for the name of an object
+
+**Status:** fixed
+
+**How it showed.** With 200 transactions open that each named a key of 1 MB, each search stopped the node for 0.1 s or more. `/api/key`, `/api/hot` and `/metrics` all search so.
+
+**Cause.** The search hashed the names of all open transactions with the driver locked, and nothing bounds those.
+
+**Fix.** After each millisecond it lets the node go on for one. A single transaction's names are still hashed at once, as they are when it is submitted.
+
+**Test.** `a_node_commits_while_it_searches_many_transactions_for_the_name_of_an_object` in `crates/harbor/tests/library/overload.rs`. Without the fix nothing commits during a search.
+
+**Review.** Left for a second reader.
+
+**Cost.** A long search takes twice as long.

@@ -1,0 +1,15 @@
+# 113. The slow log shows idempotency tokens to any user
+
+**Status:** fixed
+
+**How it showed.** A slow `ONCE` was listed with its token. A user who may write could fetch its reply with that, or use up the token of one that had failed.
+
+**Cause.** The token is part of its receipt's key, and that was named like any other.
+
+**Fix.** A transaction's list of names has only the start of such a key, without the token. The library's tokens were never named.
+
+**Test.** `the_slow_log_does_not_show_tokens` in `crates/redis/tests/redis/security.rs`. Without the fix the token is there.
+
+**Review.** Left for a second reader.
+
+**Cost.** The list of the hottest objects cannot name a receipt.

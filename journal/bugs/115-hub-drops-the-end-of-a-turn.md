@@ -1,0 +1,15 @@
+# 115. A hub drops the end of a turn while it holds its confirmation
+
+**Status:** fixed
+
+**How it showed.** In the simulator, with `give_up_after_ms` below `turn_deadline_ms`, a transaction failed while its confirmation was on its way. Its objects stayed locked until the turn was revoked. No answer was wrong. It was not seen with the usual timing.
+
+**Cause.** The confirmation and the report that gave the turn up came together. The hub took the second for that of a void turn.
+
+**Fix.** The confirmation's record then ends the turn (`hub/turns/mod.rs::end_with_confirmation`).
+
+**Test.** `a_turn_ends_at_once_if_its_transaction_fails_while_the_hub_holds_its_confirmation` in `crates/sim/tests/turns.rs`. Without the fix the next transaction waits for the revocation.
+
+**Review.** Left for a second reader.
+
+**Cost.** None known.

@@ -1,0 +1,41 @@
+# Suspicions
+
+The reading that found [the bugs](bugs/README.md) also suspected things that it did not reproduce. Here is a verdict on each.
+
+## Answers
+| Suspected | Verdict |
+|---|---|
+| A pop whose record is lost in a failover commits later, though its client has hung up | Real: [bug 108](bugs/108-pop-commits-after-a-failover.md) |
+| A token that is sent again after `Unknown` is told "certainly not applied" | True of that attempt, and no bug. A node that is cut off cannot know of the first, so to say more it would have to answer `Unknown` to every token, and to every missed deadline that has one. Harbor itself never sends anything again after `Unknown`. [The promises](../docs/promises.md) now say to go on until there is a result |
+| `TooLarge` comes from objects that only an older run had read | Was real, and went with [bug 30](bugs/30-refusals-from-old-values.md). `a_transaction_is_not_too_large_for_what_only_an_older_run_has_read` now shows that |
+| A script on 9,990 undeclared keys is charged for discovering them | Went with [bug 28](bugs/28-time-limits-count-load.md): its stopwatch stands during each step. On three real nodes of a busy machine it commits, in 91 s, and one on 4,000 keys in 9 s |
+
+## Hangs and crashes
+| Suspected | Verdict |
+|---|---|
+| `halt` never returns if callbacks block every thread | Real: [bug 111](bugs/111-halt-behind-blocked-callbacks.md) |
+| A Python finalizer that uses a `Tx` switches greenlets under the collector | Real: [bug 109](bugs/109-finalizer-uses-a-tx.md) |
+| greenlet calls into Python without the GIL as a thread ends | Real, in a window of a few instructions: [bug 110](bugs/110-thread-ends-without-the-gil.md) |
+| Python 3.14 has never been tried | **Not settled.** It was still not at hand |
+| A hub drops a turn's last report while it holds a confirmation | Real with unusual timing: [bug 115](bugs/115-hub-drops-the-end-of-a-turn.md) |
+| The search for an object's name holds the driver's lock | Real: [bug 112](bugs/112-search-for-names-holds-the-node.md) |
+| The disk fuzzer's seed is only moved, and not mended | Mended: the very disk is now a test of [bug 56](bugs/56-disk-fuzzer-never-rests.md) |
+
+## Memory and secrets
+| Suspected | Verdict |
+|---|---|
+| A body that is suspended for a discovery keeps its values, outside any window | The same as [bug 45](bugs/45-runs-keep-their-values.md), and fixed with it |
+| Among large values the sweeper is far slower than the manual says | Real: [bug 114](bugs/114-sweeper-crawls-over-large-values.md) |
+| The slow log shows tokens | Real: [bug 113](bugs/113-slow-log-shows-tokens.md) |
+| The guide to deploying leaves secrets in the checkout | Real: [bug 116](bugs/116-guide-leaves-secrets-in-the-checkout.md) |
+| A removed node's disk can still operate the cluster | True, and as promised: whoever has the cluster file is the operator. [The runbook](../docs/runbook.md#adding-removing-and-replacing-nodes) now says to erase it |
+
+## What the simulator's judge could not see
+| Then | Now |
+|---|---|
+| What a waiter reads, at its timeout too | Checked since [bug 99](bugs/99-judge-misses-two-planted-bugs.md). `follow` is the library's, and so is still not simulated |
+| Whether a node that is cut off ever gives up | Checked since bug 99, but not in partial partitions |
+| Work within a poll | Counted and bounded since [bug 34](bugs/34-wide-transactions-end-views.md) |
+| Waiters never met long partitions, stand-ins or a memory limit, and their alarms rang once | A quarter of the runs with long partitions, stand-ins or hung disks now have waiters, and some alarms ring eight times. 600 runs that all had waiters found nothing |
+| `TooLarge` is never drawn | Still so. Only the stories of `crates/sim/tests/refusals.rs` reach it |
+| A node that any fault has touched is excused until the faults stop | Still so. With that excuse taken from slow and long-healed nodes, and from every time limit, 300 runs found nothing |
