@@ -135,6 +135,15 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [105](105-zeros-hide-a-segment.md) | Zeros at the start of a segment hide all of it | fixed |
 | [106](106-python-read-drops-a-duplicate.md) | Python's typed `get` can drop a duplicate, beside a `NamedTuple` that grows | fixed |
 | [107](107-simulator-cancels-at-the-wrong-twin.md) | The simulator tells the wrong twin that a frozen process's client has gone | fixed |
+| [108](108-pop-commits-after-a-failover.md) | A pop whose client has hung up takes an item after a failover | fixed |
+| [109](109-finalizer-uses-a-tx.md) | A Python finalizer that uses a `Tx` can wreck the collector's lists | fixed |
+| [110](110-thread-ends-without-the-gil.md) | A node's thread that ends may read the freed state of another, before Python 3.12 | fixed |
+| [111](111-halt-behind-blocked-callbacks.md) | `halt` never returns while callbacks block every thread | fixed |
+| [112](112-search-for-names-holds-the-node.md) | Any user can hold a node up by asking for the name of an object | fixed |
+| [113](113-slow-log-shows-tokens.md) | The slow log shows idempotency tokens to any user | fixed |
+| [114](114-sweeper-crawls-over-large-values.md) | Among large values the sweeper reads two keys a second | fixed |
+| [115](115-hub-drops-the-end-of-a-turn.md) | A hub drops the end of a turn while it holds its confirmation | fixed |
+| [116](116-guide-leaves-secrets-in-the-checkout.md) | The guide to deploying leaves a cluster's secrets where `git add` finds them | fixed |
 | [118](118-waiters-take-every-thread.md) | Old waiters keep every thread from a newer transaction | fixed |
 | [119](119-storm-takes-every-place-at-a-hub.md) | A storm of undeclared bodies keeps everybody else out of its hub | fixed |
 | [120](120-visits-for-those-who-gave-up.md) | Slow members wait for the visits of transactions that have given up | fixed |
