@@ -79,6 +79,10 @@ any node, a script, a `RENAME` or the library wakes it, and a receipt of `ONCE` 
 - **The session still awaits the outcome,** because a client that has closed only its own half can read an item that was taken just before.
 - **It never shares a pipeline's transaction.** A first try among the other commands would save a commit when there is an item, but a nil there would have to undo the commands after it. So pipelined pops are no quicker than single ones.
 - **The socket is read while its pop waits,** since a close arrives only behind all that was sent before it ([bug 14](bugs/14-closed-connection-takes-item.md)).
+  Where there is no room to read, a closed client looks just like one that is held back: its FIN waits behind its data, so not even `POLLRDHUP` shows it. Only a byte sent to it would, and RESP has none to spare.
+  So such a pop waits on, but reads before it takes ([bug 52](bugs/52-overload-resets-connections.md)).
+- **An item is lost if the connection breaks between its pop and the reply,** as in Redis, and no server can prevent that. RESP has no acknowledgement. So a client that read the reply and then broke looks
+  just like one that broke first, and to put the item back would deliver it twice. `ONCE` and `BLMOVE` let the client say which it was.
 
 ## Applications
 Each was run first on Redis 7.0.15, with the same script. [The manual](../docs/redis.md#applications) has the results. We had picked Dramatiq for the tests, and it passed 53 tasks.

@@ -49,7 +49,7 @@ That is harmless while results wait for the commit. But a `GET` inside a turn mu
 | Turns on separate lock objects; all commands as ordinary transactions | Sound, but three commits a turn, and every writer must learn of the locks |
 | `Tx::confirm`: a record with no writes that keeps the turn | Chosen. One commit a turn, and a small addition to the core |
 
-The price is a durable epoch for each reply in a turn, 2 to 5 ms in the runs above. A command that writes ends the turn, and is answered after the commit.
+The price is a durable epoch for each reply in a turn, 2 to 5 ms in the runs above. An `EXEC` that succeeds ends the turn, and is answered after the commit.
 
 ### Marks are answers too
 We first exempted `WATCH`, since "marks that never become durable can only fail the `EXEC`". That lost updates in two ways, with one cause:
@@ -90,7 +90,29 @@ But one run of the body never waits for longer, and others get in between two ru
 
 **A slower client cannot have a bound.** Its `EXEC` succeeds only if no write commits between its `WATCH` and that `EXEC`. A writer that comes just after the `WATCH` must therefore wait
 for as long as the client thinks. So either writers wait for over 500 ms, or a client that thinks for longer may lose every time. We keep the 500 ms.
+No design gets round that. The write is acknowledged between the `WATCH`'s reply and the `EXEC`, so strict serializability can order it neither before the one nor after the other.
+The same goes for "at most once" and a client that takes over 200 ms. That is why one or two of 3,000 loops in one Python process fail twice. In the run that we traced, the client's own event loop
+stood still for 431 ms, from before the first turn's `OK` until it could send its `GET`.
 Turns that grew to 4 s were tried, and [taken out again](bugs/70-watch-loops-lose-for-ever.md).
+
+### Pinned turns
+A turn must let go of its keys to fetch anything else, such as a part of a large collection. Writers are queued behind it by then, and one of them takes the mark.
+
+| Option | Verdict |
+|---|---|
+| Claim the parts that the failed attempt used | Helps only a loop that uses the same fields each time |
+| Keep the root, and fetch parts on the side | Deadlocks: a writer that waits for the root is first in its leaf's queue |
+| Reservations from the first request | An older holder may still get in, so there is no "at most once" |
+| **The priority token from the first request** | Chosen: `Reads::Pinned`. The protocol does not change |
+
+The price is that such turns go one at a time in the whole cluster, and bodies that resort to the token queue with them. So a turn is pinned only if the failed attempt used a large collection, or if a loop has failed
+in a turn and then needs a new one. The second is what bounds a loop that changes its connection: the library's count of retries stays with the old transaction.
+The hub never takes a pinned turn back in time, so the body itself ends a first one after 200 ms.
+
+### Writes before `MULTI`
+Such a write must commit before its reply. That used to end the turn. To keep its key out of the turn does not do either: the write may then queue behind somebody who waits for the turn.
+So it commits by `Tx::commit_retaining`. But if the run is then lost, the next must know whether the write was applied. The same record therefore gives a new mark to a placeholder of the connection's own, a *receipt*.
+The placeholder is committed beforehand, so that "not applied" is a mark too, and not an absence that a wrong clock could bring about. If it has neither mark, the client gets `UNKNOWN`.
 
 ### An `EXEC` that is sent again
 `TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.
@@ -104,7 +126,7 @@ write draws a random 64-bit mark. That leaves the key that is missing, made, and
 - Counters of deletions, shared among keys: every `DEL` would contend for one, and fail unrelated loops.
 - Tombstones: a cost on every `DEL`, for the sake of a rare watcher.
 - **The watcher leaves a placeholder**, with a mark and an expiry. A write replaces it, a deletion leaves
-  nothing, and either way the mark is gone. Only watchers pay, and ordinary expiry cleans up.
+  nothing, and either way the mark is gone. Only watchers pay, and ordinary expiry cleans up. A connection [renews](bugs/130-watched-placeholder-expires.md) those that it watches.
 
 ## What a loop costs
 Nine nodes under [the comparison with peers](peers.md), on its AMD EPYC machine. Medians of three runs, old and new in turn; the new cluster also has [more hubs](small-clusters.md).

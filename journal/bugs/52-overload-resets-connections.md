@@ -1,24 +1,22 @@
 # 52. Overload resets connections
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** Of 120 clients that each sent one `MSET` of 15 MB, about 40 were reset.
+**How it showed.** Of 120 clients that each sent one `MSET` of 15 MB, about 40 were reset. After a first fix, clients that sent a whole pipeline before they read were still reset. So was one that sent much behind a blocking pop.
+A client that trickled its request held up all large ones, and 29 that never read kept the whole 1 GiB from everybody else.
 
-**Cause.** A connection that found the shared buffers full was closed, be it for a request or for a reply.
+**Cause.** A connection that found the shared buffers full was closed. The first fix let it wait, with one pass for requests. But a client that is held back reads nothing, so replies need the pass too.
 
-**Tried.** It waits now. A request is not read until there is room. So that unfinished requests cannot all wait for each other, one connection at a time has a pass to go beyond the bound.
-A reply that finds no room stays charged to its transaction's budget until the client has read it, or there is room.
-Only a client that stalls is closed then: one that sends nothing for 10 s with the pass, or reads less than 1 MiB in 10 s. [Bug 14](14-closed-connection-takes-item.md) has one more case.
-What is left is clients that send a long pipeline before they read. With the buffers full, the node waits for them to read, and they wait for it to read.
-A pass for replies would end that. It must be the same pass as for requests, or their two holders wait for each other. But then a slow reader holds up every large request, so it was not built.
+**Fix.** One connection at a time has a pass to go beyond the bound, both ways (`crates/redis/src/server/room.rs`). It also passes the budget for replies, whose holders may be waiting for the pass. So it waits only for its own client.
+If others wait, it makes way after a second: a reserve of 256 MiB covers what it holds, and it goes to the end of the line. A pop that cannot read ahead [waits on, and catches up before it takes an item](14-closed-connection-takes-item.md).
+Memory is bounded, so clients that stall can still fill it all. Then either they are closed, or others wait for ever. [Those that are in the way](../../docs/redis.md#when-the-buffers-are-full) are closed.
+Spilling to disk was not built. It needs a bound too, and would share the disk with the log.
 
-**Test.** `requests_and_replies_that_find_no_room_wait_for_it` in `crates/redis/src/server/tests.rs`. Without the fix its connections are reset.
-`a_connection_that_falls_silent_with_the_pass_is_closed` is beside it. The reproduction no longer shows.
-`clients_that_send_all_before_they_read_do_not_wait_for_each_other`, beside them, is expected to fail.
+**Test.** In `crates/redis/src/server/tests.rs`: `requests_and_replies_that_find_no_room_wait_for_it`, `clients_that_send_all_before_they_read_do_not_wait_for_each_other`, `clients_that_never_read_keep_no_pipeline_out`,
+`a_client_that_trickles_gives_the_pass_up_and_is_answered`, `nor_does_it_keep_the_pass_if_the_reserve_is_empty` and `a_client_that_sends_more_behind_a_pop_than_there_is_room_for_is_held_back`. All but the first failed with the first fix alone.
+`the_holder_of_the_pass_does_not_wait_for_room_for_its_reply` is in `crates/redis/src/session/tests.rs`. The reproduction no longer shows.
 
-**Review.** Run: 300 clients over TLS, each with a request or a reply of 15 MB. All were answered, and the node took 1.5 GB. Clients that send all before they read are still reset, so the bug is open again.
-By reading, a client that trickles its request can keep the pass, and so hold up large requests for as long as the buffers stay full.
+**Review.** The first fix was run with 300 clients over TLS, each with a request or a reply of 15 MB. The second has had no second reader.
 
-**Cost.** The buffers may pass their 1 GiB by one connection's input, and by the replies that wait for room. While they are full, large requests are read one at a time.
-
-**Known issue.** While a node's 1 GiB of buffers is full, it may close a client that sends megabytes of a pipeline before it reads any reply, or that sends over 128 KiB behind a blocking pop. Read replies as you send, or keep pipelines short.
+**Cost.** The buffers may pass their 1 GiB by the reserve, and by what one connection holds: up to 1 GiB behind a pop, and otherwise a request, its replies and a script. While they are full, large requests are served one at a time.
+Each client that stalls with the pass holds the others up for a second, or for 10 s if the reserve is full.

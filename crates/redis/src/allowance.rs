@@ -1,10 +1,6 @@
 //! A bound on the memory that many holders take together. Each has a little of its own, so that those who
 //! exhaust the rest can hold up only others who want much.
-//!
-//! Holders who each have a part of what they need could wait for each other for ever. So there is one *pass*, whose
-//! holder may go beyond the bound.
 
-use futures_lite::future::or;
 use std::io;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -14,61 +10,77 @@ pub struct Pool {
     own: usize,
     /// What is left to borrow.
     left: Arc<Semaphore>,
-    pass: Arc<Semaphore>,
+    /// A quarter as much again, which only [`Allowance::stretch`] takes from.
+    reserve: Arc<Semaphore>,
 }
 
 /// One holder's part of the pool.
 pub struct Allowance {
     pool: Arc<Pool>,
     borrowed: OwnedSemaphorePermit,
-    pass: Option<OwnedSemaphorePermit>,
+    of_reserve: OwnedSemaphorePermit,
 }
 
 impl Pool {
     pub fn new(own: usize, shared: usize) -> Arc<Pool> {
-        Arc::new(Pool { own, left: Semaphore::new(shared).into(), pass: Semaphore::new(1).into() })
+        Arc::new(Pool {
+            own,
+            left: Semaphore::new(shared).into(),
+            reserve: Semaphore::new(shared / 4).into(),
+        })
     }
 
     pub fn allowance(self: &Arc<Self>) -> Allowance {
-        let borrowed = self.left.clone().try_acquire_many_owned(0).expect("it is never closed");
-        Allowance { pool: self.clone(), borrowed, pass: None }
+        let nothing = |of: &Arc<Semaphore>| of.clone().try_acquire_many_owned(0).expect("it is never closed");
+        Allowance { pool: self.clone(), borrowed: nothing(&self.left), of_reserve: nothing(&self.reserve) }
     }
 }
 
 impl Allowance {
-    /// Notes the holder's new size, and gives the pass back, unless the pool cannot cover it.
+    /// Notes the holder's new size, unless the pool cannot cover it.
     pub fn resize(&mut self, bytes: usize) -> io::Result<()> {
-        let (needed, had) = (bytes.saturating_sub(self.pool.own), self.borrowed.num_permits());
-        if needed > had {
-            let more = self.pool.left.clone().try_acquire_many_owned((needed - had) as u32);
-            self.borrowed.merge(more.map_err(|_| io::ErrorKind::OutOfMemory)?);
-        } else if needed < had {
-            drop(self.borrowed.split(had - needed));
+        let mut excess = self.lent().saturating_sub(bytes.saturating_sub(self.pool.own));
+        for part in [&mut self.of_reserve, &mut self.borrowed] {
+            let returned = excess.min(part.num_permits());
+            if returned > 0 {
+                drop(part.split(returned));
+                excess -= returned;
+            }
         }
-        self.pass = None;
-        Ok(())
+        let lacking = self.lacking(bytes);
+        take(&self.pool.left, lacking, &mut self.borrowed)
+    }
+
+    /// Has the reserve cover what it lacks of `bytes`, if that can.
+    pub fn stretch(&mut self, bytes: usize) -> io::Result<()> {
+        let lacking = self.lacking(bytes);
+        take(&self.pool.reserve, lacking, &mut self.of_reserve)
     }
 
     /// Waits its turn until the pool covers `bytes`.
     pub async fn wait(&mut self, bytes: usize) {
-        let lacking = bytes.saturating_sub(self.pool.own + self.borrowed.num_permits());
-        let more = self.pool.left.clone().acquire_many_owned(lacking as u32).await;
+        let more = self.pool.left.clone().acquire_many_owned(self.lacking(bytes)).await;
         self.borrowed.merge(more.expect("it is never closed"));
     }
 
-    /// The same, or until it has the pass.
-    pub async fn wait_or_pass(&mut self, bytes: usize) {
-        let pass = self.pool.pass.clone().acquire_owned();
-        let room = async {
-            self.wait(bytes).await;
-            None
-        };
-        self.pass = or(room, async { pass.await.ok() }).await;
+    pub fn is_own(&self, bytes: usize) -> bool {
+        bytes <= self.pool.own
     }
 
-    pub fn has_pass(&self) -> bool {
-        self.pass.is_some()
+    fn lent(&self) -> usize {
+        self.borrowed.num_permits() + self.of_reserve.num_permits()
     }
+
+    fn lacking(&self, bytes: usize) -> u32 {
+        bytes.saturating_sub(self.pool.own + self.lent()).try_into().unwrap_or(u32::MAX)
+    }
+}
+
+fn take(from: &Arc<Semaphore>, bytes: u32, part: &mut OwnedSemaphorePermit) -> io::Result<()> {
+    if bytes > 0 {
+        part.merge(from.clone().try_acquire_many_owned(bytes).map_err(|_| io::ErrorKind::OutOfMemory)?);
+    }
+    Ok(())
 }
 
 #[cfg(test)]

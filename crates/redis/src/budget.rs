@@ -8,6 +8,7 @@
 use crate::limits;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The most that one body holds: a script with its writes, which is more than any reply.
@@ -17,6 +18,7 @@ const LARGEST: usize = limits::BATCH_BYTES + limits::SCRIPT_MEMORY + limits::PEN
 pub struct Budget {
     shared: Arc<Semaphore>,
     taken: Mutex<Option<OwnedSemaphorePermit>>,
+    is_exempt: AtomicBool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -25,14 +27,14 @@ pub struct OverBudget;
 
 impl Budget {
     pub fn new(shared: &Arc<Semaphore>) -> Budget {
-        Budget { shared: shared.clone(), taken: Mutex::default() }
+        Budget { shared: shared.clone(), taken: Mutex::default(), is_exempt: false.into() }
     }
 
     /// Makes its part enough for `bytes`. A body gives none back unless it goes to sleep, for it may be run again.
     pub fn grow_to(&self, bytes: usize) -> harbor::Result<()> {
         let mut taken = self.taken.lock();
         let lacking = borrowed(bytes).saturating_sub(taken.as_ref().map_or(0, |had| had.num_permits()));
-        if lacking > 0 {
+        if lacking > 0 && !self.is_exempt.load(Relaxed) {
             let more = self.shared.clone().try_acquire_many_owned(lacking as u32);
             let more = more.map_err(|_| harbor::Error::abort(OverBudget))?;
             match &mut *taken {
@@ -46,6 +48,11 @@ impl Budget {
     pub fn shrink_to(&self, bytes: usize) {
         let mut taken = self.taken.lock();
         *taken = taken.take().map(|mut had| had.split(borrowed(bytes)).unwrap_or(had));
+    }
+
+    /// Lets it go beyond the bound, as only one may at a time.
+    pub fn exempt(&self) {
+        self.is_exempt.store(true, Relaxed);
     }
 
     /// Waits its turn, holding nothing, until it has room for any body.

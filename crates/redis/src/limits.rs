@@ -27,19 +27,23 @@ pub const OWN_BODY_BYTES: usize = 256 << 10;
 pub const SHARED_BODY_BYTES: usize = 1024 * MIB;
 /// The writes that a body may pile up. The library has the exact limit, but counts only at the end.
 pub const PENDING_WRITE_BYTES: usize = 2 * harbor::MAX_WRITE_BYTES;
-/// With more than this unsent, a connection's commands wait for the client to read...
+/// With more than this unsent, a connection's commands wait for the client to read.
 pub const UNSENT_BYTES: usize = 64 * MIB;
-/// ...and it is closed if it takes this long to read `UNSENT_STEP` of it.
-pub const UNSENT_TIME: Duration = Duration::from_secs(10);
-pub const UNSENT_STEP: usize = MIB;
-/// What a client may send while its pop waits. Its close would be hidden behind any more.
-pub const AHEAD_BYTES: usize = 64 * MIB;
-/// What any connection may buffer, whatever the others do.
+/// A client *stalls* if it takes this long to send or read `STALL_BYTES`. That can close its connection.
+pub const STALL_TIME: Duration = Duration::from_secs(10);
+pub const STALL_BYTES: usize = MIB;
+/// How much is read while a pop waits, to see whether its client has closed...
+pub const AHEAD_BYTES: usize = 128 * MIB;
+/// ...and how much at most, if items come and others take them. Redis has the same limit.
+pub const MOST_AHEAD_BYTES: usize = 1024 * MIB;
+/// Far more than can be on its way from a client that has closed. Linux keeps up to 4 MiB.
+pub const IN_FLIGHT_BYTES: usize = 64 * MIB;
+/// What any connection may buffer each way, whatever the others do.
 pub const OWN_BUFFER_BYTES: usize = 128 << 10;
 /// What all connections together may buffer beyond that. Those that want more wait, but for one...
 pub const SHARED_BUFFER_BYTES: usize = 1024 * MIB;
-/// ...which is closed if it sends nothing for this long.
-pub const PASS_TIME: Duration = Duration::from_secs(10);
+/// ...which makes way for the next after this long, if it can.
+pub const PASS_TIME: Duration = Duration::from_secs(1);
 /// A `MATCH` or `KEYS` pattern.
 pub const GLOB_BYTES: usize = 1024;
 
@@ -68,7 +72,7 @@ pub const SCRIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// The texts that a node's `EVAL`s may store in a full cluster, at once and again in each retention.
 pub const FULL_CLUSTER_SCRIPT_BYTES: usize = 4 * MIB;
 
-/// A `WATCH` on a missing key holds for at least half of this. After that its `EXEC` may fail without cause.
+/// How long the placeholder of a missing key outlives the last connection that watches it, at most.
 pub const PLACEHOLDER_LEASE: Duration = Duration::from_secs(600);
 /// The placeholders that a node's read-only users may leave at once, and again in each lease. Beyond that they wait.
 pub const READ_ONLY_PLACEHOLDER_BYTES: usize = 16 * MIB;
@@ -76,5 +80,7 @@ pub const READ_ONLY_PLACEHOLDER_BYTES: usize = 16 * MIB;
 pub const TURN_WAIT: Duration = Duration::from_millis(500);
 /// ...and for that client's commands on other keys, whose commits may be slow through no fault of its own.
 pub const TURN_WAIT_ASIDE: Duration = Duration::from_secs(2);
+/// Both together, in a loop's first turn if that is pinned. The hub takes any other first turn back after as long.
+pub const FIRST_TURN_WAIT: Duration = Duration::from_millis(200);
 /// The keys that one connection watches.
 pub const WATCH_BYTES: usize = MIB;

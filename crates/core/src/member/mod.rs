@@ -7,6 +7,7 @@
 //! | [`refusals`] | (no state) failures that tell of the data, and so wait for the log |
 //! | [`snapshots`] | (no state) the short way of a transaction that only reads |
 //! | [`waiting`] | transactions that sleep until something that they read is different |
+//! | [`pinned`] | transactions that have the priority token from the start |
 //! | [`timing`] | bodies that run too long, or wait too long for a thread |
 //! | [`contention`] | how a transaction meets a conflict; the [`rivals`] are behind it |
 //! | [`session`] | the link to the hub, and the records whose fate is not yet known |
@@ -25,6 +26,7 @@ mod calls;
 mod contention;
 mod heartbeat;
 mod lease;
+mod pinned;
 mod read_ahead;
 mod refusals;
 mod rivals;
@@ -56,7 +58,7 @@ use lease::Lease;
 use read_ahead::ReadAhead;
 use scans::Asker;
 use session::{Session, SessionStage};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use txn::{Hold, Txn};
 use waiting::Suspended;
@@ -91,6 +93,8 @@ pub(crate) struct LocalMember {
     grants: Map<u64, TxnId>,
     /// Handoffs that came before their grant, or after its end. The hub makes up for any that are dropped.
     stray_handoffs: Map<GrantId, Vec<(ObjectId, Value)>>,
+    /// The line of [`pinned`] transactions. All but the first sleep.
+    pinned: VecDeque<TxnId>,
     /// Transactions that wait out a random delay.
     sleepers: BTreeSet<(Time, TxnId)>,
     /// Transactions whose runs had long waited for their first thread, at the last check. Oldest first.
@@ -153,7 +157,11 @@ impl LocalMember {
             }
             None => Box::new(Txn::new(cx, id, bounds, place)),
         };
+        let is_pinned = txn.place.is_pinned;
         self.txns.insert(id, txn);
+        if is_pinned {
+            self.pin(id);
+        }
         self.start(cx, id, bounds);
     }
 
@@ -521,6 +529,9 @@ impl LocalMember {
         self.budget.release(id);
         self.kept.release(id);
         self.calls.take(id);
+        if txn.place.is_pinned {
+            self.unpin(cx, &mut txn);
+        }
         answer(cx, id, result, txn.close_trace(cx.now));
         txn.place
     }

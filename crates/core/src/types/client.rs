@@ -123,6 +123,9 @@ pub enum Reads {
     Locked,
     /// It locks them too, but its body waits for a client. So its turn is as short as that of a body that has strayed.
     Revocable,
+    /// Whatever it declares, it runs under the priority token from the start, and so loses no run. Its body must not
+    /// wait for a change.
+    Pinned,
 }
 
 pub type Wants = SmallVec<[Want; 8]>;

@@ -84,6 +84,13 @@ impl<'a> Transaction<'a> {
         Transaction { is_rationed: true, ..self }
     }
 
+    /// For a body that must not lose a run, whatever it discovers. Such bodies go one at a time in the whole cluster,
+    /// and must not call [`Tx::retry`].
+    #[doc(hidden)]
+    pub fn pinned(self) -> Self {
+        Transaction { reads: Reads::Pinned, ..self }
+    }
+
     /// Declares keys that the body will only read.
     ///
     /// A transaction that declares nothing else runs on a snapshot, which has all that was acknowledged before it was

@@ -30,10 +30,6 @@ impl KeySet {
         other.keys.iter().for_each(|(key, &mode)| self.add(key, mode));
     }
 
-    pub fn remove(&mut self, key: &[u8]) {
-        self.keys.remove(key);
-    }
-
     pub fn len(&self) -> usize {
         self.keys.len()
     }

@@ -4,6 +4,7 @@
 
 mod connection;
 mod loops;
+mod room;
 mod slots;
 mod socket;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use futures_lite::FutureExt;
 use harbor::tls::rustls::ServerConfig;
 use harbor::{Error, Harbor};
 use loops::Loops;
+use room::Buffers;
 use slots::Slots;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -41,7 +43,7 @@ pub struct Server {
 struct Shared {
     service: Arc<Service>,
     tls: Option<Arc<ServerConfig>>,
-    buffers: Arc<Pool>,
+    buffers: Arc<Buffers>,
     /// Apart, so that those who have not logged in can take nothing from those who have.
     strangers_buffers: Arc<Pool>,
 }
@@ -75,7 +77,7 @@ pub fn serve_on(harbor: &Harbor, listener: TcpListener) -> harbor::Result<Server
     let shared = Arc::new(Shared {
         service: Service::new(harbor),
         tls: harbor::tls::acceptor(config, harbor.id())?,
-        buffers: Pool::new(limits::OWN_BUFFER_BYTES, limits::SHARED_BUFFER_BYTES),
+        buffers: Buffers::new(limits::OWN_BUFFER_BYTES, limits::SHARED_BUFFER_BYTES),
         strangers_buffers: Pool::new(limits::OWN_STRANGER_BYTES, limits::SHARED_STRANGER_BYTES),
     });
     let most_connections = config.connection_limits().resp;

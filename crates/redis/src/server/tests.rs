@@ -10,7 +10,7 @@ const MIB: usize = 1 << 20;
 /// Serves so many connections, with `room` for their buffers, until `client` has returned for each.
 fn converse(count: usize, room: usize, client: impl Fn(TcpStream, &Arc<Pool>) + Sync) {
     let dir = tempfile::tempdir().unwrap();
-    let buffers = Pool::new(limits::OWN_BUFFER_BYTES, room);
+    let buffers = Buffers::new(limits::OWN_BUFFER_BYTES, room);
     let service = Service::new(&Harbor::open(dir.path()).unwrap());
     let shared = Arc::new(Shared { service, tls: None, buffers, strangers_buffers: Pool::new(0, 0) });
     let (listener, slots) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Slots>::default());
@@ -22,7 +22,7 @@ fn converse(count: usize, room: usize, client: impl Fn(TcpStream, &Arc<Pool>) + 
             stream.set_nonblocking(true).unwrap();
             let connection = Connection { shared: shared.clone(), slot: slots.take(stream.clone()), stream };
             scope.spawn(|| loops::runtime().unwrap().block_on(connection.serve()));
-            scope.spawn(|| client(theirs, &shared.buffers));
+            scope.spawn(|| client(theirs, &shared.buffers.pool));
         }
     });
 }
@@ -51,18 +51,146 @@ fn requests_and_replies_that_find_no_room_wait_for_it() {
 
 #[test]
 fn clients_that_send_all_before_they_read_do_not_wait_for_each_other() {
-    harbor_known_bugs::expect_failure(52, "were reset", || {
-        let (all, resets) = (Barrier::new(3), AtomicUsize::new(0));
-        let request = [b"*2\r\n$4\r\nECHO\r\n", &bulk(MIB)[..]].concat();
-        // There is room for the replies of any one.
-        converse(3, 80 * MIB, |mut stream, _| {
-            all.wait();
-            let sent = (0..60).try_for_each(|_| stream.write_all(&request));
-            let read = sent.and_then(|()| stream.read_exact(&mut vec![0; 60 * bulk(MIB).len()]));
-            resets.fetch_add(read.is_err().into(), SeqCst);
-        });
-        assert_eq!(resets.into_inner(), 0, "connections were reset");
+    let (all, resets) = (Barrier::new(3), AtomicUsize::new(0));
+    let request = [b"*2\r\n$4\r\nECHO\r\n", &bulk(MIB)[..]].concat();
+    // There is room for the replies of any one.
+    converse(3, 80 * MIB, |mut stream, _| {
+        all.wait();
+        let sent = (0..60).try_for_each(|_| stream.write_all(&request));
+        let read = sent.and_then(|()| stream.read_exact(&mut vec![0; 60 * bulk(MIB).len()]));
+        resets.fetch_add(read.is_err().into(), SeqCst);
     });
+    assert_eq!(resets.into_inner(), 0, "connections were reset");
+}
+
+type Part<'a> = &'a (dyn Fn(&mut TcpStream, &Arc<Pool>, &Barrier) + Sync);
+
+/// Each client plays its own part.
+fn play(room: usize, parts: &[Part]) {
+    let (next, all) = (AtomicUsize::new(0), Barrier::new(parts.len()));
+    converse(parts.len(), room, |mut stream, pool| parts[next.fetch_add(1, SeqCst)](&mut stream, pool, &all));
+}
+
+fn expect(stream: &mut TcpStream, reply: &[u8]) {
+    let mut got = vec![0; reply.len()];
+    stream.read_exact(&mut got).expect("the connection was reset");
+    assert!(got == reply, "{}", got[..got.len().min(80)].escape_ascii());
+}
+
+/// A request of 3 MiB has the pass, and then comes a byte at a time, until another as large has been answered.
+/// Returns whether it was answered too.
+fn trickle(room: usize) -> bool {
+    let (served, answered) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let trickler = |stream: &mut TcpStream, pool: &Arc<Pool>, all: &Barrier| {
+        let mut others = pool.allowance();
+        others.resize(limits::OWN_BUFFER_BYTES + room).unwrap();
+        let request = [b"*2\r\n$4\r\nECHO\r\n", &bulk(3 * MIB)[..]].concat();
+        let (most, mut rest) = request.split_at(request.len() - 1000);
+        stream.write_all(most).unwrap();
+        thread::sleep(Duration::from_millis(500));
+        all.wait();
+        while served.load(SeqCst) == 0 && rest.len() > 400 {
+            _ = stream.write_all(rest.split_off(..1).unwrap());
+            thread::sleep(Duration::from_millis(100));
+        }
+        assert!(rest.len() > 400, "it has kept the pass for a minute");
+        let reply = stream.write_all(rest).and_then(|()| stream.read_exact(&mut bulk(3 * MIB)));
+        answered.store(reply.is_ok().into(), SeqCst);
+    };
+    let other = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+        all.wait();
+        echo(stream, 3 * MIB);
+        expect(stream, &bulk(3 * MIB));
+        served.store(1, SeqCst);
+    };
+    play(room, &[&trickler, &other]);
+    answered.into_inner() == 1
+}
+
+#[test]
+fn a_client_that_trickles_gives_the_pass_up_and_is_answered() {
+    assert!(trickle(64 * MIB));
+}
+
+#[test]
+fn nor_does_it_keep_the_pass_if_the_reserve_is_empty() {
+    trickle(0);
+}
+
+#[test]
+fn clients_that_never_read_keep_no_pipeline_out() {
+    let hoarder = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+        rustix::net::sockopt::set_socket_recv_buffer_size(&stream, 64 << 10).unwrap();
+        echo(stream, 20 * MIB);
+        stream.read_exact(&mut [0]).unwrap();
+        all.wait();
+        all.wait();
+    };
+    let other = |stream: &mut TcpStream, pool: &Arc<Pool>, all: &Barrier| {
+        all.wait();
+        let mut rest = pool.allowance();
+        (1..).map(|step| step * limits::OWN_BUFFER_BYTES).find(|&bytes| rest.resize(bytes).is_err());
+        let request = [b"*2\r\n$4\r\nECHO\r\n", &bulk(MIB)[..]].concat();
+        let sent = stream.write_all(&request.repeat(40));
+        let read = sent.and_then(|()| stream.read_exact(&mut bulk(MIB).repeat(40)));
+        all.wait();
+        read.expect("the connection was reset");
+    };
+    play(256 * MIB, &[&hoarder, &hoarder, &other]);
+}
+
+/// Sends a pop, and so many requests of 100 kB behind it. An item comes once the sender is held back, and the sender
+/// closes before that or not. Returns whether the item is gone.
+fn send_behind_a_pop(room: usize, count: usize, closes: bool) -> bool {
+    let (request, is_gone) = ([b"*2\r\n$6\r\nEXISTS\r\n", &bulk(100_000)[..]].concat(), AtomicUsize::new(0));
+    let worker = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+        stream.write_all(b"LLEN jobs\r\n").unwrap();
+        expect(stream, b":0\r\n");
+        let bytes = [b"BLPOP jobs 0\r\n", &request.repeat(count)[..]].concat();
+        let mut rest = &bytes[..];
+        stream.set_write_timeout(Some(Duration::from_secs(2))).unwrap();
+        while let Ok(sent @ 1..) = stream.write(rest) {
+            rest = &rest[sent..];
+        }
+        stream.set_write_timeout(None).unwrap();
+        if closes {
+            _ = stream.shutdown(std::net::Shutdown::Write);
+            all.wait();
+            _ = stream.read_to_end(&mut Vec::new());
+            all.wait();
+        } else {
+            all.wait();
+            let replies = ["*2\r\n$4\r\njobs\r\n$1\r\na\r\n", &":0\r\n".repeat(count)].concat();
+            let mut got = vec![0; replies.len()];
+            let read = stream.write_all(rest).and_then(|()| stream.read_exact(&mut got));
+            all.wait();
+            read.expect("the connection was reset");
+            assert!(got == replies.as_bytes());
+        }
+    };
+    let producer = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+        all.wait();
+        stream.write_all(b"RPUSH jobs a\r\n").unwrap();
+        expect(stream, b":1\r\n");
+        all.wait();
+        stream.write_all(b"LLEN jobs\r\n").unwrap();
+        let mut length = [0; 4];
+        stream.read_exact(&mut length).unwrap();
+        is_gone.store((&length == b":0\r\n").into(), SeqCst);
+    };
+    play(room, &[&worker, &producer]);
+    is_gone.into_inner() == 1
+}
+
+#[test]
+fn a_client_that_sends_more_behind_a_pop_than_there_is_room_for_is_held_back() {
+    assert!(send_behind_a_pop(0, 200, false));
+    assert!(send_behind_a_pop(512 * MIB, 2500, false));
+}
+
+#[test]
+fn and_takes_nothing_if_it_has_closed_meanwhile() {
+    assert!(!send_behind_a_pop(0, 200, true));
 }
 
 #[test]
@@ -111,7 +239,7 @@ fn no_handshake_is_worked_out_on_a_loop() {
     let client =
         thread::spawn(move || client.write_all(b"PING").and_then(|()| client.flush()).map(|()| client));
     loops::runtime().unwrap().block_on(async {
-        let mut socket = socket::Socket::new(&ours, Some(acceptor), &Pool::new(MIB, MIB)).unwrap();
+        let mut socket = socket::Socket::new(&ours, Some(acceptor), &Buffers::new(MIB, MIB)).unwrap();
         let mut input = Vec::new();
         while input != b"PING" {
             assert!(socket.receive(&mut input).await.unwrap());

@@ -3,15 +3,17 @@
 //! The connection's task sleeps meanwhile, and the transaction holds no thread and no key. The commit that takes an item
 //! is an ordinary one, and so is the last look before a timeout's nil.
 
-use super::batch::{Job, Wait};
+use super::batch::{Answer, Batch, Job};
 use super::host::{Ahead, Output};
 use super::{Service, Session};
+use crate::resp::{Reply, weight};
 use futures_lite::future::or;
 use harbor::Cancel;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 use tokio::sync::Notify;
 
@@ -19,6 +21,38 @@ use tokio::sync::Notify;
 struct Blocked {
     service: Arc<Service>,
     hung_up: Cancel,
+}
+
+/// Of a batch that is one blocking pop.
+#[derive(Default)]
+pub struct Wait {
+    /// By the batch's clock. `None` is for ever.
+    pub until: Option<Duration>,
+    pub hung_up: Cancel,
+    /// Told when the pop has found nothing, and goes to sleep.
+    began: Notify,
+    has_slept: AtomicBool,
+    /// Its connection has left input unread, behind which a close could hide.
+    is_behind: AtomicBool,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the client may have gone unnoticed")]
+pub struct Behind;
+
+impl Wait {
+    pub fn fall_asleep(&self) {
+        self.has_slept.store(true, SeqCst);
+        self.began.notify_one();
+    }
+
+    /// A pop that finds its item at once is like any other command.
+    pub fn may_take(&self) -> harbor::Result<()> {
+        match self.has_slept.load(SeqCst) && self.is_behind.load(SeqCst) {
+            true => Err(harbor::Error::abort(Behind)),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Session {
@@ -29,28 +63,50 @@ impl Session {
         timeout: Option<Duration>,
         out: &mut impl Output,
     ) -> io::Result<ControlFlow<()>> {
+        // Its keys are also held by the transaction.
+        let own = if let Job::Command(request, _) = &job { 2 * weight(&request.args) } else { 0 };
+        let (batch, held) = (self.batch(vec![job]), self.buffered() + own);
+        // An item that is there costs a `WATCH` loop no turn. But a nil would use a token up.
+        if self.watch.has_turn() && matches!(batch.jobs[0], Job::Command(_, None)) {
+            let answer = self.run_some(&batch, &mut 1, out).await.remove(0);
+            if !matches!(answer, Answer::Reply(Reply::NilArray)) {
+                return self.answer_pop(&batch, answer, out).await.map(ControlFlow::Continue);
+            }
+        }
         // Its own turn could keep out the push that it waits for.
         self.watch.end_turn();
         self.service.sessions_blocked.fetch_add(1, Relaxed);
         let Blocked { hung_up, .. } = &Blocked { service: self.service.clone(), hung_up: Cancel::new() };
         let until = timeout.map(|timeout| self.service.clock.now() + timeout);
-        let (began, held) = (Arc::<Notify>::default(), self.buffered());
-        let batch =
-            self.batch(vec![job], Some(Wait { until, began: began.clone(), hung_up: hung_up.clone() }));
-        // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
-        let listen = async {
-            // A pop may not wait for a client that might be gone unnoticed.
-            if out.read_ahead(held).await == Ahead::Full {
-                or(out.has_hung_up(), began.notified()).await;
+        let answer = loop {
+            let wait = Arc::new(Wait { until, hung_up: hung_up.clone(), ..Wait::default() });
+            // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
+            let listen = async {
+                // It may take an item that is there, but not wait.
+                if out.read_ahead(held, &wait.is_behind).await == Ahead::Full {
+                    or(out.has_hung_up(), wait.began.notified()).await;
+                }
+                hung_up.cancel();
+                std::future::pending().await
+            };
+            let batch = Batch { wait: Some(wait.clone()), ..batch.clone() };
+            if let Some(answer) = or(listen, self.run_some(&batch, &mut 1, &mut Vec::new())).await.pop() {
+                break answer;
             }
-            hung_up.cancel();
-            std::future::pending().await
+            // Whoever has the pass may need the room.
+            batch.budget.shrink_to(0);
+            if !out.catch_up(held).await {
+                hung_up.cancel();
+            }
         };
-        let answer = or(listen, self.run_some(&batch, &mut 1, &mut Vec::new())).await.remove(0);
+        self.answer_pop(&batch, answer, out).await?;
+        Ok(if hung_up.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    }
+
+    async fn answer_pop(&mut self, batch: &Batch, answer: Answer, out: &mut impl Output) -> io::Result<()> {
         batch.budget.shrink_to(answer.weight());
         self.conclude(&batch.jobs[0], answer).write(self.protocol, out)?;
-        out.has_room().await?;
-        Ok(if hung_up.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        out.has_room().await
     }
 }
 

@@ -14,6 +14,7 @@ use std::any::Any;
 use std::io::{self, Write};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 /// How many commands over all keys run at once in a process. Each takes a thread.
@@ -73,13 +74,23 @@ pub trait Output: Write {
         std::future::pending()
     }
 
-    /// The same, and also keeps what the client sends, for its close can arrive only after that. The session itself
-    /// has `held` bytes of input.
-    fn read_ahead(&mut self, _held: usize) -> impl Future<Output = Ahead> {
+    /// Whether it may go beyond the node's bounds, for others wait until it is done. If so, it may until it next reads.
+    fn keep_pass(&mut self) -> bool {
+        false
+    }
+
+    /// Like `has_hung_up`, and also keeps what the client sends, for its close can arrive only after that. The session
+    /// itself has `held` bytes of input. It sets `is_behind` if it leaves input unread.
+    fn read_ahead(&mut self, _held: usize, _is_behind: &AtomicBool) -> impl Future<Output = Ahead> {
         async {
             self.has_hung_up().await;
             Ahead::HungUp
         }
+    }
+
+    /// After reading ahead has fallen behind, finds out whether the client is still there.
+    fn catch_up(&mut self, _held: usize) -> impl Future<Output = bool> {
+        async { true }
     }
 }
 
@@ -87,7 +98,7 @@ pub trait Output: Write {
 #[derive(PartialEq, Eq)]
 pub enum Ahead {
     HungUp,
-    /// No more can be kept, so a close might go unnoticed.
+    /// It holds so much that others cannot go on.
     Full,
 }
 
@@ -164,6 +175,7 @@ impl Host for Harbor {
             Reads::Snapshot => transaction.submit(body, done),
             Reads::Locked => transaction.lock_reads().submit(body, done),
             Reads::Revocable => transaction.revocable().submit(body, done),
+            Reads::Pinned => transaction.pinned().submit(body, done),
         }
     }
 

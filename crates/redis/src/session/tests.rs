@@ -120,6 +120,32 @@ fn read_only_users_take_their_turns_one_at_a_time() {
     assert!(began.elapsed() >= 2 * limits::TURN_WAIT, "writers had no time between two turns");
 }
 
+/// Those who have the room may be waiting for the pass.
+#[test]
+fn the_holder_of_the_pass_does_not_wait_for_room_for_its_reply() {
+    struct WithPass;
+    impl io::Write for WithPass {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            Ok(bytes.len())
+        }
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    impl Output for WithPass {
+        fn keep_pass(&mut self) -> bool {
+            true
+        }
+    }
+    let (harbor, _dir) = node();
+    let service = Service::new(&harbor);
+    let mut session = Session::new(&service);
+    say(&mut session, &format!("SET key {}", "x".repeat(500_000)));
+    let _all = service.budget.try_acquire_many(limits::SHARED_BODY_BYTES as u32).unwrap();
+    let reader = thread::spawn(move || block_on(session.receive(b"GET key\r\n", &mut WithPass)));
+    assert!(eventually(|| reader.is_finished()));
+}
+
 #[test]
 fn a_list_of_keys_is_charged_for_until_there_is_room_for_it() {
     struct Full(Arc<Service>, Vec<u8>, usize);

@@ -5,7 +5,6 @@
 use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::watch::BOUND;
-use harbor_known_bugs::expect_failure;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
@@ -38,24 +37,31 @@ fn think(millis: u64) {
 
 #[test]
 fn a_loop_on_one_large_collection_fails_at_most_once() {
-    expect_failure(69, "it lost", || {
-        let failures = failures(20_000, |client, number| {
-            think(50);
-            client.ask(&format!("HGET hot {}", 1 + number));
-            client.exec(&["HINCRBY hot 0 1"])
-        });
-        assert!(failures <= 1, "it lost {failures} times");
+    let failures = failures(20_000, |client, number| {
+        think(50);
+        client.ask(&format!("HGET hot {}", 1 + number));
+        client.exec(&["HINCRBY hot 0 1"])
     });
+    assert!(failures <= 1, "it lost {failures} times");
+}
+
+/// Outside the turn, the script would wait for it.
+#[test]
+fn a_loop_may_read_its_key_by_a_script_that_does_not_declare_it() {
+    let failures = failures(1, |client, _| {
+        client.call(&["EVAL", "return redis.call('hget', 'hot', '0')", "0"]);
+        think(50);
+        client.exec(&["HINCRBY hot 0 1"])
+    });
+    assert!(failures <= BOUND, "it lost {failures} times");
 }
 
 #[test]
 fn a_loop_may_write_before_its_multi_what_its_block_uses() {
-    expect_failure(70, "it lost", || {
-        let failures = failures(1, |client, _| {
-            client.ask("SET busy 1");
-            think(50);
-            client.exec(&["HINCRBY hot 0 1", "DEL busy"])
-        });
-        assert!(failures <= BOUND, "it lost {failures} times");
+    let failures = failures(1, |client, _| {
+        client.ask("SET busy 1");
+        think(50);
+        client.exec(&["HINCRBY hot 0 1", "DEL busy"])
     });
+    assert!(failures <= BOUND, "it lost {failures} times");
 }

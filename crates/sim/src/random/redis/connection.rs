@@ -39,6 +39,11 @@ impl RedisConnection {
         RedisConnection { session: Session::new(&server.service), server }
     }
 
+    #[cfg(test)]
+    pub fn upkeep(&self) -> impl Future<Output = ()> + use<> {
+        self.session.upkeep()
+    }
+
     /// Sends these lines in one piece. `None` if the node dies or the time is up first: the session then goes
     /// on alone with what it has been sent.
     pub async fn ask(

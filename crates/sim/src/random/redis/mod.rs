@@ -66,7 +66,7 @@ impl Redis {
         let mut rng = Rng::with_seed(crate::object_id(!setup.seed).0);
         let skew = if rng.bool() { rng.span(ms(1)..=ms(100)) } else { Duration::ZERO };
         let runtime = Runtime::new(setup, skew, rng.fork());
-        let habits = Habits::draw(&setup.settings.timing, has_redis_collections(setup.seed), &mut rng);
+        let habits = Habits::draw(&setup.settings.timing, setup.seed, &mut rng);
         let (orders, history) = (Rc::default(), Rc::new(RefCell::new(History::new(skew, setup.trace))));
         let clients = rng.pick(&[2, 2, 3, 6]);
         let client = |number| {

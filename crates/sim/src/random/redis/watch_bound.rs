@@ -36,93 +36,250 @@ impl Client {
     }
 }
 
-/// The failed `EXEC`s of one loop on the hash `hot`, and the writer's longest wait. It gives up beyond the bound.
-fn contend(seed: u64, user: &'static str, think_ms: u64, block: fn(usize) -> String) -> (usize, Duration) {
-    let setup = Setup::new(1).seed(seed);
-    let mut runtime = Runtime::new(&setup, ms(0), Rng::with_seed(seed));
-    let users = [("viewer", Role::ReadOnly), ("writer", Role::ReadWrite)];
-    Arc::make_mut(&mut runtime.config).users =
-        users.map(|(name, role)| User::new(name, "secret", role)).into();
-    let mut world = World::<Job>::new(setup);
-    let end = world.now() + ms(60_000);
-    while !world.is_serving(NodeId(0)) {
-        assert!(world.step_before(end), "it never serves");
-    }
-    runtime.set_nodes(&world, &world.nodes(), 1);
-    let (failures, handle) = (Rc::new(Cell::new(None)), runtime.handle());
-    let longest_wait = Rc::new(Cell::new(Duration::ZERO));
-    let (verdict, longest, clock) = (failures.clone(), longest_wait.clone(), runtime.handle());
-    runtime.handle().spawn(async move {
+/// A loop on the hash `hot`. In its commands, `#` stands for the number of the attempt.
+#[derive(Clone, Copy)]
+struct Loop {
+    user: &'static str,
+    /// Each is sent when the last is answered.
+    before: &'static [&'static str],
+    think_ms: u64,
+    block: &'static str,
+    /// Whether each attempt has a new connection.
+    reconnects: bool,
+    fields: usize,
+    /// What the other client keeps sending.
+    rival: &'static str,
+}
+
+const PLAIN: Loop = Loop {
+    user: "writer",
+    before: &["WATCH hot"],
+    think_ms: 50,
+    block: "HINCRBY hot 0 1",
+    reconnects: false,
+    fields: 1,
+    rival: "HINCRBY hot 0 1",
+};
+const NEW_KEY: Loop = Loop { block: "HINCRBY hot 0 1; SET order:# x", ..PLAIN };
+const LARGE: Loop = Loop {
+    before: &["WATCH hot", "HGET hot 1#", "HGET hot 2#", "HGET hot 3#"],
+    fields: 1000,
+    rival: "HINCRBY hot 0 1; PERSIST hot",
+    ..PLAIN
+};
+
+/// The loop's failed `EXEC`s, and the writer's longest wait. It gives up beyond the bound.
+fn contend(seed: u64, each: Loop) -> (usize, Duration) {
+    contend_in(Setup::new(1).seed(seed), each)
+}
+
+fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
+    let Loop { user, before, think_ms, block, reconnects, fields, rival } = each;
+    simulate(setup, ms(60_000), async move |handle| {
         let (mut client, mut writer) =
             (Client::log_in(&handle, user).await, Client::log_in(&handle, "writer").await);
-        writer.ask("HSET hot 0 0").await;
+        writer
+            .ask(&format!("HSET hot{}", String::from_iter((0..fields).map(|field| format!(" {field} 0")))))
+            .await;
+        let longest_wait = Rc::new(Cell::new(Duration::ZERO));
+        let (longest, clock) = (longest_wait.clone(), handle.clone());
         handle.spawn(async move {
             loop {
                 let began = clock.now();
-                writer.ask("HINCRBY hot 0 1").await;
+                writer.ask(rival).await;
                 longest.set(longest.get().max(clock.now() - began));
             }
         });
         let mut failures = 0;
         while failures <= BOUND {
-            client.ask("WATCH hot").await;
+            let numbered = |commands: &str| commands.replace('#', &failures.to_string());
+            if reconnects {
+                client = Client::log_in(&handle, user).await;
+            }
+            for commands in before {
+                client.ask(&numbered(commands)).await;
+            }
             handle.sleep(ms(think_ms)).await;
-            if client.ask(&format!("MULTI; {}; EXEC", block(failures))).await != Reply::Nil {
+            if client.ask(&format!("MULTI; {}; EXEC", numbered(block))).await != Reply::Nil {
                 break;
             }
             failures += 1;
         }
         // The writer's last wait must end, to be counted.
         handle.sleep(ms(1000)).await;
-        verdict.set(Some(failures));
-    });
+        (failures, longest_wait.get())
+    })
+}
+
+fn simulate<T: 'static>(
+    setup: Setup,
+    within: Duration,
+    clients: impl AsyncFnOnce(Handle) -> T + 'static,
+) -> T {
+    let mut runtime = Runtime::new(&setup, ms(0), Rng::with_seed(setup.seed));
+    let users = [("viewer", Role::ReadOnly), ("writer", Role::ReadWrite)];
+    Arc::make_mut(&mut runtime.config).users =
+        users.map(|(name, role)| User::new(name, "secret", role)).into();
+    let mut world = World::<Job>::new(setup);
+    let end = world.now() + within;
+    while !world.is_serving(NodeId(0)) {
+        assert!(world.step_before(end), "it never serves");
+    }
+    runtime.set_nodes(&world, &world.nodes(), 1);
+    let (outcome, handle) = (Rc::new(Cell::new(None)), runtime.handle());
+    let verdict = outcome.clone();
+    runtime.handle().spawn(async move { verdict.set(Some(clients(handle).await)) });
     loop {
         runtime.run(&mut world);
-        if let Some(failures) = failures.get() {
-            return (failures, longest_wait.get());
+        if let Some(outcome) = outcome.take() {
+            return outcome;
         }
         assert!(world.now() < end, "the loop hangs");
         world.step_before(end.min(runtime.next_due()));
     }
 }
 
-fn assert_bounded(user: &'static str, think_ms: u64, block: fn(usize) -> String) {
+fn far_apart() -> Setup {
+    let mut setup = Setup::new(3);
+    (setup.network.rack_rtt, setup.settings.timing.widest_rtt) = (ms(40), ms(40));
+    setup
+}
+
+fn assert_bounded(bound: usize, each: Loop) {
     for seed in 0..3 {
-        let (failures, _) = contend(seed, user, think_ms, block);
-        assert!(failures <= BOUND, "it lost {failures} times, at {think_ms} ms");
+        let (failures, _) = contend(seed, each);
+        assert!(failures <= bound, "it lost {failures} times, at {} ms", each.think_ms);
         assert!(failures > 0, "the writer never got in");
     }
 }
 
 #[test]
 fn a_client_may_think_for_longer_than_a_first_turn_lasts() {
-    [250, 450].into_iter().for_each(|millis| assert_bounded("writer", millis, |_| "HINCRBY hot 0 1".into()));
+    for think_ms in [250, 450] {
+        assert_bounded(BOUND, Loop { think_ms, ..PLAIN });
+    }
+}
+
+#[test]
+fn also_on_a_new_connection_each_time_or_on_a_large_collection() {
+    assert_bounded(BOUND, Loop { think_ms: 450, reconnects: true, ..PLAIN });
+    assert_bounded(BOUND, Loop { think_ms: 450, ..LARGE });
 }
 
 #[test]
 fn a_client_may_think_for_longer_than_any_turn_lasts() {
-    expect_failure(70, "it lost", || assert_bounded("writer", 700, |_| "HINCRBY hot 0 1".into()));
+    expect_failure(70, "it lost", || assert_bounded(BOUND, Loop { think_ms: 700, ..PLAIN }));
 }
 
 /// A turn waits for 500 ms at most. The rest is for the commits before and after it.
 #[test]
 fn no_client_earns_a_turn_that_keeps_a_writer_out_for_long() {
-    for millis in [250, 450, 700, 1200] {
-        let (_, waited) = contend(0, "writer", millis, |_| "PING".into());
-        assert!(
-            waited < ms(550),
-            "the writer waited for {waited:?}, beside a client that thinks for {millis} ms"
-        );
+    for think_ms in [250, 450, 700, 1200] {
+        for each in [PLAIN, LARGE, Loop { reconnects: true, ..PLAIN }] {
+            let (_, waited) = contend(0, Loop { think_ms, block: "PING", ..each });
+            assert!(
+                waited < ms(550),
+                "the writer waited for {waited:?}, beside a client that thinks for {think_ms} ms"
+            );
+        }
     }
 }
 
 #[test]
-fn a_read_only_user_gets_a_turn() {
-    assert_bounded("viewer", 50, |_| "HGET hot 0".into());
+fn a_first_turn_on_a_large_collection_lets_others_in_after_200_ms() {
+    assert_eq!(contend(0, Loop { think_ms: 250, ..LARGE }).0, 2);
 }
 
-/// Each attempt needs an object that the turn lacks, as it may need a part of a large collection.
+#[test]
+fn a_read_only_user_gets_a_turn() {
+    assert_bounded(BOUND, Loop { user: "viewer", block: "HGET hot 0", ..PLAIN });
+}
+
+#[test]
+fn a_read_only_user_may_retry_on_another_connection() {
+    assert_bounded(1, Loop { user: "viewer", block: "HGET hot 0", reconnects: true, ..PLAIN });
+}
+
+/// Each attempt needs an object that the turn lacks.
 #[test]
 fn attempts_that_the_turn_loses_do_not_use_up_the_client_s_time() {
-    assert_bounded("writer", 190, |attempt| format!("HINCRBY hot 0 1; SET order:{attempt} x"));
+    assert_bounded(BOUND, Loop { think_ms: 190, ..NEW_KEY });
+}
+
+/// The reply to the failed `EXEC` is the first of a run. If it were not free, the attempt's eighth would not be.
+#[test]
+fn nor_do_they_use_up_its_free_replies() {
+    const READS: [&str; 8] =
+        ["WATCH hot", "HLEN hot", "HLEN hot", "HLEN hot", "HLEN hot", "HLEN hot", "HLEN hot", "HLEN hot"];
+    let (failures, _) = contend_in(far_apart(), Loop { before: &READS, think_ms: 400, ..NEW_KEY });
+    assert!(failures <= BOUND, "it lost {failures} times");
+}
+
+#[test]
+fn a_loop_on_one_large_collection_fails_at_most_once() {
+    assert_bounded(1, LARGE);
+    assert_bounded(1, Loop { reconnects: true, ..LARGE });
+    assert_bounded(1, Loop { user: "viewer", block: "HGET hot 0", ..LARGE });
+}
+
+#[test]
+fn a_loop_may_write_before_its_multi() {
+    const WRITES: Loop = Loop { before: &["WATCH hot", "INCR busy"], ..PLAIN };
+    assert_bounded(1, Loop { block: "HINCRBY hot 0 1; DEL busy", ..WRITES });
+    assert_bounded(BOUND, Loop { block: "HINCRBY hot 0 1; DEL busy; SET order:# x", ..WRITES });
+    assert_bounded(1, Loop { before: &["WATCH hot", "RPUSH jobs a", "BLPOP jobs 0"], ..PLAIN });
+    // Outside the turn, that write would wait for the rival, and the rival for the turn.
+    assert_bounded(1, Loop { rival: "MULTI; HINCRBY hot 0 1; INCR busy; EXEC", ..WRITES });
+}
+
+/// After its free replies, a turn is revoked while a write's record is on its way, and the rival costs it the run.
+#[test]
+fn such_a_write_is_applied_once_though_its_run_is_lost() {
+    for seed in 0..3 {
+        simulate(far_apart().seed(seed), ms(60_000), async |handle| {
+            let (mut client, mut rival) =
+                (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+            handle.spawn(async move {
+                loop {
+                    rival.ask("INCR hot").await;
+                }
+            });
+            for attempt in 0..3 {
+                client.ask("WATCH hot").await;
+                for count in 20 * attempt + 1..=20 * attempt + 20 {
+                    assert_eq!(client.ask("INCR busy").await, Reply::Text(count.to_string()));
+                }
+                client.ask("MULTI; INCR hot; EXEC").await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_loop_may_watch_other_keys_in_each_attempt() {
+    const ALL: &str = "MSET k0 x k1 x k2 x k3 x k4 x k5 x k6 x k7 x k8 x";
+    assert_bounded(BOUND, Loop { before: &["WATCH hot", "WATCH k#"], rival: ALL, ..PLAIN });
+    assert_bounded(BOUND, Loop { before: &["WATCH hot", "WATCH k#"], ..PLAIN });
+}
+
+#[test]
+fn a_loop_may_watch_a_new_key_and_write_another() {
+    assert_bounded(BOUND, Loop { before: &["WATCH hot k#"], ..NEW_KEY });
+}
+
+#[test]
+fn a_loop_with_a_new_key_each_time_may_retry_on_another_connection() {
+    assert_bounded(BOUND, Loop { reconnects: true, ..NEW_KEY });
+}
+
+#[test]
+fn a_missing_key_may_be_watched_for_longer_than_its_placeholder_s_lease() {
+    let reply = simulate(Setup::new(1), ms(2_000_000), async |handle| {
+        let mut client = Client::log_in(&handle, "viewer").await;
+        handle.spawn(client.1.as_ref().unwrap().upkeep());
+        client.ask("WATCH missing").await;
+        handle.sleep(ms(1_300_000)).await;
+        client.ask("MULTI; PING; EXEC").await
+    });
+    assert_ne!(reply, Reply::Nil);
 }

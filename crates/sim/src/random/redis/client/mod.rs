@@ -45,6 +45,8 @@ pub(super) struct Habits {
     dawdling: u32,
     expires: bool,
     times_out: bool,
+    /// Whether attempts also write before their `MULTI`.
+    writes_early: bool,
     turn_deadline: Duration,
     suspect_after: Duration,
 }
@@ -69,7 +71,8 @@ struct RedisJob {
 }
 
 impl Habits {
-    pub fn draw(timing: &Timing, uses_collections: bool, rng: &mut Rng) -> Habits {
+    pub fn draw(timing: &Timing, seed: u64, rng: &mut Rng) -> Habits {
+        let uses_collections = super::has_redis_collections(seed);
         Habits {
             spread: rng.pick(&[2, 4, 8]),
             first_key: if uses_collections { collections::FIRST_KEY + rng.u8(..3) } else { 0 },
@@ -78,6 +81,7 @@ impl Habits {
             dawdling: rng.pick(&[0, 2, 6]),
             expires: rng.one_in(3),
             times_out: rng.one_in(4),
+            writes_early: !uses_collections && seed % 3 == 2,
             turn_deadline: timing.turn_deadline,
             suspect_after: timing.suspect_after,
         }
@@ -202,6 +206,13 @@ impl Client {
                 return false;
             }
             jobs.push(self.job(vec![Command::Get(key)], false, false));
+        }
+        while self.habits.writes_early && !self.rng.one_in(3) {
+            let (key, value) = (self.any_key(), self.fresh_number());
+            // A loop that writes what it watches must fail.
+            if may_dawdle || !keys.contains(&key) {
+                jobs.push(self.job(vec![Command::Set(key, value)], false, false));
+            }
         }
         let goes_on = self.send_within_attempt(&jobs).await;
         // What was read across a fault is the most worth checking, once others have had time to get in.

@@ -4,10 +4,11 @@
 //! stopped reading, both sides would wait for ever. So replies are buffered, up to a limit, and sent
 //! while we wait for more input.
 //!
-//! Both ways, a connection that finds no room in the node's buffers waits for it. A wait to write ends when the client
-//! reads, whatever others do. A wait to read ends because one connection at a time has [the pass](crate::allowance).
+//! Both ways, a connection that finds no room in the node's buffers [waits for it](super::room).
 
-use crate::allowance::{Allowance, Pool};
+mod ahead;
+
+use super::room::{Buffers, Room, Side};
 use crate::host::{Ahead, Output};
 use crate::limits;
 use futures_lite::future::or;
@@ -19,12 +20,16 @@ use std::mem::MaybeUninit;
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// One read, at most.
 pub const CHUNK: usize = 16 << 10;
+/// How often a connection that holds much, or waits for room, looks whether anything is due.
+const TICK: Duration = Duration::from_millis(500);
 
 /// Writing to it buffers a reply.
 pub struct Socket<'a> {
@@ -34,13 +39,12 @@ pub struct Socket<'a> {
     may_have_input: bool,
     tls: Option<Box<ServerConnection>>,
     unsent: VecDeque<u8>,
-    output_room: Allowance,
-    /// Read while a pop waited.
-    ahead: VecDeque<u8>,
+    /// Read while a pop waited, in pieces of one `CHUNK`.
+    ahead: VecDeque<Vec<u8>>,
     /// The bytes of input that the session holds, and those that were last handed out for it.
     held: usize,
     given: usize,
-    input_room: Allowance,
+    room: Room,
     traffic: usize,
 }
 
@@ -48,7 +52,7 @@ impl<'a> Socket<'a> {
     pub fn new(
         stream: &'a TcpStream,
         tls: Option<Arc<ServerConfig>>,
-        buffers: &Arc<Pool>,
+        buffers: &Arc<Buffers>,
     ) -> io::Result<Socket<'a>> {
         stream.set_nodelay(true)?;
         // A client whose machine died must not keep its slot, or wait for an item that would then be lost.
@@ -65,11 +69,10 @@ impl<'a> Socket<'a> {
             may_have_input: false,
             tls,
             unsent: VecDeque::new(),
-            output_room: buffers.allowance(),
             ahead: VecDeque::new(),
             held: 0,
             given: 0,
-            input_room: buffers.allowance(),
+            room: buffers.room(),
             traffic: 0,
         })
     }
@@ -98,22 +101,17 @@ impl<'a> Socket<'a> {
     pub async fn receive(&mut self, input: &mut Vec<u8>) -> io::Result<bool> {
         // A client that never stops sending must not keep the thread.
         tokio::task::coop::consume_budget().await;
+        self.room.keep_pass(false);
         loop {
             self.send_some()?;
             if !self.has_more() {
-                self.idle().await?;
+                self.room.hold(Side::Input, self.held);
+                self.wait_for_client(self.interest()).await?;
                 continue;
             }
             let wanted = self.room_to_read(input);
-            if self.input_room.resize(wanted).is_ok() || self.input_room.has_pass() {
-                return if self.is_handshaking() {
-                    self.shake_hands(input).await
-                } else {
-                    self.read_some(input)
-                };
-            }
-            let owes = self.owes();
-            room_or_writable(self.input_room.wait_or_pass(wanted), &self.events, owes).await?;
+            self.wait_for_room(Side::Input, |_| wanted).await?;
+            return if self.is_handshaking() { self.shake_hands(input).await } else { self.read_some(input) };
         }
     }
 
@@ -121,7 +119,7 @@ impl<'a> Socket<'a> {
     pub fn receive_more(&mut self, input: &mut Vec<u8>, most: usize) -> io::Result<()> {
         while input.len() < most
             && self.has_more()
-            && self.input_room.resize(self.room_to_read(input)).is_ok()
+            && self.room.hold(Side::Input, self.room_to_read(input))
             && self.read_some(input)?
         {}
         Ok(())
@@ -139,18 +137,47 @@ impl<'a> Socket<'a> {
 
     /// While its commands wait, a byte is held three times: in `input`, by the parser, and as part of a request.
     fn room_to_read(&self, input: &[u8]) -> usize {
-        self.held + self.ahead.capacity() + 3 * (input.len() + CHUNK)
+        self.held + self.ahead_bytes() + 3 * (input.len() + CHUNK)
     }
 
-    /// Waits for the client, but not for long with the pass, which others may be waiting for.
-    async fn idle(&mut self) -> io::Result<()> {
-        if self.input_room.resize(self.held).is_ok() || !self.input_room.has_pass() {
-            return self.wait(self.interest()).await.map(drop);
+    /// Waits for a change, or less long. Fails if the client stalls with more than it may keep.
+    async fn wait_for_client(&mut self, interest: Interest) -> io::Result<()> {
+        if !self.room.is_large() && !self.room.has_pass() {
+            return self.wait(interest).await.map(drop);
         }
-        match timeout(limits::PASS_TIME, self.wait(self.interest())).await {
-            Ok(change) => change.map(drop),
-            Err(_) => self.input_room.resize(self.held),
+        let began = Instant::now();
+        timeout(TICK, self.wait(interest)).await.unwrap_or(Ok(false))?;
+        self.note_wait(began)
+    }
+
+    /// Waits until it may hold so many bytes, and sends replies meanwhile.
+    async fn wait_for_room(&mut self, side: Side, bytes: impl Fn(&Self) -> usize) -> io::Result<()> {
+        let mut place = None;
+        while !self.room.may_hold(side, bytes(self)) {
+            let (began, owes) = (Instant::now(), self.owes());
+            let place = place.get_or_insert_with(|| self.room.join_line());
+            let woken = room_or_writable(self.room.wait(side, place), &self.events, owes);
+            timeout(TICK, woken).await.unwrap_or(Ok(()))?;
+            if self.room.has_pass() {
+                break;
+            }
+            self.send_some()?;
+            // A client that is held back may read nothing until it has sent all.
+            if self.owes() && self.arrived()? == 0 {
+                self.note_wait(began)?;
+            }
         }
+        Ok(())
+    }
+
+    /// A pause of the node's own counts against nobody.
+    fn note_wait(&mut self, began: Instant) -> io::Result<()> {
+        self.room.note_wait(began.elapsed().min(TICK), self.unsent.len() >= limits::UNSENT_BYTES)
+    }
+
+    /// The bytes that wait in the kernel to be read.
+    fn arrived(&self) -> io::Result<usize> {
+        Ok(rustix::io::ioctl_fionread(self.stream)? as usize)
     }
 
     /// Reads once, and has another thread work out the step: a stranger's cryptography must not hold up the loop.
@@ -173,12 +200,13 @@ impl<'a> Socket<'a> {
     }
 
     fn read_some(&mut self, input: &mut Vec<u8>) -> io::Result<bool> {
-        let is_open = if self.ahead.is_empty() {
-            self.read_wire(input)?
-        } else {
-            input.extend(self.ahead.drain(..self.ahead.len().min(CHUNK)));
-            trim(&mut self.ahead, 0);
-            true
+        let is_open = match self.ahead.pop_front() {
+            None => self.read_wire(input)?,
+            Some(piece) => {
+                input.extend(piece);
+                trim(&mut self.ahead, 0);
+                true
+            }
         };
         self.given = input.len();
         Ok(is_open)
@@ -194,6 +222,7 @@ impl<'a> Socket<'a> {
         match read {
             Ok(count) => {
                 self.traffic += count;
+                self.room.note_moved(count);
                 // A short read has emptied the socket, but TLS does not say how much it asked for.
                 self.may_have_input = self.tls.is_some() || count == 0 || count >= CHUNK;
                 Ok(count > 0 || has_input)
@@ -247,19 +276,22 @@ impl<'a> Socket<'a> {
                 None => self.stream.write(self.unsent.as_slices().0),
             };
             match sent {
-                Ok(count) => drop(self.unsent.drain(..count)),
+                Ok(count) => {
+                    self.unsent.drain(..count);
+                    self.room.note_moved(count);
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             }
         }
         trim(&mut self.unsent, CHUNK);
         // If there is no room, `has_room` waits for it.
-        _ = self.output_room.resize(self.unsent.capacity());
+        self.room.hold(Side::Output, self.unsent.capacity());
         Ok(())
     }
 
     async fn send_all(&mut self) -> io::Result<()> {
-        let deadline = Instant::now() + limits::UNSENT_TIME;
+        let deadline = Instant::now() + limits::STALL_TIME;
         loop {
             self.send_some()?;
             if !self.owes() {
@@ -267,10 +299,6 @@ impl<'a> Socket<'a> {
             }
             timeout_at(deadline, self.wait(Interest::WRITABLE)).await??;
         }
-    }
-
-    fn may_buffer_more(&mut self) -> bool {
-        self.unsent.len() < limits::UNSENT_BYTES && self.output_room.resize(self.unsent.capacity()).is_ok()
     }
 
     /// Waits for a change, and returns whether the client has closed its end.
@@ -286,47 +314,26 @@ impl<'a> Socket<'a> {
 impl Output for Socket<'_> {
     async fn has_room(&mut self) -> io::Result<()> {
         tokio::task::coop::consume_budget().await;
-        if self.may_buffer_more() {
-            return Ok(());
-        }
-        let (mut deadline, mut unsent_then) = (Instant::now() + limits::UNSENT_TIME, self.unsent.len());
-        loop {
+        while self.unsent.len() >= limits::UNSENT_BYTES {
             self.send_some()?;
-            if self.may_buffer_more() {
-                return Ok(());
+            if self.unsent.len() >= limits::UNSENT_BYTES {
+                self.wait_for_client(Interest::WRITABLE).await?;
             }
-            if self.unsent.len() + limits::UNSENT_STEP <= unsent_then {
-                (deadline, unsent_then) = (Instant::now() + limits::UNSENT_TIME, self.unsent.len());
-            }
-            let room = async {
-                match self.unsent.len() < limits::UNSENT_BYTES {
-                    true => self.output_room.wait(self.unsent.capacity()).await,
-                    false => std::future::pending().await,
-                }
-            };
-            timeout_at(deadline, room_or_writable(room, &self.events, true)).await??;
         }
+        self.wait_for_room(Side::Output, |socket| socket.unsent.capacity()).await
     }
 
-    async fn read_ahead(&mut self, held: usize) -> Ahead {
-        let mut chunk = Vec::new();
-        while self.send_some().is_ok() {
-            let has_room = self.input_room.resize(held + self.given + self.ahead.capacity()).is_ok();
-            let needs_room = self.may_have_input || self.input_room.has_pass();
-            if self.ahead.len() > limits::AHEAD_BYTES || needs_room && !has_room {
-                return Ahead::Full;
-            }
-            let is_open = match self.may_have_input {
-                true => self.read_wire(&mut chunk),
-                false => self.wait(self.interest()).await.map(|is_closed| !is_closed),
-            };
-            self.ahead.extend(std::mem::take(&mut chunk));
-            if !matches!(is_open, Ok(true)) {
-                break;
-            }
-            tokio::task::coop::consume_budget().await;
-        }
-        Ahead::HungUp
+    fn keep_pass(&mut self) -> bool {
+        self.room.keep_pass(true);
+        self.room.has_pass()
+    }
+
+    async fn read_ahead(&mut self, held: usize, is_behind: &AtomicBool) -> Ahead {
+        self.listen(held, is_behind).await.unwrap_or(Ahead::HungUp)
+    }
+
+    async fn catch_up(&mut self, held: usize) -> bool {
+        self.read_to_the_present(held).await.unwrap_or(false)
     }
 
     async fn has_hung_up(&mut self) {
@@ -351,7 +358,7 @@ impl Write for Socket<'_> {
 }
 
 /// A buffer is charged for its capacity, so it gives that back as it drains.
-fn trim(buffer: &mut VecDeque<u8>, kept: usize) {
+fn trim<T>(buffer: &mut VecDeque<T>, kept: usize) {
     if buffer.is_empty() {
         buffer.clear();
     }

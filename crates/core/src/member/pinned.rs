@@ -1,0 +1,32 @@
+//! Transactions that have the priority token from the start: [`Reads::Pinned`](crate::types::client::Reads::Pinned).
+//!
+//! Each begins as if it had used up its retries, so that all rules for the token's holder apply to it. A request for the
+//! token passes its hub's admission queue. So a member lets only one of them ask at a time.
+
+use super::LocalMember;
+use super::txn::{Hold, TOKEN_FROM, Txn};
+use crate::context::Context;
+use crate::types::client::TxnId;
+
+impl LocalMember {
+    /// It has just been opened.
+    pub(super) fn pin(&mut self, id: TxnId) {
+        self.pinned.push_back(id);
+        let is_first = self.pinned.len() == 1;
+        let txn = self.txn(id);
+        txn.trace.retries = TOKEN_FROM;
+        txn.uses_token = txn.needs_token();
+        if !is_first {
+            txn.hold = Hold::Asleep;
+        }
+    }
+
+    /// It has ended.
+    pub(super) fn unpin(&mut self, cx: &Context, txn: &mut Txn) {
+        txn.trace.retries = txn.trace.retries.saturating_sub(TOKEN_FROM);
+        match self.pinned.pop_front_if(|first| *first == txn.id) {
+            Some(_) => self.sleepers.extend(self.pinned.front().map(|&next| (cx.now, next))),
+            None => self.pinned.retain(|&id| id != txn.id),
+        }
+    }
+}

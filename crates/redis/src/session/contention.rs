@@ -1,0 +1,92 @@
+//! What `WATCH` loops on this node are owed, if they go on with another connection.
+
+use super::watch_transaction::{Grip, WatchTransaction};
+use crate::keyspace::KeySet;
+use crate::resp::Arg;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+const MEMORY: Duration = Duration::from_secs(1);
+const MOST_KEYS: usize = 1024;
+const LARGEST_CLAIM: usize = 8 << 10;
+
+#[derive(Default)]
+pub struct Contention {
+    /// The keys on which an `EXEC` failed lately. A client with a pool retries on any connection.
+    /// The second are those of read-only users, whose failures must not lock keys in the name of writers.
+    recent: [Mutex<HashMap<Arg, Failure>>; 2],
+    /// Turns that were still queued when their clients timed out, oldest first. If each new connection joined the
+    /// line at its end, the line would fill with turns that nobody wants, and nobody would get to its head in time.
+    left: Mutex<Vec<WatchTransaction>>,
+    /// When a read-only user may next take a turn. Each such turn holds the lock, and is followed by a pause as long
+    /// as itself. So however many of them there are, writers have half of the time.
+    pub read_only_from: Arc<tokio::sync::Mutex<Duration>>,
+}
+
+/// What a failed attempt earns the next.
+#[derive(Clone)]
+pub struct Claim {
+    pub keys: Arc<KeySet>,
+    pub grip: Grip,
+    /// Whether it wrote before its `MULTI`.
+    pub has_written: bool,
+}
+
+struct Failure {
+    at: Duration,
+    claim: Claim,
+    /// Until when some loop on this key is owed [`Grip::Pinned`]. A later failure of another loop must not hide that.
+    pinned_until: Duration,
+}
+
+impl Contention {
+    pub fn note<'a>(
+        &self,
+        now: Duration,
+        read_only: bool,
+        watched: impl Iterator<Item = &'a Arg>,
+        claim: &Claim,
+    ) {
+        let mut recent = self.recent[usize::from(read_only)].lock();
+        recent.retain(|_, failure| now < failure.at + MEMORY);
+        if claim.keys.weight() > LARGEST_CLAIM || recent.len() >= MOST_KEYS {
+            return;
+        }
+        for key in watched {
+            let pinned_until = match claim.grip {
+                Grip::Pinned => now + MEMORY,
+                _ => recent.get(key).map_or(Duration::ZERO, |failure| failure.pinned_until),
+            };
+            recent.insert(key.clone(), Failure { at: now, claim: claim.clone(), pinned_until });
+        }
+    }
+
+    /// The strongest that any of these keys has earned.
+    pub fn claim_for(&self, now: Duration, read_only: bool, keys: &[Arg]) -> Option<Claim> {
+        let recent = self.recent[usize::from(read_only)].lock();
+        let known = keys.iter().filter_map(|key| recent.get(key)).filter(|failure| now < failure.at + MEMORY);
+        let claims = known.map(|Failure { claim, pinned_until, .. }| Claim {
+            grip: if now < *pinned_until { Grip::Pinned } else { claim.grip },
+            ..claim.clone()
+        });
+        claims.rev().max_by_key(|claim| claim.grip)
+    }
+
+    pub fn leave(&self, turn: WatchTransaction) {
+        turn.set_vacant(true);
+        let mut left = self.left.lock();
+        left.retain(|turn| !turn.has_ended());
+        if left.len() < MOST_KEYS && turn.keys.weight() <= LARGEST_CLAIM {
+            left.push(turn);
+        }
+    }
+
+    pub fn adopt(&self, keys: &[Arg]) -> Option<WatchTransaction> {
+        let mut left = self.left.lock();
+        left.retain(|turn| !turn.has_ended());
+        let place = left.iter().position(|turn| keys.iter().all(|key| turn.keys.contains(key)))?;
+        Some(left.remove(place)).inspect(|turn| turn.set_vacant(false))
+    }
+}
