@@ -5,6 +5,7 @@
 
 use super::batch::{Answer, Batch, Job};
 use super::host::{Ahead, Output};
+use super::wait::Wait;
 use super::{Service, Session};
 use crate::resp::{Reply, weight};
 use futures_lite::future::or;
@@ -12,47 +13,13 @@ use harbor::Cancel;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tokio::sync::Notify;
 
 /// A pop under way. Dropping it ends the wait, for a server that stops drops its connections' tasks wherever they are.
 struct Blocked {
     service: Arc<Service>,
     hung_up: Cancel,
-}
-
-/// Of a batch that is one blocking pop.
-#[derive(Default)]
-pub struct Wait {
-    /// By the batch's clock. `None` is for ever.
-    pub until: Option<Duration>,
-    pub hung_up: Cancel,
-    /// Told when the pop has found nothing, and goes to sleep.
-    began: Notify,
-    has_slept: AtomicBool,
-    /// Its connection has left input unread, behind which a close could hide.
-    is_behind: AtomicBool,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("the client may have gone unnoticed")]
-pub struct Behind;
-
-impl Wait {
-    pub fn fall_asleep(&self) {
-        self.has_slept.store(true, SeqCst);
-        self.began.notify_one();
-    }
-
-    /// A pop that finds its item at once is like any other command.
-    pub fn may_take(&self) -> harbor::Result<()> {
-        match self.has_slept.load(SeqCst) && self.is_behind.load(SeqCst) {
-            true => Err(harbor::Error::abort(Behind)),
-            false => Ok(()),
-        }
-    }
 }
 
 impl Session {
@@ -79,7 +46,7 @@ impl Session {
         let Blocked { hung_up, .. } = &Blocked { service: self.service.clone(), hung_up: Cancel::new() };
         let until = timeout.map(|timeout| self.service.clock.now() + timeout);
         let answer = loop {
-            let wait = Arc::new(Wait { until, hung_up: hung_up.clone(), ..Wait::default() });
+            let wait = Arc::new(Wait::new(until, hung_up.clone()));
             // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
             let listen = async {
                 // It may take an item that is there, but not wait.

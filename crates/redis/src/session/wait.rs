@@ -1,0 +1,41 @@
+//! What a blocking pop's body and its connection tell each other.
+
+use harbor::Cancel;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+use tokio::sync::Notify;
+
+/// Of a batch that is one blocking pop.
+pub struct Wait {
+    /// By the batch's clock. `None` is for ever.
+    pub until: Option<Duration>,
+    pub hung_up: Cancel,
+    /// Told when the pop has found nothing, and goes to sleep.
+    pub began: Notify,
+    has_slept: AtomicBool,
+    /// Its connection has left input unread, behind which a close could hide.
+    pub is_behind: AtomicBool,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the client may have gone unnoticed")]
+pub struct Behind;
+
+impl Wait {
+    pub fn new(until: Option<Duration>, hung_up: Cancel) -> Wait {
+        Wait { until, hung_up, began: Notify::new(), has_slept: false.into(), is_behind: false.into() }
+    }
+
+    pub fn fall_asleep(&self) {
+        self.has_slept.store(true, SeqCst);
+        self.began.notify_one();
+    }
+
+    /// A pop that finds its item at once is like any other command.
+    pub fn may_take(&self) -> harbor::Result<()> {
+        match self.has_slept.load(SeqCst) && self.is_behind.load(SeqCst) {
+            true => Err(harbor::Error::abort(Behind)),
+            false => Ok(()),
+        }
+    }
+}
