@@ -63,7 +63,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [49](49-refused-read-is-gathered.md) | A read that is too large is gathered at the hub before it is refused | open |
 | [50](50-forked-child.md) | A forked Python child hangs, or keeps the data directory locked | fixed |
 | [51](51-stranger-hellos.md) | A stranger's TLS hellos make commits 60 to 200 times slower | fixed |
-| [52](52-overload-resets-connections.md) | Overload resets connections | open |
+| [52](52-overload-resets-connections.md) | Overload resets connections | fixed |
 | [53](53-recursive-type.md) | Reading through a recursive type ends the process | fixed |
 | [54](54-pipelined-login.md) | Strangers lock out a client that pipelines its login | fixed |
 | [55](55-readers-crowd-out-health.md) | A read-only user makes a healthy node fail `/health` | fixed |
@@ -84,7 +84,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [66](66-old-waiters-starve-newer-transactions.md) | Old waiters starve newer transactions | fixed |
 | [67](67-restarted-waiter-never-wakes.md) | A restarted node's waiter is never woken | fixed |
 | [68](68-cut-off-waiter-is-never-told.md) | A waiter that wakes now and then never learns that its node is cut off | fixed |
-| [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | open |
+| [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | fixed |
 | [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | open |
 | [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | fixed |
 | [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | fixed |
@@ -149,6 +149,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [120](120-visits-for-those-who-gave-up.md) | Slow members wait for the visits of transactions that have given up | fixed |
 | [121](121-blocked-submit-is-passed.md) | A blocked `submit` is passed for ever | fixed |
 | [124](124-waiters-stall-in-a-stream.md) | Now and then, waiters fall far behind a steady stream | fixed |
+| [130](130-watched-placeholder-expires.md) | An `EXEC` on a missing key fails after some minutes, though nobody wrote it | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
