@@ -133,6 +133,28 @@ fn a_set_drops_none_of_a_strings_bytes() {
 }
 
 #[test]
+fn a_set_drops_no_duplicate_beside_a_tuple_that_grows() {
+    #[derive(Debug, Serialize, Deserialize)]
+    struct Berth(String, #[serde(default)] String);
+    let lists = || vec![vec!["a".to_owned(); 2], vec!["b".to_owned()]];
+    assert_refused(round_trip::<_, (BTreeSet<String>, Berth)>(lists()));
+    assert_refused(round_trip::<_, ((BTreeSet<String>, Berth), Vec<bool>)>((lists(), vec![true])));
+}
+
+#[test]
+fn two_keys_of_a_map_do_not_become_one() {
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    enum Cargo {
+        Coal,
+        #[serde(other)]
+        Other,
+    }
+    let tons = |names: [&str; 2]| vec![BTreeMap::from(names.map(|name| (name.to_owned(), 5)))];
+    assert_refused(round_trip::<_, Vec<BTreeMap<Cargo, u32>>>(tons(["Oil", "Ore"])));
+    assert_eq!(round_trip::<_, Vec<BTreeMap<Cargo, u32>>>(tons(["Coal", "Ore"])).unwrap()[0].len(), 2);
+}
+
+#[test]
 fn a_float_reads_as_an_integer_within_a_tagged_type_and_only_where_it_must() {
     #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
