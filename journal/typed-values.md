@@ -56,5 +56,6 @@ A tuple, an array or a set of `u8` is no string, and is stored as CBOR.
 - Serde skips a stored field that the type lacks. Renaming an optional field with no `alias` therefore reads `None`.
 - Under an `alias`, only the rounding of numbers is noticed. `#[serde(skip)]` fields look the same to both checks.
   So do untagged variants that hold the same type, if the enum is directly in an option or a box, or in serde's buffer ([bug 25](bugs/25-typed-values.md)).
+- A flattened map looks like a struct, so two of its keys may become one. Lists that share a place with a set, in different variants of an enum, are compared only as a whole.
 - As in Redis, the text "7" is also the integer 7, and the byte 55.
 - A type that holds nothing but itself, such as `struct N(Option<Box<N>>)`, recurses without end if it reads from serde's buffer ([bug 102](bugs/102-endless-type-in-serdes-buffer.md)).

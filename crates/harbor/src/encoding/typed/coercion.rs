@@ -4,23 +4,28 @@
 //! flattened type it does so where no format can stop it. So we compare what was stored with what the value that
 //! was read would store. Fields may come and go, but **a place that both have must hold the same in both**.
 //!
-//! A *place* is a path of field names. All the items of a list share one, because a set may reorder them.
+//! A *place* is a path of field names, and of positions in tuples. All the items of any other list share one, because
+//! a set may reorder them.
 
-use super::fingerprint::hash;
-use super::{Checked, from_cbor};
+use super::fingerprint::{Form, forms, hash};
+use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
+use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
-pub fn check(stored: &[u8], again: &[u8]) -> Checked<()> {
+pub fn check(stored: &[u8], value: &impl Serialize) -> Checked<()> {
+    let again = to_cbor(value)?;
     if stored == again {
         return Ok(());
     }
-    let (stored, again) = (from_cbor(stored)?, from_cbor(again)?);
-    let (stored, mut again) = (Positions::of(&stored), Positions::of(&again));
-    let new_places = again.0.iter().filter(|(path, _)| !stored.0.contains_key(path));
+    let (stored, again) = (from_cbor(stored)?, from_cbor(&again)?);
+    let forms = forms(value);
+    let mut again = Positions::of_value(&again, &forms);
+    let stored = again.alike(&stored);
+    let new_places = again.places.iter().filter(|(path, _)| !stored.places.contains_key(path));
     let new: BTreeSet<Content> = new_places.flat_map(|(_, place)| place.contents.iter().copied()).collect();
-    for (path, mut place) in stored.0 {
-        let changed = match again.0.get_mut(&path) {
+    for (path, mut place) in stored.places {
+        let changed = match again.places.get_mut(&path) {
             Some(other) => !place.agrees_with(other),
             // The field was dropped, or is now read under another name.
             None => place
@@ -37,9 +42,15 @@ pub fn check(stored: &[u8], again: &[u8]) -> Checked<()> {
     Ok(())
 }
 
-/// By the hash of the path.
 #[derive(Default)]
-struct Positions<'a>(BTreeMap<u64, Position<'a>>);
+struct Positions<'a> {
+    /// By the hash of the path.
+    places: BTreeMap<u64, Position<'a>>,
+    /// The paths at which the value has a list or a map that is [`Form::Loose`].
+    loose: BTreeSet<u64>,
+    /// Of the lists and maps that are yet to be added. Stored data has none.
+    forms: Option<std::slice::Iter<'a, Form>>,
+}
 
 struct Position<'a> {
     /// The last name on its path.
@@ -61,7 +72,10 @@ enum Content {
     List {
         length: usize,
     },
-    Map,
+    /// A struct's entries are not counted.
+    Map {
+        length: Option<usize>,
+    },
     /// A very large integer, or something of another program's.
     Tag(u64),
 }
@@ -86,10 +100,33 @@ impl Content {
 }
 
 impl<'a> Positions<'a> {
-    fn of(value: &'a Value) -> Positions<'a> {
-        let mut places = Positions::default();
-        places.add(0, None, value);
-        places
+    /// A path may turn out to be loose after a tuple has been found there. Then it begins again.
+    fn of_value(value: &'a Value, forms: &'a [Form]) -> Positions<'a> {
+        let mut loose = BTreeSet::new();
+        loop {
+            let known = loose.len();
+            let mut positions = Positions { loose, forms: Some(forms.iter()), ..Positions::default() };
+            positions.add(0, None, value);
+            if positions.loose.len() == known {
+                return positions;
+            }
+            loose = positions.loose;
+        }
+    }
+
+    /// Of stored data, with the same paths.
+    fn alike<'b>(&self, stored: &'b Value) -> Positions<'b> {
+        let mut positions = Positions { loose: self.loose.clone(), ..Positions::default() };
+        positions.add(0, None, stored);
+        positions
+    }
+
+    /// For the next list or map.
+    fn is_rigid(&mut self, path: u64) -> bool {
+        if self.forms.as_mut().is_some_and(|forms| forms.next() != Some(&Form::Rigid)) {
+            self.loose.insert(path);
+        }
+        !self.loose.contains(&path)
     }
 
     fn add(&mut self, path: u64, field: Option<&'a str>, value: &'a Value) {
@@ -98,21 +135,28 @@ impl<'a> Positions<'a> {
             Value::Integer(integer) => Content::Integer((*integer).into()),
             Value::Float(float) => Content::number(*float),
             Value::Text(_) | Value::Bytes(_) => Content::String,
-            Value::Tag(tag, _) => Content::Tag(*tag),
+            Value::Tag(tag, tagged) => {
+                self.add(hash((path, "tagged")), field, tagged);
+                Content::Tag(*tag)
+            }
             Value::Array(items) => {
-                items.iter().for_each(|item| self.add(hash((path, "item")), field, item));
+                let is_rigid = self.is_rigid(path);
+                for (position, item) in items.iter().enumerate() {
+                    self.add(hash((path, "item", is_rigid.then_some(position))), field, item);
+                }
                 Content::List { length: items.len() }
             }
             Value::Map(entries) => {
+                let length = self.is_rigid(path).then_some(entries.len());
                 for (key, value) in entries {
                     self.add(hash((path, "key")), field, key);
                     self.add(hash((path, "value", key.as_text())), key.as_text().or(field), value);
                 }
-                Content::Map
+                Content::Map { length }
             }
             _ => Content::Null,
         };
-        self.0.entry(path).or_insert(Position { field, contents: Vec::new() }).contents.push(content);
+        self.places.entry(path).or_insert(Position { field, contents: Vec::new() }).contents.push(content);
     }
 }
 

@@ -53,15 +53,14 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
         Kind::Typed => {
             let value =
                 from_cbor(bytes).or_else(|problem| floats::read_as_integers(bytes).ok_or(problem)?)?;
-            coercion::check(bytes, &to_cbor(&value)?).map(|()| value)
+            coercion::check(bytes, &value).map(|()| value)
         }
         Kind::Integer => {
             let value = string::read(kind, bytes)?;
-            let again = to_cbor(&value)?;
             // It may have become its digits as text, or a float.
-            if string::from_cbor::<T>(&again).is_none_or(|(_, again)| again != bytes) {
+            if string::from_cbor::<T>(&to_cbor(&value)?).is_none_or(|(_, again)| again != bytes) {
                 let stored = to_cbor(&string::read::<ciborium::Value>(kind, bytes)?)?;
-                coercion::check(&stored, &again)
+                coercion::check(&stored, &value)
                     .map_err(|_| "it is an integer, which the type would turn into something else")?;
             }
             Ok(value)

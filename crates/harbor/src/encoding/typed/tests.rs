@@ -156,6 +156,20 @@ fn a_field_may_be_left_out_of_some_items() {
     becomes(full, sparse);
 }
 
+/// Each reading of a `HashSet` or a `HashMap` has another order, so the places are compared.
+#[test]
+fn tuples_and_maps_are_compared_rightly_among_sets() {
+    stored! {
+        enum Cargo { Empty, Bulk(u8, Vec<u8>), Boxed { sizes: HashSet<(u8, Vec<u16>)> }, Tank(HashMap<u8, u128>) }
+    }
+    let set = || HashSet::from_iter((0..9).map(|n| (n, vec![n.into(); n.into()])));
+    let tagged = ciborium::Value::Tag(99, Box::new(vec![ciborium::Value::Array(Vec::new())].into()));
+    let tank = Cargo::Tank((0..9).map(|n| (n, u128::MAX)).collect());
+    let cargo = vec![Cargo::Empty, Cargo::Bulk(1, vec![2]), tank, Cargo::Boxed { sizes: set() }];
+    let value = (tagged, cargo, set(), vec![Untagged::A((1u8, 2u8)), Untagged::B(set())]);
+    assert_eq!(change(&value), Ok(value));
+}
+
 #[test]
 fn what_would_not_read_back_is_not_written() {
     stored! {
