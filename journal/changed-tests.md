@@ -152,3 +152,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | The random runs' Redis clients | A cancel waits while its transaction's process is frozen (bug 107). Seed 39 of `--stand-ins` had failed without that | As strict. No limit, seed or assertion changed, and a cancel that Harbor mishandles still fails the run |
 | `scripts_that_wait_for_their_ration_keep_no_hot_object_from_others` | It blocks 32 scripts, where it blocked 24, since the ration has grown (bug 43) | Awaits a second reader. No assertion changed |
 | The random runs' judge | A pop whose client has hung up may fail though it has not waited (bug 108) | Awaits a second reader. Any other transaction still needs to have waited |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `a_token_keeps_the_largest_reply` | It wanted a reply just short of 1 MiB refused, which was bug 97. It now wants a whole MiB kept, and 2 MiB refused | Not yet checked |
+| `a_full_cluster_runs_every_script_and_keeps_only_so_many` | The 42nd script must now run, and not get `-OOM` (bug 93). As before, exactly 41 are kept | Not yet checked |
+| Random runs: `table_bytes` (bug 49) | Two seeds in 17 have next to no room for values at their hubs, and every run weighs its nodes | Not yet checked. No check was taken out |

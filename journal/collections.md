@@ -94,7 +94,7 @@ The same measure, for pipelines of 16 ([the patch](../experiments/collections/RE
 | **2 KiB** | 48 to 61 | 74 to 93 | 14 MB |
 | 4 KiB (two runs) | 81 to 99 | 107 to 112 | 28 MB |
 
-Small leaves are cheaper to log, but split more often, and a transaction has only 10,000 objects. We kept `HGETALL` of 100,000 fields of 100 bytes possible. No size brought pipelined `HSET` down to twice the cost of `SET`.
+Small leaves are cheaper to log, but split more often, and a transaction then had only 10,000 objects ([it has 40,000 parts now](bugs/97-limits-lower-than-published.md)). We kept `HGETALL` of 100,000 fields of 100 bytes possible. No size brought pipelined `HSET` down to twice the cost of `SET`.
 
 | A queue's end | 2 KiB | 4 KiB | **8 KiB** |
 |---|--:|--:|--:|
@@ -113,6 +113,8 @@ Any write can drop a collection: `SET`, `RENAME` over it, an expiry that a reade
 | **At its end, a run compares the roots that it found with those it leaves** | One place, with no history to undo |
 
 The list is one object. The root of the view looks at it every 5 s, by a snapshot, and then deletes 48 parts in a transaction, and twice as many in each next, up to 4,096. `LTRIM` puts whole subtrees there unread. A root is padded to 96 bytes, so that a deletion never grows the data, and a full cluster allows it.
+
+**A long range of a sorted set** goes there too. Its members' names stay in the tree until the collector comes to the dropped leaves ([bug 96](bugs/96-sorted-set-cannot-be-trimmed.md)).
 
 **A restore gives every collection a new id.** Otherwise, in a cluster that had dropped the collection since the backup, the collector would delete the restored parts.
 

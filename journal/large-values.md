@@ -6,6 +6,7 @@
 |---|---|---|
 | A member | One window of writes is not yet durable. Further large records give their objects back, and wait for a share | `admission/budget.rs` |
 | A run | Eight windows of values are kept between turns. Further runs start over | `admission/kept.rs` |
+| A hub | An object that finds its link or the table full is [hollow](bugs/49-refused-read-is-gathered.md). Each member has a window of refills | `hub/object_table/hollow.rs`, `hub/turns/refills.rs` |
 | A poll | Each part works on a quota of objects. [Wide requests](bugs/34-wide-transactions-end-views.md) have windows of objects too | `quota.rs`, `admission/asking.rs` |
 | An epoch | Each hub has a share. A record larger than that goes only in its hub's *own* epoch, which the hubs have in rotation | `hub/{commit,postponed}.rs` |
 | A link | A window of credit. A packet is full at 1 MiB, and a longer message goes in parts | `link/{flow,send_queue}.rs` |
@@ -69,6 +70,10 @@ Small values pay for a count and a comparison in each packet, and for measuring 
 ## The simulator
 A third of all seeds shrink the window, to as little as 2 KiB, and with it frames, queues, shares and budgets. `world/bytes.rs` fails a run at the first frame, queue or open epoch that is over its limit,
 with or without a fault. `NeverSplit` and `OverfillEpoch` put the two faults back: seeds 2 and 251 caught them. The second went uncaught for a minute of seeds, until some runs were given a stream that writes mostly cached objects.
+
+It also weighs each node, at every eighth poll. A hub may hold `table_bytes` of values that no turn or waiter uses, and one record more. A member's transactions may hold twelve windows: eight between turns,
+one of grants, one of snapshots, and those two again from a session that has ended. Two seeds in 17 have a table of 1 KiB or none. `KeepEveryValue` and `KeepEveryRun` put bugs 49 and 45 back.
+The weighing leaves out the log, what waiters have read, and up to 64 KiB of each turn, which a handoff may have added.
 
 A quarter of the seeds with small workloads set a memory limit: more than the workload can hold, and less than one further object, which comes and goes among the faults. So the check knows whether the limit is
 reached without asking Harbor. Of 250 seeds, a limit that came at a quarter of its size failed 9, and one that never lifted failed 28. One that never came failed over 50. It does not check the last kilobytes of the accounting.

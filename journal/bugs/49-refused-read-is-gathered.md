@@ -1,15 +1,21 @@
 # 49. A read that is too large is gathered at the hub before it is refused
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** One `EXISTS` named 450 values of 1 MB at other hubs. It was refused, but its hub had grown by 430 MB. One command can so move 10 GB.
+**How it showed.** One `EXISTS` named 450 values of 1 MB at other hubs. It was refused, but its hub had grown by 430 MB. One command could so move 10 GB.
 
-**Cause.** The directory never sees a value, and the hub weighs a turn only when all its objects have come (`hub/turns/mod.rs::offer`). Even a dropped turn must gather them (trap 9). They stay until they are evicted.
+**Cause.** The directory never sees a value, and the hub weighs a turn only when all its objects have come (`hub/turns/mod.rs::offer`). Even a dropped turn must gather them (trap 9). They stayed until they were evicted.
+Many legal requests could call for as much together.
 
-**Tried.** Nothing yet: neither fix is small. The hub could drop the turn once what has come is over the limit, and send each further object home as it arrives. A turn would then have to leave its wait queues one by one. Or a request could ask for sizes first, which changes the protocol.
+**Fix.** Only the right to use an object has to travel, since its home gets every write. An object that finds its link full now goes *hollow*: with its size, and without its value (`hub/object_table/hollow.rs`).
+A hub that holds 400 MiB of values makes further ones hollow as they come, and as their turns end. Wait queues treat a hollow object like any other, so their order and trap 9 are as they were.
+A turn that has all its objects is weighed by their sizes. If it is not refused, it waits in order for room in its member's window of refills, and the homes send the values (`hub/turns/refills.rs`).
+A home answers once it has applied the epoch that was open as the question came, as it does for an evicted object. Nobody can write the object meanwhile.
 
-**Test.** `a_read_that_is_too_large_is_refused_before_all_of_it_has_come` in `crates/sim/tests/refusals.rs`, expected to fail.
+**Test.** `a_read_that_is_too_large_is_refused_before_all_of_it_has_come` in `crates/sim/tests/refusals.rs` failed before. It counts hops, and a hollow object's hop is counted only if it is refilled.
+`crates/sim/tests/hollow.rs` has two more stories. The simulator now [weighs each node](../large-values.md#the-simulator), and random runs catch `KeepEveryValue`, which takes the fix out. The first reproduction no longer shows.
 
-**Cost.** None known.
+**Review.** Left for a second reader.
 
-**Known issue.** A transaction that names far more than 64 MiB is refused only once all of it has come to one hub, which needs the memory for that. Do not name thousands of large values in one command.
+**Cost.** Format 28 has two more messages, and an older format gathers values as before. A turn with a hollow object takes no handoff, and waits for an epoch and a round trip to the home, or for that shard's rebuild.
+That befalls any turn that wants more than 16 MiB from one other hub at once. Values of up to 100 bytes, and those that waiters have read, are never left out.

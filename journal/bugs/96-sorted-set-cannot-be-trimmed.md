@@ -1,17 +1,19 @@
 # 96. A sorted set's window can grow past what can be trimmed
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** `ZREMRANGEBYSCORE` of 12,001 members from 100,000 was refused as too large, though they were only 2.5 MB. A range of 8,001 worked.
 
-**Cause.** Each member's entry by name lies in another leaf (`redis/src/commands/sorted_sets/index.rs`), and each leaf counts towards a transaction's 10,000 objects.
+**Cause.** Each member's entry by name lies in another leaf, and each leaf counted towards a transaction's 10,000 objects. [More objects](97-limits-lower-than-published.md) alone would only move the wall: each leaf is written, too.
 
-**Tried.** Leaves of 4 KiB in place of 2, which were taken back. The test then passes, but only since its set has half as many leaves. A larger set would still have a leaf for each member. And they make [other commands fail](97-limits-lower-than-published.md).
+**Fix.** A range of more than 256 members is dropped by score alone, as whole subtrees, as `LTRIM` does (`harbor/src/tree/sorted.rs`). So is a shorter one that has proved too large. That works at any size.
+Its names are then *stale*. While a set has any, a name counts only if its entry by score exists. The top of the tree counts them, so the length is still read there, and a set with none is stored as it always was.
+The collector removes the names as it comes to the dropped leaves, up to 1,024 in a step. It spares a member that has been added again. `COPY` of such a set copies its members, and not its parts.
 
-The true fix has not been tried. Drop the entries by score as whole subtrees, and let the collector remove those by name. Until then a name must count only if its entry by score exists, and the length can no longer be half of the entries. That changes the stored form.
+**Test.** `the_oldest_part_of_a_large_sorted_set_can_be_trimmed` in `crates/redis/tests/redis/limits.rs` failed before. `a_range_of_any_size_is_removed_from_a_sorted_set`, beside it, tries the commands that could show a stale name.
+`the_collector_removes_the_names_of_dropped_members_and_no_others` in `crates/harbor/src/tree/tests.rs` compares with a model, and wants no part left. The first reproduction no longer shows.
 
-**Test.** `the_oldest_part_of_a_large_sorted_set_can_be_trimmed` in `crates/redis/tests/redis/limits.rs`, expected to fail.
+**Review.** Left for a second reader.
 
-**Cost.** None known.
-
-**Known issue.** One command cannot remove more than about 8,000 members from a large sorted set. Trim in steps, as with `ZREMRANGEBYRANK key 0 4999`.
+**Cost.** Stale names are stored only from format 28 on. Before that, a range is bounded by the 20 MiB that its leaves may take. While a set has stale names, a look-up by name reads one more leaf, the collector takes turns with its writers,
+and a page of `ZSCAN` may be empty. A long trim writes the garbage list, as `DEL` does.

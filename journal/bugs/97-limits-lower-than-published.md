@@ -1,21 +1,27 @@
 # 97. Four limits are lower than published
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** A script on 10,000 keys was refused, and so was `ONCE` with an `MSET` of as many. So were `SADD` and `ZADD` of an item of 1 MiB less 320 bytes. `SMEMBERS` failed on 12 MB of 20-byte members, where about 14 MB is published.
+**How it showed.** A script on 10,000 keys was refused, and so was `ONCE` with an `MSET` of as many. So were `SADD` and `ZADD` of an item of 1 MiB less 320 bytes. `SMEMBERS` failed on 12 MB of 20-byte members, where about 14 MB is published,
+and `LRANGE` on 29 MB of 10-byte items. So did `COPY` of half of either. A reply under `ONCE` had to be about 100 bytes short of 1 MiB.
 
-**Cause.** A script's text and a token's receipt count as keys. A member's hash and score count as part of the item. Small members have more overhead than the published figure allows for.
+**Cause.** Harbor's own overhead counted against the user's limits. Scripts' texts, receipts and the parts of collections counted as keys. A member's hash and score counted as part of the item.
+Each item of a reply counted for the 32 bytes that it takes in memory. A receipt shared one object with its token.
 
-**Tried.** The four limits are mended. Scripts' texts and receipts are excused as the library's own objects are, up to about 60 in one transaction. A member's hash and score count within the 320 bytes.
-Format 28's stamp on a receipt had taken 16 bytes from the largest reply of `ONCE`. It now counts within an entry's 64 bytes of overhead. So a reply of one string may again have 1 MiB, less 84 bytes and the token. That is still short of a whole MiB, as it always was.
+**Fix.** Scripts' texts and receipts are excused as the library's own objects are, up to about 60 in one transaction. A member's hash and score count within the 320 bytes.
+A transaction may use 40,000 parts besides its 10,000 keys, and write 4 MiB of parts besides its 16. The core bounds the sums, and the library tells keys from parts (`body/tx.rs`).
+Parts are not bounded by bytes alone, since each part of a node works on a whole request in one poll. An item of a reply counts for 8 bytes, about as on the wire. A receipt that is too large for one object takes two (`session/token.rs`).
 
-For the 14 MB, leaves of 4 KiB were tried in place of 2 (`MAP_LEAF_BYTES`), and taken back. The 12 MB could then be read. But a write logs whole leaves, so an `SREM` of 9,000 scattered members, which works now, went over the 16 MiB that a transaction may write.
-Next we would let a transaction read more than 10,000 parts, within its 64 MiB. That changes a limit of the core (`MAX_WANTS`).
+Leaves of 4 KiB were tried first, and taken back. A write logs whole leaves, so an `SREM` of 9,000 scattered members went over what a transaction may write.
 
-**Test.** In `crates/redis/tests/redis/limits.rs`, `a_script_and_a_token_leave_room_for_ten_thousand_keys` and `the_largest_item_fits_in_every_kind_of_collection` were seen to fail without the fix. So was `a_token_keeps_the_largest_reply`. `one_command_reads_twelve_megabytes_of_small_members` is expected to fail. `one_command_removes_nine_thousand_scattered_members` fails with the larger leaves. The first reproduction, which has only the four limits, no longer shows.
+The documents also said that a collection may have any size, and elsewhere that some commands fail on a large one. Both are true, and each place now says so: the limits are a transaction's.
+Those limits come first for the very smallest items. 30 MB of 2-byte items would be a reply of 120 MB, and the copy of half of them would write 30 MB.
 
-**Review.** A second reader put five of the largest items into one set, hash and sorted set on real nodes, and read, moved and removed some. That held. The excusing of keys was only read. The change to the receipt's stamp has had no second reader.
+**Test.** In `crates/redis/tests/redis/limits.rs`, these were seen to fail without the fix: `a_script_and_a_token_leave_room_for_ten_thousand_keys`, `the_largest_item_fits_in_every_kind_of_collection` and `one_command_reads_twelve_megabytes_of_small_members`.
+`one_command_copies_fifteen_megabytes_of_small_items_and_another_reads_thirty` is new. `one_command_removes_nine_thousand_scattered_members` fails with the larger leaves. The first reproduction no longer shows.
+`a_token_keeps_the_largest_reply` has changed, and needs a second reader. It wanted a reply just short of 1 MiB refused. It now wants that and a whole MiB kept, and 2 MiB refused.
 
-**Cost.** None known.
+**Review.** A second reader put five of the largest items into one set, hash and sorted set on real nodes, and read, moved and removed some. That held. The rest has had no second reader.
 
-**Known issue.** With very small members, one command may fail to read 12 MB of a set or hash or 29 MB of a list, or to `COPY` half of that, which is less than is published. Use `SSCAN`, `HSCAN` or ranges. And a reply under `ONCE` must be about 100 bytes short of 1 MiB.
+**Cost.** The widest request is five times as wide, and the largest record a quarter larger, so the longest poll is longer. The largest reply takes 256 MiB of memory, and so four commands that have waited for room run at once, where ten did.
+A receipt is split only from format 28 on.

@@ -40,7 +40,7 @@
 //!   [`Tx::or_else`] composes alternatives, and [`Harbor::follow`] gives a key's values as they change.
 //! - A body cannot submit a transaction ([`Error::Nested`]). A callback can, but cannot wait for one
 //!   ([`Error::WouldBlockNode`]).
-//! - Sizes are limited by [`MAX_OBJECT_BYTES`], [`MAX_OBJECTS`], [`MAX_READ_BYTES`] and [`MAX_WRITE_BYTES`].
+//! - Sizes are limited by [`MAX_OBJECT_BYTES`], [`MAX_OBJECTS`], [`MAX_PARTS`], [`MAX_READ_BYTES`] and [`MAX_WRITE_BYTES`].
 //!
 //! # Where to look
 //! - [`Harbor`] is a running node. [`Transaction`] describes a transaction, and [`Tx`] is what its body sees.
@@ -98,7 +98,7 @@ pub use encoding::bytes::Bytes;
 pub use encoding::envelope::{Envelope, Kind};
 pub use error::{Error, Result};
 pub use harbor_core::client::{
-    FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_MOVED_BYTES, MAX_OBJECT_BYTES, MAX_OBJECTS,
+    FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_MOVED_BYTES, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_PARTS,
     MAX_READ_BYTES, MAX_RETRIES, MAX_WRITE_BYTES, Mode, Trace,
 };
 pub use harbor_core::settings::Scheduler;

@@ -6,13 +6,14 @@
 //! until it has room for anything. That happens once at most, or once each time that a pop is woken.
 
 use crate::limits;
+use crate::resp::Reply;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// The most that one body holds: a script with its writes, which is more than any reply.
-const LARGEST: usize = limits::BATCH_BYTES + limits::SCRIPT_MEMORY + limits::PENDING_WRITE_BYTES;
+/// The most that one body holds: a reply of empty items, which is more than a script with its writes.
+const LARGEST: usize = limits::BATCH_BYTES + limits::REPLY_BYTES / Reply::FRAMING * Reply::OVERHEAD;
 
 /// One pipeline's part of the memory, in bytes.
 pub struct Budget {

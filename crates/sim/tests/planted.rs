@@ -63,6 +63,8 @@ caught! {
     refusing_for_no_reason: RefuseHalf => &["with no excuse"],
     never_giving_up: NeverGiveUp => &["does not give up"],
     overfilling_an_epoch: OverfillEpoch => &["an epoch is over the limit"],
+    keeping_every_value_at_a_hub: KeepEveryValue => &["a hub holds too much"],
+    keeping_the_values_of_every_run: KeepEveryRun => &["a member holds too much"],
     never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
     answering_a_snapshot_at_the_watermark: AnswerAtWatermark => WRONG_SNAPSHOT,

@@ -133,7 +133,5 @@ fn a_read_that_is_too_large_is_refused_before_all_of_it_has_come() {
     assert_eq!(outcome(&mut story, reader, each(txn(), 0..90, Txn::read)), TOO_LARGE);
     story.run_for(ms(1000));
     let moved = story.counters().object_hops - before;
-    harbor_known_bugs::expect_failure(49, "have been moved", || {
-        assert!(moved <= 80, "{moved} MB have been moved")
-    });
+    assert!(moved <= 80, "{moved} MB have been moved");
 }

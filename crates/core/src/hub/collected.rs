@@ -13,10 +13,13 @@ pub(super) struct Collected {
     given_up: Vec<CellId>,
     /// What a reader borrowed. A reader collects nothing else.
     copy: Option<ObjectTransfer>,
+    /// Of all the values that it has been given.
+    pub bytes: usize,
 }
 
 impl Collected {
     pub fn add(&mut self, mut transfer: ObjectTransfer) {
+        self.bytes += transfer.value.len();
         self.lent.extend(std::mem::take(&mut transfer.lent));
         match transfer.shared_by {
             None => self.exclusive = Some(transfer),

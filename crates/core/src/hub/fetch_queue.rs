@@ -24,8 +24,10 @@ pub(super) struct FetchQueue {
     /// Returns of which every copy has arrived, and the epoch that the shard must apply before they count.
     applying: VecDeque<(Epoch, ObjectId)>,
     ready: Vec<ObjectId>,
+    /// Hollow objects whose values are wanted, and the epoch that the shard must apply first.
+    refills: VecDeque<(Epoch, ObjectId, Ticket)>,
     /// Between calls, only those of a shard that is still being rebuilt.
-    fetches: Vec<(ObjectId, Ticket)>,
+    fetches: Vec<(ObjectId, Destination)>,
 }
 
 enum FetchEntry {
@@ -42,6 +44,7 @@ impl FetchQueue {
             arrivals: Map::default(),
             applying: VecDeque::new(),
             ready: Vec::new(),
+            refills: VecDeque::new(),
             fetches: Vec::new(),
         }
     }
@@ -49,8 +52,13 @@ impl FetchQueue {
     pub fn fetch(&mut self, object: ObjectId, to: Ticket) {
         match self.queues.get_mut(&object) {
             Some(queue) => queue.push_back(FetchEntry::Fetch(to)),
-            None => self.fetches.push((object, to)),
+            None => self.fetches.push((object, Destination::Turn(to))),
         }
+    }
+
+    /// Its last write is in no later epoch than the one that is open here now.
+    pub fn refill(&mut self, object: ObjectId, to: Ticket, epochs: &mut Epochs) {
+        self.refills.push_back((epochs.want(), object, to));
     }
 
     pub fn expect(&mut self, object: ObjectId, number: u64) {
@@ -77,13 +85,16 @@ impl FetchQueue {
         while let Some(object) = self.ready.pop() {
             self.advance(object, log.applied(), epochs);
         }
-        let is_ready = |(object, _): &mut (ObjectId, Ticket)| !log.is_rebuilding_here(*object);
+        while let Some((_, object, to)) = self.refills.pop_front_if(|(epoch, ..)| *epoch <= log.applied()) {
+            self.fetches.push((object, Destination::Refill(to)));
+        }
+        let is_ready = |(object, _): &mut (ObjectId, Destination)| !log.is_rebuilding_here(*object);
         for (object, to) in self.fetches.extract_if(.., is_ready) {
             if self.view.home_of(object) != cx.me {
                 return cx.protocol_violation("an object was fetched from a node that is not its home");
             }
             let transfer = ObjectTransfer { value: log.read(object), ..ObjectTransfer::default() };
-            flow_control.send(cx, object, transfer, Destination::Turn(to), false);
+            flow_control.send(cx, object, transfer, to, false);
         }
     }
 
@@ -102,7 +113,7 @@ impl FetchQueue {
                 }
                 FetchEntry::Applying(epoch) if epoch > applied => return,
                 FetchEntry::Applying(_) => {}
-                FetchEntry::Fetch(to) => self.fetches.push((object, to)),
+                FetchEntry::Fetch(to) => self.fetches.push((object, Destination::Turn(to))),
             }
             queue.pop_front();
         }

@@ -2,7 +2,8 @@
 //!
 //! Nobody knows how large an object is before it comes, so a few small requests can call for gigabytes.
 //! Sent at once, those would hold up all that follows them on the link, the epochs included.
-//! What waits here costs next to nothing, since values are shared.
+//! So an object that finds its link full goes hollow (`object_table/hollow.rs`). Small ones and refills wait for room,
+//! which costs next to nothing, since values are shared.
 
 use crate::context::Context;
 use crate::table::Map;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 /// One that waits is overtaken by its sender's later epochs. That is safe: an object may arrive late, but
 /// never early.
 pub(super) struct FlowControl {
-    view: Arc<View>,
+    pub view: Arc<View>,
     outbound: Map<NodeId, ByteWindow<Shipment>>,
     /// Bytes that have come from each hub since its last receipt.
     landed: Map<NodeId, usize>,
@@ -46,20 +47,30 @@ impl FlowControl {
         &mut self,
         cx: &mut Context,
         object: ObjectId,
-        transfer: ObjectTransfer,
+        mut transfer: ObjectTransfer,
         to: Destination,
         hot: bool,
     ) {
         let hub = match to {
-            Destination::Turn(ticket) => self.view.cells.get(usize::from(ticket.cell)).map(|cell| cell.hub),
+            Destination::Turn(ticket) | Destination::Refill(ticket) => {
+                self.view.cells.get(usize::from(ticket.cell)).map(|cell| cell.hub)
+            }
             Destination::Home(_) => Some(self.view.home_of(object)),
         };
         let Some(hub) = hub else {
             return cx.protocol_violation("an object is bound for a cell that does not exist");
         };
+        let window = self.outbound.entry(hub).or_default();
+        if !window.has_room(cx) && hub != cx.me && matches!(to, Destination::Turn(_)) {
+            transfer.make_hollow(cx, &self.view, object);
+        }
+        // Its hop is counted if it is refilled.
+        if transfer.is_hollow() {
+            let bytes = transfer.left_out;
+            return cx.send_if(hot, hub, ToHub::MoveHollow { object, to, transfer, bytes });
+        }
         cx.counters.object_hops += u64::from(hub != cx.me);
-        let (window, shipment) =
-            (self.outbound.entry(hub).or_default(), Shipment { object, transfer, to, hot });
+        let shipment = Shipment { object, transfer, to, hot };
         if window.has_room(cx) {
             shipment.leave(cx, hub, window);
         } else {

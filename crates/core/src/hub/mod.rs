@@ -10,7 +10,7 @@
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
 //! | [`postponed`] | turns and records that wait for room in an epoch |
 //! | [`rebuilding`] | requests that wait for a shard to be rebuilt |
-//! | [`fetch_queue`] | as a home: objects that leave the shard, or come back to it |
+//! | [`fetch_queue`] | as a home: objects that leave the shard or come back to it, and the values of hollow ones |
 //! | [`eviction`] | which idle objects to send home |
 //! | [`flow_control`] | how many bytes of objects are on their way over each link |
 //! | [`procedures`] | members' calls that it runs itself, and how much of its time they may have |
@@ -120,6 +120,10 @@ impl Hub {
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToHub) {
         match message {
             ToHub::Move { object, to, transfer } => self.take_transfer(cx, from, object, to, transfer),
+            ToHub::MoveHollow { object, to, transfer, bytes } => {
+                self.take_transfer(cx, from, object, to, ObjectTransfer { left_out: bytes, ..transfer })
+            }
+            ToHub::Refill { object, to } => self.fetch_queue.refill(object, to, &mut self.epochs),
             ToHub::Landed { bytes } => self.table.flow_control.take_receipt(cx, from, bytes),
             ToHub::Answer(answer) => self.snapshots.take_answer(cx, from, *answer),
             ToHub::RollCall(cutoff) => self.head_count.take_call(cx, from, cutoff, &self.epochs),
@@ -139,10 +143,17 @@ impl Hub {
         self.table.flow_control.note_arrival(cx, from, &transfer);
         match to {
             Destination::Turn(ticket) => {
-                self.table.arrive(object, ticket.number, transfer);
+                self.table.arrive(cx, object, ticket.number, transfer);
                 self.turns.note_arrival(cx.now, ticket.number);
             }
             Destination::Home(number) => self.fetch_queue.arrive(object, number, transfer),
+            Destination::Refill(ticket) => {
+                if self.table.refill(cx, object, ticket.number, transfer.value) {
+                    self.turns.note_refilled(object, &self.table);
+                    // The turn that asked may be gone.
+                    self.shed_if_full(cx, object);
+                }
+            }
         }
     }
 
@@ -488,6 +499,12 @@ impl Hub {
 
     pub fn objects_held(&self) -> usize {
         self.table.len()
+    }
+
+    /// The sizes of the values in its table that no waiter has read, and that no turn has been given.
+    pub fn idle_values(&self) -> impl Iterator<Item = usize> {
+        self.table
+            .idle_values(|turn| self.turns.needs_values(turn) || self.turns.turn(turn).granted > Time(0))
     }
 
     pub fn open_epoch_bytes(&self) -> usize {

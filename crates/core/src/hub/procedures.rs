@@ -94,7 +94,7 @@ impl Hub {
         let (turn, procedure) = (self.turns.turn(number), offer.call.procedure);
         let bytes = |least| {
             let wants = turn.request.wants.iter().filter(|want| want.mode >= least);
-            wants.map(|want| self.table.value(want.object).len()).sum::<usize>()
+            wants.map(|want| self.table.size(want.object)).sum::<usize>()
         };
         let may = turn.is_awaited(number, &self.table)
             && !turn.is_expired(cx.now)

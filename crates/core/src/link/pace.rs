@@ -40,11 +40,13 @@ impl Pace {
                 DirectoryMessage::Up(Level::Site, _) | DirectoryMessage::Down(Level::Hub, _),
             ) => per_child() * self.hub_siblings.max(self.root_children),
             Message::Directory(_) => per_child() * self.root_children,
-            Message::Hub(ToHub::Move { .. } | ToHub::Answer(_)) => match timing.transfer_interval {
-                Some(interval) => interval,
-                // It rides on the packet that closes the next epoch. But that may be waiting for this object.
-                None => return last_sent + self.tick * 5 / 4,
-            },
+            Message::Hub(ToHub::Move { .. } | ToHub::MoveHollow { .. } | ToHub::Answer(_)) => {
+                match timing.transfer_interval {
+                    Some(interval) => interval,
+                    // It rides on the packet that closes the next epoch. But that may be waiting for this object.
+                    None => return last_sent + self.tick * 5 / 4,
+                }
+            }
             // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
             Message::Hub(_) => Duration::ZERO,
             Message::Member(_) => timing.cell_interval,

@@ -583,6 +583,11 @@ impl LocalMember {
         self.suspended.len()
     }
 
+    /// For each open transaction, the size of the values that it has been sent and still holds.
+    pub fn held_values(&self) -> impl Iterator<Item = usize> {
+        self.txns.values().map(|txn| txn.held_bytes())
+    }
+
     pub fn objects_cached(&self) -> usize {
         self.cached.len()
     }

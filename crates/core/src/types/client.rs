@@ -35,14 +35,20 @@ pub const MAX_BUSY_BODIES: usize = 32;
 pub const FREE_CONFIRMATIONS: u32 = 8;
 /// The most that one object may hold.
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;
-/// The most objects that one transaction may use.
+/// The most keys that one transaction may use.
 pub const MAX_OBJECTS: usize = 10_000;
 /// With those that Harbor may add: a token's receipt, the marker of a restore, and the texts of scripts.
-pub(crate) const MAX_WANTS: usize = MAX_OBJECTS + 64;
+pub const MAX_KEYS: usize = MAX_OBJECTS + 64;
+/// The parts of large collections that it may use besides.
+pub const MAX_PARTS: usize = 40_000;
+/// The protocol cannot tell a key from a part. The library counts the keys.
+pub(crate) const MAX_WANTS: usize = MAX_KEYS + MAX_PARTS;
 /// The most that one transaction's objects may hold together, as it finds them.
 pub const MAX_READ_BYTES: usize = 64 << 20;
 /// The most that one transaction may write.
 pub const MAX_WRITE_BYTES: usize = 16 << 20;
+/// With the parts of large collections, which hold their items' framing too. The library counts the rest.
+pub(crate) const MAX_RECORD_BYTES: usize = MAX_WRITE_BYTES + (4 << 20);
 /// A call of a procedure moves only if its arguments and its result each fit in this.
 pub const MAX_MOVED_BYTES: usize = 1024;
 

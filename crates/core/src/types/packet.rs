@@ -97,7 +97,7 @@ impl MessageKind {
         Some(match message {
             Message::Hub(ToHub::Report(report)) if report.record.is_some() => MessageKind::Record,
             Message::Hub(ToHub::Test(_)) => MessageKind::Record,
-            Message::Hub(ToHub::Move { .. }) => MessageKind::Move,
+            Message::Hub(ToHub::Move { .. } | ToHub::MoveHollow { .. }) => MessageKind::Move,
             Message::Member(ToMember::Revoked(_)) => MessageKind::Revoked,
             Message::Member(ToMember::Durable(_)) => MessageKind::Durable,
             Message::Hub(ToHub::Answer(_)) => MessageKind::HomeAnswer,

@@ -28,6 +28,10 @@ pub enum Bug {
     WaitOnThreads,
     RefuseHalf,
     OverfillEpoch,
+    /// No object is made hollow.
+    KeepEveryValue,
+    /// Runs keep their values between turns, however many there are.
+    KeepEveryRun,
     NeverGiveUp,
     // Waiting
     /// A hub does not fetch again what its waiters have read.

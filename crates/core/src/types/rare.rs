@@ -29,6 +29,8 @@ rare_events! {
     FencedMemberTokenReleased: "hub: a fenced member's priority token is released",
     HandedOffTurnFallsWithOneBefore: "hub: a handed-off turn falls with the one before",
     RecordOnCachedObjectsWaitsForRoomInEpoch: "hub: a record on cached objects waits for room in an epoch",
+    ObjectMadeHollow: "hub: an object is made hollow",
+    TurnWaitsForRoomToRefill: "hub: a turn waits for room to refill its objects",
     ReaderLeftShortTakesTurn: "hub: a reader that is left short takes a turn",
     ReaderWaitsForLaterSnapshot: "hub: a reader waits for a later snapshot",
     ReaderWaitsForRoomOnMemberLink: "hub: a reader waits for room on its member's link",

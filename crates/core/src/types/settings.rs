@@ -211,6 +211,8 @@ pub struct Limits {
     pub cached_objects: usize,
     /// Bytes of idle objects and copies that one hub holds before some are sent home.
     pub resting_bytes: usize,
+    /// Bytes of values that one hub holds. Beyond this it keeps only those that a turn or a waiter is using.
+    pub table_bytes: usize,
     /// Epochs that may be closed and not yet durable.
     pub epochs_in_flight: u64,
     /// The size of one file of fragments.
@@ -249,6 +251,11 @@ impl Limits {
         self.window_objects.div_ceil(4)
     }
 
+    /// A value this small is never left out of an object: its slot costs as much.
+    pub fn tiny_bytes(&self) -> usize {
+        self.table_bytes >> 22
+    }
+
     /// A request for more objects than this is *wide*.
     pub(crate) fn narrow_objects(&self) -> usize {
         self.window_objects.div_ceil(512)
@@ -260,7 +267,7 @@ impl Limits {
     }
 
     /// A turn or a record this light never waits for a window, so that large ones do not hold up small ones.
-    pub(crate) fn light_bytes(&self) -> usize {
+    pub fn light_bytes(&self) -> usize {
         self.window_bytes / 4096
     }
 
@@ -277,6 +284,7 @@ impl Default for Limits {
             window: 600,
             cached_objects: 50_000,
             resting_bytes: 256 << 20,
+            table_bytes: 400 << 20,
             epochs_in_flight: 16,
             segment_bytes: 2 << 20,
             window_bytes: Limits::USUAL_WINDOW_BYTES,

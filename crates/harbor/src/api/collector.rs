@@ -9,7 +9,7 @@ use crate::body::Tx;
 use crate::error::Error;
 use crate::runtime::Input;
 use crate::tree::Parts;
-use crate::tree::garbage::{self, FEWEST_AT_ONCE, MOST_AT_ONCE};
+use crate::tree::garbage::{self, FEW_AT_ONCE, MOST_AT_ONCE};
 use harbor_core::client::{Failure, Mode};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -38,8 +38,9 @@ fn step(weak: Weak<LocalNode>, at_once: usize) {
         _ => garbage::collect_some(tx, at_once),
     };
     transaction.submit(finds_work, move |found, _| match found {
-        Ok(true) => step(weak, (2 * at_once).clamp(FEWEST_AT_ONCE, MOST_AT_ONCE)),
-        Err(Error::Failed(Failure::TooLarge)) if at_once > FEWEST_AT_ONCE => step(weak, FEWEST_AT_ONCE),
+        Ok(true) if at_once == 0 => step(weak, FEW_AT_ONCE),
+        Ok(true) => step(weak, MOST_AT_ONCE.min(2 * at_once)),
+        Err(Error::Failed(Failure::TooLarge)) if at_once > 1 => step(weak, FEW_AT_ONCE.min(at_once / 2)),
         _ => weak.upgrade().iter().for_each(schedule),
     });
 }

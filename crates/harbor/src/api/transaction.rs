@@ -8,7 +8,9 @@ use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
 use crate::runtime::{Cancel, Input, Outcome, Submission};
 use crate::tree::PartId;
-use harbor_core::client::{Failure, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants};
+use harbor_core::client::{
+    Failure, MAX_KEYS, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants,
+};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -42,6 +44,8 @@ pub struct Transaction<'a> {
     /// How many of those are the library's own.
     hidden: usize,
     excused: usize,
+    /// And how many are parts of collections.
+    parts: usize,
     deadline: Option<Instant>,
     /// When its timeout is up.
     waits_until: Option<Instant>,
@@ -64,6 +68,7 @@ impl<'a> Transaction<'a> {
             names: Names::default(),
             hidden: 0,
             excused: 0,
+            parts: 0,
             deadline: None,
             waits_until: None,
             cancels: [None, None],
@@ -151,6 +156,7 @@ impl<'a> Transaction<'a> {
     /// Declares a part of a [raw collection](crate::collections::raw), as its hints foresee it.
     pub fn part(mut self, part: PartId, mode: Mode) -> Self {
         self.declared.push(Want { object: self.node.runtime.hasher.id(part.key()), mode });
+        self.parts += 1;
         self
     }
 
@@ -221,6 +227,12 @@ impl<'a> Transaction<'a> {
         self.send(None, body, done);
     }
 
+    fn declares_too_many_keys(&self) -> bool {
+        let objects =
+            || std::collections::HashSet::<_>::from_iter(self.declared.iter().map(|want| want.object)).len();
+        self.declared.len() > MAX_KEYS + self.parts && objects() > MAX_KEYS + self.parts
+    }
+
     fn send<T: Send + 'static>(
         mut self,
         id: Option<Arc<OnceLock<TxnId>>>,
@@ -229,6 +241,9 @@ impl<'a> Transaction<'a> {
     ) {
         if let Err(error) = nesting::may_submit() {
             return done(Err(error), Trace::default());
+        }
+        if self.declares_too_many_keys() {
+            return done(Err(Failure::TooLarge.into()), Trace::default());
         }
         let check = &self.node.restore_check;
         let required = check.times_required();
@@ -263,13 +278,13 @@ impl<'a> Transaction<'a> {
                 tx.body_type = std::any::Any::type_id(&body);
                 let left = waits_until.map(|until| until.saturating_duration_since(Instant::now()));
                 let result = tx.with_patience(left, hidden + late, &body);
-                if tx.has_read_more_than(most_objects + late) {
-                    return Err(Failure::TooLarge.into());
-                }
+                tx.check_keys(most_objects + late)?;
                 if is_alerted() && read_marker(tx)?.is_some() {
                     return Err(Error::Restoring);
                 }
-                Ok(Box::new(result?))
+                let value = result?;
+                tx.check_written_bytes()?;
+                Ok(Box::new(value))
             }),
             done: Box::new(move |outcome: Outcome, trace| {
                 on_pass.filter(|_| outcome.is_ok()).into_iter().for_each(|pass| pass());

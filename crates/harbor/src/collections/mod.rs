@@ -8,7 +8,7 @@
 //! - Declaring the key helps while the collection is small. Once it is large, nearly every operation only reads the key,
 //!   and transactions that declare it as written take turns for nothing.
 //! - To delete or overwrite the key drops the whole collection, however large. Its memory comes back soon afterwards.
-//! - The [limits](crate::MAX_OBJECTS) of a transaction hold, so one can read about 10 MB of small items. Read more
+//! - A transaction has [only so many](crate::MAX_PARTS) of those objects, so one can read about 30 MB of small items. Read more
 //!   in pages. An item must fit in [an object](crate::MAX_OBJECT_BYTES), with the collection's key and 256 bytes of ours.
 
 mod handle;
@@ -26,6 +26,7 @@ pub use queue::Queue;
 pub mod raw {
     #[cfg(feature = "simulation")]
     pub use crate::tree::memory::MemoryParts;
+    pub use crate::tree::sorted;
     pub use crate::tree::{
         Direction, End, Hints, PartId, Parts, RawMap, RawQueue, Root, Touch, copy, is_large,
     };

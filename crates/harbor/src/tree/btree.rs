@@ -5,6 +5,7 @@ use super::node::{Child, Node};
 use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
 use super::path::{Path, Shape, Step, Target};
 use super::root::{Holding, Root};
+use crate::encoding::bytes::Bytes;
 use crate::error::Result;
 use harbor_core::Format;
 use harbor_core::client::{Failure, Mode};
@@ -160,8 +161,9 @@ impl Tree {
         self.replace_top(parts, new)
     }
 
-    /// Removes the entries of these ranks. Whole subtrees go to the garbage list unread.
-    pub fn remove_ranks(&mut self, parts: &mut dyn Parts, mut ranks: Range<usize>) -> Result<()> {
+    /// Removes the entries of these ranks. Whole subtrees go to the garbage list unread. Returns the keys of the rest.
+    pub fn remove_ranks(&mut self, parts: &mut dyn Parts, mut ranks: Range<usize>) -> Result<Vec<Bytes>> {
+        let mut keys = Vec::new();
         while !ranks.is_empty() {
             let (mut path, leaf) = self.find(parts, Target::Rank(ranks.start), Mode::Write)?;
             let (mut old, mut first) = (leaf, ranks.start - path.before);
@@ -185,13 +187,17 @@ impl Tree {
                 }
             }
             ranks.end -= Some(removed).filter(|&removed| removed > 0).ok_or_else(malformed)?;
+            if old.is_leaf() {
+                keys.extend(old.shared(first..first + doomed).map(|(key, _)| key));
+            }
             let new = old.splice(first..first + doomed, []);
             self.replace(parts, path, old, new)?;
         }
-        Ok(())
+        Ok(keys)
     }
 
     fn replace_top(&mut self, parts: &mut dyn Parts, mut top: Node) -> Result<()> {
+        let tally = top.header.tally;
         while !top.is_leaf() && top.len() <= 1 {
             let mut child = Node::empty(0);
             if let Some((_, only)) = top.children().next() {
@@ -199,11 +205,12 @@ impl Tree {
                 parts.set_part(self.part(only.number), None)?;
             }
             let named = top.header.named;
-            top = child.with_fences((&[], &[])).with(|header| header.named = named);
+            top = child.with_fences((&[], &[])).with(|header| (header.named, header.tally) = (named, tally));
         }
         let is_few = top.len() <= SMALL_MAP_ENTRIES && top.size() <= SMALL_MAP_BYTES;
         let is_small = (is_few || !top.is_overfull(MAP_LEAF_BYTES)) && self.root.can_hold(&top);
-        if self.shape != Shape::Sequence && top.is_leaf() && is_small {
+        // The collector finds a sorted set's stale names by its id.
+        if self.shape != Shape::Sequence && top.is_leaf() && is_small && tally == 0 {
             return self.make_small(parts, top, if self.is_counted() { 0 } else { TALLIES });
         }
         while top.is_overfull(self.usual_bytes(&top)) {
@@ -221,7 +228,7 @@ impl Tree {
             let numbers = self.name(parts, TOP, &mut named, pieces.len())?;
             top = self.adopt(
                 parts,
-                &Node::empty(height).with(|header| header.named = named),
+                &Node::empty(height).with(|header| (header.named, header.tally) = (named, tally)),
                 0..0,
                 pieces,
                 &numbers,

@@ -9,6 +9,7 @@
 use super::node::Node;
 use super::parts::{PartId, Parts, TALLIES, TOP};
 use super::root::{id_of, large_root};
+use super::sorted;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::Key;
@@ -19,8 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) const LIST: PartId = PartId::new(0, TOP);
 /// The entries in one part of a long list. The list itself may have twice as many.
 const PAGE: usize = 1024;
-/// Few enough for one transaction, even if each is as large as an object can be.
-pub(crate) const FEWEST_AT_ONCE: usize = 48;
+/// A transaction can read so many, even if each is as large as an object can be.
+pub(crate) const FEW_AT_ONCE: usize = 48;
 /// Whoever drops a collection waits for such a step, and so cannot make garbage faster than it goes.
 pub(crate) const MOST_AT_ONCE: usize = 4096;
 
@@ -49,9 +50,14 @@ pub(crate) fn collect_some(parts: &mut dyn Parts, at_once: usize) -> Result<bool
         }
     }
     parts.prefetch_parts(&Vec::from_iter(now.iter().map(|&id| (id, Mode::Write))))?;
+    let mut nodes = Vec::new();
     for &id in &now {
         // What cannot be read has no children that could be found.
-        let node = parts.part(id, Mode::Write)?.and_then(|bytes| Node::parse(bytes).ok());
+        nodes.push((id, parts.part(id, Mode::Write)?.and_then(|bytes| Node::parse(bytes).ok())));
+    }
+    let unfinished = sorted::remove_stale_names(parts, &mut nodes, at_once.div_ceil(4))?;
+    doomed.extend(unfinished);
+    for (id, node) in nodes {
         parts.set_part(id, None)?;
         let sibling = |number| PartId::new(id.collection(), number);
         match node {

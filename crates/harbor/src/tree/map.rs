@@ -13,7 +13,7 @@ use std::ops::{Bound, Range};
 
 /// An ordered map from bytes to bytes, opened for one transaction. After a change, its [root](RawMap::root) must be stored.
 #[derive(Clone)]
-pub struct RawMap(Tree);
+pub struct RawMap(pub(super) Tree);
 
 impl RawMap {
     /// A [sorted set](crate::Kind::SortedSet) is *ranked*: it can find an entry by its place in the order, but all its writers conflict.

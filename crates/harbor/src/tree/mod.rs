@@ -25,6 +25,7 @@ mod path;
 mod queue;
 mod range;
 mod root;
+pub mod sorted;
 #[cfg(test)]
 mod tests;
 

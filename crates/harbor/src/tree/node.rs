@@ -39,6 +39,7 @@ pub(super) struct NodeHeader {
     /// How many names it has given out, to the pieces into which it has split.
     pub named: u32,
     /// Its share of the collection's length, besides its own entries. It may be negative.
+    /// The top of a sorted set counts its [stale names](super::sorted) here.
     pub tally: i64,
 }
 

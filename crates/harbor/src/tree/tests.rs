@@ -308,3 +308,46 @@ fn what_is_too_large_is_refused_and_changes_nothing() {
         assert_eq!((parts.written.len(), map.len(parts).unwrap()), (0, 2));
     });
 }
+
+#[test]
+fn the_collector_removes_the_names_of_dropped_members_and_no_others() {
+    use sorted::{by_name, by_score};
+    for seed in 0..4 {
+        let (mut world, mut rng) = (World::default(), Rng::with_seed(seed));
+        let mut model = BTreeMap::<Vec<u8>, u64>::new();
+        for _ in 0..30 {
+            world.with_map(Kind::SortedSet, rng.usize(..4), |set, parts| {
+                for _ in 0..400 {
+                    let (name, score) = (format!("{:040}", rng.u32(..4000)).into_bytes(), rng.u64(..1000));
+                    if let Some(old) = set.insert(parts, &by_name(&name), &score.to_be_bytes()).unwrap() {
+                        let old = by_score(u64::from_be_bytes(*old.first_chunk().unwrap()), &name);
+                        let was_stale = set.remove(parts, &old).unwrap().is_none();
+                        set.add_stale_names(parts, -i64::from(was_stale)).unwrap();
+                    }
+                    set.insert(parts, &by_score(score, &name), b"").unwrap();
+                    model.insert(name, score);
+                }
+                let mut ranked = Vec::from_iter(model.iter().map(|(name, &score)| (score, name.clone())));
+                ranked.sort();
+                let start = rng.usize(..model.len() / 2);
+                let ranks = start..rng.usize(start..model.len());
+                set.drop_members(parts, ranks.clone()).unwrap();
+                ranked.drain(ranks).for_each(|(_, name)| _ = model.remove(&name));
+                assert_eq!(set.members(parts).unwrap(), model.len());
+            });
+            garbage::collect_some(&mut world.parts, rng.usize(1..600)).unwrap();
+        }
+        world.parts.collect_garbage().unwrap();
+        world.with_map(Kind::SortedSet, 0, |set, parts| {
+            assert_eq!((set.stale_names(parts).unwrap(), set.len(parts).unwrap()), (0, 2 * model.len()));
+            for (name, score) in model {
+                assert_eq!(
+                    set.remove(parts, &by_name(&name)).unwrap().as_deref(),
+                    Some(&score.to_be_bytes()[..])
+                );
+                assert!(set.remove(parts, &by_score(score, &name)).unwrap().is_some());
+            }
+        });
+        world.must_leave_nothing();
+    }
+}

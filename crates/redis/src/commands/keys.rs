@@ -50,8 +50,13 @@ pub fn copy(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     }
     match keyspace.get(&args[1])? {
         Some(entry) if replace || keyspace.get(&args[2])?.is_none() => {
-            let copy = keyspace.duplicate(entry)?;
-            keyspace.put(&args[2], copy)?
+            let is_sorted_set = entry.kind == harbor::Kind::SortedSet;
+            if !(is_sorted_set
+                && super::sorted_sets::copy_members(keyspace, &args[1], &args[2], entry.expires)?)
+            {
+                let copy = keyspace.duplicate(entry)?;
+                keyspace.put(&args[2], copy)?
+            }
         }
         _ => return Ok(Reply::flag(false)),
     }

@@ -170,7 +170,9 @@ pub fn lrange(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let list = keyspace.list(&args[1])?;
     let span = Some(span(list.len(keyspace)?, first, last));
     let span =
-        span.filter(|span| span.len() <= limits::REPLY_BYTES / Reply::OVERHEAD).ok_or(REPLY_TOO_LARGE)?;
+        span.filter(|span| span.len() <= limits::REPLY_BYTES / Reply::FRAMING).ok_or(REPLY_TOO_LARGE)?;
+    // Millions of small items take far more memory than their objects do.
+    keyspace.hold(span.len() * Reply::OVERHEAD)?;
     Ok(Reply::bulks(list.range(keyspace, span)?.iter().map(text)))
 }
 

@@ -114,7 +114,7 @@ pub fn mget(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let values = args[1..].iter().map(|key| {
         let entry = keyspace.get(key)?.filter(|entry| entry.kind.is_string());
         let value = Reply::bulk_or_nil(entry.as_ref().map(|entry| &*entry.data));
-        room = room.checked_sub(value.weight()).ok_or(REPLY_TOO_LARGE)?;
+        room = room.checked_sub(value.size()).ok_or(REPLY_TOO_LARGE)?;
         Ok(value)
     });
     values.collect::<Outcome<_>>().map(Reply::Array)

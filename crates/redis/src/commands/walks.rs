@@ -37,7 +37,7 @@ pub fn keys(harbor: &Harbor, args: &[Arg]) -> Outcome {
     let pattern = Glob::new(&args[1])?;
     let (keys, _) = fold_all_keys(harbor, (Vec::new(), limits::REPLY_BYTES), |(keys, room), key| {
         if pattern.matches(&key) {
-            *room = room.checked_sub(key.len() + Reply::OVERHEAD).ok_or(REPLY_TOO_LARGE)?;
+            *room = room.checked_sub(key.len() + Reply::FRAMING).ok_or(REPLY_TOO_LARGE)?;
             keys.push(key);
         }
         Ok(())

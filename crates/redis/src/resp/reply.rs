@@ -41,6 +41,8 @@ impl Reply {
     pub const OK: Reply = Reply::Status(Cow::Borrowed("OK"));
     /// What any reply costs in memory, beyond its bytes.
     pub const OVERHEAD: usize = size_of::<Reply>();
+    /// And about what it costs on the wire.
+    pub const FRAMING: usize = 8;
 
     pub fn bulk(bytes: impl AsRef<[u8]>) -> Reply {
         Reply::Bulk(bytes.as_ref().to_vec())
@@ -69,13 +71,22 @@ impl Reply {
 
     /// The memory that it takes, roughly.
     pub fn weight(&self) -> usize {
-        Reply::OVERHEAD
+        self.measure(Reply::OVERHEAD)
+    }
+
+    /// What it counts for against the limit on a reply.
+    pub fn size(&self) -> usize {
+        self.measure(Reply::FRAMING)
+    }
+
+    fn measure(&self, overhead: usize) -> usize {
+        overhead
             + match self {
                 Reply::Status(text) => text.len(),
                 Reply::Error(text) | Reply::Double(text) | Reply::Text(text) => text.len(),
                 Reply::Bulk(bytes) | Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes) => bytes.len(),
                 Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
-                    items.iter().map(Reply::weight).sum()
+                    items.iter().map(|item| item.measure(overhead)).sum()
                 }
                 Reply::Integer(_) | Reply::Nil | Reply::NilArray | Reply::Boolean(_) => 0,
             }

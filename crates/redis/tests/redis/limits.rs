@@ -2,7 +2,6 @@
 
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
-use harbor_known_bugs::expect_failure;
 
 fn call(client: &mut Client, command: &str, rest: impl IntoIterator<Item = String>) -> String {
     client.call(&Vec::from_iter(command.split(' ').map(String::from).chain(rest)))
@@ -40,7 +39,7 @@ fn full_cluster(set_up: impl FnOnce(&mut Client)) -> (Cluster, Client) {
 }
 
 #[test]
-fn a_full_cluster_keeps_each_script_that_it_runs_and_only_so_many() {
+fn a_full_cluster_runs_every_script_and_keeps_only_so_many() {
     let (_cluster, mut client) = full_cluster(|_| {});
     let script = |number, code| format!("{code} -- {number} {}", "x".repeat(100_000));
     // One that is refused uses up nothing.
@@ -48,17 +47,14 @@ fn a_full_cluster_keeps_each_script_that_it_runs_and_only_so_many() {
         let reply = client.call(&["EVAL", &script(number, "redis.call('SET', 'new', 1)"), "0"]);
         assert!(reply.starts_with("-OOM"), "{reply}");
     }
-    let runs = |&number: &usize| {
+    for number in 0..60 {
         let source = script(number, "return 1");
-        let (reply, digest) =
-            (client.call(&["EVAL", &source, "0"]), sha1_smol::Sha1::from(source).hexdigest());
-        assert!(
-            reply.starts_with("-OOM") || client.call(&["EVALSHA", &digest, "0"]) == ":1",
-            "it is not kept"
-        );
-        reply == ":1"
-    };
-    assert_eq!((0..60).take_while(runs).count(), 41);
+        assert_eq!(client.call(&["EVAL", &source, "0"]), ":1");
+        let again = client.call(&["EVALSHA", &sha1_smol::Sha1::from(source).hexdigest(), "0"]);
+        assert!(again.starts_with(if number < 41 { ":1" } else { "-NOSCRIPT" }), "{number}: {again}");
+    }
+    assert!(client.call(&["EVAL", &script(0, "redis.call('SET', 'new', 2)"), "0"]).starts_with("-OOM"));
+    assert_eq!(client.call(&["EVAL", &script(0, "return redis.call('DEL', 'ballast0')"), "0"]), ":1");
 }
 
 /// Each of these could be repeated for ever.
@@ -88,9 +84,32 @@ fn the_oldest_part_of_a_large_sorted_set_can_be_trimmed() {
     for some in words.chunks(200) {
         assert_eq!(call(&mut client, "ZADD window", some.to_vec()), ":100");
     }
-    expect_failure(96, "over a size limit", || {
-        assert_is_served(client.ask("ZREMRANGEBYSCORE window -inf 0"))
-    });
+    assert_is_served(client.ask("ZREMRANGEBYSCORE window -inf 0"));
+}
+
+/// Its names alone would be more than a transaction may write. They stay for a while, and no command may show them.
+#[test]
+fn a_range_of_any_size_is_removed_from_a_sorted_set() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    let name = |number: usize| format!("{number:03000}");
+    for some in Vec::from_iter(0..6000).chunks(50) {
+        let words = some.iter().flat_map(|&number| [number.to_string(), name(number)]);
+        assert_eq!(call(&mut client, "ZADD window", words), ":50");
+    }
+    client.converse("EXPIRE window 1000 -> :1 \n ZREMRANGEBYRANK window 1000 3999 -> :3000");
+    client.converse("ZREMRANGEBYSCORE window -inf (5999 -> :2999 \n ZCARD window -> :1");
+    let mut ask = |command: &str, number| call(&mut client, command, [name(number)]);
+    assert_eq!(ask("ZSCORE window", 2000), ask("ZSCORE missing", 2000));
+    assert_eq!(ask("ZREM window", 2000), ":0");
+    assert_eq!([ask("ZADD window 2001", 2001), ask("ZADD window NX 7", 2002)], [":1", ":1"]);
+    assert_eq!([ask("ZRANK window", 2002), ask("ZRANK window", 2001)], [":0", ":1"]);
+    client.converse("ZCARD window -> :3 \n COPY window copy -> :1 \n ZCARD copy -> :3 \n PERSIST copy -> :1");
+    for command in ["ZSCAN window 0 COUNT 10000", "ZRANDMEMBER window 10", "ZRANGE copy 0 -1"] {
+        assert_eq!(client.ask(command).len() / 3000, 3, "{command}");
+    }
+    assert_eq!(call(&mut client, "ZREM window", [2001, 2002, 5999].map(name)), ":3");
+    client.converse("EXISTS window -> :0");
 }
 
 #[test]
@@ -126,22 +145,41 @@ fn one_command_reads_twelve_megabytes_of_small_members() {
     for some in members.chunks(2000) {
         assert_eq!(call(&mut client, "SADD set", some.to_vec()), ":2000");
     }
-    expect_failure(97, "over a size limit", || assert_is_served(client.ask("SMEMBERS set")));
+    assert_is_served(client.ask("SMEMBERS set"));
 }
 
-/// A receipt's stamp takes no room from the reply.
+/// With their framing, the copy's are more than 16 MiB. And the reply has more items than fit in 64 MiB of memory.
+#[test]
+fn one_command_copies_fifteen_megabytes_of_small_items_and_another_reads_thirty() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    let push_half = |client: &mut Client| {
+        (0..300).for_each(|_| assert_is_served(call(client, "RPUSH list", vec!["0123456789".into(); 5000])))
+    };
+    push_half(&mut client);
+    client.converse("COPY list copy -> :1 \n LLEN copy -> :1500000");
+    push_half(&mut client);
+    assert_eq!(client.ask("LRANGE list 0 -1").matches("0123456789").count(), 3_000_000);
+}
+
+/// Neither its stamp nor its token takes room from the reply.
 #[test]
 fn a_token_keeps_the_largest_reply() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
-    client.converse("SETRANGE text 1048500 x -> :1048501");
-    for token in ["t".to_string(), "t".repeat(256)] {
-        let most = (1 << 20) - 84 - token.len();
-        let mut read = |bytes: usize| client.ask(&format!("ONCE {token} GETRANGE text 0 {}", bytes - 1));
-        assert!(read(most + 1).contains("size limit"));
-        let reply = read(most);
-        assert_is_served(reply.clone());
-        assert!(reply.len() >= most && read(1) == reply, "the repeat has another reply");
+    for token in ["t".to_string(), "t".repeat(255)] {
+        // The most that one object holds, and more.
+        let one = (1 << 20) - 85 - token.len();
+        for (nth, most) in [one, one + 1, 1 << 20].into_iter().enumerate() {
+            let token = format!("{token}{nth}");
+            let script = "return string.rep('ab', ARGV[1]):sub(1, ARGV[1])";
+            let mut read =
+                |bytes: usize| client.call(&["ONCE", &token, "EVAL", script, "0", &bytes.to_string()]);
+            assert!(read(2 << 20).contains("size limit"));
+            let reply = read(most);
+            assert_is_served(reply.clone());
+            assert!(reply.len() >= most && read(1) == reply, "the repeat has another reply");
+        }
     }
 }
 

@@ -102,6 +102,10 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     if seed % 11 == 10 {
         settings.limits.window_objects = 16;
     }
+    // A hub then has room for few values or none, and most objects are hollow.
+    if seed % 17 < 2 {
+        settings.limits.table_bytes = [0, 1 << 10][(seed % 17) as usize];
+    }
     if seed.is_multiple_of(4) {
         settings.scrub_every = settings.timing.suspect_after * 10;
     }

@@ -1,4 +1,4 @@
-//! Watches the bounds on bytes: in a frame, in a link's queue, and in an epoch.
+//! Watches the bounds on bytes: in a frame, in a link's queue, in an epoch, and in a node's memory.
 //!
 //! A real driver would break the link. Here that is a panic, with or without a fault, since the core promises
 //! to stay within these bounds whatever happens. The control lane is left out: what it carries does not grow
@@ -6,22 +6,35 @@
 
 use harbor_core::client::Step;
 use harbor_core::settings::Limits;
-use harbor_core::{Lane, Node, NodeId, Packet, wire};
+use harbor_core::{Format, Lane, Node, NodeId, Packet, wire};
 use rustc_hash::FxHashMap;
 
 /// What a write may cost in an epoch, beyond its value.
 const WRITE_BYTES: usize = 16;
+/// A member's runs keep eight windows between turns, and it has one each of grants and of snapshots. Each may be
+/// overstepped by one transaction. The runs of a session that has ended hold the last two once more.
+const MEMBER_WINDOWS: usize = 12;
+/// To weigh a node takes a walk over its objects.
+const POLLS_PER_WEIGHING: u64 = 8;
 
 pub(crate) struct Bytes {
-    window_bytes: usize,
+    limits: Limits,
     /// By sender and receiver: what has been sent, and not yet read.
     queued: FxHashMap<(NodeId, NodeId), usize>,
     pub largest_record: usize,
+    largest_read: usize,
+    polls: u64,
 }
 
 impl Bytes {
     pub fn new(limits: &Limits) -> Bytes {
-        Bytes { window_bytes: limits.window_bytes, queued: FxHashMap::default(), largest_record: 0 }
+        Bytes {
+            limits: limits.clone(),
+            queued: FxHashMap::default(),
+            largest_record: 0,
+            largest_read: 0,
+            polls: 0,
+        }
     }
 
     pub fn note_sent(&mut self, from: NodeId, to: NodeId, packet: &Packet) {
@@ -29,11 +42,11 @@ impl Bytes {
             let (bytes, queued) = (wire::size(packet), self.queued.entry((from, to)).or_default());
             *queued += bytes;
             assert!(
-                bytes <= Limits::frame_bytes(self.window_bytes),
+                bytes <= Limits::frame_bytes(self.limits.window_bytes),
                 "a frame is over the limit: {bytes} bytes, from node {from} to node {to}"
             );
             assert!(
-                *queued <= Limits::queue_bytes(self.window_bytes),
+                *queued <= Limits::queue_bytes(self.limits.window_bytes),
                 "a link's queue overflows: {queued} bytes, from node {from} to node {to}"
             );
         }
@@ -64,11 +77,34 @@ impl Bytes {
         }
     }
 
-    pub fn observe(&self, id: NodeId, node: &Node) {
+    pub fn observe(&mut self, id: NodeId, node: &Node) {
         let bytes = node.open_epoch_bytes();
         assert!(
-            bytes <= self.window_bytes / 2 + self.largest_record,
+            bytes <= self.limits.window_bytes / 2 + self.largest_record,
             "an epoch is over the limit: {bytes} bytes, at node {id}"
         );
+        self.polls += 1;
+        if self.polls.is_multiple_of(POLLS_PER_WEIGHING) {
+            self.weigh_hub(id, node);
+            self.weigh_member(id, node);
+        }
+    }
+
+    /// What a hub's turns are using is bounded by their members' windows.
+    fn weigh_hub(&self, id: NodeId, node: &Node) {
+        let bytes: usize = node.idle_values().filter(|&bytes| bytes > self.limits.tiny_bytes()).sum();
+        // The last value to come, or the last record, may overstep the limit.
+        let most = self.limits.table_bytes + self.largest_record.max(node.idle_values().max().unwrap_or(0));
+        let is_bounded = node.view().is_some_and(|view| view.format >= Format::FIXES);
+        assert!(bytes <= most || !is_bounded, "a hub holds too much: {bytes} bytes of {most}, at node {id}");
+    }
+
+    /// Light transactions are bounded by their number.
+    fn weigh_member(&mut self, id: NodeId, node: &Node) {
+        self.largest_read = node.held_values().fold(self.largest_read, usize::max);
+        let bytes: usize = node.held_values().filter(|&bytes| bytes > self.limits.light_bytes()).sum();
+        // Those five, and the holder of the priority token.
+        let most = MEMBER_WINDOWS * self.limits.window_bytes + 6 * self.largest_read;
+        assert!(bytes <= most, "a member holds too much: {bytes} bytes of {most}, at node {id}");
     }
 }

@@ -7,6 +7,7 @@
 //! Invariant: a writer is cleared only when no shared copy exists, and the exclusive copy is here. An object
 //! that a member caches is recalled before anything in its wait queue may conflict with that.
 
+mod hollow;
 mod watched;
 
 use super::collected::Collected;
@@ -45,7 +46,11 @@ pub(super) struct ObjectTable {
     ready: VecDeque<ObjectId>,
     /// Watched objects that have been written, or have left.
     disturbed: VecDeque<ObjectId>,
+    /// Of the slots and the arrivals.
     value_bytes: usize,
+    /// The hollow objects whose homes have been asked for their values, with the number of each question.
+    refills: Map<ObjectId, u64>,
+    last_refill: u64,
 }
 
 #[derive(Default)]
@@ -84,6 +89,12 @@ pub(super) struct Cleared {
     pub after: Option<u64>,
 }
 
+impl QueueEntry {
+    fn turn(&self) -> Option<u64> {
+        if let QueueEntry::Turn { number, .. } = self { Some(*number) } else { None }
+    }
+}
+
 impl Slot {
     fn cached_by(&self, sessions: &SessionTable) -> Option<(MemberIndex, Mode)> {
         let (member_index, (mode, session)) = self.last_user.zip(self.cached)?;
@@ -103,6 +114,8 @@ impl ObjectTable {
             ready: VecDeque::new(),
             disturbed: VecDeque::new(),
             value_bytes: 0,
+            refills: Map::default(),
+            last_refill: 0,
         }
     }
 
@@ -168,14 +181,19 @@ impl ObjectTable {
         }
     }
 
-    pub fn arrive(&mut self, object: ObjectId, turn: u64, transfer: ObjectTransfer) {
+    pub fn arrive(&mut self, cx: &mut Context, object: ObjectId, turn: u64, mut transfer: ObjectTransfer) {
+        if self.is_full(cx) {
+            transfer.make_hollow(cx, &self.flow_control.view, object);
+        }
+        self.value_bytes += transfer.value.len();
         // Most objects have no copies and are awaited, so there is nothing to gather.
         let is_head = |wait_queue: &WaitQueue| matches!(wait_queue.entries[0], QueueEntry::Turn { number, .. } if number == turn);
         if is_sole(&transfer)
             && self.wait_queues.get(object).is_some_and(is_head)
             && let Some(slot) = self.slots.get_mut(object).filter(|slot| slot.transfer.is_none())
         {
-            self.value_bytes += slot.transfer.insert(transfer).value.len();
+            slot.transfer = Some(transfer);
+            self.forget_refill(object);
         } else {
             self.arrivals.entry((object, turn)).or_default().add(transfer);
         }
@@ -254,7 +272,6 @@ impl ObjectTable {
         let MapEntry::Occupied(mut collected) = self.arrivals.entry((object, number)) else { return false };
         if mode == Mode::Write {
             if let Some(own) = slot.transfer.take() {
-                self.value_bytes -= own.value.len();
                 collected.get_mut().add(own);
             }
             let hasty = cx.planted(Bug::WriteDespiteCopies) && collected.get().has_exclusive();
@@ -262,7 +279,10 @@ impl ObjectTable {
                 return false;
             }
         }
-        self.value_bytes += slot.transfer.insert(collected.remove().into_transfer()).value.len();
+        let collected = collected.remove();
+        self.value_bytes -= collected.bytes;
+        self.value_bytes += slot.transfer.insert(collected.into_transfer()).value.len();
+        self.forget_refill(object);
         true
     }
 
@@ -305,7 +325,7 @@ impl ObjectTable {
         self.value_bytes -= transfer.value.len();
         // A writer takes its value from the exclusive copy, and a home has it already.
         if transfer.shared_by.is_some() || matches!(delivery.to, Destination::Home(_)) {
-            transfer.value = Value::ABSENT;
+            (transfer.value, transfer.left_out) = (Value::ABSENT, 0);
         }
         self.flow_control.send(cx, object, transfer, delivery.to, delivery.hot);
     }
@@ -335,18 +355,18 @@ impl ObjectTable {
         self.slots.get(object)?.transfer.as_ref()
     }
 
-    /// The last value that any hub has accepted, if a copy is here.
+    /// The last value that any hub has accepted, if a copy is here and is not hollow.
     pub fn get(&self, object: ObjectId) -> Option<&Value> {
-        self.transfer(object).map(|transfer| &transfer.value)
+        self.transfer(object).filter(|transfer| !transfer.is_hollow()).map(|transfer| &transfer.value)
     }
 
     pub fn has(&self, object: ObjectId) -> bool {
         self.transfer(object).is_some()
     }
 
-    /// Of an object that a turn is cleared on.
+    /// Of an object that a turn is cleared on, and has had refilled.
     pub fn value(&self, object: ObjectId) -> &Value {
-        &self.transfer(object).expect("a cleared object is here").value
+        self.get(object).expect("a cleared object is here, with its value")
     }
 
     /// Returns the new version.
@@ -359,9 +379,11 @@ impl ObjectTable {
         }
         assert!(is_sole(transfer), "{object:?} is written while a shared copy of it exists");
         self.value_bytes = self.value_bytes + value.len() - transfer.value.len();
-        transfer.value = value;
+        (transfer.value, transfer.left_out) = (value, 0);
         transfer.version = transfer.version.saturating_add(1);
-        transfer.version
+        let version = transfer.version;
+        self.forget_refill(object);
+        version
     }
 
     /// Whether the member had the last turn on most of these. Then it is likely to want the rest again too.
@@ -386,7 +408,7 @@ impl ObjectTable {
         }
         slot.cached = None;
         let again = slot.last_user.replace(member_index) == Some(member_index);
-        let value = &slot.transfer.as_ref()?.value;
+        let value = &slot.transfer.as_ref().filter(|transfer| !transfer.is_hollow())?.value;
         let caches =
             (again || habit) && value.len() <= MAX_CACHED_BYTES && !self.wait_queues.contains(want.object);
         caches.then(|| {
@@ -419,7 +441,7 @@ impl ObjectTable {
     }
 
     pub fn is_absent(&self, object: ObjectId) -> bool {
-        self.has(object) && self.value(object).is_empty()
+        self.get(object).is_some_and(|value| value.is_empty())
     }
 
     /// The objects in one part of the table that nobody has used since the last call for that part.
@@ -439,18 +461,28 @@ impl ObjectTable {
         self.slots.len()
     }
 
+    pub fn idle_values(&self, uses_values: impl Fn(u64) -> bool) -> impl Iterator<Item = usize> {
+        let here = self.slots.iter().filter_map(move |(object, slot)| {
+            let transfer =
+                slot.transfer.as_ref().filter(|_| !self.cleared_turns(object).any(&uses_values))?;
+            Some((object, transfer.value.len()))
+        });
+        let collected = self.arrivals.iter().map(|(&(object, _), collected)| (object, collected.bytes));
+        let is_idle = |&(object, _): &(ObjectId, usize)| !self.is_watched(object) && !object.is_internal();
+        here.chain(collected).filter(is_idle).map(|(_, bytes)| bytes)
+    }
+
     pub fn writable(&self) -> impl Iterator<Item = ObjectId> {
         let slots = self.slots.iter();
         slots.filter(|(_, slot)| slot.transfer.as_ref().is_some_and(is_sole)).map(|(object, _)| object)
     }
 
     pub fn queued_turns(&self, object: ObjectId) -> impl Iterator<Item = u64> {
-        self.wait_queues.get(object).into_iter().flat_map(|wait_queue| &wait_queue.entries).filter_map(
-            |entry| match entry {
-                QueueEntry::Turn { number, .. } => Some(*number),
-                QueueEntry::Give(_) | QueueEntry::Lend { .. } => None,
-            },
-        )
+        self.wait_queues
+            .get(object)
+            .into_iter()
+            .flat_map(|wait_queue| &wait_queue.entries)
+            .filter_map(QueueEntry::turn)
     }
 
     pub fn sighting(&self, object: ObjectId, sessions: &SessionTable) -> Sighting {

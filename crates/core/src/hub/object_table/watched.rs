@@ -4,11 +4,10 @@ use super::ObjectTable;
 use crate::types::{ObjectId, Value};
 
 impl ObjectTable {
-    /// The copy that is here, if any. From now on, [`ObjectTable::next_disturbed`] says when it is written or leaves.
+    /// The copy that is here, if any, and unless it is hollow. From now on, [`ObjectTable::next_disturbed`] says when it is written or leaves.
     pub fn watch(&mut self, object: ObjectId) -> Option<&Value> {
-        let slot = self.slots.get_mut(object)?;
-        slot.watched = true;
-        slot.transfer.as_ref().map(|transfer| &transfer.value)
+        self.slots.get_mut(object)?.watched = true;
+        self.get(object)
     }
 
     pub fn unwatch(&mut self, object: ObjectId) {

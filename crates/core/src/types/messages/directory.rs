@@ -45,6 +45,8 @@ pub(crate) enum Destination {
     Turn(Ticket),
     /// Back to its home. The root numbers these returns.
     Home(u64),
+    /// Only its value, to a hub that has it hollow. That hub numbers its questions.
+    Refill(Ticket),
 }
 
 /// Where an object that is given up must go, and how.

@@ -9,7 +9,7 @@
 //! from its own copies, and a member's failure is its hub's business alone.
 
 use super::accepted_records::AcceptedRecords;
-use super::directory::Destination;
+use super::directory::{Destination, Ticket};
 use super::snapshots::{Cutoff, HomeAnswer};
 use crate::types::client::{Failure, Mode, Objects, ProcedureCall, TxnId, Want};
 use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
@@ -69,6 +69,18 @@ pub(crate) enum ToHub {
     },
     /// The transaction has ended while its request was out. From `Format::FIXES` on.
     Abandoned(TxnId),
+    /// Like `Move`, but its value, of so many bytes, is left out. From `Format::FIXES` on, as is the next.
+    MoveHollow {
+        object: ObjectId,
+        to: Destination,
+        transfer: ObjectTransfer,
+        bytes: u32,
+    },
+    /// To a home, from a hub that has the object hollow: send its value.
+    Refill {
+        object: ObjectId,
+        to: Ticket,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -285,4 +297,7 @@ pub(crate) struct ObjectTransfer {
     pub shared_by: Option<CellId>,
     /// Cells that were lent a copy from this one.
     pub lent: Box<[CellId]>,
+    /// If the object is hollow: the size of the value that it lacks.
+    #[serde(skip)]
+    pub left_out: u32,
 }

@@ -30,7 +30,7 @@ impl DryRun {
         keyspace: &mut Keyspace,
         script: impl Fn(&mut Keyspace, &mut DryRun) -> Outcome,
     ) -> Outcome {
-        let mut left = if keyspace.allows_dry_runs { limits::DRY_RUNS } else { 0 };
+        let mut left = if keyspace.was_too_large { 0 } else { limits::DRY_RUNS };
         loop {
             let open_until = (left > 0).then(|| Instant::now() + limits::DRY_RUN_TIME);
             let mut dry_run = DryRun { open_until, lacking: KeySet::default() };

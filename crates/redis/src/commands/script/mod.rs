@@ -73,6 +73,9 @@ fn remember(keyspace: &mut Keyspace, source: &[u8], at_least: Option<Duration>) 
     if known.as_ref().is_some_and(|known| known.expires.is_none_or(|expires| expires >= needed_until)) {
         return Ok(());
     }
+    if known.is_none() && at_least.is_some() && !keyspace.keeps_scripts {
+        return Ok(());
+    }
     let expires = at_least.map(|span| keyspace.after(2 * span));
     Sandbox::with(|sandbox| sandbox.compile(source).map(drop))?;
     if known.is_none() && at_least.is_some() {

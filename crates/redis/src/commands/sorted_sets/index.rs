@@ -1,18 +1,18 @@
 //! A sorted set is one ranked map that has each member twice: under its score and name, to find its rank, and under its
-//! name, to find its score.
+//! name, to find its score. After a long range has been removed, some names are [stale](harbor::collections::raw::sorted).
 
 use super::score::{from_ordered, to_ordered};
 use crate::error::Outcome;
-use crate::keyspace::fields::{name_of, scan_key};
+use crate::keyspace::fields::name_of;
 use crate::keyspace::{Keyspace, Kind, check_item_size};
 use crate::resp::Arg;
-use harbor::collections::raw::RawMap;
-use harbor::{Bytes, Mode};
+pub use harbor::collections::raw::sorted::{BY_NAME, BY_SCORE, by_name, by_score};
+use harbor::collections::raw::{Parts, RawMap};
+use harbor::{Bytes, Format, Mode};
 use std::ops::Range;
 
-/// These entries come first, so that a member's rank is its entry's.
-pub const BY_SCORE: &[u8] = b"a";
-pub const BY_NAME: &[u8] = b"b";
+/// A longer range leaves its names to the collector. Each would take a leaf.
+const MOST_REMOVED_BY_NAME: usize = 256;
 
 pub type Scored = (Arg, f64);
 
@@ -21,6 +21,8 @@ pub struct SortedSet<'a> {
     pub map: RawMap,
     /// As it was opened.
     pub len: usize,
+    /// Whether some names may be of no member.
+    pub has_stale_names: bool,
     has_changed: bool,
 }
 
@@ -28,7 +30,8 @@ impl<'a> SortedSet<'a> {
     /// One that is missing is empty.
     pub fn open(keyspace: &mut Keyspace, key: &'a [u8]) -> Outcome<Self> {
         let map = keyspace.map(Kind::SortedSet, key)?;
-        Ok(SortedSet { key, len: map.len(keyspace)? / 2, map, has_changed: false })
+        let (len, has_stale_names) = (map.members(keyspace)?, map.stale_names(keyspace)? > 0);
+        Ok(SortedSet { key, len, has_stale_names, map, has_changed: false })
     }
 
     /// Replaces whatever the key holds.
@@ -50,7 +53,12 @@ impl<'a> SortedSet<'a> {
         let keys = Vec::from_iter(members.iter().map(|member| by_name(member.as_ref())));
         self.map.prefetch(keyspace, &keys, mode)?;
         let stored = keys.iter().map(|key| self.map.get_in_mode(keyspace, key, mode));
-        stored.map(|score| Ok(score?.map(|score| from_ordered(split(&score).0)))).collect()
+        let scores = stored.map(|score| Ok(score?.map(|score| split(&score).0)));
+        let mut scores = scores.collect::<Outcome<Vec<_>>>()?;
+        if self.has_stale_names {
+            self.map.keep_live(keyspace, members, &mut scores, mode)?;
+        }
+        Ok(scores.into_iter().map(|score| score.map(from_ordered)).collect())
     }
 
     pub fn score(&self, keyspace: &mut Keyspace, member: &[u8]) -> Outcome<Option<f64>> {
@@ -75,8 +83,7 @@ impl<'a> SortedSet<'a> {
     pub fn slice(&self, keyspace: &mut Keyspace, ranks: Range<usize>) -> Outcome<Vec<Scored>> {
         keyspace.check()?;
         let entries = if ranks.is_empty() { Vec::new() } else { self.map.slice(keyspace, ranks)? };
-        let parts = entries.iter().map(|(key, _)| split(key.get(BY_SCORE.len()..).unwrap_or_default()));
-        Ok(parts.map(|(score, member)| (member.to_vec(), from_ordered(score))).collect())
+        Ok(entries.iter().map(ranked).collect())
     }
 
     pub fn at(&self, keyspace: &mut Keyspace, rank: usize) -> Outcome<Scored> {
@@ -108,8 +115,10 @@ impl<'a> SortedSet<'a> {
     pub fn insert(&mut self, keyspace: &mut Keyspace, member: &[u8], score: f64) -> Outcome<()> {
         check_item_size(self.key, member.len())?;
         let score = to_ordered(score);
-        if let Some(old) = self.map.insert(keyspace, &by_name(member), &score.to_be_bytes())? {
-            self.map.remove(keyspace, &by_score(split(&old).0, member))?;
+        if let Some(old) = self.map.insert(keyspace, &by_name(member), &score.to_be_bytes())?
+            && self.map.remove(keyspace, &by_score(split(&old).0, member))?.is_none()
+        {
+            self.map.add_stale_names(keyspace, -1)?;
         }
         self.map.insert(keyspace, &by_score(score, member), b"")?;
         self.has_changed = true;
@@ -121,6 +130,9 @@ impl<'a> SortedSet<'a> {
         self.prepare(keyspace, members, &[])?;
         let mut removed = 0;
         for member in members {
+            if self.has_stale_names && self.score(keyspace, member)?.is_none() {
+                continue;
+            }
             let Some(old) = self.map.remove(keyspace, &by_name(member))? else { continue };
             self.map.remove(keyspace, &by_score(split(&old).0, member))?;
             (removed, self.has_changed) = (removed + 1, true);
@@ -130,22 +142,38 @@ impl<'a> SortedSet<'a> {
 
     /// Removes and returns the members that have these ranks, and saves the rest.
     pub fn drain(self, keyspace: &mut Keyspace, ranks: Range<usize>) -> Outcome<Vec<Scored>> {
+        let members = self.slice(keyspace, ranks.clone())?;
+        self.remove_ranks(keyspace, ranks).map(|()| members)
+    }
+
+    /// Saves the rest. It works however many they are.
+    pub fn remove_ranks(mut self, keyspace: &mut Keyspace, ranks: Range<usize>) -> Outcome<()> {
+        // A few large members can be too much too.
+        let is_long = ranks.len() > MOST_REMOVED_BY_NAME || keyspace.was_too_large && !ranks.is_empty();
+        if is_long && !self.map.is_small() && keyspace.may_store(Format::FIXES) {
+            self.map.drop_members(keyspace, ranks)?;
+            (self.has_changed, self.has_stale_names) = (true, true);
+            return self.save(keyspace);
+        }
         let members = self.slice(keyspace, ranks)?;
-        self.remove(keyspace, &Vec::from_iter(members.iter().map(|(member, _)| member)))?;
-        Ok(members)
+        self.remove(keyspace, &Vec::from_iter(members.iter().map(|(member, _)| member))).map(drop)
     }
 
     pub fn save(self, keyspace: &mut Keyspace) -> Outcome<()> {
-        if self.has_changed { keyspace.save(self.key, self.map.root()) } else { Ok(()) }
+        match self.has_changed {
+            false => Ok(()),
+            true if self.has_stale_names && self.map.members(keyspace)? == 0 => {
+                keyspace.delete(self.key).map(drop)
+            }
+            true => keyspace.save(self.key, self.map.root()),
+        }
     }
 }
 
-pub fn by_name(member: &[u8]) -> Vec<u8> {
-    [BY_NAME, &scan_key(member)].concat()
-}
-
-pub fn by_score(score: u64, member: &[u8]) -> Vec<u8> {
-    [BY_SCORE, &score.to_be_bytes(), member].concat()
+/// Reads an entry that is by score.
+pub fn ranked((key, _): &(Bytes, Bytes)) -> Scored {
+    let (score, member) = split(key.get(BY_SCORE.len()..).unwrap_or_default());
+    (member.to_vec(), from_ordered(score))
 }
 
 /// Reads an entry that is by name.

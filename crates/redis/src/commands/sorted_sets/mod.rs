@@ -12,10 +12,10 @@ use super::float::NOT_A_FLOAT;
 use super::sample::Sample;
 use super::sets::pop_count;
 use crate::error::{Outcome, SYNTAX};
-use crate::keyspace::{Keyspace, fields};
+use crate::keyspace::{Entry, Keyspace, fields};
 use crate::resp::{Arg, Reply};
 use harbor::Mode;
-use index::{BY_NAME, BY_SCORE, Scored, SortedSet, by_name, by_score, scored};
+use index::{BY_NAME, BY_SCORE, Scored, SortedSet, by_name, by_score, ranked, scored};
 
 /// More members are fetched by the command, in a trip for each level.
 const MOST_PLACES: usize = 32;
@@ -158,8 +158,8 @@ pub fn zmpop(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 pub fn zrandmember(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let sample = Sample::parse(&args[2..], Some("withscores"))?;
     let set = SortedSet::open(keyspace, &args[1])?;
-    let drawn = fields::sample(keyspace, &set.map, BY_NAME, sample.size())?;
-    sample.reply(keyspace, &drawn, |_| Ok(set.len), |entry| pair(scored(entry)))
+    let drawn = fields::sample(keyspace, &set.map, BY_SCORE, sample.size())?;
+    sample.reply(keyspace, &drawn, |_| Ok(set.len), |entry| pair(ranked(entry)))
 }
 
 pub fn zscan(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
@@ -169,9 +169,26 @@ pub fn zscan(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (next, entries) = fields::scan(keyspace, &set.map, BY_NAME, cursor, filter.count)?;
     let mut found =
         Vec::from_iter(entries.iter().map(scored).filter(|(member, _)| filter.pattern.matches(member)));
+    if set.has_stale_names {
+        let names = Vec::from_iter(found.iter().map(|(member, _)| member));
+        let mut scores = set.scores(keyspace, &names, Mode::Read)?.into_iter();
+        found.retain(|_| scores.next().flatten().is_some());
+    }
     // As Redis lists a small one.
     found.sort_by(|a, b| a.1.total_cmp(&b.1).then_with(|| a.0.cmp(&b.0)));
     Ok(page(next, found.into_iter().flat_map(|(member, score)| [member, score::text(score).into()])))
+}
+
+/// Copies a set that has stale names, and says whether it was one. The collector would not come to a copy of those.
+pub fn copy_members(keyspace: &mut Keyspace, from: &[u8], to: &[u8], expires: Option<i64>) -> Outcome<bool> {
+    let set = SortedSet::open(keyspace, from)?;
+    if set.has_stale_names {
+        let members = set.slice(keyspace, 0..set.len)?;
+        SortedSet::store(keyspace, to, &members)?;
+        let copy = keyspace.get(to)?.ok_or("ERR the sorted set is damaged")?;
+        keyspace.put(to, Entry { expires, ..copy })?;
+    }
+    Ok(set.has_stale_names)
 }
 
 /// Keys of its map near which a command on one sorted set will work, as far as its request tells.

@@ -165,5 +165,5 @@ pub fn remove(keyspace: &mut Keyspace, args: &[Arg], by: By) -> Outcome {
     if ranks.len() == set.len {
         return keyspace.delete(&args[1]).map(|_| Reply::count(set.len));
     }
-    Ok(Reply::count(set.drain(keyspace, ranks)?.len()))
+    set.remove_ranks(keyspace, ranks.clone()).map(|()| Reply::count(ranks.len()))
 }

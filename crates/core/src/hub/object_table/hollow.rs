@@ -1,0 +1,98 @@
+//! Hollow objects: those that are here without their values.
+//!
+//! Nobody knows how large an object is before it comes, and even a dropped turn must gather its objects (trap 9). So a few
+//! small requests can call for gigabytes. But only the right to use an object has to travel, since its home gets every
+//! write. An object is made *hollow* if its link is full, or the table is. It keeps its size, and moves through wait queues
+//! like any other. A turn that has all its objects, and is not too large, has them *refilled* from their homes.
+//!
+//! Invariant: nobody writes an object while it is hollow here. So its value is what its home has, once that has applied the
+//! epoch that is open there as the question comes. An answer counts only if the object has stayed here since the question.
+
+use super::{ObjectTable, QueueEntry};
+use crate::context::Context;
+use crate::types::messages::{ObjectTransfer, Ticket, ToHub};
+use crate::types::planted::Bug;
+use crate::types::view::View;
+use crate::types::{Format, ObjectId, Rare, Value};
+
+impl ObjectTransfer {
+    pub(in crate::hub) fn is_hollow(&self) -> bool {
+        self.left_out > 0
+    }
+
+    /// Drops its value, if that is worth it. Hubs write their own objects past the table, so those stay whole.
+    pub(in crate::hub) fn make_hollow(&mut self, cx: &mut Context, view: &View, object: ObjectId) {
+        let may = view.format >= Format::FIXES && !object.is_internal() && !cx.planted(Bug::KeepEveryValue);
+        if may && self.value.len() > cx.settings.limits.tiny_bytes() {
+            cx.reached(Rare::ObjectMadeHollow);
+            self.left_out = std::mem::take(&mut self.value).len() as u32;
+        }
+    }
+}
+
+impl ObjectTable {
+    pub fn is_full(&self, cx: &Context) -> bool {
+        self.value_bytes > cx.settings.limits.table_bytes
+    }
+
+    pub fn is_hollow(&self, object: ObjectId) -> bool {
+        self.transfer(object).is_some_and(ObjectTransfer::is_hollow)
+    }
+
+    /// Of an object that a turn is cleared on, hollow or not.
+    pub fn size(&self, object: ObjectId) -> usize {
+        let transfer = self.transfer(object).expect("a cleared object is here");
+        transfer.value.len() + transfer.left_out as usize
+    }
+
+    /// Makes an object hollow, unless a waiter or a turn needs its value.
+    pub fn shed(&mut self, cx: &mut Context, object: ObjectId, needs_values: impl Fn(u64) -> bool) {
+        if !self.is_watched(object)
+            && !self.cleared_turns(object).any(needs_values)
+            && let Some(transfer) = self.slots.get_mut(object).and_then(|slot| slot.transfer.as_mut())
+        {
+            self.value_bytes -= transfer.value.len();
+            transfer.make_hollow(cx, &self.flow_control.view, object);
+            self.value_bytes += transfer.value.len();
+        }
+    }
+
+    /// Asks a hollow object's home for its value, once.
+    pub fn ask_for_refill(&mut self, cx: &mut Context, object: ObjectId) {
+        self.refills.entry(object).or_insert_with(|| {
+            self.last_refill += 1;
+            let to = Ticket { cell: self.cell, number: self.last_refill };
+            cx.send(self.flow_control.view.home_of(object), ToHub::Refill { object, to });
+            to.number
+        });
+    }
+
+    /// Returns whether the answer counts.
+    pub fn refill(&mut self, cx: &mut Context, object: ObjectId, number: u64, value: Value) -> bool {
+        if self.refills.get(&object) != Some(&number) {
+            return false;
+        }
+        self.refills.remove(&object);
+        let transfer = self.slots.get_mut(object).and_then(|slot| slot.transfer.as_mut());
+        let Some(transfer) = transfer.filter(|transfer| transfer.is_hollow()) else { return false };
+        if value.len() != transfer.left_out as usize {
+            cx.protocol_violation("a home refilled an object with a value of another size");
+            return false;
+        }
+        self.value_bytes += value.len();
+        (transfer.value, transfer.left_out) = (value, 0);
+        true
+    }
+
+    /// The object has come anew, and may have been written on its way.
+    pub(super) fn forget_refill(&mut self, object: ObjectId) {
+        if !self.refills.is_empty() {
+            self.refills.remove(&object);
+        }
+    }
+
+    pub fn cleared_turns(&self, object: ObjectId) -> impl Iterator<Item = u64> {
+        let wait_queue = self.wait_queues.get(object).into_iter();
+        wait_queue.flat_map(|queue| queue.entries.iter().take(queue.cleared)).filter_map(QueueEntry::turn)
+    }
+}

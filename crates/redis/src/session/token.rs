@@ -1,0 +1,86 @@
+//! `ONCE`: a token makes a job idempotent. Its reply is kept as a receipt, in the same transaction as its writes.
+//!
+//! A receipt that is too large for one object is split over two. They have one stamp, so the sweeper frees either only
+//! when the token has had its time.
+
+use super::batch::Answer;
+use crate::error::Outcome;
+use crate::keyspace::{Entry, Keyspace, Kind, check_size};
+use crate::resp::Reply;
+use harbor::Format;
+use harbor::internal::{REDIS_RECEIPTS, Retention, Stamp};
+
+const MOST_NAME_BYTES: usize = 256;
+/// Begins a receipt that is split, as no reply does. So many bytes of the reply follow, and the second object has the rest.
+const SPLIT: u8 = u8::MAX;
+const FIRST_BYTES: usize = 512 << 10;
+
+pub struct Token {
+    pub key: Vec<u8>,
+    retention: Retention,
+}
+
+impl Token {
+    pub fn new(name: &[u8], retention: Retention) -> Outcome<Token> {
+        let key = (name.len() <= MOST_NAME_BYTES).then(|| [REDIS_RECEIPTS, name].concat());
+        Ok(Token { key: key.ok_or("ERR a token may have at most 256 bytes")?, retention })
+    }
+
+    /// The receipt is consulted before any watched key: the first delivery may itself have changed them.
+    /// A job that is refused changes nothing, and does not use its token up.
+    pub fn once(
+        &self,
+        keyspace: &mut Keyspace,
+        job: impl FnOnce(&mut Keyspace) -> Outcome<Answer>,
+    ) -> Outcome<Answer> {
+        if let Some(receipt) = self.load(keyspace)? {
+            let reply = postcard::from_bytes(&receipt);
+            return Ok(Answer::Reply(
+                reply.map_err(|_| "ERR this token was used, but its receipt is unreadable")?,
+            ));
+        }
+        let answer = job(keyspace)?;
+        if let Answer::Reply(reply) = &answer {
+            self.store(keyspace, reply)?;
+        }
+        Ok(answer)
+    }
+
+    fn load(&self, keyspace: &mut Keyspace) -> Outcome<Option<Vec<u8>>> {
+        let now = keyspace.stamp(self.retention);
+        // One that expires is from an older format, and has no stamp.
+        let is_over = |receipt: &Entry| {
+            let written = Stamp::at_end_of(&receipt.data).filter(|_| receipt.expires.is_none());
+            written.is_some_and(|written| self.retention.is_over(written, now))
+        };
+        let Some(receipt) = keyspace.get(&self.key)?.filter(|receipt| !is_over(receipt)) else {
+            return Ok(None);
+        };
+        let Some(first) = receipt.data.strip_prefix(&[SPLIT]).and_then(|rest| rest.get(..FIRST_BYTES)) else {
+            return Ok(Some(receipt.data.to_vec()));
+        };
+        keyspace.excuse_key();
+        Ok(keyspace.get(&self.second_key())?.map(|second| [first, &second.data].concat()))
+    }
+
+    fn store(&self, keyspace: &mut Keyspace, reply: &Reply) -> Outcome<()> {
+        let mut receipt = postcard::to_stdvec(reply).expect("any reply can be serialized");
+        // An older release can read a receipt that has no expiry, but would never forget it.
+        if keyspace.format.is_some_and(|format| format < Format::FIXES) {
+            let expires = keyspace.now.saturating_add(self.retention.millis());
+            return keyspace.put(&self.key, Entry::new(Kind::String, receipt, Some(expires)));
+        }
+        let stamp = keyspace.stamp(self.retention);
+        if check_size(self.key.len() + receipt.len()).is_err() {
+            keyspace.excuse_key();
+            keyspace.put_stamped(&self.second_key(), receipt.split_off(FIRST_BYTES), stamp)?;
+            receipt.insert(0, SPLIT);
+        }
+        keyspace.put_stamped(&self.key, receipt, stamp)
+    }
+
+    /// It is longer than the first key of any token.
+    fn second_key(&self) -> Vec<u8> {
+        [&self.key[..], &[0; MOST_NAME_BYTES + 1]].concat()
+    }
+}
