@@ -72,7 +72,7 @@ A third of all seeds shrink the window, to as little as 2 KiB, and with it frame
 with or without a fault. `NeverSplit` and `OverfillEpoch` put the two faults back: seeds 2 and 251 caught them. The second went uncaught for a minute of seeds, until some runs were given a stream that writes mostly cached objects.
 
 It also weighs each node, at every eighth poll. A hub may hold `table_bytes` of values that no turn or waiter uses, and one record more. A member's transactions may hold twelve windows: eight between turns,
-one of grants, one of snapshots, and those two again from a session that has ended. Two seeds in 17 have a table of 1 KiB or none. `KeepEveryValue` and `KeepEveryRun` put bugs 49 and 45 back.
+one of grants, one of snapshots, and those two again from a session that has ended. Two seeds in 17 have a table of 1 KiB or none. `KeepEveryValue` and `KeepEveryRun` put bugs 49 and 45 back: random runs catch the first, but only a story has enough large runs for the second.
 The weighing leaves out the log, what waiters have read, and up to 64 KiB of each turn, which a handoff may have added.
 
 A quarter of the seeds with small workloads set a memory limit: more than the workload can hold, and less than one further object, which comes and goes among the faults. So the check knows whether the limit is

@@ -3,6 +3,7 @@
 use harbor_core::MessageKind;
 use harbor_core::NodeId;
 use harbor_core::Rare;
+use harbor_core::planted::Bug;
 use harbor_sim::{DiskTrouble, Setup, Story, Txn, ms, txn};
 
 const WINDOW: usize = 64 << 10;
@@ -162,7 +163,31 @@ fn readers_behind_a_writer_of_large_values_keep_to_their_members_window() {
 /// Bug 45. Each reads a window, and then gives its turn back for an object that a slow body holds in another cell.
 #[test]
 fn only_a_few_runs_keep_large_values_while_they_wait_for_another_object() {
-    let mut story = Story::with(narrow());
+    discover_after_large_values(narrow());
+}
+
+#[test]
+#[should_panic(expected = "a member holds too much")]
+fn the_world_notices_if_every_run_keeps_its_values() {
+    discover_after_large_values(narrow().with(|settings| settings.planted = Some(Bug::KeepEveryRun)));
+}
+
+/// A run that has given its objects up, for want of a thread, has no use for their values.
+#[test]
+fn runs_that_find_no_thread_do_not_keep_large_values() {
+    let mut story = Story::with(Setup { threads: 1, ..narrow() });
+    let (hub, member) = story.hub_and_member();
+    story.commit(hub, add_to_all("chart", 4).padded_to(WINDOW / 4));
+    let slow = story.submit(member, txn().add("tide", 1).work(ms(4000)));
+    story.run_for(ms(50));
+    let body = add_to_all("chart", 4).padded_to(WINDOW / 4);
+    let others = Vec::from_iter((0..40).map(|_| story.submit(member, body.clone())));
+    others.into_iter().chain([slow]).for_each(|ticket| _ = story.expect_commit(ticket));
+    assert!(story.reached(Rare::BodyWithNoThreadGivesUpObjects) > 30);
+}
+
+fn discover_after_large_values(setup: Setup) {
+    let mut story = Story::with(setup);
     let (hub, member) = story.hub_and_member();
     story.commit(hub, add_to_all("chart", 4).padded_to(WINDOW / 4));
     let elsewhere = story.nodes().into_iter().find(|&node| story.hub_of(node) != hub).unwrap();

@@ -41,8 +41,8 @@ macro_rules! caught {
 
         /// Does not compile if a bug is planted and not listed here. Ordinary runs seldom or never meet those
         /// named here, so skewed ones, `log/shared_flushes.rs`,
-        /// `cancelled_handoffs.rs`, `procedures.rs` and `waiting.rs` hunt those.
-        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall
+        /// `cancelled_handoffs.rs`, `large_values.rs`, `procedures.rs` and `waiting.rs` hunt those.
+        const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall | Bug::KeepEveryRun
             | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::TellFencedOnce | Bug::AnswerWaiterEarly => {} };
     };
 }
@@ -64,7 +64,6 @@ caught! {
     never_giving_up: NeverGiveUp => &["does not give up"],
     overfilling_an_epoch: OverfillEpoch => &["an epoch is over the limit"],
     keeping_every_value_at_a_hub: KeepEveryValue => &["a hub holds too much"],
-    keeping_the_values_of_every_run: KeepEveryRun => &["a member holds too much"],
     never_splitting_a_packet: NeverSplit => &["a frame is over the limit"],
     writing_despite_copies: WriteDespiteCopies => MISSING_WRITE,
     answering_a_snapshot_at_the_watermark: AnswerAtWatermark => WRONG_SNAPSHOT,

@@ -10,7 +10,7 @@ use super::LocalMember;
 use super::txn::{Hold, Run, RunState, Txn};
 use crate::context::Context;
 use crate::types::Rare;
-use crate::types::client::{Failure, MAX_BUSY_BODIES, RunId, TxnId};
+use crate::types::client::{Failure, MAX_BUSY_BODIES, Objects, RunId, TxnId};
 use std::time::Duration;
 
 /// A body that takes this many times as long as its own work is kept from running by a fault. All the bodies that a
@@ -109,7 +109,13 @@ impl LocalMember {
         cx.reached(Rare::BodyWithNoThreadGivesUpObjects);
         self.let_go(cx, id);
         self.release_token(cx, id);
-        self.txn(id).run.as_mut().expect("it waits for a thread").state = RunState::Overdue;
+        let txn = self.txn(id);
+        // It will never begin, so one with no values keeps its place in the driver's queue as well.
+        if txn.run.as_ref().is_some_and(|run| run.given_bytes() > cx.settings.limits.light_bytes()) {
+            txn.abandon_run(cx);
+            txn.run_body_on(cx, Objects::new());
+        }
+        txn.run.as_mut().expect("it waits for a thread").state = RunState::Overdue;
     }
 
     /// Its own thread is busy with a long body, and a run cannot move to another.
