@@ -1,9 +1,8 @@
 //! Commands for lists. A list is the library's queue, so an item has a kind: Redis writes strings, and shows any as bytes.
 
 use super::args::{MultiPop, Options, at_least, integer, is, position, span, symmetric};
-use crate::error::{Error, NO_SUCH_KEY, Outcome, REPLY_TOO_LARGE, SYNTAX, quoted};
+use crate::error::{Error, NO_SUCH_KEY, Outcome, SYNTAX, quoted};
 use crate::keyspace::{Keyspace, Kind, check_item_size};
-use crate::limits;
 use crate::resp::{Arg, Reply};
 use harbor::collections::Item;
 use harbor::collections::raw::{self, RawQueue};
@@ -168,11 +167,8 @@ pub fn lset(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 pub fn lrange(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let (first, last) = (integer(&args[2])?, integer(&args[3])?);
     let list = keyspace.list(&args[1])?;
-    let span = Some(span(list.len(keyspace)?, first, last));
-    let span =
-        span.filter(|span| span.len() <= limits::REPLY_BYTES / Reply::FRAMING).ok_or(REPLY_TOO_LARGE)?;
-    // Millions of small items take far more memory than their objects do.
-    keyspace.hold(span.len() * Reply::OVERHEAD)?;
+    let span = span(list.len(keyspace)?, first, last);
+    keyspace.hold_reply(span.len())?;
     Ok(Reply::bulks(list.range(keyspace, span)?.iter().map(text)))
 }
 

@@ -56,6 +56,9 @@ impl Sample {
             return Ok(drawn.first().map(show).map_or(Reply::Nil, |[member, _]| member));
         };
         let repeats_among = if count < 0 && !drawn.is_empty() { Some(len(keyspace)?) } else { None };
+        if repeats_among.is_some() {
+            keyspace.hold_reply(self.size() * (1 + usize::from(self.with_values)))?;
+        }
         let (mut dice, mut shown) = (fastrand::Rng::with_seed(keyspace.draw()), 0);
         // One that has been shown comes again as often as it would in a draw from the whole collection.
         let picked = (0..self.size()).map_while(|_| {
