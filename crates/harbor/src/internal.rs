@@ -34,7 +34,7 @@ pub mod simulation {
 
     /// One step of the garbage collector. Returns whether it found anything.
     pub fn collect_garbage(tx: &mut crate::Tx) -> crate::Result<bool> {
-        crate::tree::garbage::collect_some(tx, crate::tree::garbage::FEW_AT_ONCE)
+        crate::tree::collect_some(tx, crate::tree::garbage::FEW_AT_ONCE)
     }
 
     /// Whether an object's value holds a part of a collection.

@@ -112,6 +112,25 @@ fn a_root_that_takes_thousands_of_requests_at_a_time_keeps_its_role() {
     assert_eq!(story.view().id, view.id);
 }
 
+/// The same for one whose own bodies are handed large values, though none of those crosses a link.
+#[test]
+fn a_hub_that_runs_large_transactions_keeps_its_role() {
+    let mut story = Story::with(six_racks());
+    let (view, hub) = (story.view().id, story.view().cells[3].hub);
+    let names = Vec::from_iter((0..5).map(|number| format!("chart {number}")));
+    story.commit(hub, names.iter().fold(txn(), |body, name| body.set(name, 1)).padded_to(1_000_000));
+    story.run_for(ms(1000));
+    load(&mut story, ms(3000), hub, |story, step| match step % 12 {
+        0 => story.pause(hub),
+        11 => {
+            story.resume(hub);
+            story.submit(hub, names.iter().fold(txn(), |body, name| body.read(name)));
+        }
+        _ => {}
+    });
+    assert_eq!(story.view().id, view);
+}
+
 #[test]
 fn a_role_that_makes_each_holder_slow_changes_hands_ever_more_seldom() {
     let mut story = Story::with(six_racks());

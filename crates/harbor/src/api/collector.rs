@@ -8,8 +8,8 @@ use super::transaction::Transaction;
 use crate::body::Tx;
 use crate::error::Error;
 use crate::runtime::Input;
-use crate::tree::Parts;
 use crate::tree::garbage::{self, FEW_AT_ONCE, MOST_AT_ONCE};
+use crate::tree::{Parts, collect_some};
 use harbor_core::client::{Failure, Mode};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -35,7 +35,7 @@ fn step(weak: Weak<LocalNode>, at_once: usize) {
     transaction.declare(garbage::LIST.key(), if at_once == 0 { Mode::Read } else { Mode::Write });
     let finds_work = move |tx: &mut Tx| match at_once {
         0 => Ok(tx.part(garbage::LIST, Mode::Read)?.is_some()),
-        _ => garbage::collect_some(tx, at_once),
+        _ => collect_some(tx, at_once),
     };
     transaction.submit(finds_work, move |found, _| match found {
         Ok(true) if at_once == 0 => step(weak, FEW_AT_ONCE),

@@ -7,9 +7,8 @@
 //! collection 0, and lists those.
 
 use super::node::Node;
-use super::parts::{PartId, Parts, TALLIES, TOP};
+use super::parts::{PartId, Parts, TOP};
 use super::root::{id_of, large_root};
-use super::sorted;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::Key;
@@ -34,41 +33,6 @@ pub(super) fn add(parts: &mut dyn Parts, id: u64, numbers: &[u64]) -> Result<()>
     let mut doomed = load(parts)?;
     doomed.extend(numbers.iter().map(|&number| PartId::new(id, number)));
     store(parts, doomed)
-}
-
-/// Deletes about so many parts. Returns whether there were any.
-pub(crate) fn collect_some(parts: &mut dyn Parts, at_once: usize) -> Result<bool> {
-    let mut doomed = load(parts)?;
-    let mut now = Vec::new();
-    while let Some(id) = doomed.pop_if(|_| now.len() < at_once) {
-        // A top takes the fixed parts with it, so that no step adds more to the list than it frees.
-        let last = if id.number() == TOP { TALLIES } else { id.number() };
-        now.extend((id.number()..=last).map(|number| PartId::new(id.collection(), number)));
-        // More pages would only have to be written back.
-        if id.collection() == 0 {
-            break;
-        }
-    }
-    parts.prefetch_parts(&Vec::from_iter(now.iter().map(|&id| (id, Mode::Write))))?;
-    let mut nodes = Vec::new();
-    for &id in &now {
-        // What cannot be read has no children that could be found.
-        nodes.push((id, parts.part(id, Mode::Write)?.and_then(|bytes| Node::parse(bytes).ok())));
-    }
-    let unfinished = sorted::remove_stale_names(parts, &mut nodes, at_once.div_ceil(4))?;
-    doomed.extend(unfinished);
-    for (id, node) in nodes {
-        parts.set_part(id, None)?;
-        let sibling = |number| PartId::new(id.collection(), number);
-        match node {
-            Some(list) if id.collection() == 0 => doomed.extend(decode(&list)),
-            Some(node) if !node.is_leaf() => {
-                doomed.extend(node.children().map(|(_, child)| sibling(child.number)))
-            }
-            _ => {}
-        }
-    }
-    store(parts, doomed).map(|()| !now.is_empty())
 }
 
 /// A hidden entry or a root, as it is restored from a backup: with `salt` added to each collection's id. For the cluster
@@ -125,11 +89,11 @@ impl Census {
     }
 }
 
-fn load(parts: &mut dyn Parts) -> Result<Vec<PartId>> {
+pub(super) fn load(parts: &mut dyn Parts) -> Result<Vec<PartId>> {
     parts.part(LIST, Mode::Write)?.map_or(Ok(Vec::new()), |bytes| Ok(decode(&Node::parse(bytes)?).collect()))
 }
 
-fn store(parts: &mut dyn Parts, mut doomed: Vec<PartId>) -> Result<()> {
+pub(super) fn store(parts: &mut dyn Parts, mut doomed: Vec<PartId>) -> Result<()> {
     if doomed.len() > 2 * PAGE {
         let kept = doomed.split_off(doomed.len() - PAGE);
         let pages = Vec::from_iter(doomed.chunks(PAGE).map(|_| PartId::new(0, parts.draw().max(TOP + 1))));
@@ -153,7 +117,7 @@ fn encode(ids: &[PartId]) -> Bytes {
     Node::empty(0).splice(0..0, runs.iter().map(|(id, numbers)| (&id[..], &numbers[..]))).bytes
 }
 
-fn decode(list: &Node) -> impl Iterator<Item = PartId> {
+pub(super) fn decode(list: &Node) -> impl Iterator<Item = PartId> {
     list.iter().flat_map(|(id, numbers)| {
         let id = id.try_into().map(u64::from_be_bytes).ok();
         numbers

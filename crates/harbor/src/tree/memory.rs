@@ -1,5 +1,6 @@
 //! Parts in a plain table, for tests and fuzzers.
 
+use super::collect::collect_some;
 use super::garbage;
 use super::parts::{PartId, Parts};
 use crate::encoding::bytes::Bytes;
@@ -30,7 +31,7 @@ impl MemoryParts {
 
     /// Deletes all that is on the garbage list.
     pub fn collect_garbage(&mut self) -> Result<()> {
-        while garbage::collect_some(self, garbage::MOST_AT_ONCE)? {}
+        while collect_some(self, garbage::MOST_AT_ONCE)? {}
         Ok(())
     }
 }

@@ -14,6 +14,7 @@
 //! has written nothing. `journal/collections.md` has the reasons.
 
 mod btree;
+mod collect;
 pub(crate) mod garbage;
 mod hints;
 mod map;
@@ -29,6 +30,7 @@ pub mod sorted;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use collect::collect_some;
 pub use hints::{Hints, Touch};
 pub use map::RawMap;
 pub use parts::{PartId, Parts};

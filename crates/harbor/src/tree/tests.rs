@@ -335,7 +335,7 @@ fn the_collector_removes_the_names_of_dropped_members_and_no_others() {
                 ranked.drain(ranks).for_each(|(_, name)| _ = model.remove(&name));
                 assert_eq!(set.members(parts).unwrap(), model.len());
             });
-            garbage::collect_some(&mut world.parts, rng.usize(1..600)).unwrap();
+            collect_some(&mut world.parts, rng.usize(1..600)).unwrap();
         }
         world.parts.collect_garbage().unwrap();
         world.with_map(Kind::SortedSet, 0, |set, parts| {

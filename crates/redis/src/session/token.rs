@@ -3,7 +3,6 @@
 //! A receipt that is too large for one object is split over two. They have one stamp, so the sweeper frees either only
 //! when the token has had its time.
 
-use super::batch::Answer;
 use crate::error::Outcome;
 use crate::keyspace::{Entry, Keyspace, Kind, check_size};
 use crate::resp::Reply;
@@ -26,24 +25,10 @@ impl Token {
         Ok(Token { key: key.ok_or("ERR a token may have at most 256 bytes")?, retention })
     }
 
-    /// The receipt is consulted before any watched key: the first delivery may itself have changed them.
-    /// A job that is refused changes nothing, and does not use its token up.
-    pub fn once(
-        &self,
-        keyspace: &mut Keyspace,
-        job: impl FnOnce(&mut Keyspace) -> Outcome<Answer>,
-    ) -> Outcome<Answer> {
-        if let Some(receipt) = self.load(keyspace)? {
-            let reply = postcard::from_bytes(&receipt);
-            return Ok(Answer::Reply(
-                reply.map_err(|_| "ERR this token was used, but its receipt is unreadable")?,
-            ));
-        }
-        let answer = job(keyspace)?;
-        if let Answer::Reply(reply) = &answer {
-            self.store(keyspace, reply)?;
-        }
-        Ok(answer)
+    /// The reply that it has been used for, if any.
+    pub fn reply(&self, keyspace: &mut Keyspace) -> Outcome<Option<Reply>> {
+        let reply = self.load(keyspace)?.map(|receipt| postcard::from_bytes(&receipt)).transpose();
+        Ok(reply.map_err(|_| "ERR this token was used, but its receipt is unreadable")?)
     }
 
     fn load(&self, keyspace: &mut Keyspace) -> Outcome<Option<Vec<u8>>> {
@@ -63,7 +48,7 @@ impl Token {
         Ok(keyspace.get(&self.second_key())?.map(|second| [first, &second.data].concat()))
     }
 
-    fn store(&self, keyspace: &mut Keyspace, reply: &Reply) -> Outcome<()> {
+    pub fn store(&self, keyspace: &mut Keyspace, reply: &Reply) -> Outcome<()> {
         let mut receipt = postcard::to_stdvec(reply).expect("any reply can be serialized");
         // An older release can read a receipt that has no expiry, but would never forget it.
         if keyspace.format.is_some_and(|format| format < Format::FIXES) {
