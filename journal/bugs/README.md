@@ -60,7 +60,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [46](46-handoffs-pass-the-window.md) | Handoffs pass by the window: 8 MB of data takes 2.8 GB | fixed |
 | [47](47-scoped-thread-local-dangles.md) | Safe Rust reaches freed memory through a scoped thread-local | open |
 | [48](48-replies-are-not-charged.md) | Replies that need no transaction, and half-read ones, are not charged | fixed |
-| [49](49-refused-read-is-gathered.md) | A read that is too large is gathered at the hub before it is refused | open |
+| [49](49-refused-read-is-gathered.md) | A read that is too large is gathered at the hub before it is refused | fixed |
 | [50](50-forked-child.md) | A forked Python child hangs, or keeps the data directory locked | fixed |
 | [51](51-stranger-hellos.md) | A stranger's TLS hellos make commits 60 to 200 times slower | fixed |
 | [52](52-overload-resets-connections.md) | Overload resets connections | fixed |
@@ -115,8 +115,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [93](93-full-cluster-refuses-deletions.md) | A full cluster refuses deletions, and scripts that only read | fixed |
 | [94](94-slow-home-bloats-other-logs.md) | A home with a slower disk makes the others' logs grow | fixed |
 | [95](95-each-start-costs-a-segment.md) | Each start costs 2 MiB that trimming does not count | fixed |
-| [96](96-sorted-set-cannot-be-trimmed.md) | A sorted set's window can grow past what can be trimmed | open |
-| [97](97-limits-lower-than-published.md) | Four limits are lower than published | open |
+| [96](96-sorted-set-cannot-be-trimmed.md) | A sorted set's window can grow past what can be trimmed | fixed |
+| [97](97-limits-lower-than-published.md) | Four limits are lower than published | fixed |
 
 ## The tests themselves
 | | What went wrong | |
