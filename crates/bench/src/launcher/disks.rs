@@ -21,6 +21,7 @@ impl LocalCluster {
     /// Copies the nodes' disks for [`LocalCluster::rewind`]. They keep running, so a copy may be torn as well as
     /// old, which a node must survive too.
     pub fn save_disks(&self, nodes: &[NodeId]) -> Result<()> {
+        let _lock = self.lock()?;
         for node in self.among_local(nodes) {
             replace(&self.saved_disk(node), self.data_dir(node)?)
                 .with_context(|| format!("cannot copy the disk of node {node}"))?;
@@ -35,6 +36,7 @@ impl LocalCluster {
             ensure!(self.saved_disk(node).exists(), "no old copy of the disk of node {node} was saved");
         }
         self.kill(&nodes)?;
+        let _lock = self.lock()?;
         for node in nodes {
             replace(self.data_dir(node)?, &self.saved_disk(node))
                 .with_context(|| format!("cannot put back the disk of node {node}"))?;

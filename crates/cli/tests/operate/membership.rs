@@ -89,22 +89,20 @@ fn a_cold_start_goes_on_without_a_minority_that_is_written_off() {
 
 #[test]
 fn adds_that_overlap_do_not_fail_each_other() {
-    harbor_known_bugs::expect_failure(132, "cannot copy the disk", || {
-        let cluster = Cluster::up("--nodes 3");
-        let add = |flags| cluster.command(&format!("cluster add{flags}")).output().unwrap();
-        for round in 1..=4 {
-            let outputs = std::thread::scope(|scope| {
-                let first = scope.spawn(|| add(" --nodes 2"));
-                while cluster.config().nodes.len() < 3 + 2 * round && !first.is_finished() {
-                    std::thread::sleep(std::time::Duration::from_millis(1));
-                }
-                let others = Vec::from_iter((0..5).map(|_| scope.spawn(|| add(""))));
-                Vec::from_iter(others.into_iter().chain([first]).map(|command| command.join().unwrap()))
-            });
-            for output in outputs {
-                let said = String::from_utf8_lossy(&output.stderr);
-                assert!(output.status.success() || said.contains("no node is waiting to join"), "{said}");
+    let cluster = Cluster::up("--nodes 3");
+    let add = |flags| cluster.command(&format!("cluster add{flags}")).output().unwrap();
+    for round in 1..=4 {
+        let outputs = std::thread::scope(|scope| {
+            let first = scope.spawn(|| add(" --nodes 2"));
+            while cluster.config().nodes.len() < 3 + 2 * round && !first.is_finished() {
+                std::thread::sleep(std::time::Duration::from_millis(1));
             }
+            let others = Vec::from_iter((0..5).map(|_| scope.spawn(|| add(""))));
+            Vec::from_iter(others.into_iter().chain([first]).map(|command| command.join().unwrap()))
+        });
+        for output in outputs {
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() || said.contains("no node is waiting to join"), "{said}");
         }
-    });
+    }
 }
