@@ -364,3 +364,25 @@ Findings 1, 28 and 29. By one of us who wrote none of Harbor, on the 32-core EPY
 The pops that were 8 s late had their node cut off, and got their error then. While the checks were being written, one run of the default plan on 3 nodes (seed 41) also failed on finding 28.
 Bug 2's first script takes any counter that differs from the number of `INCR`s sent for one applied twice. It named 24, and the three that it printed were one *short*, after an `UNKNOWN`. A copy that allows just that found nothing in three runs.
 The Python client is a throwaway, and had no planted bug. It is all that tried the library's waiting and collections here. No Python member was cut off, but by freezing the majority.
+
+## After the fixes to starvation
+Findings 1 to 5 again, and the one failure of [the checks of the promises](promise-checks.md). A release build of `9c169ae`, before [extensions](extensions.md), on a machine of 32 cores that was busy with other work. Each was run once. No history had a wrong answer.
+
+| Finding | Run | Seed | Load | Longest wait |
+|--:|---|---|---|---|
+| 1 | Five crawls: 15 nodes, 600 clients, 8 chasers | 730651; 205590 | 34 to 52; 96 to 82 | 6.8 s; 9.2 s |
+| 2 | 3 nodes, 1,000 clients and 500 of the library's; `minority,flurry,partition,blackout`\* | 871374 | 52 to 43 | 10.8 s |
+| 3 | `harbor bench experiments/discovery/hot.toml`, 120 nodes | | 50 to 96 | **Failed:** two thirds of the hot stream missed a deadline of 10 s |
+| 4 | 7 nodes 150 ms apart, 32 clients and 2 chasers. Six times, two are isolated for some 7 s, and then three others are killed\* | 9968 | 46 to 50 | **14.7 s** |
+| 5 | 5 nodes 150 ms apart, 256 clients, no fault, 90 s | | 34 to 46 | **21.4 s;** two clients gave up |
+| | 9 nodes, with large values and rare episodes | 281703 | 43 to 34 | 4.8 s |
+
+\* The first run's episodes, or its script, were not kept. These are as near as its description allows, so the seed does not give the same faults.
+
+The crawl used to fail in about one run of four, so two passes do not show it to be mended.
+
+**Finding 4.** Five requests of 6,201 took over 12 s, and four of those declared nothing. They add a cut that is too short to give up, a view change, and their usual trips. Plain `INCR`s on spared nodes waited 3.7 s at most.
+
+**Finding 5** is a queue, and no starvation. The simulator shows the same 19 to 22 s, if a fifth of the bodies discover four keys among the audit's. Those that have lost twice go one after another, by age, about ten a second, and most of the clients end up among them.
+Each of the six slowest had waited for some 200 such bodies that were older than it, or at most 4 s younger. Declared transactions waited 10 s at most there, but on real processes as long as the rest; we have not traced that difference.
+We suspected the hundred trips of [bug 58](bugs/58-parked-request-starves.md), which are 23 s at that distance. With ten trips, a real run still had 21.7 s.

@@ -5,6 +5,7 @@ meanwhile, it starts over inside the new turn. After such a loss it is a *holder
 writers, [first at its hub and then higher up](local-conflicts.md). At its sixth retry it takes the one **priority token**, under which it cannot lose. A Redis script first gets a *dry run*, so that
 most fetch all their keys in one trip. For bodies that walk the same list, a member *reads ahead*. A `get` fetches for writing if that call is usually followed by a write.
 
+A second run may now [keep its turn](extensions.md) while it fetches what nobody else wants.
 The figures below are from when only the root held reservations, and [the sweep](sweep.md) was the scheduler. The plot calls reservations *guards*.
 
 ## The problem
@@ -60,7 +61,7 @@ On 48 real processes (a 32-core Xeon virtual machine, 8 s at full rate) there we
 
 | Option | Verdict |
 |---|---|
-| Keep the turn while fetching one more object, and give it up after a time-out | Not built. From one hot key to another it would nearly always deadlock, since the second queue holds those who wait for the first |
+| Keep the turn while fetching one more object, and give it up after a time-out | From one hot key to another it would nearly always deadlock, since the second queue holds those who wait for the first. [Built later](extensions.md), for objects that nobody else wants |
 | Put a body at the head of a queue | Not built. The directory knows where a queue ends, and not where its object is |
 | Let the tour stand still at a reservation | Not built. Every hot object would wait for every holder |
 | Several tokens | That is what holders are, once they have ranks |

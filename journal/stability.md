@@ -1,7 +1,7 @@
 # Stability and isolation
 
 **Decision.** Stability is a property that the simulator checks on drawn workloads: [`harbor sim --stability`](../docs/workloads.md#stability). It and the stories of
-`crates/sim/tests/isolation.rs` found the six holes below. **The property does not hold yet:** 23 of 300 fresh draws break it, and 7 of those collapse. [Their causes](#why-draws-fail) are known, and not mended. None had a wrong answer.
+`crates/sim/tests/isolation.rs` found the six holes below. **The property does not hold yet:** 23 of 300 fresh draws break it, and 7 of those collapse. [Their causes](#why-draws-fail) are known, and [one is mended](#with-extensions). None had a wrong answer.
 On 53dc0c7, of seeds 30000 to 30299, 20 of the 287 that finished in our time broke it, and 4 gave transactions up.
 
 Figures are from the simulator, on ideal machines, unless they say otherwise. The code is `crates/sim/src/stability/`.
@@ -90,6 +90,18 @@ They pass since it was put back there; we ran only six of the 300 again. p99 in 
 
 Of the other thirteen, six recover too slowly, and in seven the bystanders meet a later view change.
 
+## With extensions
+[Extensions](extensions.md) end the first cause, for bodies whose other objects nobody wants. We ran the worst of the rest with no disturbance too, and some for 40 s.
+
+| Draw | With no disturbance | So it is |
+|---|---|---|
+| 20163, 20193, 20228, 20297 | | A backlog of undeclared bodies that kept itself up. With extensions their p99 afterwards is 60 to 213 ms, for 1,000 to 4,600 |
+| 20057 | It holds its load for 40 s, with a p99 that wanders from 0.1 to 1 s | **A backlog that keeps itself up.** The deeper the queues, the longer a turn holds some objects while it waits for the rest. After the surge the busiest stream commits 183 a second of 331, and in order of arrival 92. At nine tenths of the load it drains in 8 s |
+| 20004, 20112 | Seconds behind from the start | Overload. Undeclared bodies that meet head-on go one after another, and the draw's arithmetic leaves that out |
+| 20141 | The same. With a hub in each site it has 41 ms | Overload of one hub for three sites |
+| 20124 | 45 ms if the node that submits is the hub, and 140 if not | No backlog. The stall moved the hub, and nothing moves it back |
+| 20232 | | Slow: it drains in some 15 s |
+
 ## What one object can take
 Empty bodies from all nodes, in three sites 4 ms apart, on quiet [modelled machines](machines.md). p99 in ms, of one run of 2 s, which flatters whoever falls behind.
 
@@ -116,7 +128,7 @@ So on 600 nodes it is **2,000 a second within 100 ms, and 16,000 within 300.** M
 | Two queued writers make an object hot while few turns are under way | The worst of 24 seeds of `slow_minority.rs` was 8.0 s, against 8.1 |
 
 ## Still missed
-- **Undeclared bodies on half-busy objects.** We think that a body should keep its turn while it fetches an object that nobody else wants. That would need no handover, and lose no run. It is not built.
+- **Undeclared bodies that meet head-on,** and **long bodies on several of a few objects.** See [above](#with-extensions).
 - **The view that takes a node back.** Putting it off would only move the stall out of the check's sight.
 - **One hub for sites under 5 ms apart,** in clusters of up to eight nodes.
 - **A burst on many objects** fills its own member, whose other callers wait in line. So do 32 long bodies at once, and 65,536 callbacks.

@@ -33,6 +33,7 @@ A transaction's *age* counts from when it was submitted or last woken. The last 
 | A slow member's visit | Age | Quick members | A visit comes after each rest, however busy the object, once the last visit's turns have ended | 1 |
 | **For its turn** | | | | |
 | Its objects' wait queues | The directory's | Nobody | Each turn ends, or is revoked. A cached object is recalled | 1 |
+| An [extension](extensions.md) of its turn | | Anybody | It is withdrawn after two trips or so, and a run has two at most | |
 | Its member's window of bytes | As they came | Light turns | They take no room | 1 |
 | A link, a home's answer, or room in an epoch | As they came | Small records, if its own needs an epoch to itself | Each hub has such an epoch in turn | 1 |
 | The next poll, at any part that has spent its quota | As they came | Those of the other width | Each width has its own quota | |

@@ -1,16 +1,27 @@
 # 71. A storm of undeclared bodies has more aborts than commits
 
-**Status:** fixed
+**Status:** open
 
 **How it showed.** 3,000 bodies that each wrote one berth and one of 50 cranes, and declared nothing, had about 4,300 aborts.
+That case is mended. But with a third key, and spread over 48 simulated nodes, they still had 5,933.
 
-**Cause.** Each gives the berth back when it discovers its crane, and loses that run. That earns it reservations, so it loses no more. But those beyond the berth's share had stepped back first, which cost a run and earned nothing. They lost two.
+**Cause.** Each gives the berth back when it discovers its crane, and loses that run. Its second run has both, so with two keys it loses no more: 2,999 aborts is a bound, and no luck.
+With a third key it gave the berth back again, and lost again. And those beyond the berth's share had stepped back first, which cost a run and earned nothing.
 
-**Fix.** Stepping back counts as a conflict, so the next run has reservations. And a body that discovers an object which 256 open transactions of its node write has them from its first run.
+**Tried.** Stepping back counts as a conflict, so the next run has reservations. A body that discovers an object which 256 open transactions of its node write has them from its first run.
+And a second run [keeps its turn](../extensions.md) while it fetches up to two more keys that nobody else wants. Then no body of that storm loses more than one run.
 
-**Test.** `a_storm_of_undeclared_bodies_has_no_more_aborts_than_commits` in `crates/sim/tests/starvation.rs`. It has 4,701 aborts without the fix, and 3,000 with its first half alone. It now allows 2,200.
+What is left is a third key that others in the storm want too, or a longer walk. Those who are queued for that key are behind the body at the berth, so it cannot wait for them.
+Reservations from the first turn on would end that. But nothing tells such a body from one with two keys or one, and every storm of those would go one trip at a time: some 15 s for 0.3, between three sites. A steady load of them would collapse. We did not build it.
 
-**Review.** A second reader ran the first reproduction against the first half alone. It still showed in 5 runs of 6, with 2,852 to 3,443 aborts, since a holder may lose to an older one.
-With the second half it showed in none of 8, with 1,837 to 2,155. Those runs were of a test build, and the six of a release build.
+**Test.** `a_storm_on_three_shared_objects_has_no_more_aborts_than_commits` in `crates/sim/tests/extensions.rs`, expected to fail: it has about 4,500 aborts.
+Beside it, `a_body_in_a_storm_loses_one_run_at_most_if_its_third_object_is_its_own` passes. Without extensions, that storm on 24 nodes in three sites had 5,838 aborts.
+`a_storm_of_undeclared_bodies_has_no_more_aborts_than_commits` in `crates/sim/tests/starvation.rs` is the first case. It has 4,701 aborts without the first two rules, and allows 2,200.
 
-**Cost.** Each body that steps back still loses one run. So does nearly each in a storm that has under 256 on every node, which has no margin: 2,999 aborts on 24 and on 48 simulated nodes, and not tried on real ones. Declared ones lose none. More bodies ask for reservations in a storm, and those skip their hub's admission queue.
+**Review.** A second reader ran the first reproduction against the first rule alone. It still showed in 5 runs of 6, with 2,852 to 3,443 aborts, since a holder may lose to an older one.
+With the second it showed in none of 8, with 1,837 to 2,155. Those runs were of a test build, and the six of a release build.
+
+**Cost.** Nearly each body of a storm that has under 256 on every node still loses one run. Declared ones lose none. More bodies ask for reservations in a storm, and those skip their hub's admission queue.
+The storm with a third key takes 14.5 s between three sites, where it took 7.7. Extensions are two new messages in format 28.
+
+**Known issue.** In a storm on one key, bodies that declare nothing and use three or more contended keys, or over four of any kind, may lose two or more runs each. All commit, within the bound on retries. Declare the keys.

@@ -2,14 +2,23 @@
 
 **Status:** open
 
-**How it showed.** The long audit fails its limit of 12 s on findings 1 to 5 of [its journal](../audit.md): many members that turn slow at once, undeclared bodies on hot keys, and faults between distant sites. `harbor sim --stability` failed 23 draws of 300.
+**How it showed.** The long audit failed its limit of 12 s on findings 1 to 5 of [its journal](../audit.md): many members that turn slow at once, undeclared bodies on hot keys, and faults between distant sites. `harbor sim --stability` failed 23 draws of 300.
 
-**Cause.** Not one. [The draws](../stability.md) have four causes, most of them undeclared bodies on objects that are half busy. Given time, every such transaction that was traced did commit, within the bound on retries.
+**Cause.** Not one. [The journal](../stability.md#with-extensions) traces each. We found nobody who is overtaken without bound.
+- Undeclared bodies on one half-busy object lost runs in a backlog, and then passed reservations on slowly. That kept the backlog up. **This is mended.**
+- Long bodies on several of a few objects hold some while they queue for the rest. Within a tenth of what Harbor can do, that too keeps a backlog up.
+- Undeclared bodies that meet head-on go one after another, a few round trips each. Between distant sites that is about ten a second. Such loads fall behind with no disturbance.
+- So do loads on one hub for several sites. And a view change may move the hub away from the work, where it stays.
+- The view that takes a node back stalls everybody once more.
 
-**Tried.** Bugs 57 to 64 and 66 ended the starvation that was known. Four of the failing draws were run again afterwards (20057, 20112, 20124 and 20141), and all four still fail. The audit's five cases have not been run again with their own seeds.
+**Tried.** Bugs 57 to 64 and 66 ended the starvation that was known. [Extensions](../extensions.md) end the first cause.
+[The audit's cases were run again](../audit-runs.md#after-the-fixes-to-starvation). Findings 1 and 2 passed, and so did seed 281703. Findings 3, 4 and 5 still show.
+For the second cause we tried only admission in order of arrival, which does not drain either; [earlier rules](../stability.md#tried-and-dropped) helped some draws and hurt others. A scheduler that admits a long body only when all its objects are free is what we would try.
+The last two need other rules for placing roles, which we did not try.
 
-**Test.** `undeclared_bodies_drain_their_backlog` in `crates/sim/tests/stability.rs`, expected to fail. The audit's cases have no test in CI.
+**Test.** In `crates/sim/tests/stability.rs`, `a_backlog_of_undeclared_bodies_does_not_keep_itself_up` passes. Without extensions its draw has a p99 of 1,679 ms, where it allows 200.
+These are expected to fail: `long_bodies_on_several_of_a_few_objects_drain_their_backlog`, `undeclared_bodies_that_meet_head_on_keep_up`, `a_small_distant_cluster_answers_within_12_seconds`, `one_hub_for_three_sites_keeps_up`, `undeclared_bodies_drain_their_backlog` and `the_view_that_takes_a_node_back_spares_bystanders`.
 
-**Cost.** None.
+**Cost.** [Extensions](../extensions.md#what-it-costs) halve the rate of some undeclared bodies on one hot key, and are two new messages in format 28.
 
-**Known issue.** After a stall or an overload, bodies that do not declare their hot keys may drain their backlog slowly or not at all, and slow members can hold healthy ones up for over 12 s. Declare hot keys, and set deadlines.
+**Known issue.** Long bodies on several of a few hot keys may never drain a backlog if they are offered nearly all that Harbor can do, and undeclared bodies that share several hot keys can wait for over 12 s, above all between distant sites. A view change can leave a small cluster's hub further from its work. Declare hot keys, leave headroom, set deadlines, and name the nodes that should hold roles.

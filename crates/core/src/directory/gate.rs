@@ -109,6 +109,25 @@ impl Gate {
         }
     }
 
+    /// Decides on an extension, which is never held. Returns `None` if others want its objects: they may be waiting for
+    /// the turn that it extends.
+    pub fn arrive_as_extension(
+        &mut self,
+        cx: &mut Context,
+        mut request: Box<Request>,
+        covers: impl Fn(&Claim) -> bool,
+    ) -> Option<Decision> {
+        let is_allowed = cx.settings.reservations && self.scheduler.allows_reservations(&request);
+        if !is_allowed || request.claims.iter().any(|claim| self.is_wanted(claim.object)) {
+            cx.reached(Rare::ExtensionMeetsRival);
+            return None;
+        }
+        // Others wait for it, so its objects travel at once.
+        request.claims.iter_mut().for_each(|claim| claim.hot = true);
+        let climbs = self.level != Level::Root && !self.may_admit(&request, covers);
+        Some(if climbs { self.climb(cx.now, request) } else { self.admit(cx.now, request, None) })
+    }
+
     /// The next held request whose time has come. Carry out each decision before asking for another.
     pub fn release(&mut self, cx: &mut Context, covers: impl Fn(&Claim) -> bool) -> Option<Decision> {
         // Requests that waited may now park. Admitted in arrival order, they would make one long wait queue,

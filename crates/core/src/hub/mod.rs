@@ -14,6 +14,7 @@
 //! | [`eviction`] | which idle objects to send home |
 //! | [`flow_control`] | how many bytes of objects are on their way over each link |
 //! | [`procedures`] | members' calls that it runs itself, and how much of its time they may have |
+//! | [`extensions`] | (no state) a turn that waits for more objects |
 //! | [`commit`] | (no state) how a turn ends: the commit point |
 //!
 //! It also has an `AdmissionQueue`, from the admission module, and its `Epochs`, from the log.
@@ -21,6 +22,7 @@
 mod collected;
 mod commit;
 mod eviction;
+mod extensions;
 mod fetch_queue;
 mod flow_control;
 mod object_table;
@@ -186,6 +188,7 @@ impl Hub {
             ToHub::Present(number) => self.head_count.take_answer(cx, member_index, number, &self.sessions),
             ToHub::Report(report) => self.take_report(cx, member_index, *report),
             ToHub::Wait { grant, read } => self.take_wait(cx, member_index, grant, read),
+            ToHub::Extend { ask, grant, wants } => self.take_extension(cx, member_index, ask, grant, wants),
             ToHub::StopWaiting(txn) => self.waiters.forget(member_index, txn),
             ToHub::Abandoned(txn) if self.sessions.may_rest(member_index) => {
                 _ = self.given_up.insert((member_index, txn))
@@ -212,10 +215,7 @@ impl Hub {
                 self.gate.note_admitted_above(&mut admission);
                 self.admit(cx, admission);
             }
-            Down::Withdrawn(ticket) => {
-                self.admission_queue.leave(ticket.number);
-                self.turns.withdraw(cx, ticket.number, &mut self.sessions);
-            }
+            Down::Withdrawn(ticket) => self.withdraw(cx, ticket.number),
             Down::Held(ticket) => self.admission_queue.leave_window(ticket.number),
             Down::Give(object, delivery) => self.table.give(cx, object, delivery, &self.sessions),
             Down::Lend { object, to, hot } => self.table.lend(cx, object, to, hot),
@@ -275,6 +275,7 @@ impl Hub {
             self.admission_queue.wait(waiting);
         }
         self.admission_queue.expire(cx);
+        self.turns.give_up_late_extensions(cx, &mut self.sessions);
         self.run_until_idle(cx);
         if cx.now >= self.next_check {
             self.next_check = Time::NEVER;
@@ -295,7 +296,7 @@ impl Hub {
         let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         let reminders = self.sessions.remind_fenced(cx);
-        self.next_check.min(reminders).min(admissions).min(supplies).min(eviction).min(epochs)
+        self.next_check.min(reminders).min(admissions).min(supplies).min(self.turns.next_extension_due()).min(eviction).min(epochs)
     }
 
     /// A home says whether it is full once it has loaded its shard, and so before it closes the view's first epoch.
@@ -352,6 +353,17 @@ impl Hub {
 
     /// Returns the number of its turn.
     fn let_in(&mut self, cx: &mut Context, waiting: Waiting) -> u64 {
+        let request = self.open_turn(cx, waiting);
+        let number = request.ticket.number;
+        match self.gate.arrive(cx, request, |claim| self.table.covers(claim)) {
+            Some(decision) => self.carry_out(cx, decision),
+            None => self.admission_queue.leave_window(number),
+        }
+        number
+    }
+
+    /// Returns its request to the directory.
+    fn open_turn(&mut self, cx: &mut Context, waiting: Waiting) -> Box<Request> {
         let member_index = waiting.member_index;
         let (number, request) = self.admission_queue.enter(cx, waiting);
         cx.counters.objects_handled += request.wants.len() as u64;
@@ -380,11 +392,12 @@ impl Hub {
             request,
             self.sessions.slowness(cx, member_index),
         );
-        match self.gate.arrive(cx, climbing, |claim| self.table.covers(claim)) {
-            Some(decision) => self.carry_out(cx, decision),
-            None => self.admission_queue.leave_window(ticket.number),
-        }
-        number
+        climbing
+    }
+
+    fn withdraw(&mut self, cx: &mut Context, number: u64) {
+        self.admission_queue.leave(number);
+        self.turns.withdraw(cx, number, &mut self.sessions);
     }
 
     fn release_held(&mut self, cx: &mut Context) {

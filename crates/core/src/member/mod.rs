@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`txn`] | one transaction: what it wants, what it holds, and how far its body has got |
 //! | [`running`] | (no state) the loop that takes a transaction from request to record |
+//! | [`extensions`] | when a body that discovers an object keeps its turn |
 //! | [`refusals`] | (no state) failures that tell of the data, and so wait for the log |
 //! | [`snapshots`] | (no state) the short way of a transaction that only reads |
 //! | [`waiting`] | transactions that sleep until something that they read is different |
@@ -24,6 +25,7 @@
 mod cache;
 mod calls;
 mod contention;
+mod extensions;
 mod heartbeat;
 mod lease;
 mod pinned;
@@ -53,6 +55,7 @@ use crate::types::view::View;
 use crate::types::{Effect, Format, NodeId, ObjectId, Time, Value};
 use cache::Cache;
 use calls::Calls;
+use extensions::Extensions;
 use heartbeat::HubHeartbeat;
 use lease::Lease;
 use read_ahead::ReadAhead;
@@ -71,6 +74,7 @@ pub(crate) struct LocalMember {
     cached: Cache,
     calls: Calls,
     read_ahead: ReadAhead,
+    extensions: Extensions,
     asking: Asking,
     budget: Budget,
     kept: KeptValues,
@@ -189,6 +193,7 @@ impl LocalMember {
     pub fn enter(&mut self, cx: &Context, view: &View) {
         self.hub = view.cell_of(cx.me).map(|cell| view.cells[cell].hub);
         self.heartbeat = HubHeartbeat::new(cx, view, self.hub);
+        self.extensions = Extensions::new(view);
         self.session.leave_view();
         self.tells_of_orphans = view.format >= Format::FIXES;
         self.lose_session(cx);

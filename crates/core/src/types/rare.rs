@@ -21,6 +21,7 @@ macro_rules! rare_events {
 rare_events! {
     LinkFellSilent: "a link fell silent",
     PacketCameFromProcessBeenReplaced: "a packet came from a process that has been replaced",
+    ExtensionMeetsRival: "directory: an extension meets a rival",
     HeldRequestClimbs: "directory: a held request climbs",
     RequestWaitsForTokenHolder: "directory: a request waits for the token's holder",
     MessageWaitsForNextPoll: "directory: a message waits for the next poll",
@@ -47,6 +48,8 @@ rare_events! {
     RollCallGivesWayToEpoch: "hub: a roll call gives way to an epoch",
     SilentMemberFenced: "hub: a silent member is fenced",
     SlowMemberTurnGivesWay: "hub: a slow member's turn gives way",
+    TurnExtended: "hub: a turn is extended",
+    ExtensionIsLate: "hub: an extension is late",
     TurnOutgrowsItsGrant: "hub: a turn outgrows its grant",
     TurnWaitsForNextPoll: "hub: a turn waits for the next poll",
     WideRequestWaitsForRoom: "hub: a wide request waits for room",

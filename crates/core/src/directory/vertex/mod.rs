@@ -85,6 +85,7 @@ impl Vertex {
         }
         match (message, self.parent) {
             (Up::Request(request), _) => self.arrive(cx, request),
+            (Up::Extension(request), _) => self.take_extension(cx, request),
             (Up::Done { counted_by, .. }, _) if counted_by == self.level => {}
             (message, Some(parent)) => parent.send_up(cx, message),
             (Up::Evict(object), None) => self.send_home(cx, object),
@@ -130,6 +131,18 @@ impl Vertex {
         match self.gate.arrive(cx, request, covers) {
             Some(decision) => self.carry_out(cx, decision),
             None => self.fork.tell(cx, ticket, Down::Held(ticket)),
+        }
+    }
+
+    fn take_extension(&mut self, cx: &mut Context, request: Box<Request>) {
+        self.quota.spend(cx, request.claims.len());
+        let ticket = request.ticket;
+        match self.gate.arrive_as_extension(cx, request, |claim| self.fork.arrows.covers(claim)) {
+            Some(Decision::Admit(admission)) => self.fork.admit(cx, admission),
+            Some(Decision::Climb(request)) => {
+                self.parent.expect("the root covers everything").send_up(cx, Up::Extension(request))
+            }
+            None => self.fork.tell(cx, ticket, Down::Withdrawn(ticket)),
         }
     }
 

@@ -92,7 +92,7 @@ impl Turns {
         Time::NEVER
     }
 
-    fn supply(
+    pub(super) fn supply(
         &self,
         cx: &mut Context,
         to: GrantId,

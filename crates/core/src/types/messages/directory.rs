@@ -73,6 +73,8 @@ pub(crate) enum Up {
     Recovered(NodeId),
     /// Nobody waits for these requests any more. Those that rest are withdrawn. From `Format::FIXES` on.
     Abandoned(Vec<Ticket>),
+    /// A request for more objects, for a turn that is under way. It is admitted at once, or withdrawn. From `Format::FIXES` on.
+    Extension(Box<Request>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,7 +90,8 @@ pub(crate) struct Admission {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Down {
     Admit(Admission),
-    /// The request queued for the priority token, and its transaction has ended meanwhile.
+    /// The request queued for the priority token, and its transaction has ended meanwhile. Or it is an extension,
+    /// and others want its objects.
     Withdrawn(Ticket),
     /// The request is parked, or otherwise made to wait. Meanwhile it takes no room in its hub's window.
     Held(Ticket),

@@ -81,6 +81,12 @@ pub(crate) enum ToHub {
         object: ObjectId,
         to: Ticket,
     },
+    /// Add these objects to a turn. They come by `Handoff`, or else its request is `Withdrawn`. From `Format::FIXES` on.
+    Extend {
+        ask: Ask,
+        grant: GrantId,
+        wants: Vec<Want>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,7 +126,8 @@ pub(crate) enum ToMember {
     Revoked(Ask),
     /// The request gets no turn: its deadline has passed, or its objects together are too large.
     Refused(Ask, Failure),
-    /// The request is gone: its transaction had ended, or its deadline had passed by the hub's clock.
+    /// The request is gone: its transaction had ended, or its deadline had passed by the hub's clock. Or it has its turn,
+    /// which is not extended.
     Withdrawn(Ask),
     /// The hub ran the offered call in vain. A grant follows.
     RunDiscarded(Ask),

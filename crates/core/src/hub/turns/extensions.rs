@@ -1,0 +1,93 @@
+//! The turns' side of an [extension](crate::hub::extensions): a turn that is never granted, but joins another.
+
+use super::{TurnStage, Turns};
+use crate::context::Context;
+use crate::hub::object_table::ObjectTable;
+use crate::hub::sessions::SessionTable;
+use crate::quota::Width;
+use crate::types::messages::{GrantId, ToMember};
+use crate::types::settings::Timing;
+use crate::types::{MemberIndex, Rare, Time};
+use std::time::Duration;
+
+/// An extension that takes longer may be waiting, by way of others, for the turn that it extends.
+fn patience(timing: &Timing) -> Duration {
+    timing.widest_rtt * 3 + timing.turn_deadline / 8
+}
+
+impl Turns {
+    /// Whether that grant stands, and may wait for `more` objects.
+    pub fn may_extend(&self, cx: &Context, grant: GrantId, member_index: MemberIndex, more: usize) -> bool {
+        self.granted(grant, member_index).is_some_and(|turn| {
+            Width::of(cx, turn.request.wants.len() + more) == Width::Narrow && turn.slowness().is_zero()
+        })
+    }
+
+    /// Makes the turn `number` an extension of `grant`, whose deadline moves by as long as that may take.
+    pub fn begin_extension(&mut self, cx: &Context, number: u64, grant: GrantId) {
+        let patience = patience(&cx.settings.timing);
+        self.get(number).extends = Some(grant);
+        self.extensions.push_back((cx.now + patience, number));
+        let turn = self.get(grant.turn);
+        turn.time_left = turn.deadline.map(|deadline| deadline - cx.now).or(turn.time_left);
+        turn.overtime += patience;
+        self.stop_deadline(grant.turn);
+        self.start_deadline(cx, grant.turn);
+    }
+
+    /// An extension has its objects. The turn that it extends takes its place in their wait queues, and is from then on
+    /// as if it had asked for them.
+    pub fn end_extension(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        grant: GrantId,
+        table: &mut ObjectTable,
+        sessions: &mut SessionTable,
+    ) {
+        let extension = &self.turns[&number];
+        // Light turns take no room in their member's window.
+        let fits = self.granted(grant, extension.member_index).is_some_and(|turn| {
+            turn.weigh(table) + extension.weigh(table) <= cx.settings.limits.light_bytes()
+                && extension.request.wants.iter().all(|want| turn.mode_of(want.object).is_none())
+        });
+        if !fits || self.has_hollow_objects(number, table) {
+            return self.give_up_extension(cx, number, sessions);
+        }
+        cx.reached(Rare::TurnExtended);
+        let extension = self.turns.remove(&number).expect("it was just looked at");
+        sessions.close_turn(extension.member_index);
+        for &follower in &extension.followers {
+            let after = self.get(follower).after.iter_mut();
+            after.filter(|(_, ahead)| *ahead == number).for_each(|(_, ahead)| *ahead = grant.turn);
+            let followers = &mut self.get(grant.turn).followers;
+            followers.extend((!followers.contains(&follower)).then_some(follower));
+        }
+        let wants = &mut self.get(grant.turn).request.wants;
+        wants.extend(&extension.request.wants);
+        wants.sort_unstable_by_key(|want| want.object);
+        for want in &extension.request.wants {
+            table.replace_turn(want.object, number, grant.turn);
+            self.supply(cx, grant, want.object, table, sessions);
+        }
+    }
+
+    pub fn next_extension_due(&self) -> Time {
+        self.extensions.front().map_or(Time::NEVER, |&(due, _)| due)
+    }
+
+    pub fn give_up_late_extensions(&mut self, cx: &mut Context, sessions: &mut SessionTable) {
+        while let Some((_, number)) = self.extensions.pop_front_if(|(due, _)| *due <= cx.now) {
+            if self.turns.get(&number).is_some_and(|turn| matches!(turn.stage, TurnStage::Waiting)) {
+                cx.reached(Rare::ExtensionIsLate);
+                self.give_up_extension(cx, number, sessions);
+            }
+        }
+    }
+
+    fn give_up_extension(&mut self, cx: &mut Context, number: u64, sessions: &mut SessionTable) {
+        let extension = &self.turns[&number];
+        cx.send_now(sessions.id(extension.member_index), ToMember::Withdrawn(extension.request.ask));
+        self.drop_turn(cx, number, sessions);
+    }
+}
