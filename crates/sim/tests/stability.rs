@@ -84,7 +84,8 @@ fn a_small_distant_cluster_answers_within_12_seconds() {
         body
     };
     let world: &mut World<Txn> = &mut story;
-    let mut open: HashMap<_, _> = (0..256).map(|n| (world.submit(NodeId(n % 5), body()), world.now())).collect();
+    let mut open: HashMap<_, _> =
+        (0..256).map(|n| (world.submit(NodeId(n % 5), body()), world.now())).collect();
     let mut longest = ms(0);
     for _ in 0..4000 {
         world.run_for(ms(10));

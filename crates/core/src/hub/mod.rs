@@ -296,7 +296,13 @@ impl Hub {
         let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         let reminders = self.sessions.remind_fenced(cx);
-        self.next_check.min(reminders).min(admissions).min(supplies).min(self.turns.next_extension_due()).min(eviction).min(epochs)
+        self.next_check
+            .min(reminders)
+            .min(admissions)
+            .min(supplies)
+            .min(self.turns.next_extension_due())
+            .min(eviction)
+            .min(epochs)
     }
 
     /// A home says whether it is full once it has loaded its shard, and so before it closes the view's first epoch.

@@ -348,11 +348,15 @@ impl ObjectTable {
     /// Gives the place of a cleared turn to another.
     pub fn replace_turn(&mut self, object: ObjectId, old: u64, new: u64) {
         let wait_queue = self.wait_queues.get_mut(object).expect("a turn is in the queue until it leaves");
-        let cleared = wait_queue.entries.iter_mut().take(wait_queue.cleared).filter_map(|entry| match entry {
-            QueueEntry::Turn { number, .. } => Some(number),
-            QueueEntry::Give(_) | QueueEntry::Lend { .. } => None,
-        });
-        cleared.chain(&mut wait_queue.writer).filter(|number| **number == old).for_each(|number| *number = new);
+        let cleared =
+            wait_queue.entries.iter_mut().take(wait_queue.cleared).filter_map(|entry| match entry {
+                QueueEntry::Turn { number, .. } => Some(number),
+                QueueEntry::Give(_) | QueueEntry::Lend { .. } => None,
+            });
+        cleared
+            .chain(&mut wait_queue.writer)
+            .filter(|number| **number == old)
+            .for_each(|number| *number = new);
     }
 
     pub fn has_wait_queue(&self, object: ObjectId) -> bool {
