@@ -222,6 +222,37 @@ fn a_loop_on_one_large_collection_fails_at_most_once() {
     assert_bounded(1, Loop { user: "viewer", block: "HGET hot 0", ..LARGE });
 }
 
+/// The hash is small when the first attempt fails, and large when the second has its turn.
+#[test]
+fn also_if_it_has_grown_large_since_the_failure() {
+    let reply = simulate(Setup::new(1), ms(60_000), async |handle| {
+        let (mut client, mut rival) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        assert_eq!(client.ask("WATCH hot; HSET hot 0 0; MULTI; HINCRBY hot 0 1; EXEC").await, Reply::Nil);
+        rival
+            .ask(&format!("HSET hot{}", String::from_iter((0..1000).map(|field| format!(" {field} 0")))))
+            .await;
+        handle.spawn(async move {
+            loop {
+                rival.ask(LARGE.rival).await;
+            }
+        });
+        for command in ["WATCH hot", "HGET hot 100", "HGET hot 200", "HGET hot 300"] {
+            client.ask(command).await;
+        }
+        client.ask("MULTI; HINCRBY hot 0 1; EXEC").await
+    });
+    assert_ne!(reply, Reply::Nil);
+}
+
+/// Each `_` stands for 5,000 bytes.
+#[test]
+fn and_if_its_own_block_makes_it_large() {
+    expect_failure(131, "it lost", || {
+        assert_bounded(1, Loop { block: "HSET hot a _ b _ c _ d _ e _ f _ g _ h _ i _ j _", ..PLAIN })
+    });
+}
+
 #[test]
 fn a_loop_may_write_before_its_multi() {
     const WRITES: Loop = Loop { before: &["WATCH hot", "INCR busy"], ..PLAIN };
