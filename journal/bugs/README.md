@@ -150,6 +150,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [121](121-blocked-submit-is-passed.md) | A blocked `submit` is passed for ever | fixed |
 | [124](124-waiters-stall-in-a-stream.md) | Now and then, waiters fall far behind a steady stream | fixed |
 | [130](130-watched-placeholder-expires.md) | An `EXEC` on a missing key fails after some minutes, though nobody wrote it | fixed |
+| [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
 | [132](132-overlapping-adds-copy-one-disk.md) | Of two `add`s at once in a local cluster, one fails though its nodes have joined | fixed |
 
 ## What the fixes cost the main job
