@@ -43,7 +43,9 @@ macro_rules! caught {
         /// named here, so skewed ones, `log/shared_flushes.rs`,
         /// `cancelled_handoffs.rs`, `large_values.rs`, `procedures.rs` and `waiting.rs` hunt those.
         const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall | Bug::KeepEveryRun
-            | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::TellFencedOnce | Bug::AnswerWaiterEarly => {} };
+            | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::TellFencedOnce | Bug::AnswerWaiterEarly
+            | Bug::ServeWithoutMajority | Bug::HideLoad | Bug::HideHungDisk | Bug::CallAllSound
+            | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart => {} };
     };
 }
 
@@ -51,6 +53,8 @@ caught! {
     acknowledging_one_fragment_short: AcknowledgeOneShort => TOO_FEW_COPIES,
     skipping_the_seal: SkipSeal => MISSING_WRITE,
     skipping_a_sync: SkipSync => LOST_LOG,
+    calling_an_old_disk_caught_up: TrustOldDisk => &["calls itself caught up"],
+    answering_before_catching_up: AnswerBeforeCatchingUp => &["answers before it has caught up"],
     scanning_without_an_epoch: ScanWithoutEpoch => MISSING_WRITE,
     trusting_a_restarted_node: TrustRestartedNode => WRONG_ANSWER,
     letting_a_replaced_process_run_its_transactions_again: ReadmitReplacedProcess => APPLIED_TWICE,
@@ -97,4 +101,29 @@ fn answering_a_woken_reader_with_no_record() {
 #[test]
 fn hearing_a_replaced_process() {
     is_caught(Bug::HearReplacedProcess, Skew::StandIns, &[APPLIED_TWICE, TOO_FEW_COPIES].concat());
+}
+
+#[test]
+fn telling_untruths_about_health() {
+    is_caught(Bug::ServeWithoutMajority, Skew::Partitions, &["ServesWithoutMajority"]);
+    is_caught(Bug::HideHungDisk, Skew::Disks, &["CountsThoughItsDiskHangs"]);
+    is_caught(Bug::CallAllSound, Skew::Disks, &["IsSoundBeforeItHasCaughtUp"]);
+}
+
+#[test]
+fn waiting_for_a_node_that_loads() {
+    is_caught(Bug::HideLoad, Skew::Disks, &["the majority stands still"]);
+}
+
+#[test]
+fn letting_the_log_outgrow_its_budget() {
+    for bug in [Bug::PaceByOwnShard, Bug::MeasureOwnDisk, Bug::NewSegmentAtEachStart] {
+        let is_over = |&seed: &u64| {
+            let worn = std::panic::catch_unwind(|| random::wear(seed, |setup| setup.settings.planted = Some(bug)));
+            worn.is_err_and(|panic| panic.downcast_ref::<String>().is_some_and(|text| text.contains("over its budget")))
+        };
+        let seed = (0..1000).par_bridge().find_any(is_over).unwrap_or_else(|| panic!("nothing caught {bug:?}"));
+        println!("{bug:?}: seed {seed}");
+        random::wear(seed, |_| {});
+    }
 }

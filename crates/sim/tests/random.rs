@@ -1,6 +1,7 @@
 //! Random clusters, traffic and faults. `harbor sim --seeds A..B` runs the same, and any number of them.
 
 use harbor_sim::random::{self, Campaign, Skew};
+use rayon::prelude::*;
 
 #[test]
 fn one_seed_gives_one_run() {
@@ -33,6 +34,11 @@ fn every_promise_holds_with_two_processes_under_one_id() {
 #[test]
 fn the_majority_serves_while_disks_hang_and_logs_load() {
     all_pass(200, Skew::Disks);
+}
+
+#[test]
+fn the_log_stays_within_its_budget_under_wear() {
+    (0..150).into_par_iter().for_each(|seed| random::wear(seed, |_| {}));
 }
 
 #[test]

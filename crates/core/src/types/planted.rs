@@ -10,7 +10,17 @@ pub enum Bug {
     JoinFlushUnderWay,
     ReportBeforeFlushing,
     ScanWithoutEpoch,
+    /// A restarted node takes its disk for complete.
+    TrustOldDisk,
+    PaceByOwnShard,
+    MeasureOwnDisk,
+    NewSegmentAtEachStart,
     // Views
+    ServeWithoutMajority,
+    HideLoad,
+    HideHungDisk,
+    CallAllSound,
+    AnswerBeforeCatchingUp,
     TrustRestartedNode,
     ReadmitReplacedProcess,
     HearReplacedProcess,

@@ -4,6 +4,7 @@ use super::consensus::RaftStore;
 use super::context::ControlContext;
 use crate::types::Time;
 use crate::types::messages::Condition;
+use crate::types::planted::Bug;
 
 /// What the log says of itself.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -33,11 +34,11 @@ impl SelfCheck {
 
     pub fn condition(&self, cx: &ControlContext, store: &RaftStore) -> Condition {
         let writing_for = store.busy_for(cx.now).max(cx.now - self.writing_since.unwrap_or(cx.now));
-        if writing_for >= cx.timeouts.longest_write {
+        if writing_for >= cx.timeouts.longest_write && !cx.node.planted(Bug::HideHungDisk) {
             Condition::DiskHangs
-        } else if self.log.is_loading {
+        } else if self.log.is_loading && !cx.node.planted(Bug::HideLoad) {
             Condition::Loading
-        } else if self.log.is_caught_up {
+        } else if self.log.is_caught_up || cx.node.planted(Bug::CallAllSound) {
             Condition::Sound
         } else {
             Condition::CatchingUp

@@ -65,10 +65,12 @@ pub enum Kind {
     StepDown,
     Grow,
     Shrink,
-    /// This and the next come only with [`Skew::Disks`].
+    /// This and the next two come only with [`Skew::Disks`].
     HungDisk,
     /// A restart on a slow disk, so that the log takes long to load.
     LongLoad,
+    /// The same with quick writes, so that the node is admitted at once. Its load may outlast the lease.
+    EndlessLoad,
 }
 
 struct Active {
@@ -132,7 +134,7 @@ impl Chaos {
         }
         if skew == Skew::Disks {
             kinds.truncate(1);
-            kinds.extend([Kind::HungDisk, Kind::HungDisk, Kind::LongLoad, Kind::Kill]);
+            kinds.extend([Kind::HungDisk, Kind::HungDisk, Kind::LongLoad, Kind::EndlessLoad, Kind::Kill]);
         }
         Chaos {
             kinds,
@@ -278,7 +280,7 @@ impl Chaos {
         if self.skew == Skew::Partitions && matches!(kind, Kind::Partial | Kind::OneWay) {
             return self.rng.span(give_up_after / 2..=2 * give_up_after);
         }
-        if matches!(kind, Kind::HungDisk | Kind::LongLoad) {
+        if matches!(kind, Kind::HungDisk | Kind::LongLoad | Kind::EndlessLoad) {
             return self.rng.span(give_up_after / 2..=3 * give_up_after);
         }
         let longest = if self.rng.one_in(10) { 2 * give_up_after } else { 5 * suspect_after };
@@ -315,6 +317,11 @@ impl Chaos {
                 world.set_disk_trouble(id, Some(DiskTrouble::Slow(delay * 2)));
                 world.restart(id);
             }
+            Kind::EndlessLoad => {
+                let each = lasts / self.rng.u32(2..12);
+                world.set_disk_trouble(id, Some(DiskTrouble::SlowReadsUntil(world.now() + lasts, each)));
+                world.restart(id);
+            }
             Kind::SlowLinks => world.slow(id, delay),
             Kind::ClockJump => {
                 let micros = self.rng.scale(1000..=3_600_000_000) as i64;
@@ -327,7 +334,7 @@ impl Chaos {
             Kind::Pause => Some(Undo::Resume),
             Kind::StepDown | Kind::Rot => Some(Undo::Restart),
             Kind::FailedSyncs | Kind::FullDisk => Some(Undo::RepairDisk),
-            Kind::SlowDisk | Kind::HungDisk | Kind::LongLoad => Some(Undo::SpeedUpDisk),
+            Kind::SlowDisk | Kind::HungDisk | Kind::LongLoad | Kind::EndlessLoad => Some(Undo::SpeedUpDisk),
             Kind::SlowLinks => Some(Undo::SpeedUpLinks),
             _ => Some(Undo::Start),
         }

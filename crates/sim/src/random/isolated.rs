@@ -45,7 +45,7 @@ impl Isolated {
 }
 
 /// The groups of nodes between which no packet can pass, by any way.
-fn sides(world: &World<impl Body>) -> Vec<Vec<NodeId>> {
+pub(super) fn sides(world: &World<impl Body>) -> Vec<Vec<NodeId>> {
     let (mut sides, mut rest) = (Vec::new(), world.nodes());
     while let Some(first) = rest.pop() {
         let (mut side, mut seen) = (vec![first], 0);

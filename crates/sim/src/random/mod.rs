@@ -9,6 +9,9 @@
 //! | No body sees an inconsistent state | shadows, in `clients/job.rs` |
 //! | At most one writable version | every step, in `world/writable.rs` |
 //! | No doubt and no refusal on a node that stays with the majority | each answer, in `judge.rs` |
+//! | A sound majority commits | `standstill.rs` |
+//! | No node calls itself ready or caught up when it is not, or answers before that | `claims.rs`, and `world/memories.rs` |
+//! | The log stays within its budget | `space.rs` |
 //! | A node that is cut off gives up in time | `isolated.rs` |
 //! | Once faults stop, all commits within `MAX_RETRIES` | a last wave of traffic, in `trial.rs` |
 //! | That holds while clients keep coming too: nobody starves | `arrivals/`, with [`Skew::Arrivals`] |
@@ -21,6 +24,7 @@
 
 mod arrivals;
 mod chaos;
+mod claims;
 pub(crate) mod dice;
 mod isolated;
 mod judge;
@@ -30,6 +34,8 @@ mod plan;
 mod redis;
 mod redundancy;
 mod snapshots;
+mod space;
+mod standstill;
 mod stranded;
 mod traffic;
 mod trial;
@@ -39,6 +45,7 @@ mod waiting;
 pub use chaos::Kind;
 pub use plan::{Severity, Skew};
 pub use redis::{has_redis_clients, has_redis_collections};
+pub use space::wear;
 pub use traffic::has_procedures;
 
 use crate::Setup;

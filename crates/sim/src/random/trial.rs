@@ -2,6 +2,7 @@
 
 use super::Passed;
 use super::chaos::Chaos;
+use super::claims::Claims;
 use super::dice::Dice;
 use super::isolated::Isolated;
 use super::judge::Judge;
@@ -11,6 +12,8 @@ use super::redis::Redis;
 use super::redis::large::LARGEST_PART;
 use super::redundancy;
 use super::snapshots::Snapshots;
+use super::space::Space;
+use super::standstill::Standstill;
 use super::traffic::Traffic;
 use super::waiting::Waiting;
 use crate::clients::{Clients, Job};
@@ -36,6 +39,9 @@ pub(super) struct Trial {
     traffic: Traffic,
     chaos: Chaos,
     isolated: Isolated,
+    claims: Claims,
+    standstill: Standstill,
+    space: Space,
     snapshots: Snapshots,
     memory: Option<Memory>,
     redis: Option<Redis>,
@@ -77,6 +83,9 @@ impl Trial {
             settings: setup.settings.clone(),
             severity,
             isolated: Isolated::new(&setup.settings.timing),
+            claims: Claims::new(&setup.settings.timing),
+            standstill: Standstill::new(plan::ample_wait(setup.settings.timing.suspect_after)),
+            space: Space::new(&setup.settings, 0),
             clients: Clients::new(&traffic.workload, seed),
             snapshots: Snapshots::new(rng.fork(), traffic.workload.objects, traffic.shadowed),
             // What the Redis clients write would blur the point at which the memory is full.
@@ -276,6 +285,7 @@ impl Trial {
             }
         }
         redundancy::check(&self.world);
+        self.space.check(&self.world);
     }
 
     /// By when the cluster must have done what it has promised, now that the faults have stopped.
@@ -475,6 +485,9 @@ impl Trial {
                 self.add_wave(2 * self.settings.timing.widest_rtt + ms(5), 30);
             }
             self.isolated.look(&self.world);
+            self.claims.look(&self.world);
+            self.space.look(&self.world);
+            self.standstill.look(&self.world, &self.chaos);
             self.chaos.tend(&mut self.world);
             let memory = self.memory.as_ref();
             let judge =

@@ -52,6 +52,8 @@ pub enum DiskTrouble {
     Slow(Duration),
     /// No operation begins before this time.
     HungUntil(Time),
+    /// Until this time, each read of the log takes so much longer.
+    SlowReadsUntil(Time, Duration),
 }
 
 /// Everything on one disk. Copies are cheap: they share their bytes.
@@ -112,6 +114,18 @@ impl Disk {
 
     pub fn under_way(&self, file: File) -> Option<&Op> {
         self.queues.get(&file)?.front().map(|(_, op)| op)
+    }
+
+    pub fn slowness_of_read(&self, now: Time, file: File, op: &Op) -> Duration {
+        match (self.trouble, file, op) {
+            (Some(DiskTrouble::SlowReadsUntil(end, extra)), File::Segment(_), Op::Read { .. }) => extra.min(end - now),
+            _ => Duration::ZERO,
+        }
+    }
+
+    pub fn oldest_write(&self) -> Option<OpId> {
+        let writes = self.queues.values().flatten().filter(|(_, op)| matches!(op, Op::Write { .. } | Op::Stage { .. }));
+        writes.map(|&(id, _)| id).min()
     }
 
     pub fn complete(&mut self, now: Time, file: File, rng: &mut Rng) -> (OpId, OpResult) {

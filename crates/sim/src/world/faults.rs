@@ -1,5 +1,6 @@
 //! All that can be done to a world's processes, disks, clocks and links.
 
+use super::memories::Memory;
 use super::network::Ends;
 use super::threads::Threads;
 use super::{Body, CutId, DiskTrouble, EventLoop, Files, Input, Outcome, Process, World, look};
@@ -124,7 +125,9 @@ impl<B: Body> World<B> {
         self.network.process_died(self.now, id, has_power);
         self.writable.forget(id);
         self.bytes.forget(id);
-        self.machine_mut(id).last_started_at = process.started_at;
+        let memory = self.setup.thorough.then(|| Memory::of(&process.node)).flatten();
+        let machine = self.machine_mut(id);
+        (machine.last_started_at, machine.memory) = (process.started_at, memory.or(machine.memory.take()));
         self.bury(id, process);
     }
 

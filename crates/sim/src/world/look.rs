@@ -2,6 +2,7 @@
 
 use super::bodies::Standing;
 use super::{Body, Input, Open, Process, Ticket, World};
+use harbor_core::disk::OpId;
 use harbor_core::inspect::{Counters, Status};
 use harbor_core::views::{Member, View};
 use harbor_core::{Node, NodeId, Time};
@@ -144,6 +145,11 @@ impl<B: Body> World<B> {
 
     pub fn disk_bytes(&self, id: NodeId) -> u64 {
         self.machine(id).disk.files().bytes()
+    }
+
+    /// Of those that its disk has yet to finish.
+    pub fn oldest_write(&self, id: NodeId) -> Option<OpId> {
+        self.machine(id).disk.oldest_write()
     }
 
     /// A hash of when each node got each input and, in a thorough world, of every packet's bytes.

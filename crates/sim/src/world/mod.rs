@@ -12,6 +12,7 @@ mod faults;
 mod hosting;
 mod look;
 mod machines;
+mod memories;
 mod network;
 mod outcome;
 mod real;
@@ -99,6 +100,7 @@ struct Machine<B> {
     stopped: Option<String>,
     /// When the last process to end had started.
     last_started_at: Time,
+    memory: Option<memories::Memory>,
     twin: Option<Box<twins::Twin<B>>>,
     inputs: u64,
 }
@@ -192,6 +194,7 @@ impl<B: Body> World<B> {
             process: None,
             stopped: None,
             last_started_at: Time(0),
+            memory: None,
             twin: None,
             inputs: 0,
         });
@@ -428,6 +431,7 @@ impl<B: Body> World<B> {
         if self.setup.thorough {
             self.bytes.observe(id, &process.node);
             self.writable.observe(id, &process.node);
+            self.check_memory(id);
         }
         self.set_alarm(id);
         for effect in effects.drain(..) {
@@ -550,7 +554,8 @@ impl<B: Body> World<B> {
         let disk = &self.machines[usize::from(id.0)].disk;
         if let Some(op) = disk.under_way(file) {
             let time = self.setup.disk.time_for(op, disk.trouble, &mut self.rng)
-                + self.setup.disk.stall_for(file, op, &mut self.stall_rng);
+                + self.setup.disk.stall_for(file, op, &mut self.stall_rng)
+                + disk.slowness_of_read(self.now, file, op);
             let begins = self.disk_turn(id);
             self.schedule(id, begins + time, Event::DiskDone(file, self.now));
         }

@@ -17,6 +17,7 @@ use crate::log::store::FragmentStore;
 use crate::types::Rare;
 use crate::types::disk::ALIGN;
 use crate::types::messages::CheckpointEntry;
+use crate::types::planted::Bug;
 use crate::types::recovery_point::ENDLESS;
 use crate::types::view::View;
 use crate::types::{Epoch, ObjectId};
@@ -157,7 +158,8 @@ impl TrimTarget {
         table_bytes: u64,
     ) {
         let (budget, cluster, ledger) = (budget(cx, view, table_bytes), fanout.cluster(), &fanout.ledger);
-        self.excess = store.log_bytes().max(ledger.log_bytes()) as f64 / budget - 1.0;
+        let sent = if cx.planted(Bug::MeasureOwnDisk) { 0 } else { ledger.log_bytes() };
+        self.excess = store.log_bytes().max(sent) as f64 / budget - 1.0;
         self.growth = (ledger.logged - self.logged) as f64 / table_bytes.max(1) as f64;
         self.logged = ledger.logged;
         self.needed = cluster.needs.unwrap_or_default();
@@ -168,7 +170,7 @@ impl TrimTarget {
             let over = |log_bytes: u64| (log_bytes as f64 - 0.875 * budget) as u64;
             let targets = [
                 store.log_start_to_free(over(store.log_bytes())),
-                ledger.log_start_to_free(over(ledger.log_bytes())),
+                ledger.log_start_to_free(over(sent)),
             ];
             self.target = targets[0].max(targets[1]);
         }
@@ -191,7 +193,7 @@ impl TrimTarget {
         let steady = steady.min(cost.max(cx.settings.limits.window_bytes / 2 / view.shards.len()));
         // The log is trimmed only when every shard is done, so a quiet one keeps pace with the whole log. That growth
         // includes the checkpoints themselves, so they take half of it at most.
-        let share = self.growth * table_bytes as f64;
+        let share = if cx.planted(Bug::PaceByOwnShard) { 0.0 } else { self.growth * table_bytes as f64 };
         let steady = steady.max((share * (pace / (1.0 + pace)).min(0.5)) as usize);
         // A checkpoint for the sake of a few members must not show in transactions' latency.
         let fill = hurried_bytes(cx, view, table_bytes) / if self.urgent { 1 } else { 4 };
@@ -216,4 +218,51 @@ pub(super) fn hurried_bytes(cx: &Context, view: &View, table_bytes: u64) -> usiz
     let per_shard = |per_member: usize| (per_member * view.k).div_ceil(view.shards.len());
     let wanted = per_shard(batch_bytes(cx)).max((table_bytes / HURRIED_EPOCHS) as usize);
     wanted.min(per_shard(HURRIED_EPOCH_BYTES / view.members.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::membership::Member;
+    use crate::types::recovery_point::Progress;
+    use crate::types::settings::Settings;
+    use crate::types::view::{Cell, Reason, Shard};
+    use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
+
+    const TABLE: u64 = 900 << 20;
+
+    /// What a quiet shard's checkpoint may log, after so much was logged before its view went live, and so much since.
+    fn allowance_after(before: u64, since: u64) -> u64 {
+        let node = NodeId(0);
+        let members = vec![Member { id: node, site: 0, rack: 0, address: String::new() }];
+        let mut cx = Context::new(Time(0), Settings::new(node, members.clone()), Incarnation(1), 0);
+        let view = View {
+            id: ViewId(1),
+            format: Format::NEWEST,
+            members,
+            cells: vec![Cell { hub: node, site: 0, members: vec![node] }],
+            sites: vec![node],
+            root: node,
+            shards: vec![Shard { home: node, standby: None }],
+            holders: Default::default(),
+            k: 1,
+            previous: None,
+            written_off: Default::default(),
+            forced: false,
+            reason: Reason::Membership,
+        };
+        let (store, mut fanout) = (FragmentStore::new(&mut cx, &[]), Fanout::new(&cx, &view, 0));
+        fanout.ledger.logged += before;
+        fanout.go_live(Progress::default());
+        fanout.ledger.logged += since;
+        let mut trim = TrimTarget::default();
+        trim.update(&cx, &view, &store, &fanout, TABLE);
+        trim.allowance(&cx, &view, 0, Epoch(1), TABLE) as u64
+    }
+
+    #[test]
+    fn a_checkpoint_keeps_pace_with_the_log_but_not_with_what_a_recovery_has_logged_again() {
+        assert!(allowance_after(0, 9 << 20) > 1 << 19);
+        assert_eq!(allowance_after(TABLE, 0), allowance_after(0, 0));
+    }
 }

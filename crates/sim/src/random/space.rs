@@ -1,0 +1,72 @@
+//! The log stays within its budget: about three times the data, and a few segments.
+//!
+//! Every random run is watched, but few write enough to outgrow that by much. So [`wear`] draws runs that do little else.
+
+use super::dice::Dice;
+use crate::world::{Body, World};
+use crate::{DiskTrouble, Setup, Story, ms, txn};
+use fastrand::Rng;
+use harbor_core::Settings;
+
+pub(super) struct Space {
+    segment_bytes: u64,
+    /// The most that there has ever been, since space is given back slowly.
+    data_bytes: u64,
+}
+
+impl Space {
+    pub fn new(settings: &Settings, data_bytes: u64) -> Space {
+        Space { segment_bytes: settings.limits.segment_bytes, data_bytes }
+    }
+
+    /// Call it often.
+    pub fn look(&mut self, world: &World<impl Body>) {
+        let homes = world.view().into_iter().flat_map(|view| &view.cells).filter_map(|cell| world.node(cell.hub));
+        self.data_bytes = self.data_bytes.max(homes.map(|home| home.status().log.object_bytes).sum());
+    }
+
+    /// Trimming begins at three times the data and two segments, and gets epochs of its own at twice that. The rest is for spare
+    /// segments, and for what is written during a checkpoint.
+    pub fn check(&self, world: &World<impl Body>) {
+        let budget = 12 * (self.data_bytes + self.segment_bytes) + (256 << 10);
+        for id in world.nodes() {
+            let (bytes, data) = (world.disk_bytes(id), self.data_bytes);
+            assert!(bytes <= budget, "the log is over its budget: node {id} has {bytes} bytes, for {data} of data");
+        }
+    }
+}
+
+/// Writes one value again and again beside others that rest, while a home's disk is slow, or the power keeps failing.
+pub fn wear(seed: u64, adjust: impl FnOnce(&mut Setup)) {
+    let mut rng = Rng::with_seed(crate::object_id(seed).0);
+    let mut setup = Setup::new(rng.usize(1..=7)).seed(seed).spread(rng.usize(1..=3), 1);
+    setup.settings.cell_size = rng.bool().then(|| rng.usize(1..=3));
+    setup.settings.limits.segment_bytes = rng.scale(32..=256).next_multiple_of(4) << 10;
+    setup.thorough = false;
+    adjust(&mut setup);
+    let (hot, stacks) = (rng.pick(&[8, 8, 30_000, 300_000]), rng.pick(&[0, 10, 250]));
+    let (mut space, mut story) = (Space::new(&setup.settings, stacks * 20 * 200 + hot as u64), Story::with(setup));
+    let nodes = story.nodes();
+    for stack in 0..stacks {
+        let fill = (0..20).fold(txn().padded_to(200), |txn, n| txn.set(&format!("crate{stack}/{n}"), 1));
+        story.commit(nodes[0], fill);
+    }
+    if rng.bool() {
+        let home = rng.pick(&story.view().shards).home;
+        let millis = rng.u64(20..=80);
+        story.set_disk_trouble(home, Some(DiskTrouble::Slow(ms(millis))));
+        // A log is trimmed only by a write, so it also holds what comes during a few of those.
+        space.data_bytes += hot as u64 * millis / 8;
+    }
+    let (cuts_power, node) = (rng.one_in(3), rng.pick(&nodes));
+    for _ in 0..if cuts_power { 80 } else { (40_000_000 / hot).min(800) } {
+        story.commit(node, txn().add("berth", 1).padded_to(hot));
+        if cuts_power {
+            story.run_for(ms(rng.u64(10..30)));
+            nodes.iter().for_each(|&id| story.cut_power(id));
+            nodes.iter().for_each(|&id| story.start(id));
+            story.settle();
+        }
+        space.check(&story);
+    }
+}
