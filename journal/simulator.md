@@ -51,6 +51,21 @@ at once, nodes would be down too often for a broken link to matter. Two strikes 
 that waits until some process enters a view or takes a rare path for the first time, and often hits that very
 process. We did not measure either against its alternative.
 
+**Health and space are checked too.** `--hung-disks` draws disks that hang, and logs that take up to three leases to load. Each check below is made in every run, and a planted bug takes the fix out.
+
+| Check | Judged by | Catches |
+|---|---|---|
+| The majority commits | Some transaction ends in each lease, while a node that no fault has struck has one open | Bug 75 |
+| A node says that it serves only with a majority | Who is awake, and which links are cut | Bug 74 |
+| It does not count itself while its disk hangs | The disk's own queue | Bug 76 |
+| The leader calls nobody sound who has not caught up | That node's process | Bug 5 |
+| A node that calls itself caught up has lost nothing | What its last process held, in the same view | A disk that is trusted |
+| It answers nobody before that | Its commits | Bug 90 |
+| The log is within its budget, once the cluster has settled | The files' sizes | |
+
+Ordinary runs write too little to strain that budget. So `wear` draws runs of one hot value, a slow home and many power cuts, and checks it at each commit. Those catch bugs 81, 94 and 95.
+They also showed that a slow disk holds what comes during a few of its writes: with values of 300 kB, and 80 ms for each write, up to 17 MB. It grows no further.
+
 **One thread for each world.** A parallel simulation, with sites in step at their 2 ms distance, would
 shorten a full-size run, but a campaign gains nothing from it: seeds are parallel already.
 

@@ -39,3 +39,17 @@ The reading that found [the bugs](bugs/README.md) also suspected things that it 
 | Waiters never met long partitions, stand-ins or a memory limit, and their alarms rang once | A quarter of the runs with long partitions, stand-ins or hung disks now have waiters, and some alarms ring eight times. 600 runs that all had waiters found nothing |
 | `TooLarge` is never drawn | Still so. Only the stories of `crates/sim/tests/refusals.rs` reach it |
 | A node that any fault has touched is excused until the faults stop | Still so. With that excuse taken from slow and long-healed nodes, and from every time limit, 300 runs found nothing |
+
+## The log
+| Suspected | Verdict |
+|---|---|
+| A cold start's scan of the log renews no lease | Real: [bug 104](bugs/104-long-load-outlasts-the-lease.md) |
+| A node that is not caught up walks its whole log after each disk operation | Was real, and went with [bug 77](bugs/77-slow-read-never-recovers.md). `the_log_is_walked_again_only_when_the_answer_may_differ` counts the walks |
+| A forced start may leave out a survivor that still reads its log, which then drops it | Real, and lost data: [bug 75](bugs/75-loading-node-gets-a-role.md). `a_forced_start_waits_for_a_survivor_that_still_reads_its_log` shows it. A forced start still leaves out one that is silent, as it must |
+
+## Operations
+| Suspected | Verdict |
+|---|---|
+| `/ready` stays 200 while a node drains after a SIGTERM | Real, and mended with [bug 74](bugs/74-status-with-no-majority.md): `a_node_that_is_shutting_down_is_not_ready` |
+| A running node with a hung disk blocks a cold start, and cannot be written off | Real, and mended with [bug 76](bugs/76-hung-disk-keeps-its-role.md): `a_cold_start_goes_on_once_a_running_node_whose_disk_hangs_is_written_off` |
+| An aborted `restore --overwrite` leaves a live collection neither old nor new | The same as [bug 21](bugs/21-aborted-restore-breaks-collections.md). Its test restores half of a queue over that very queue, gives up, and reads all of it |

@@ -197,6 +197,28 @@ fn a_member_that_is_cut_from_its_hub_alone_gets_another() {
     }
 }
 
+/// It would never hear of the next view.
+#[test]
+fn a_member_that_is_cut_from_the_leader_alone_gets_another() {
+    for (nodes, restarts) in [(3, false), (5, false), (5, true), (100, false), (100, true)] {
+        let mut story = Story::new(nodes);
+        let (leader, hub) = (story.leader().unwrap(), story.view().root);
+        let member = story.nodes().into_iter().rfind(|node| ![leader, hub].contains(node)).unwrap();
+        story.partition(&[member], &[leader]);
+        if restarts {
+            story.restart(member);
+        }
+        // Of three, the hub is its only way to a majority.
+        if nodes > 3 {
+            story.command(hub, Command::StepDown);
+        }
+        keep_committing(&mut story, member, 10);
+        assert!(story.serves_newest(member));
+        let leader = story.leader();
+        assert!(!story.happens_within(ms(20_000), |story| story.leader() != leader), "the lead keeps moving");
+    }
+}
+
 /// The order of succession is that of `views/leader/detector.rs`.
 #[test]
 fn a_leader_is_chosen_within_the_lease_though_the_first_in_line_have_crashed() {

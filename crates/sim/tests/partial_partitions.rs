@@ -1,7 +1,6 @@
 //! Links that are dead for good, though the leader reaches everybody.
 
-use harbor_core::Rare;
-use harbor_core::{Lane, MessageKind, NodeId};
+use harbor_core::{Format, Lane, MessageKind, NodeId, Rare};
 use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -151,8 +150,9 @@ fn a_view_that_never_opens_does_not_make_a_cut_off_node_hold_its_clients_longer(
 
 #[test]
 fn a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_last_sign() {
-    for loses_leader in [true, false] {
-        let mut story = Story::with(Setup::new(60).spread(3, 1).with(|s| s.timing.reroute_after = None));
+    // In a newer format, a node that loses only the leader gets another.
+    for (loses_leader, format) in [(true, Format::SHORT_CHECKPOINTS), (false, Format::NEWEST)] {
+        let mut story = without_reroutes(format);
         let (leader, view) = (story.leader().unwrap(), story.view());
         let is_plain = |id: &&NodeId| **id != leader && !view.holders.contains_key(id);
         let member = *view.cells[2].members.iter().find(is_plain).unwrap();
@@ -165,9 +165,16 @@ fn a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_las
     }
 }
 
+fn without_reroutes(format: Format) -> Story {
+    Story::with(Setup::new(60).spread(3, 1).with(|s| (s.timing.reroute_after, s.newest_format) = (None, format)))
+}
+
 /// A dead link between the first two hubs stops all commits.
 fn paused_port() -> Story {
-    let mut story = Story::with(Setup::new(60).spread(3, 1).with(|s| s.timing.reroute_after = None));
+    paused(without_reroutes(Format::NEWEST))
+}
+
+fn paused(mut story: Story) -> Story {
     let view = story.view();
     story.partition(&[view.cells[0].hub], &[view.cells[1].hub]);
     story
@@ -201,19 +208,41 @@ fn a_node_that_is_cut_off_just_as_a_view_is_assigned_around_others_dead_links_re
 
 #[test]
 fn a_late_word_from_the_leader_neither_shortens_a_lease_nor_renews_it() {
-    let mut story = paused_port();
+    hear_the_leader_late(Format::SHORT_CHECKPOINTS, false);
+    // In this format the others would find it another leader, if they heard it.
+    hear_the_leader_late(Format::NEWEST, true);
+}
+
+fn hear_the_leader_late(format: Format, is_unheard: bool) {
+    let mut story = paused(without_reroutes(format));
     let (leader, old_hub) = (story.leader().unwrap(), story.view().cells[1].hub);
     let ticket = story.submit(old_hub, txn().add("berth", 1));
     story.run_for(ms(2000));
     let cut = story.partition(&[old_hub], &[leader]);
+    let others = all_but(&story, &[leader, old_hub]);
+    others.iter().filter(|_| is_unheard).for_each(|&other| story.hold(old_hub, other, Lane::Control));
     // It has been its own hub all this while, and so has heard that too.
     story.run_for(ms(3500));
     let new_hub = story.hub_of(old_hub);
-    let others = all_but(&story, &[leader, old_hub]);
     assert!(others.contains(&new_hub));
     story.partition(&[old_hub], &others);
     story.mend(cut);
     expect_refusal_on_time(&mut story, ticket);
+}
+
+#[test]
+fn a_hub_that_is_cut_off_too_renews_no_lease() {
+    let mut story = Story::new(7);
+    let (hub, member) = story.hub_and_member();
+    story.isolate(&[hub, member]);
+    let cut = story.partition(&[hub], &[member]);
+    story.break_link(hub, member, Lane::Data);
+    let first = story.submit(member, txn().read("berth"));
+    story.run_for(ms(5000));
+    let second = story.submit(member, txn().read("berth"));
+    expect_refusal_on_time(&mut story, first);
+    story.mend(cut);
+    expect_refusal_on_time(&mut story, second);
 }
 
 #[test]

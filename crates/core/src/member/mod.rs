@@ -104,6 +104,8 @@ pub(crate) struct LocalMember {
     /// Transactions whose runs had long waited for their first thread, at the last check. Oldest first.
     threadless: BTreeSet<(Time, TxnId)>,
     memory_full: bool,
+    /// As of the last tick.
+    is_led: bool,
     /// `None` while there is nothing to watch.
     last_check: Option<Time>,
 }
@@ -288,7 +290,7 @@ impl LocalMember {
 
     /// Returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context, node: NodeHealth) -> Time {
-        self.places.is_open = node.has_caught_up;
+        (self.places.is_open, self.is_led) = (node.has_caught_up, node.is_led);
         while let Some(&(_, id)) = self.sleepers.first().filter(|(due, _)| *due <= cx.now) {
             self.sleepers.pop_first();
             self.wake(cx, id);
@@ -411,7 +413,8 @@ impl LocalMember {
         if !self.session.take_attached(cx, attempt, accepted.incarnation, self.has_offers()) {
             return;
         }
-        if self.lease.has_run_out() {
+        // The hub may be cut off together with this node.
+        if self.lease.has_run_out() && self.is_led {
             self.lease.note_progress();
         }
         if self.session.stage() == SessionStage::Serving {

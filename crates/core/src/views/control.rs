@@ -18,7 +18,7 @@ use crate::types::messages::{
     RaftMessage, Roster, VoterId,
 };
 use crate::types::packet::Lane;
-use crate::types::{Incarnation, NodeId, Time};
+use crate::types::{Format, Incarnation, NodeId, Time};
 use std::sync::Arc;
 
 const LONGEST_VERDICT: usize = 1024;
@@ -117,6 +117,7 @@ impl Control {
         message: ControlMessage,
     ) {
         self.check_self(cx, store);
+        self.report_if_stranded(cx, from, &message);
         match message {
             _ if self.leader.is_none() && self.is_electoral(from, &message) && self.joining.abstains(cx) => {}
             ControlMessage::Raft(message, address) if message.from.node() == from => {
@@ -180,6 +181,18 @@ impl Control {
             }
         }
         self.follow_raft(cx);
+    }
+
+    /// The leader takes a node that it cannot reach for dead. Another leader might reach it.
+    fn report_if_stranded(&self, cx: &mut ControlContext, from: NodeId, message: &ControlMessage) {
+        let is_leaderless = match message {
+            ControlMessage::Raft(message, _) => message.kind == RaftKind::PreVote,
+            ControlMessage::ColdStart(ColdMessage::Present(_) | ColdMessage::Census(_)) => true,
+            _ => false,
+        };
+        if is_leaderless && self.leader.is_none() && self.state().format >= Format::FIXES {
+            self.leader(cx.node.me, cx.now).inspect(|&leader| cx.send(leader, ControlMessage::IsStranded(from)));
+        }
     }
 
     /// Whether it asks this node to vote or to stand, and may be ignored.

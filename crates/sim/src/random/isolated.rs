@@ -8,8 +8,9 @@ use std::time::Duration;
 
 pub(super) struct Isolated {
     limit: Duration,
-    /// For each node that is awake and cut off: since when these transactions of its have been open, at the least.
-    open: BTreeMap<NodeId, (Time, Vec<Ticket>)>,
+    /// For each node that is awake and cut off: since when these transactions of its have been open, at the least. And how
+    /// many it had committed then.
+    open: BTreeMap<NodeId, (Time, Vec<Ticket>, u64)>,
 }
 
 impl Isolated {
@@ -34,10 +35,12 @@ impl Isolated {
                 self.open.remove(&id);
                 continue;
             }
-            let (open, (since, old)) = (world.open_txns(id), self.open.entry(id).or_default());
+            let (open, (since, old, commits)) = (world.open_txns(id), self.open.entry(id).or_default());
             old.retain(|ticket| open.contains(ticket));
-            if old.is_empty() {
-                (*since, *old) = (now, open);
+            // A link that comes back within the minority may bring news of a commit from before the cut. That renews the lease.
+            let committed = world.node(id).map_or(0, |node| node.counters().committed);
+            if old.is_empty() || committed != *commits {
+                (*since, *old, *commits) = (now, open, committed);
             }
             assert!(now - *since <= self.limit, "node {id} is cut off, and does not give up on {old:?}");
         }

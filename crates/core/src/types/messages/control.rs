@@ -82,6 +82,8 @@ pub(crate) enum ControlMessage {
     PingHub,
     /// The answer. A member that is not attached gets none.
     StillAttached,
+    /// To the leader: that node looks for a leader, and I hear it.
+    IsStranded(NodeId),
 }
 
 /// Whether a node can do its work.

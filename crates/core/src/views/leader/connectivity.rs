@@ -7,7 +7,8 @@
 //!
 //! It also probes while a recovery waits for absentees. They may be cut off from their hubs, which the next
 //! view mends; or from the leader, and then the connectivity matrix names the node that is best placed to
-//! lead. And it probes for a member that says that its hub is silent. `journal/partial-partitions.md` has the reasons.
+//! lead. It does the same in a live view, for a member that only its followers hear. And it probes for a member that says that
+//! its hub is silent. `journal/partial-partitions.md` has the reasons.
 
 use super::detector::{FailureDetector, Peer};
 use crate::types::Rare;
@@ -33,7 +34,7 @@ pub(super) struct ConnectivityMatrix {
     trouble: Option<Trouble>,
     /// What each node reported in it.
     reaches: BTreeMap<NodeId, Reach>,
-    /// Since when the leader has known that the view's recovery waits for absentees.
+    /// Since when the leader has known that the view's recovery waits for absentees, or that a member is stranded.
     pub absentees_since: Option<Time>,
     /// Whether the last connectivity probe found members that the current view leaves out, and another would
     /// serve.

@@ -105,6 +105,9 @@ impl Leader {
                 self.news = true;
             }
             ControlMessage::HubIsSilent(view) => self.view_changer.hear_of_silent_hub(from, view),
+            ControlMessage::IsStranded(node) if self.detector.peers.get(&node).is_some_and(Peer::is_down) => {
+                self.view_changer.hear_of_stranded_member(cx.now)
+            }
             ControlMessage::ProbeResult(nonce, reach) => {
                 self.news |= self.view_changer.connectivity.hear(from, nonce, reach)
             }

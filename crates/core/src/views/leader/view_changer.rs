@@ -50,6 +50,8 @@ pub(super) struct ViewChanger {
     /// Since when a better view has been possible, and when to look again.
     improvable_since: Option<Time>,
     next_look: Time,
+    /// When a follower last heard from a member that this leader takes for dead.
+    stranded_at: Time,
     /// Since when some of the joining nodes have been ready.
     joiners_since: Option<Time>,
 }
@@ -90,6 +92,14 @@ impl ViewChanger {
         }
     }
 
+    /// It is an absentee, though no recovery waits for it: it would not hear of the next view.
+    pub fn hear_of_stranded_member(&mut self, now: Time) {
+        if self.live_since.is_some() {
+            self.stranded_at = now;
+            self.connectivity.absentees_since.get_or_insert(now);
+        }
+    }
+
     /// The view, if its recovery waits for absentees.
     pub fn absentees_in(&self) -> Option<ViewId> {
         self.connectivity.absentees_since.map(|_| self.view)
@@ -116,6 +126,9 @@ impl ViewChanger {
 
     /// Keeps the connectivity matrix up to date.
     pub fn probe(&mut self, cx: &mut ControlContext, state: &ClusterState, detector: &FailureDetector) {
+        if self.live_since.is_some() && cx.now - self.stranded_at >= cx.timeouts.calm {
+            self.connectivity.absentees_since = None;
+        }
         self.has_probed = self.connectivity.tick(cx, state, detector);
         if self.has_probed {
             self.next_look = cx.now;

@@ -1,0 +1,15 @@
+# 126. A node that is cut off together with its hub holds its transactions for another lease
+
+**Status:** fixed
+
+**How it showed.** In seed 18 of `harbor sim --long-partitions`, a node that was cut off still held a transaction after 15 s.
+
+**Cause.** Its lease had run out, and then it reached its hub again, which was in the minority too. To attach counted as a sign of a working cluster.
+
+**Fix.** It counts only if the node hears a leader, like every other word from a hub.
+
+**Test.** `a_hub_that_is_cut_off_too_renews_no_lease` in `crates/sim/tests/partial_partitions.rs`. Without the fix a transaction is held for 11 s, and not 8.
+
+**Review.** Left for a second reader.
+
+**Cost.** None known.
