@@ -9,7 +9,7 @@
 **Fix.** A follower tells the leader when it hears from a node that looks for one. If the leader takes that node for dead, it takes a connectivity probe, as for absentees, and hands over to a node that reaches more. The view goes on.
 Only who leads changes, and not who may vote.
 
-**Test.** `a_member_that_is_cut_from_the_leader_alone_gets_another` in `crates/sim/tests/health.rs`, on 3, 5 and 100 nodes. Without the fix a story with the same steps got `Unavailable`. Two old tests wanted that refusal, and [have changed](../changed-tests.md).
+**Test.** `a_member_that_is_cut_from_the_leader_alone_gets_another` in `crates/sim/tests/health.rs`, on 3, 5 and 100 nodes. Without the fix a story with the same steps got `Unavailable`. Three old tests relied on that, and [have changed](../changed-tests.md).
 
 **Review.** Left for a second reader.
 
