@@ -56,9 +56,13 @@ pub fn wear(seed: u64, adjust: impl FnOnce(&mut Setup)) {
         let millis = rng.u64(20..=80);
         story.set_disk_trouble(home, Some(DiskTrouble::Slow(ms(millis))));
         // A log is trimmed only by a write, so it also holds what comes during a few of those.
-        space.data_bytes += hot as u64 * millis / 8;
+        space.data_bytes += hot as u64 * millis / 5;
     }
     let (cuts_power, node) = (rng.one_in(3), rng.pick(&nodes));
+    if cuts_power {
+        // Spare segments are removed slowly, and a start begins that wait again.
+        space.data_bytes += space.segment_bytes / 2;
+    }
     for _ in 0..if cuts_power { 80 } else { (40_000_000 / hot).min(800) } {
         story.commit(node, txn().add("berth", 1).padded_to(hot));
         if cuts_power {
