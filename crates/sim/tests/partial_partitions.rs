@@ -166,7 +166,9 @@ fn a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_las
 }
 
 fn without_reroutes(format: Format) -> Story {
-    Story::with(Setup::new(60).spread(3, 1).with(|s| (s.timing.reroute_after, s.newest_format) = (None, format)))
+    Story::with(
+        Setup::new(60).spread(3, 1).with(|s| (s.timing.reroute_after, s.newest_format) = (None, format)),
+    )
 }
 
 /// A dead link between the first two hubs stops all commits.

@@ -119,10 +119,14 @@ fn waiting_for_a_node_that_loads() {
 fn letting_the_log_outgrow_its_budget() {
     for bug in [Bug::PaceByOwnShard, Bug::MeasureOwnDisk, Bug::NewSegmentAtEachStart] {
         let is_over = |&seed: &u64| {
-            let worn = std::panic::catch_unwind(|| random::wear(seed, |setup| setup.settings.planted = Some(bug)));
-            worn.is_err_and(|panic| panic.downcast_ref::<String>().is_some_and(|text| text.contains("over its budget")))
+            let worn =
+                std::panic::catch_unwind(|| random::wear(seed, |setup| setup.settings.planted = Some(bug)));
+            worn.is_err_and(|panic| {
+                panic.downcast_ref::<String>().is_some_and(|text| text.contains("over its budget"))
+            })
         };
-        let seed = (0..1000).par_bridge().find_any(is_over).unwrap_or_else(|| panic!("nothing caught {bug:?}"));
+        let seed =
+            (0..1000).par_bridge().find_any(is_over).unwrap_or_else(|| panic!("nothing caught {bug:?}"));
         println!("{bug:?}: seed {seed}");
         random::wear(seed, |_| {});
     }

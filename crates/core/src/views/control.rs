@@ -191,7 +191,8 @@ impl Control {
             _ => false,
         };
         if is_leaderless && self.leader.is_none() && self.state().format >= Format::FIXES {
-            self.leader(cx.node.me, cx.now).inspect(|&leader| cx.send(leader, ControlMessage::IsStranded(from)));
+            self.leader(cx.node.me, cx.now)
+                .inspect(|&leader| cx.send(leader, ControlMessage::IsStranded(from)));
         }
     }
 

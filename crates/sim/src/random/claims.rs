@@ -54,8 +54,9 @@ impl Claims {
         let mut told = BTreeMap::new();
         for mut side in if world.has_partitions() { sides(world) } else { vec![world.nodes()] } {
             side.retain(|id| statuses.contains_key(id));
-            let is_minority =
-                |view: &View| 2 * side.iter().filter(|&&id| view.cell_of(id).is_some()).count() <= view.members.len();
+            let is_minority = |view: &View| {
+                2 * side.iter().filter(|&&id| view.cell_of(id).is_some()).count() <= view.members.len()
+            };
             let is_cut_off = world.view().is_some_and(|view| is_minority(view));
             for &id in &side {
                 let (node, status) = (world.node(id).expect("it is awake"), &statuses[&id]);
@@ -63,12 +64,18 @@ impl Claims {
                 let lacks_majority = is_cut_off && node.view().is_some_and(|view| is_minority(view));
                 let is_behind = |other: &&NodeId| {
                     let follows = |other: &Status| other.views.admitted && other.views.leader == Some(id);
-                    !world.twin_is_alive(**other) && statuses.get(other).is_some_and(|s| follows(s) && is_new(s))
+                    !world.twin_is_alive(**other)
+                        && statuses.get(other).is_some_and(|s| follows(s) && is_new(s))
                 };
                 let untruths = (status.views.sound.iter().filter(is_behind))
                     .map(|&other| Untruth::IsSoundBeforeItHasCaughtUp(other))
                     .chain((status.serving && lacks_majority).then_some(Untruth::ServesWithoutMajority))
-                    .chain(world.oldest_write(id).filter(|_| status.counts()).map(Untruth::CountsThoughItsDiskHangs));
+                    .chain(
+                        world
+                            .oldest_write(id)
+                            .filter(|_| status.counts())
+                            .map(Untruth::CountsThoughItsDiskHangs),
+                    );
                 for untruth in untruths {
                     let key = (id, world.started_at(id), untruth);
                     let since = self.untruths.get(&key).copied().unwrap_or(now);

@@ -21,7 +21,8 @@ impl Space {
 
     /// Call it often.
     pub fn look(&mut self, world: &World<impl Body>) {
-        let homes = world.view().into_iter().flat_map(|view| &view.cells).filter_map(|cell| world.node(cell.hub));
+        let homes =
+            world.view().into_iter().flat_map(|view| &view.cells).filter_map(|cell| world.node(cell.hub));
         self.data_bytes = self.data_bytes.max(homes.map(|home| home.status().log.object_bytes).sum());
     }
 
@@ -31,7 +32,10 @@ impl Space {
         let budget = 12 * (self.data_bytes + self.segment_bytes) + (256 << 10);
         for id in world.nodes() {
             let (bytes, data) = (world.disk_bytes(id), self.data_bytes);
-            assert!(bytes <= budget, "the log is over its budget: node {id} has {bytes} bytes, for {data} of data");
+            assert!(
+                bytes <= budget,
+                "the log is over its budget: node {id} has {bytes} bytes, for {data} of data"
+            );
         }
     }
 }
@@ -45,7 +49,8 @@ pub fn wear(seed: u64, adjust: impl FnOnce(&mut Setup)) {
     setup.thorough = false;
     adjust(&mut setup);
     let (hot, stacks) = (rng.pick(&[8, 8, 30_000, 300_000]), rng.pick(&[0, 10, 250]));
-    let (mut space, mut story) = (Space::new(&setup.settings, stacks * 20 * 200 + hot as u64), Story::with(setup));
+    let (mut space, mut story) =
+        (Space::new(&setup.settings, stacks * 20 * 200 + hot as u64), Story::with(setup));
     let nodes = story.nodes();
     for stack in 0..stacks {
         let fill = (0..20).fold(txn().padded_to(200), |txn, n| txn.set(&format!("crate{stack}/{n}"), 1));

@@ -118,13 +118,19 @@ impl Disk {
 
     pub fn slowness_of_read(&self, now: Time, file: File, op: &Op) -> Duration {
         match (self.trouble, file, op) {
-            (Some(DiskTrouble::SlowReadsUntil(end, extra)), File::Segment(_), Op::Read { .. }) => extra.min(end - now),
+            (Some(DiskTrouble::SlowReadsUntil(end, extra)), File::Segment(_), Op::Read { .. }) => {
+                extra.min(end - now)
+            }
             _ => Duration::ZERO,
         }
     }
 
     pub fn oldest_write(&self) -> Option<OpId> {
-        let writes = self.queues.values().flatten().filter(|(_, op)| matches!(op, Op::Write { .. } | Op::Stage { .. }));
+        let writes = self
+            .queues
+            .values()
+            .flatten()
+            .filter(|(_, op)| matches!(op, Op::Write { .. } | Op::Stage { .. }));
         writes.map(|&(id, _)| id).min()
     }
 

@@ -168,10 +168,8 @@ impl TrimTarget {
         if self.excess > 0.0 && self.chosen_at != log_start {
             self.chosen_at = log_start;
             let over = |log_bytes: u64| (log_bytes as f64 - 0.875 * budget) as u64;
-            let targets = [
-                store.log_start_to_free(over(store.log_bytes())),
-                ledger.log_start_to_free(over(sent)),
-            ];
+            let targets =
+                [store.log_start_to_free(over(store.log_bytes())), ledger.log_start_to_free(over(sent))];
             self.target = targets[0].max(targets[1]);
         }
     }
