@@ -10,7 +10,7 @@
 //! | At most one writable version | every step, in `world/writable.rs` |
 //! | No doubt and no refusal on a node that stays with the majority | each answer, in `judge.rs` |
 //! | A sound majority commits | `standstill.rs` |
-//! | No node calls itself ready or caught up when it is not, or answers before that | `claims.rs`, and `world/memories.rs` |
+//! | No node calls itself ready or caught up when it is not, or answers before that | `claims.rs`, and `world/legacy.rs` |
 //! | The log stays within its budget | `space.rs` |
 //! | A node that is cut off gives up in time | `isolated.rs` |
 //! | Once faults stop, all commits within `MAX_RETRIES` | a last wave of traffic, in `trial.rs` |

@@ -1,6 +1,6 @@
 //! All that can be done to a world's processes, disks, clocks and links.
 
-use super::memories::Memory;
+use super::legacy::Legacy;
 use super::network::Ends;
 use super::threads::Threads;
 use super::{Body, CutId, DiskTrouble, EventLoop, Files, Input, Outcome, Process, World, look};
@@ -125,9 +125,9 @@ impl<B: Body> World<B> {
         self.network.process_died(self.now, id, has_power);
         self.writable.forget(id);
         self.bytes.forget(id);
-        let memory = self.setup.thorough.then(|| Memory::of(&process.node)).flatten();
+        let legacy = self.setup.thorough.then(|| Legacy::of(&process.node)).flatten();
         let machine = self.machine_mut(id);
-        (machine.last_started_at, machine.memory) = (process.started_at, memory.or(machine.memory.take()));
+        (machine.last_started_at, machine.legacy) = (process.started_at, legacy.or(machine.legacy.take()));
         self.bury(id, process);
     }
 

@@ -12,7 +12,7 @@ mod faults;
 mod hosting;
 mod look;
 mod machines;
-mod memories;
+mod legacy;
 mod network;
 mod outcome;
 mod real;
@@ -100,7 +100,7 @@ struct Machine<B> {
     stopped: Option<String>,
     /// When the last process to end had started.
     last_started_at: Time,
-    memory: Option<memories::Memory>,
+    legacy: Option<legacy::Legacy>,
     twin: Option<Box<twins::Twin<B>>>,
     inputs: u64,
 }
@@ -194,7 +194,7 @@ impl<B: Body> World<B> {
             process: None,
             stopped: None,
             last_started_at: Time(0),
-            memory: None,
+            legacy: None,
             twin: None,
             inputs: 0,
         });
@@ -431,7 +431,7 @@ impl<B: Body> World<B> {
         if self.setup.thorough {
             self.bytes.observe(id, &process.node);
             self.writable.observe(id, &process.node);
-            self.check_memory(id);
+            self.check_legacy(id);
         }
         self.set_alarm(id);
         for effect in effects.drain(..) {

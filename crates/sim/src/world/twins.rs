@@ -48,7 +48,7 @@ impl<B: Body> World<B> {
         let events = std::mem::replace(&mut twin.events, events);
         let connections = std::mem::replace(&mut twin.connections, connections);
         // A process that has been replaced may believe what it likes.
-        machine.memory = None;
+        machine.legacy = None;
         machine.life += 1;
         machine.stopped = None;
         let Some(process) = &mut machine.process else { return };

@@ -5,26 +5,26 @@ use harbor_core::inspect::Holdings;
 use harbor_core::{Node, NodeId, ViewId};
 
 /// It is good only in its view: a recovery may drop an epoch, or log it again elsewhere.
-pub(super) struct Memory {
+pub(super) struct Legacy {
     view: ViewId,
     held: Holdings,
 }
 
-impl Memory {
-    pub fn of(node: &Node) -> Option<Memory> {
+impl Legacy {
+    pub fn of(node: &Node) -> Option<Legacy> {
         let views = node.status().views;
-        views.live.then(|| Memory { view: views.view, held: node.holdings() })
+        views.live.then(|| Legacy { view: views.view, held: node.holdings() })
     }
 }
 
 impl<B: Body> World<B> {
-    pub(super) fn check_memory(&mut self, id: NodeId) {
+    pub(super) fn check_legacy(&mut self, id: NodeId) {
         let machine = self.machine_mut(id);
         let Some(node) = machine.process.as_ref().map(|process| &process.node) else { return };
-        let Some(memory) = machine.memory.take_if(|_| node.status().log.caught_up) else { return };
-        if node.view().is_some_and(|view| view.id == memory.view) {
+        let Some(legacy) = machine.legacy.take_if(|_| node.status().log.caught_up) else { return };
+        if node.view().is_some_and(|view| view.id == legacy.view) {
             let holds = node.holdings();
-            let mut needed = memory.held.epochs.range(holds.log_start..).map(|(epoch, _)| epoch);
+            let mut needed = legacy.held.epochs.range(holds.log_start..).map(|(epoch, _)| epoch);
             let lost = needed.find(|epoch| !holds.epochs.contains_key(epoch));
             assert!(lost.is_none(), "node {id} calls itself caught up, and has lost {lost:?}");
         }
