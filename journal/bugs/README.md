@@ -149,6 +149,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [120](120-visits-for-those-who-gave-up.md) | Slow members wait for the visits of transactions that have given up | fixed |
 | [121](121-blocked-submit-is-passed.md) | A blocked `submit` is passed for ever | fixed |
 | [124](124-waiters-stall-in-a-stream.md) | Now and then, waiters fall far behind a steady stream | fixed |
+| [125](125-member-cut-from-the-leader.md) | One dead link to the leader, and a member refuses everything after the next view change | fixed |
+| [126](126-cut-off-hub-renews-a-lease.md) | A node that is cut off together with its hub holds its transactions for another lease | fixed |
 | [130](130-watched-placeholder-expires.md) | An `EXEC` on a missing key fails after some minutes, though nobody wrote it | fixed |
 | [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
 | [132](132-overlapping-adds-copy-one-disk.md) | Of two `add`s at once in a local cluster, one fails though its nodes have joined | fixed |
