@@ -23,6 +23,8 @@ pub(super) struct Crowd {
     writes: Vec<usize>,
     reads: Option<usize>,
     berths: usize,
+    /// Until then it leaves the hot objects alone, and so builds up a backlog on the berths.
+    writes_from: Time,
     /// Objects that no other client uses. They come first, and may be new in each transaction.
     own: usize,
     reads_own: bool,
@@ -77,14 +79,14 @@ impl Crowd {
             number,
             nodes,
             clients: match rng.u32(..40) {
-                0..10 => 1,
-                10..20 => rng.usize(2..=40),
+                0..10 => rng.usize(1..=40),
                 _ => rng.usize(40..=400),
             },
             habit,
             writes,
             reads,
-            berths: if rng.one_in(4) { rng.usize(2..=6) } else { 0 },
+            berths: if rng.one_in(3) { rng.usize(2..=6) } else { 0 },
+            writes_from: Time(0),
             own,
             reads_own: rng.bool(),
             is_own_new: rng.bool(),
@@ -104,18 +106,55 @@ impl Crowd {
         if matches!(habit, Habit::Pop(_) | Habit::Restless) {
             (crowd.confirmations, crowd.deadline) = (0, None);
         }
-        if habit == Habit::Restless {
-            // They may fill every thread, and each of their runs costs as much as a transaction.
-            crowd.nodes.truncate(1);
-            crowd.work = crowd.work.max(ms(1) * setup.threads as u32);
+        if crowd.berths > 0 && rng.bool() {
+            crowd.writes_from = Time(0) + ms(3000);
+        }
+        // Most ask for more than their objects, or their node's threads, can do.
+        if !rng.one_in(3) {
+            let side_by_side = match (crowd.writes.is_empty() || crowd.writes_from > Time(0), crowd.berths) {
+                (false, _) => 1,
+                (true, 0) => setup.threads,
+                (true, berths) => berths,
+            };
+            crowd.work = crowd.work.max(crowd.pace() * 2 * side_by_side as u32);
         }
         crowd
     }
 
+    /// One client that comes late, and is easily starved by this crowd: it wants the same object, or only the same node.
+    pub fn bystander(&self, number: usize, setup: &Setup, anywhere: NodeId, rng: &mut Rng) -> Crowd {
+        let light = setup.settings.limits.window_bytes / 4096;
+        let count = usize::from(!rng.one_in(3));
+        Crowd {
+            number,
+            nodes: vec![if rng.one_in(3) { anywhere } else { self.nodes[0] }],
+            clients: 1,
+            habit: Habit::Plain,
+            writes: rng.some(&self.writes, count),
+            reads: None,
+            berths: 0,
+            writes_from: Time(0),
+            own: 1,
+            reads_own: false,
+            is_own_new: rng.bool(),
+            declares: if rng.one_in(5) { 0 } else { usize::MAX },
+            // Beside short bodies, those would make the longest turn.
+            confirmations: if self.work >= ms(400) && rng.bool() { 12 } else { 0 },
+            work: Duration::ZERO,
+            bytes: if rng.one_in(4) { light + 1 } else { 8 },
+            deadline: None,
+        }
+    }
+
     /// From one of a client's transactions to its next, at the least.
     pub fn gap(&self) -> Duration {
+        (self.pace() * self.clients as u32).max(ms(50))
+    }
+
+    /// The same for the whole crowd.
+    fn pace(&self) -> Duration {
         let weight = self.stops() + self.objects() * (1 + self.bytes / 1000) / 4;
-        Duration::from_secs(1) * (self.clients * weight) as u32 / PACE
+        Duration::from_secs(1) * weight as u32 / PACE
     }
 
     /// How often one run of its body stops: to discover, to confirm, and at its end.
@@ -144,7 +183,7 @@ impl Crowd {
         let own = (0..self.own).map(|n| (format!("own {number}.{client}.{serial}.{n}"), !self.reads_own));
         let berth = (self.berths > 0).then(|| (format!("berth {}", client % self.berths), true));
         let reads = self.reads.map(|object| (format!("hot {object}"), false));
-        let writes = self.writes.iter().map(|object| (format!("hot {object}"), true));
+        let writes = self.writes.iter().filter(|_| now >= self.writes_from).map(|object| (format!("hot {object}"), true));
         let mut body = if habit == Habit::Snapshot { reader() } else { txn() }.padded_to(self.bytes);
         match habit {
             Habit::Pop(_) if client % 4 == 3 => body = body.add("queue", 1),

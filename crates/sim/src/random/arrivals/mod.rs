@@ -65,7 +65,7 @@ impl Arrivals {
         let (start, nodes) = (story.now(), story.nodes());
         let mut plain = story.plain_members();
         plain.retain(|&node| Some(node) != story.leader());
-        let count = if rng.one_in(3) { rng.usize(..=(nodes.len() - 1) / 2) } else { 0 };
+        let count = if rng.one_in(3) { rng.usize(1..=nodes.len()).min((nodes.len() - 1) / 2) } else { 0 };
         let (slow, delay) = (rng.some(&plain, count), rng.span(ms(20)..=ms(160)));
         // They stay slow, or recover, or do so by turns.
         let mut times =
@@ -74,16 +74,20 @@ impl Arrivals {
         times.sort_unstable();
         let changes = Vec::from_iter(times.into_iter().zip([delay, Duration::ZERO].into_iter().cycle()));
         let quick = Vec::from_iter(nodes.iter().copied().filter(|node| !slow.contains(node)));
-        let hot = rng.usize(1..=3);
+        let hot = rng.pick(&[1, 1, 2, 3]);
         let longest = ms(rng.pick(&[2, 3, 5, 5, 10, 10, 30, 100, 400, 4000]));
         let (mut crowds, mut due) = (Vec::new(), BTreeSet::new());
-        for number in 0..rng.usize(2..=6) {
+        for number in 0..rng.usize(1..=4) {
             let among = if !slow.is_empty() && (number == 0 || rng.one_in(4)) { &slow } else { &quick };
             let count = rng.pick(&[1, 1, 2, among.len()]);
             crowds.push(Crowd::draw(number, &setup, rng.some(among, count), hot, longest, rng));
         }
         if rng.one_in(12) {
             crowds[0].clients = rng.usize(1500..=6000);
+        }
+        let first_bystander = crowds.len();
+        for number in first_bystander..first_bystander * 3 {
+            crowds.push(crowds[number % first_bystander].bystander(number, &setup, rng.pick(&nodes), rng));
         }
         // The longer its turns, the fewer clients a run has. Otherwise the bound would be hours.
         let longest_round =
@@ -95,7 +99,8 @@ impl Arrivals {
             largest.clients = largest.clients * 3 / 4;
         }
         for (number, crowd) in crowds.iter().enumerate() {
-            let from = start + OPENING.mul_f64(rng.f64() * rng.f64());
+            let part = if number < first_bystander { rng.f64() * rng.f64() } else { 1.0 };
+            let from = start + OPENING.mul_f64(part);
             let spread = if rng.bool() { crowd.gap().min(ms(1000)) } else { Duration::ZERO };
             due.extend((0..crowd.clients).map(|client| (from + spread.mul_f64(rng.f64()), (number, client))));
         }
