@@ -298,6 +298,24 @@ fn a_slow_member_does_not_wait_for_visits_of_transactions_that_have_given_up() {
     Crowd::new(story, |_| txn()).lets_commit(seconds(8), [(member, txn().add("berth", 1))]);
 }
 
+/// The ring lets their cell's requests go one in a lap, since the berth's bodies are long.
+#[test]
+fn nobody_waits_at_a_hub_behind_requests_that_were_given_up() {
+    let story = Story::with(setup(6).with(|settings| (settings.cell_size, settings.limits.window) = (Some(3), 8)));
+    let view = story.view();
+    let (hasty, other) = (view.cells[0].members[0], view.cells[1].members[0]);
+    let mut crowd = Crowd::new(story, |_| txn().add("berth", 1).work(ms(100)));
+    crowd.join([other; 4]);
+    crowd.run_for(seconds(2));
+    let world: &mut World<Txn> = &mut crowd.story;
+    (0..1500).for_each(|_| _ = world.submit(hasty, txn().discover().add("berth", 1).deadline_in(ms(30))));
+    world.run_for(ms(300));
+    for ended in world.take_ended() {
+        crowd.open.remove(&ended.ticket).into_iter().for_each(|client| crowd.submit(other, client));
+    }
+    crowd.lets_commit(seconds(30), [(hasty, txn().add("berth", 1))]);
+}
+
 /// Whoever has waited for the token's holder goes before the next one. If it starved, so would the token.
 #[test]
 fn a_request_that_has_waited_for_the_token_does_not_keep_it_from_everybody() {

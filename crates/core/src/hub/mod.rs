@@ -9,6 +9,7 @@
 //! | [`roll_calls`] | acknowledging reads while nobody writes, with no sync |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
 //! | [`postponed`] | turns and records that wait for room in an epoch |
+//! | [`abandoned`] | requests whose transactions have given up |
 //! | [`rebuilding`] | requests that wait for a shard to be rebuilt |
 //! | [`fetch_queue`] | as a home: objects that leave the shard or come back to it, and the values of hollow ones |
 //! | [`eviction`] | which idle objects to send home |
@@ -19,6 +20,7 @@
 //!
 //! It also has an `AdmissionQueue`, from the admission module, and its `Epochs`, from the log.
 
+mod abandoned;
 mod collected;
 mod commit;
 mod eviction;
@@ -40,9 +42,8 @@ use crate::admission::{AdmissionQueue, Waiting};
 use crate::context::Context;
 use crate::directory::{Decision, Gate, Tree, VertexAddress};
 use crate::log::{Epochs, Log};
-use crate::table::Set;
 use crate::types::Rare;
-use crate::types::client::{Failure, TxnId};
+use crate::types::client::Failure;
 use crate::types::inspect::{HotObject, Sighting};
 use crate::types::messages::{
     Admission, Claim, Cutoff, Destination, Down, Level, ObjectTransfer, Request, Ticket, ToHub, ToMember,
@@ -51,6 +52,7 @@ use crate::types::messages::{
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time};
+use abandoned::AbandonedRequests;
 use eviction::Eviction;
 use fetch_queue::FetchQueue;
 use flow_control::FlowControl;
@@ -85,8 +87,7 @@ pub(crate) struct Hub {
     awaiting_rebuild: AwaitingRebuild,
     fetch_queue: FetchQueue,
     eviction: Eviction,
-    /// Slow members' transactions that have ended since the last check, while their requests were out.
-    given_up: Set<(MemberIndex, TxnId)>,
+    abandoned: AbandonedRequests,
     next_check: Time,
 }
 
@@ -114,7 +115,7 @@ impl Hub {
             awaiting_rebuild: AwaitingRebuild::new(view.clone()),
             fetch_queue: FetchQueue::new(view.clone()),
             eviction: Eviction::default(),
-            given_up: Set::default(),
+            abandoned: AbandonedRequests::default(),
             next_check: Time::NEVER,
         })
     }
@@ -190,9 +191,7 @@ impl Hub {
             ToHub::Wait { grant, read } => self.take_wait(cx, member_index, grant, read),
             ToHub::Extend { ask, grant, wants } => self.take_extension(cx, member_index, ask, grant, wants),
             ToHub::StopWaiting(txn) => self.waiters.forget(member_index, txn),
-            ToHub::Abandoned(txn) if self.sessions.may_rest(member_index) => {
-                _ = self.given_up.insert((member_index, txn))
-            }
+            ToHub::Abandoned(txn) => self.abandoned.note(member_index, txn),
             ToHub::Return(object) => self.take_return(member_index, object),
             ToHub::Test(record) => self.take_test(cx, member_index, *record),
             ToHub::ReleaseToken(txn) => {
@@ -466,9 +465,7 @@ impl Hub {
             cx.reached(Rare::RequestMissesDeadlineInAdmissionQueue);
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
         }
-        if !self.given_up.is_empty() {
-            self.withdraw_given_up(cx);
-        }
+        self.withdraw_abandoned(cx);
         self.sessions.time_waiting_members(cx);
         for member_index in self.sessions.take_recovered(|lag_us| self.gate.is_slow_link(lag_us)) {
             self.turns.note_recovered(member_index);
@@ -476,24 +473,11 @@ impl Hub {
         }
     }
 
-    /// Those requests are older than the live ones, and each might have a visit to itself.
-    fn withdraw_given_up(&mut self, cx: &mut Context) {
-        let given_up = std::mem::take(&mut self.given_up);
-        let is_given_up =
-            |member_index, request: &TurnRequest| given_up.contains(&(member_index, request.ask.txn));
-        for Waiting { member_index, request, .. } in self.admission_queue.remove_all(is_given_up) {
-            cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
-        }
-        let numbers = self.turns.not_yet_admitted(is_given_up);
-        self.parent
-            .send_up(cx, Up::Abandoned(numbers.map(|number| Ticket { cell: self.cell, number }).collect()));
-    }
-
     /// Ends a member's session: its later records are refused, and its turns run empty.
     fn fence(&mut self, cx: &mut Context, member_index: MemberIndex) {
         let Some(debts) = self.sessions.detach(cx, member_index) else { return };
         self.admission_queue.remove_all(|of, _| of == member_index);
-        self.given_up.retain(|&(of, _)| of != member_index);
+        self.abandoned.drop_all_of(member_index);
         self.awaiting_rebuild.drop_all_of(member_index);
         self.postponed.drop_all_of(member_index);
         self.procedures.forget_session(member_index);

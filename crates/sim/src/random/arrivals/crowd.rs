@@ -118,6 +118,8 @@ impl Crowd {
             };
             crowd.work = crowd.work.max(crowd.pace() * 2 * side_by_side as u32);
         }
+        // Its time limit is 5 s, and waits for confirmations after the eighth count against that.
+        crowd.work = crowd.work.min(ms(if crowd.confirmations > 8 { 2000 } else { 4000 }));
         crowd
     }
 

@@ -1,0 +1,50 @@
+//! Requests whose transactions have ended while they were out.
+//!
+//! They are older than the live ones, and clients with short deadlines leave thousands. So they are taken out of the
+//! admission queue, and out of the slow members' visits. Any that is further on runs empty.
+
+use super::Hub;
+use crate::admission::Waiting;
+use crate::context::Context;
+use crate::table::Set;
+use crate::types::client::TxnId;
+use crate::types::messages::{Ticket, ToMember, TurnRequest, Up};
+use crate::types::{MemberIndex, Time};
+
+#[derive(Default)]
+pub(super) struct AbandonedRequests {
+    txns: Set<(MemberIndex, TxnId)>,
+    /// A search looks at every request, so there is one in each turn's deadline at most.
+    next_search: Time,
+}
+
+impl AbandonedRequests {
+    pub fn note(&mut self, member_index: MemberIndex, txn: TxnId) {
+        self.txns.insert((member_index, txn));
+    }
+
+    /// A restarted member numbers its transactions afresh.
+    pub fn drop_all_of(&mut self, member_index: MemberIndex) {
+        self.txns.retain(|&(of, _)| of != member_index);
+    }
+}
+
+impl Hub {
+    pub(super) fn withdraw_abandoned(&mut self, cx: &mut Context) {
+        if self.abandoned.txns.is_empty() || cx.now < self.abandoned.next_search {
+            return;
+        }
+        self.abandoned.next_search = cx.now + cx.settings.timing.turn_deadline;
+        let txns = std::mem::take(&mut self.abandoned.txns);
+        let is_abandoned = |member_index, request: &TurnRequest| txns.contains(&(member_index, request.ask.txn));
+        for Waiting { member_index, request, .. } in self.admission_queue.remove_all(is_abandoned) {
+            cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
+        }
+        let may_rest = |of, request: &TurnRequest| self.sessions.may_rest(of) && is_abandoned(of, request);
+        let ticket = |number| Ticket { cell: self.cell, number };
+        let tickets = Vec::from_iter(self.turns.not_yet_admitted(may_rest).map(ticket));
+        if !tickets.is_empty() {
+            self.parent.send_up(cx, Up::Abandoned(tickets));
+        }
+    }
+}
