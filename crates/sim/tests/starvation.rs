@@ -301,7 +301,8 @@ fn a_slow_member_does_not_wait_for_visits_of_transactions_that_have_given_up() {
 /// The ring lets their cell's requests go one in a lap, since the berth's bodies are long.
 #[test]
 fn nobody_waits_at_a_hub_behind_requests_that_were_given_up() {
-    let story = Story::with(setup(6).with(|settings| (settings.cell_size, settings.limits.window) = (Some(3), 8)));
+    let story =
+        Story::with(setup(6).with(|settings| (settings.cell_size, settings.limits.window) = (Some(3), 8)));
     let view = story.view();
     let (hasty, other) = (view.cells[0].members[0], view.cells[1].members[0]);
     let mut crowd = Crowd::new(story, |_| txn().add("berth", 1).work(ms(100)));

@@ -36,7 +36,8 @@ impl Hub {
         }
         self.abandoned.next_search = cx.now + cx.settings.timing.turn_deadline;
         let txns = std::mem::take(&mut self.abandoned.txns);
-        let is_abandoned = |member_index, request: &TurnRequest| txns.contains(&(member_index, request.ask.txn));
+        let is_abandoned =
+            |member_index, request: &TurnRequest| txns.contains(&(member_index, request.ask.txn));
         for Waiting { member_index, request, .. } in self.admission_queue.remove_all(is_abandoned) {
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
         }

@@ -185,7 +185,11 @@ impl Crowd {
         let own = (0..self.own).map(|n| (format!("own {number}.{client}.{serial}.{n}"), !self.reads_own));
         let berth = (self.berths > 0).then(|| (format!("berth {}", client % self.berths), true));
         let reads = self.reads.map(|object| (format!("hot {object}"), false));
-        let writes = self.writes.iter().filter(|_| now >= self.writes_from).map(|object| (format!("hot {object}"), true));
+        let writes = self
+            .writes
+            .iter()
+            .filter(|_| now >= self.writes_from)
+            .map(|object| (format!("hot {object}"), true));
         let mut body = if habit == Habit::Snapshot { reader() } else { txn() }.padded_to(self.bytes);
         match habit {
             Habit::Pop(_) if client % 4 == 3 => body = body.add("queue", 1),
