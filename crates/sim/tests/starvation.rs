@@ -298,23 +298,15 @@ fn a_slow_member_does_not_wait_for_visits_of_transactions_that_have_given_up() {
     Crowd::new(story, |_| txn()).lets_commit(seconds(8), [(member, txn().add("berth", 1))]);
 }
 
-/// The ring lets their cell's requests go one in a lap, since the berth's bodies are long.
+/// Its hub knows only the deadlines of first requests, and lets in one request for each trip.
 #[test]
 fn nobody_waits_at_a_hub_behind_requests_that_were_given_up() {
-    let story =
-        Story::with(setup(6).with(|settings| (settings.cell_size, settings.limits.window) = (Some(3), 8)));
-    let view = story.view();
-    let (hasty, other) = (view.cells[0].members[0], view.cells[1].members[0]);
-    let mut crowd = Crowd::new(story, |_| txn().add("berth", 1).work(ms(100)));
-    crowd.join([other; 4]);
-    crowd.run_for(seconds(2));
-    let world: &mut World<Txn> = &mut crowd.story;
-    (0..1500).for_each(|_| _ = world.submit(hasty, txn().discover().add("berth", 1).deadline_in(ms(30))));
-    world.run_for(ms(300));
-    for ended in world.take_ended() {
-        crowd.open.remove(&ended.ticket).into_iter().for_each(|client| crowd.submit(other, client));
-    }
-    crowd.lets_commit(seconds(30), [(hasty, txn().add("berth", 1))]);
+    let mut story = Story::with(setup(9).spread(3, 1).with(|settings| settings.limits.window = 1));
+    let (_, member) = story.hub_and_member();
+    let hasty = |n| txn().discover().add(&format!("box {n}"), 1).deadline_in(ms(30));
+    (0..5000).for_each(|n| _ = story.submit(member, hasty(n)));
+    story.run_for(ms(500));
+    Crowd::new(story, |_| txn()).lets_commit(seconds(1), [(member, txn().add("logbook", 1))]);
 }
 
 /// Whoever has waited for the token's holder goes before the next one. If it starved, so would the token.
