@@ -162,3 +162,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_last_sign`, and `a_late_word_from_the_leader_neither_shortens_a_lease_nor_renews_it` | They wanted a refusal from a node that had lost only the leader, which is bug 125. Those cases now run in format 27, with the same steps and limits. The second also runs in the newest, where nobody hears the node. `time_in_which_a_node_commits_without_a_leader_does_not_count`, a test of the random runs' judge, is in format 27 too | Awaits a second reader |
 | Random runs: a node that is cut off gives up in time | The time begins again when that node commits, as the promise says. In seed 117 of `--long-partitions`, a link came back within the minority, with acknowledgements from before the cut | Awaits a second reader |
 | Random runs with `--hung-disks` | One more kind of fault, a load that outlasts the lease. So each seed is another run | Awaits a second reader |
+| Nine stories of revoked turns, and the random runs' tardy bodies (bug 72) | A slow declared body now keeps its turn, so theirs are `revocable()`, as a `WATCH` turn is. [The bug's file](bugs/72-declared-body-runs-again.md) lists them | Not yet checked. No step or assertion changed |

@@ -14,6 +14,7 @@ A transaction's *age* counts from when it was submitted or last woken. The last 
 | **At its member** | | | | |
 | An object's share | Age; the shares take turns | Guests | They are not counted against it | 1 |
 | A place | Age | Older ones | They are finitely many | 1 |
+| Its member's line, if it has the token from the start | As they came | Nobody | The first has the token in its turn | |
 | The window of objects, if it is wide | Age | Narrow ones, and those that use the token | Narrow ones take no room. The others were in the window before | 1 |
 | A thread | Age | Runs that have begun. Other bodies, if it is a script and 24 have threads | Those have only so many steps. Each script that ends makes way for the oldest | 1 |
 | Its own thread, to go on | As they came | Nobody | It starts over after 5 s, and the token's holder has a thread to itself | |
@@ -34,11 +35,12 @@ A transaction's *age* counts from when it was submitted or last woken. The last 
 | **For its turn** | | | | |
 | Its objects' wait queues | The directory's | Nobody | Each turn ends, or is revoked. A cached object is recalled | 1 |
 | An [extension](extensions.md) of its turn | | Anybody | It is withdrawn after two trips or so, and a run has two at most | |
+| Room to refill its objects, if they came hollow | As they came | Nobody | A turn that has room waits for none that has none | |
 | Its member's window of bytes | As they came | Light turns | They take no room | 1 |
 | A link, a home's answer, or room in an epoch | As they came | Small records, if its own needs an epoch to itself | Each hub has such an epoch in turn | 1 |
 | The next poll, at any part that has spent its quota | As they came | Those of the other width | Each width has its own quota | |
 
-A transaction with a deadline is an exception: once it is about to miss it, it goes last.
+A transaction with a deadline is an exception: once it is about to miss it, it goes last. Once it has, its request [leaves the line](bugs/120-visits-for-those-who-gave-up.md).
 
 ## The bound
 Most transactions wait for older ones, and how long those take depends on the whole load. So the bound is on *the oldest* alone, which waits for nobody older.
@@ -54,11 +56,31 @@ Then the next is the oldest, and so each ends. One that is overtaken without bou
 This is an argument and no proof: it takes the turns that are in the way to move at the pace of one round. And it is far from tight, as the figures below show. It finds starvation, and not slowness.
 
 ## The random run
-A seed draws 1 to 12 nodes with small limits, and two to six *crowds* of 1 to 6,000 clients. A client submits its next transaction when its last has ended.
+A seed draws 1 to 12 nodes with small limits, and one to four *crowds* of 1 to 6,000 clients. Each has two lone bystanders, who come late and want its object or its node.
+A client submits its next transaction when its last has ended.
 A crowd's bodies declare or discover, and may confirm, be wide or large, call a procedure, read a snapshot, pop with a timeout, wake in vain, or have a deadline.
-In a third of the seeds a minority of members may be slow, for good or by turns. Nothing else fails.
+In up to a third of the seeds a minority of members is slow, for good or by turns. Nothing else fails.
 
 The crowds join within 5 s, and go on until all that was submitted in the first 6 s has ended. So a run is long only if somebody starves. It fails if:
 - the oldest transaction breaks the bound, whether others commit meanwhile or not;
 - any has over 8 retries, or is turned away before a deadline of its own;
 - a body that kept to its declared keys [is run again](bugs/72-declared-body-runs-again.md), with no fault and no other excuse.
+
+### What it finds
+**On 86b2857,** 31 of the seeds 0 to 199 fail. In 7 a transaction is overtaken without bound, in 3 one waits while nothing commits, and in 21 a declared body is run again.
+That build has no window of objects, so that limit was left out of the draw.
+
+To tell the bugs apart, we took the fixes out of the new code one at a time.
+
+| Bug | Found | |
+|---|---|---|
+| 57, 66, 72 | Within 50 seeds | With an earlier draw, which had no bystanders |
+| 58, 62, 118 | By 2 to 4 of 900 seeds each | |
+| 61 | By 1 of 900 | Only with 58 out too, whose fix also ends it |
+| 59, 60, 63, 64, 119 | Not by 900 | Only their stories guard those |
+| 65 | Never | It needs a broken link |
+
+**On the new code** it found [118](bugs/118-waiters-take-every-thread.md), and the worse half of [120](bugs/120-visits-for-those-who-gave-up.md). Listing the queues found [119](bugs/119-storm-takes-every-place-at-a-hub.md) and [121](bugs/121-blocked-submit-is-passed.md).
+One other failure was the run's own. It drew a body of 4 s with 12 confirmations over a slow link, which rightly met its time limit. Such a body now works for 2 s at most.
+
+CAMPAIGN

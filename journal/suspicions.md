@@ -53,3 +53,10 @@ The reading that found [the bugs](bugs/README.md) also suspected things that it 
 | `/ready` stays 200 while a node drains after a SIGTERM | Real, and mended with [bug 74](bugs/74-status-with-no-majority.md): `a_node_that_is_shutting_down_is_not_ready` |
 | A running node with a hung disk blocks a cold start, and cannot be written off | Real, and mended with [bug 76](bugs/76-hung-disk-keeps-its-role.md): `a_cold_start_goes_on_once_a_running_node_whose_disk_hangs_is_written_off` |
 | An aborted `restore --overwrite` leaves a live collection neither old nor new | The same as [bug 21](bugs/21-aborted-restore-breaks-collections.md). Its test restores half of a queue over that very queue, gives up, and reads all of it |
+## Starvation
+| Suspected | Verdict |
+|---|---|
+| A starved request that has once waited for the token's holder keeps the token from everybody | Was real, and went with bugs [58](bugs/58-parked-request-starves.md) and [61](bugs/61-slow-members-starve-healthy-ones.md). With both fixes out, four bodies that need the token do not commit in 200 s: `a_request_that_has_waited_for_the_token_does_not_keep_it_from_everybody`. The token still waits for a slow member's visit |
+| Requests whose deadline has passed keep their place in a slow member's visits | Real, and at hubs and in the ring too: [bug 120](bugs/120-visits-for-those-who-gave-up.md) |
+| A member whose link stays slow is starved without bound (F5) | No. Visits go by age, and come however busy the object is. [The random run](starvation.md#the-random-run) keeps members slow for good, and holds them to its bound. They are served slowly: a visit every 3 s, or more often |
+| No promise bounds a wait, or the runs that are no retries (F16) | The wait now has [a bound](starvation.md#the-bound), in rounds and not in seconds, since it grows with the load. It holds for a waiter from each waking. How often one is woken in vain has no bound, and that [starves nobody else](bugs/118-waiters-take-every-thread.md) |

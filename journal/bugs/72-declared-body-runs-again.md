@@ -23,7 +23,7 @@ A declared body can still be run again, but never for a rival's sake alone:
 | It is a procedure, and its hub's run fails or is slow | That costs [one retry at most](../../docs/promises.md#procedures) |
 
 **Test.** `a_slow_body_that_keeps_to_its_declared_objects_is_not_run_again` in `crates/sim/tests/threads.rs`, and the four after it. Three fail without the first rule, one without that on handoffs, and bug 41's without that on threads.
-[The random run](../starvation.md#the-random-run) checks it too.
+[The random run](../starvation.md#the-random-run) checks it too. The first reproduction no longer shows.
 Nine old stories used a slow declared body to get a turn revoked: seven in `turns.rs`, and one each in `slow_links.rs` and `readers/roll_calls.rs`. That body is now `revocable()`, and nothing else in them has changed.
 So are the random runs' tardy bodies, and a third of their others.
 

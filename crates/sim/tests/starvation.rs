@@ -2,7 +2,7 @@
 
 use harbor_core::client::MAX_RETRIES;
 use harbor_core::{NodeId, Rare};
-use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, World, ms, txn};
+use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, World, ms, named, txn};
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
@@ -307,6 +307,26 @@ fn nobody_waits_at_a_hub_behind_requests_that_were_given_up() {
     (0..5000).for_each(|n| _ = story.submit(member, hasty(n)));
     story.run_for(ms(500));
     Crowd::new(story, |_| txn()).lets_commit(seconds(1), [(member, txn().add("logbook", 1))]);
+}
+
+/// Where bodies are long, the ring lets one of each cell's requests go in a lap.
+#[test]
+fn requests_that_were_given_up_do_not_stay_parked() {
+    let mut story = Story::with(setup(6).with(|settings| settings.cell_size = Some(3)));
+    let view = story.view();
+    let (hasty, other) = (view.cells[0].members[0], view.cells[1].members[0]);
+    (0..30).for_each(|_| _ = story.submit(other, txn().add("berth", 1).work(ms(1000))));
+    story.run_for(ms(2500));
+    (0..50).for_each(|_| _ = story.submit(hasty, txn().add("berth", 1).deadline_in(ms(50))));
+    let parked = |story: &Story| {
+        let sightings = story.nodes().into_iter().map(|id| story.node(id).unwrap().sighting(named("berth")));
+        sightings.flat_map(|sighting| sighting.parked).filter(|waiter| waiter.node == hasty).count()
+    };
+    story.run_for(ms(40));
+    assert!(parked(&story) > 40);
+    story.run_for(ms(500));
+    assert_eq!(parked(&story), 0);
+    story.commit(hasty, txn().add("berth", 1));
 }
 
 /// Whoever has waited for the token's holder goes before the next one. If it starved, so would the token.

@@ -15,7 +15,7 @@ use super::token::Token;
 use super::tree::VertexAddress;
 use crate::context::Context;
 use crate::quota::Quota;
-use crate::table::Map;
+use crate::table::{Map, Set};
 use crate::types::Rare;
 use crate::types::client::Mode;
 use crate::types::inspect::{HotObject, Waiter};
@@ -211,11 +211,18 @@ impl Gate {
         held.for_each(|request| request.lag_us = 0);
     }
 
-    /// Takes out those of these requests that rest, and returns them.
-    pub fn withdraw_resting(&mut self, tickets: Vec<Ticket>) -> Vec<Ticket> {
-        let withdrawn = self.scheduler.withdraw_resting(&tickets.into_iter().collect());
-        withdrawn.iter().for_each(|&ticket| self.note_decided(ticket));
+    /// Returns those of one cell's requests that were parked or resting here, and leaves the others in `tickets`.
+    pub fn withdraw(&mut self, now: Time, tickets: &mut Vec<Ticket>) -> Vec<Ticket> {
+        let withdrawn = self.scheduler.withdraw(now, tickets);
+        let is_withdrawn = Set::from_iter(&withdrawn);
+        tickets.retain(|ticket| !is_withdrawn.contains(ticket));
         withdrawn
+    }
+
+    /// A request will never be admitted, here or above.
+    pub fn note_withdrawn(&mut self, ticket: Ticket) {
+        self.note_decided(ticket);
+        self.reservations.turn_ended(ticket);
     }
 
     /// Whether a member with this round trip has its contended requests rest.

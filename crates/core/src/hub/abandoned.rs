@@ -1,14 +1,14 @@
 //! Requests whose transactions have ended while they were out.
 //!
 //! They are older than the live ones, and clients with short deadlines leave thousands. So they are taken out of the
-//! admission queue, and out of the slow members' visits. Any that is further on runs empty.
+//! admission queue, and out of the schedulers. Any other has its turn, and hands that back.
 
 use super::Hub;
 use crate::admission::Waiting;
 use crate::context::Context;
 use crate::table::Set;
 use crate::types::client::TxnId;
-use crate::types::messages::{Ticket, ToMember, TurnRequest, Up};
+use crate::types::messages::{Down, Ticket, ToMember, TurnRequest, Up};
 use crate::types::{MemberIndex, Time};
 
 #[derive(Default)]
@@ -41,9 +41,11 @@ impl Hub {
         for Waiting { member_index, request, .. } in self.admission_queue.remove_all(is_abandoned) {
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
         }
-        let may_rest = |of, request: &TurnRequest| self.sessions.may_rest(of) && is_abandoned(of, request);
         let ticket = |number| Ticket { cell: self.cell, number };
-        let tickets = Vec::from_iter(self.turns.not_yet_admitted(may_rest).map(ticket));
+        let mut tickets = Vec::from_iter(self.turns.not_yet_admitted(is_abandoned).map(ticket));
+        for ticket in self.gate.withdraw(cx.now, &mut tickets) {
+            self.going_down(cx, Down::Withdrawn(ticket));
+        }
         if !tickets.is_empty() {
             self.parent.send_up(cx, Up::Abandoned(tickets));
         }

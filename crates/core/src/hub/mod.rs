@@ -214,7 +214,10 @@ impl Hub {
                 self.gate.note_admitted_above(&mut admission);
                 self.admit(cx, admission);
             }
-            Down::Withdrawn(ticket) => self.withdraw(cx, ticket.number),
+            Down::Withdrawn(ticket) => {
+                self.gate.note_withdrawn(ticket);
+                self.withdraw(cx, ticket.number);
+            }
             Down::Held(ticket) => self.admission_queue.leave_window(ticket.number),
             Down::Give(object, delivery) => self.table.give(cx, object, delivery, &self.sessions),
             Down::Lend { object, to, hot } => self.table.lend(cx, object, to, hot),

@@ -235,10 +235,6 @@ impl SessionTable {
         recovered
     }
 
-    pub fn may_rest(&self, member_index: MemberIndex) -> bool {
-        self.at(member_index).may_rest
-    }
-
     pub fn lag_us(&self, member_index: MemberIndex) -> u32 {
         self.at(member_index).lag_us()
     }

@@ -162,8 +162,15 @@ impl TourScheduler {
         self.resting.wake(now, member);
     }
 
-    pub fn withdraw_resting(&mut self, tickets: &Set<Ticket>) -> Vec<Ticket> {
-        self.resting.withdraw(tickets)
+    /// Takes out those of one cell's requests that are parked under an object, or rest. Returns them.
+    pub fn withdraw(&mut self, now: Time, tickets: &[Ticket]) -> Vec<Ticket> {
+        let Some(first) = tickets.first().filter(|first| self.ring.has_cell(first.cell)) else {
+            return Vec::new();
+        };
+        let tickets = Set::from_iter(tickets.iter().copied());
+        let mut withdrawn = self.ring.withdraw(now, first.cell, &tickets, &mut self.wait_queues);
+        withdrawn.extend(self.resting.withdraw(&tickets));
+        withdrawn
     }
 
     /// A request that need rest no longer. Offer it again.

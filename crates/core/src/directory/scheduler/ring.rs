@@ -65,6 +65,18 @@ impl Ring {
         self.cells[usize::from(parked.request.ticket.cell)].parking.park(parked);
     }
 
+    pub fn withdraw(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        tickets: &Set<Ticket>,
+        wait_queues: &mut QueueEstimates,
+    ) -> Vec<Ticket> {
+        // Another cell may have waited for this one to be served first.
+        self.next_look = now.max(self.paused_until);
+        self.cells[usize::from(cell)].parking.withdraw(cell, tickets, wait_queues)
+    }
+
     /// The next request to admit. If it is counted, then it is in `wait_queues` already.
     pub fn release(
         &mut self,

@@ -86,6 +86,14 @@ impl Vertex {
         match (message, self.parent) {
             (Up::Request(request), _) => self.arrive(cx, request),
             (Up::Extension(request), _) => self.take_extension(cx, request),
+            (Up::Abandoned(mut tickets), parent) => {
+                for ticket in self.gate.withdraw(cx.now, &mut tickets) {
+                    self.going_down(cx, Down::Withdrawn(ticket));
+                }
+                if let Some(parent) = parent.filter(|_| !tickets.is_empty()) {
+                    parent.send_up(cx, Up::Abandoned(tickets));
+                }
+            }
             (Up::Done { counted_by, .. }, _) if counted_by == self.level => {}
             (message, Some(parent)) => parent.send_up(cx, message),
             (Up::Evict(object), None) => self.send_home(cx, object),
@@ -95,11 +103,6 @@ impl Vertex {
                 }
             }
             (Up::Recovered(member), None) => self.gate.wake(cx.now, member),
-            (Up::Abandoned(tickets), None) => {
-                for ticket in self.gate.withdraw_resting(tickets) {
-                    self.fork.tell(cx, ticket, Down::Withdrawn(ticket));
-                }
-            }
             (Up::Done { .. }, None) => {}
         }
     }
@@ -111,7 +114,11 @@ impl Vertex {
                 self.gate.note_admitted_above(&mut admission);
                 self.fork.admit(cx, admission)
             }
-            Down::Withdrawn(ticket) | Down::Held(ticket) => self.fork.tell(cx, ticket, message),
+            Down::Withdrawn(ticket) => {
+                self.gate.note_withdrawn(ticket);
+                self.fork.tell(cx, ticket, message);
+            }
+            Down::Held(ticket) => self.fork.tell(cx, ticket, message),
             Down::Give(object, delivery) => self.fork.give(cx, object, delivery),
             Down::Lend { object, .. } => self.fork.lend(cx, object, message),
             Down::Unreserve { ticket, ref claims } => {

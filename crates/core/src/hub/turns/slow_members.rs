@@ -23,15 +23,6 @@ impl Turns {
         self.ready.extend(self.visitors.drain(..));
     }
 
-    /// The numbers of such turns among those that may be resting.
-    pub fn not_yet_admitted(
-        &self,
-        is_such: impl Fn(MemberIndex, &TurnRequest) -> bool,
-    ) -> impl Iterator<Item = u64> {
-        let turns = self.turns.iter().filter(|(_, turn)| turn.uncleared.is_none());
-        turns.filter_map(move |(&number, turn)| is_such(turn.member_index, &turn.request).then_some(number))
-    }
-
     /// The scheduler will take that member's requests for a quick one's from now on.
     pub fn note_recovered(&mut self, member_index: MemberIndex) {
         let own = self.turns.values_mut().filter(|turn| turn.member_index == member_index);
