@@ -82,5 +82,3 @@ To tell the bugs apart, we took the fixes out of the new code one at a time.
 
 **On the new code** it found [118](bugs/118-waiters-take-every-thread.md), and the worse half of [120](bugs/120-visits-for-those-who-gave-up.md). Listing the queues found [119](bugs/119-storm-takes-every-place-at-a-hub.md) and [121](bugs/121-blocked-submit-is-passed.md).
 One other failure was the run's own. It drew a body of 4 s with 12 confirmations over a slow link, which rightly met its time limit. Such a body now works for 2 s at most.
-
-CAMPAIGN
