@@ -146,7 +146,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [116](116-guide-leaves-secrets-in-the-checkout.md) | The guide to deploying leaves a cluster's secrets where `git add` finds them | fixed |
 | [118](118-waiters-take-every-thread.md) | Old waiters keep every thread from a newer transaction | fixed |
 | [119](119-storm-takes-every-place-at-a-hub.md) | A storm of undeclared bodies keeps everybody else out of its hub | fixed |
-| [120](120-visits-for-those-who-gave-up.md) | Slow members wait for the visits of transactions that have given up | fixed |
+| [120](120-visits-for-those-who-gave-up.md) | Live transactions wait behind the requests of those that have given up | fixed |
 | [121](121-blocked-submit-is-passed.md) | A blocked `submit` is passed for ever | fixed |
 | [124](124-waiters-stall-in-a-stream.md) | Now and then, waiters fall far behind a steady stream | fixed |
 | [125](125-member-cut-from-the-leader.md) | One dead link to the leader, and a member refuses everything after the next view change | fixed |
