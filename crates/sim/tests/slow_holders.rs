@@ -131,6 +131,24 @@ fn a_hub_that_runs_large_transactions_keeps_its_role() {
     assert_eq!(story.view().id, view);
 }
 
+/// The leader judges itself by how late all answers come. Its own work excuses that too.
+#[test]
+fn a_leader_that_runs_large_transactions_keeps_its_roles() {
+    let mut story = Story::with(
+        Setup { thorough: false, ..Setup::new(3).spread(3, 1) }.with(|settings| settings.cell_size = Some(1)),
+    );
+    story.run_for(ms(1000));
+    let (view, leader) = (story.view().id, story.leader().unwrap());
+    let names = Vec::from_iter((0..5).map(|number| format!("chart {number}")));
+    story.commit(leader, names.iter().fold(txn(), |body, name| body.set(name, 1)).padded_to(1_000_000));
+    story.slow(leader, ms(40));
+    for _ in 0..50 {
+        story.submit(leader, names.iter().fold(txn(), |body, name| body.read(name)));
+        story.run_for(ms(100));
+    }
+    assert_eq!(story.view().id, view);
+}
+
 #[test]
 fn a_role_that_makes_each_holder_slow_changes_hands_ever_more_seldom() {
     let mut story = Story::with(six_racks());

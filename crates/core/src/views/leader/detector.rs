@@ -275,7 +275,8 @@ impl FailureDetector {
         }
         if let Some(me) = self.peers.get_mut(&cx.node.me) {
             // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
-            me.lag.note(cx.now, self.usual_delay, cx.timeouts.lag_period.max(cx.timeouts.slow_heartbeat));
+            let late_by = if cx.node.is_in_bulk() { Duration::ZERO } else { self.usual_delay };
+            me.lag.note(cx.now, late_by, cx.timeouts.lag_period.max(cx.timeouts.slow_heartbeat));
         }
     }
 
