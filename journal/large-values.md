@@ -59,6 +59,26 @@ Five bursts of five 15 MB transactions a node, on cached keys; and nine nodes wi
 Small values pay for a count and a comparison in each packet, and for measuring the log's messages. A simulated run of `hundred.toml` (2 s) took 60.9 billion instructions before, 62.4 with the first version, and 61.9 now:
 1.8% more, in a program that makes no system calls. We have not timed the main job on real processes.
 
+## At the published limits
+300 clients each sent one request, all at once, to three real nodes: with one hub, and with a hub each. The build was a debug one at opt-level 1, on 32 cores at a load of 57 to 153 from other work.
+Every request committed. The table has the most memory that any node took, in GB, on the same keys and on different ones. That includes up to 6 GB of data that earlier rows had left.
+
+| Each request | One hub | Three hubs |
+|---|--:|--:|
+| `MSET` of 10,000 keys | 0.2, 1.1 | 0.2, 0.7 |
+| `MGET` of 64 values of 1 MiB | 2.5, 2.3 | 3.6, 3.7 |
+| A script that reads as many | 1.8, 1.8 | 1.8, 1.7 |
+| `MSET` of 16 MiB | 3.1, 7.0 | 2.2, not run |
+| A block of 31 MiB | 2.7, 7.3 | 1.7, 1.5 |
+
+For lack of disk, the different reads overlapped: they were among 960 values with one hub, and 500 with three. 300 reads of all those values were refused, and no node grew by more than 0.3 GB.
+On three hubs, 30 clients also each read eight sets of 48,000 members in one command.
+
+No view ended in these runs. **But with three hubs, the first two tries of the `MGET`s failed:** each ended a view for a slow role holder, and further views gave the role back. The node was the leader both times.
+Two excuses were missing from [the rule](slow-holders.md#the-rules). Values that a hub hands to its own bodies did not count as bulk work, and the leader's own bulk work excused nothing.
+The second try had the first mended, and the third had both. There was only that one run with both. `a_hub_that_runs_large_transactions_keeps_its_role` and `a_leader_that_runs_large_transactions_keeps_its_roles`,
+in `crates/sim/tests/slow_holders.rs`, each failed before its fix. The price is that a role holder that is really slow keeps its role while it runs such bodies.
+
 ## What we got wrong
 - **We took the last view changes for the machine's load.** With every byte bounded, 3 of 9 runs on five nodes were still in a second view after their first burst. A hub copied a large epoch about a dozen times in one poll,
   into fresh memory, and missed its heartbeats. It now shares a replicated batch of fragments, and spreads the rest over several polls. Its longest stall in three pairs of runs went from 469, 278 and 359 ms to 179, 178 and 204. It is
