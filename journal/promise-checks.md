@@ -206,3 +206,155 @@ All had `--clients 8`, but for the wide ones, which had 4. A *draft* is an episo
 | `slow-disks`; `--wide 24` | 3 | 392826 | **Failed** its 12 s, by 1.4 s. Overload may do that to any build |
 | `wrong-clocks`; `--wide 100 --answer-within-s 120` | 3 | 392829 | **Failed:** we ended it after 250 s, before its first episode |
 | `all-disks-hung,slow-disks,full-disks,stalling-disks`, `interrupted-change` twice; `--long 2 --arrivals 100` | 5 | 392830 | All kept |
+
+## At 9c169ae
+**72 promises held, and 20 are broken.** One breach was new, and is small: [bug 132](bugs/132-overlapping-adds-copy-one-disk.md). The others are known bugs.
+None of 21 histories, with over 1.1 million acknowledged transactions, had a wrong answer or a lost write. The staged case of bug 101 still has.
+
+All seeds were fresh. This was a release build, but for the Python package, the Rust members and the three runs marked †, which were test builds of the same code. The load was 31 to 111, on 32 cores.
+
+### The runs
+**`harbor-audit local`.** *Rude* is `--clients 8 --queues 2 --wide 1 --long 1 --quitters 2 --repeaters 2 --arrivals 30`.
+
+| Nodes, and further flags | Seed | Acknowledged | Longest wait | Verdict |
+|---|---|--:|--:|---|
+| 5; `--library 4 --queues 3 --collectors 3 --lockers 2 --chasers 2` | 392801 | 142,659 | 8.5 s | All kept |
+| The same again, to see that the new audit draws the same episodes and harms. It does | 392801 | 98,856 | 19.1 s | **Failed** its 12 s |
+| 9; `--library 4 --queues 3 --large 2`, and the episodes of seed 281703 | 392803 | 77,256 | 4.0 s | All kept |
+| 3; rude; drafts of the operators' four episodes | 392811 | 12,732 | 8.1 s | **Failed,** by a fault of the draft |
+| 5; rude; drafts of six episodes of disks and clocks | 392812 | 50,553 | 2.6 s | All kept |
+| 3; rude; `--hard` | 392813 | 89,003 | 4.7 s | All kept |
+| 4 †; rude; `--hard --library 2` | 392814 | 51,903 | 4.4 s | All kept |
+| 5 †; the same | 392815 | 60,875 | 4.6 s | All kept |
+| 9 †; the same | 392819 | 25,004 | 9.0 s | All kept |
+| 3; `--clients 4 --wide 100 --answer-within-s 120 --episodes wrong-clocks` | 392829 | 1,115 | 25.4 s | All kept |
+| 5; rude; `--collectors 2 --lockers 1 --large 1`, and 20 episodes, old and hard | 392835 | 124,709 | 9.2 s | All kept |
+| 3 and 4; changes, backups and restores, over and over | 392836 | 42,347 | 0.7 s | **Both failed:** bug 132. So neither had a census |
+
+The wait of 19.1 s, at a load near 90, was a listing of all keys. It spanned a cold start of 9 s, and such listings took 3 to 8 s anyway. No other request waited over 12 s.
+No listed promise bounds it: it is [finding 28](audit.md#not-fixed-when-last-measured). In the draft, a killed `remove` was not run again, since `status` no longer listed its nodes. They ran on, and refused their clients, as they should.
+
+**Throwaway scripts.** Those of the first four rows ran beside `harbor-audit remote`.
+
+| Check | Seed | Verdict |
+|---|---|---|
+| Five kinds of trouble *at once* on 5 nodes: bad disks and clocks, crashes, cuts, changes of members, and backups; 106 in all | 141 | Passed |
+| Bad disks, with `status` timed; 5 nodes | 111 | Passed |
+| An upgrade from `86b2857`, and the way back; one-way cuts on 7 nodes | 120, 119 | Passed |
+| Short timeouts; a scrub under load; rebuilds; disks that are really full | 130 | Passed |
+| Rust members; Python members, twice | 121, 123, 124 | Passed |
+| The library's `scan`, callbacks, and a procedure that hangs; pipelines under faults; interrupted flushes; damaged backups; a forged peer; hops; and five single promises | 130 | Passed |
+| Restores; scans; a token's ten minutes; answers against Redis | 114, 125, 126, 122 | Passed |
+| Single promises of Redis; the memory limit; emptied disks, the lease and slow role holders | | Passed |
+| Single promises of Python | | **Failed:** declared bodies of 300 ms and 1 s ran twice (72) |
+| A holder of 20,000 objects fails; 3,000 `WATCH` loops on one key | | **Failed:** one loop failed twice |
+| Those loops alone, three times, with the client's own stalls recorded | | **Failed** each time: 3 to 5 loops failed more than once, one of them 12 times. The client had stalled for over 0.7 s in the second attempt of each, so we count them under bug 70 |
+| Limits | | **Failed** the same 5 checks of 64 as before (97) |
+| Security | | **Failed** the same 2 checks as before, which ask more than D72 promises |
+| A founder's old disk and old file | | **Failed** (101) |
+
+Four of the new scripts at first failed by our own mistakes, and were run again once those were mended. One expected the wrong error from a callback, one read a metric that does not exist, and two started a node that still ran.
+
+**The first reproductions.** All that are scripts were run. **Seven bugs still showed: 49, 69, 70, 72, 88, 90 and 96.** That of bug 81 at first ran out of time, since a variable of ours had raised its limit; without that it shows nothing.
+The reproductions in Rust were not run.
+
+### The verdicts
+| Id | Verdict | Evidence |
+|---|---|---|
+| B1 | **Broken** | Bug 101. Otherwise held in the histories, of which one ends with f disks destroyed for good |
+| B2 | **Broken** | Bug 101. Otherwise held in the histories |
+| B3 | **Broken** | Bug 101. Otherwise held in the histories |
+| B4 | **Broken** | Bug 101. Otherwise held in the histories, with partitions and 6 one-way or single-link cuts |
+| B5 | **Broken** | Bugs 70, 88; and 52, not seen here. Otherwise held in the histories |
+| B6 | **Broken** | Bug 70: 3,000 `WATCH` loops had 3,000 to 3,015 aborts, where their client stalled. Declared bodies had none, and undeclared ones 2,079 |
+| B7 | Held | 1.09, 1.57, 1.74 and 1.82 hops a move on 9, 24, 60 and 150 nodes, and 48 to 57 messages a commit. The main job, at a hundredth of its rate. Not checked at 600 |
+| B8 | Held | 3 of 3, with 24,000 to 39,857 objects. All were taken within 0.9 s |
+| B9 | **Broken** | Bug 101. Otherwise held in the histories |
+| B10 | **Broken** | Bugs 90, 101. Old members with old files or old disks answered nothing, 18 times of 18 |
+| D1 | Held | Disks wiped, rewound and corrupted, in the histories |
+| D2 | Held | Only bug 11's reproduction, and all disks hanging before all nodes died. Neither models a disk's cache |
+| D3 | Held | One minority after another, in the histories; and bug 5's reproduction |
+| D4 | Held | 3 episodes |
+| D5 | **Broken** | Bug 88. Held in every blackout, also on slow disks |
+| D6 | Held | In the blackouts. Too many were refused once |
+| D7 | Held | 3 episodes, and 3 single checks |
+| D8 | Held | 3 scrubs under load found the damage on 2 disks of 5. Each time 2 other disks then went |
+| D9 | Held | File systems that were really full, on one node and on all three; and failed writes in the histories |
+| D10 | **Broken** | Bug 101. Otherwise held in the histories |
+| D11 | **Broken** | **Bug 132,** in local clusters only. Otherwise held in over 30 changes, most of them killed or beside other faults |
+| D12 | Held | 4 rebuilds, after a home and its standby were destroyed |
+| D13 | Held | 1 check |
+| D14 | Held | 4 refusals, and halts with reopening |
+| D15 | Held | Halts and 2 closes, one with the rest of the cluster gone |
+| D16 | Held | The histories, with scripts of 9,000 keys and blocks of 15 MB |
+| D17 | Held | Over 1,400 Python bodies that summed a map |
+| D18 | Held | The histories. Beside 4 readers of 4 s, a writer made 810 commits, and waited 0.09 s at most |
+| D19 | Held | 5,450 confirmed reads under 20 faults |
+| D20 | **Broken**, not seen here | Bug 102. Held in the histories |
+| D21 | Held | Over 30,000 refusals, most of them during restores |
+| D22 | Held | Thousands of requests in doubt, and over 20,000 hang-ups |
+| D23 | Held | The histories; `KEYS`, `SCAN` and `DBSIZE` on 2 cut-off nodes; the library's `scan` in 10 losses of the majority |
+| D24 | Held | Clocks that jumped by up to 2 days; and a history with 40 ms to suspect a node, and turns of 2 ms |
+| D25 | Held | Scripts among 20,000 commands, against Redis |
+| D26 | Held | Over 680,000 pipelined commands under faults, with 4,210 `TRYAGAIN` and 518 `UNKNOWN` |
+| D27 | Held | 20,000 random commands in RESP2 |
+| D28 | Held | The lockers, 16 cases with wrong clocks, and 10 watches of up to 590 s |
+| D29 | Held | 2 cases, and bug 17's reproduction |
+| D30 | Held | The repeaters, with wrong clocks too. 2,750 replays over 590 s and 39 faults; 2,520 with a retention of 12 s |
+| D31 | Held | 4 checks |
+| D32 | Held | No key came back after the library's `scan` had seen it gone, with clocks 4 s apart. 5,000 were reclaimed unseen |
+| D33 | Held | 46 `KEYS`, and over 2,400 pages of the library's `scan` that held a counter |
+| D34 | Held | 131 walks of `SCAN`, 760 of its kin, and over 2,400 of the library's `scan` |
+| D35 | Held | 46 `KEYS`, and 665 snapshots |
+| D36 | Held | 8 flushes under faults; and 3 that were interrupted, which said `UNKNOWN` |
+| D37 | **Broken** | Bug 96. Otherwise held: over 42,000 calls, and each key was whole after 2 aborted restores |
+| D38 | Held | 3 checks, two with a wrong clock |
+| D39 | Held | With wrong clocks, and through a backup |
+| D40 | Held | 3 checks, and the histories that share keys |
+| D41 | **Broken**, not seen here | Bugs 25, 102, 106. Held for wrong types in Python |
+| D42 | Held | 25,258 calls under 20 faults; and over 35,000 of a procedure that hung for good whenever a hub ran it |
+| D43 | Held | For bodies, and in 1,127 callbacks |
+| D44 | **Broken** | Bug 72. The bound of 8 held |
+| D45 | **Broken**, not seen here | Bug 52. Held beside 100 wide clients, and 20,000 transactions at once |
+| D46 | Held | No spared node refused, beside hung, slow and loading disks too |
+| D47 | Held | 8.0 and 8.1 s where it was timed |
+| D48 | Held | Over 2,000 missed, none early or applied. 2 that were timed were 0.07 s late at most |
+| D49 | **Broken** | Bugs 69, 70. Otherwise 3 failures at most |
+| D50 | Held | A writer waited 0.24 s. A client that kept timing out in `WATCH` committed within 1.6 s, beside 12 loops |
+| D51 | Held | 1 check of a body, and the reproductions of 27, 28 and 44. The two milliseconds not checked |
+| D52 | Held | 3 of 3, within 1.5 s |
+| D53 | Held | One pause of 2.9 s, and roles spread again |
+| D54 | Held | 2 rolling restarts, and an upgrade |
+| D55 | Held | Over 70,000 pops |
+| D56 | Held | Those pops, and thousands whose clients hung up |
+| D57 | Held | Those pops, and 9,980 cancels |
+| D58 | Held | A stopping node, the histories, and bug 65's reproduction |
+| D59 | Held | 20 items ran 20 of 10,000 waiters. A node sent 3 messages of the protocol in 10 s, with 2,000 idle waiters as with none. That count leaves out heartbeats |
+| D60 | Held | 2 Python histories |
+| D61 | Held | Over 10 backups under load and faults were restored, and read in full. 1 check of tokens |
+| D62 | Held | Those, each beside a frozen and a killed one |
+| D63 | Held | 60 damaged files, one over the limit, and one into a cluster with keys |
+| D64 | Held | Over 25 restores that froze, were killed, overlapped or met a fault. No read saw a part |
+| D65 | Held | 1 run beside the real `86b2857`, with 31 restarts and other faults |
+| D66 | **Broken** | Bug 97: a token's reply of 1 MiB less 65 bytes is refused |
+| D67 | **Broken** | Bug 97, for items of 10 and 20 bytes |
+| D68 | **Broken** | Bugs 49; and 52, not seen here. The limit on connections held: 265 with `ulimit -n` 600 |
+| D69 | Held | 23 checks |
+| D70 | Held | 20,000 at once |
+| D71 | Held | 924 writes by a viewer or a stranger, and other checks |
+| D72 | Held | 4 checks |
+| D73 | Held | For clients. A peer behind a proxy that showed another node's certificate was refused; with its own it joined |
+| D74 | Held | 17 requests |
+| D75 | Held | 10 scripts, and bug 44's reproduction |
+| D76 | Held | 2 checks, and the reproductions of 33, 51 and 54 |
+| D77 | Held | Faults, reserved keys and files' modes |
+| D78 | Held | 0.17 s at most, in 223 calls beside bad disks |
+| D79 | Held | On hung disks and cut-off nodes |
+| D80 | Held | A killed `bench`; and one whose objects we deleted, which ended with code 1 |
+| D81 | Held | 2 histories, 17,403 commits, 22 faults. Bug 72 shows there too |
+| D82 | Held | For `fork`, a cancel and `close`, and the reproductions of 19, 32 and 50 |
+
+## Repeated at 2a4284a
+A test build, with the fixes of bugs 72 and 90, at a load of 68 to 109. **All passed:**
+- `--hard` with rude clients and the library, on 3 and 5 nodes (seeds 392843 and 392845), and the usual episodes on 5 (392846). The longest wait was 10.4 s;
+- five kinds of trouble at once, on 5 to 7 nodes: 482 faults in four runs (142 to 145).
