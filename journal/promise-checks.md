@@ -358,3 +358,18 @@ The reproductions in Rust were not run.
 A test build, with the fixes of bugs 72 and 90, at a load of 68 to 109. **All passed:**
 - `--hard` with rude clients and the library, on 3 and 5 nodes (seeds 392843 and 392845), and the usual episodes on 5 (392846). The longest wait was 10.4 s;
 - five kinds of trouble at once, on 5 to 7 nodes: 482 faults in four runs (142 to 145).
+
+## Repeated at 90a9493
+A test build, with the fixes of bugs 52, 69 and 108 to 116 too. The load was 86 to 166. The seeds were 806491 to 806500. No answer was wrong, and **three runs failed.**
+
+| Run | Verdict |
+|---|---|
+| 5 nodes, `--hard`, rude; 5 nodes, the usual episodes | All kept |
+| 3 nodes, `--hard`, rude; seed 806492 | **Failed:** bug 132 again, which ended the run before its census |
+| 9 nodes, `--library 4 --queues 3 --large 2`, 8 episodes; seed 806493 | **Failed** its 12 s: 14.3 s, and a pop 14.2 s |
+| Five kinds of trouble at once; an upgrade; restores; Python members; answers against Redis; short timeouts, pipelines and rebuilds; single promises of Redis and of Python | Passed |
+| The scripts of bugs 1 to 8, 11, 12, 14, 15, 17, 18, 21, 26, 29, 52, 69, 70, 72 and 90 | None shows |
+| 3,000 `WATCH` loops on one key | **Failed** as before: 3,002 aborts, where the client stalled (70) |
+
+The late requests were sent as all nine nodes started after a blackout, four of them on damaged disks. A few requests committed 7 s later, and then a view was lost. The late ones all committed. No listed promise bounds that wait, and we count it under bug 73.
+That whole run was slow, so we compared test builds of `9c169ae`, `2a4284a` and `90a9493`, side by side, with its clients and a rolling restart. They acknowledged 4,966, 6,079 and 5,033 transactions. So we blame the machine for the slowness, and not a fix.
