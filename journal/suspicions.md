@@ -6,6 +6,9 @@ The reading that found [the bugs](bugs/README.md) also suspected things that it 
 | Suspected | Verdict |
 |---|---|
 | A pop whose record is lost in a failover commits later, though its client has hung up | Real: [bug 108](bugs/108-pop-commits-after-a-failover.md) |
+| A failed `EXEC` keeps up to 4 MiB of keys that nothing counts | Real, by reading. They now count toward the connection's buffers. It has no test |
+| A read-only user's failed `EXEC` names keys that others' turns will lock | Real, by reading. Such failures are now remembered apart ([bug 70](bugs/70-watch-loops-lose-for-ever.md)) |
+| The arguments of a waiting script, or of a waiting pop, are not charged | By reading, a script's are. A pop's were not, and now are. It has no test |
 | A token that is sent again after `Unknown` is told "certainly not applied" | True of that attempt, and no bug. A node that is cut off cannot know of the first, so to say more it would have to answer `Unknown` to every token, and to every missed deadline that has one. Harbor itself never sends anything again after `Unknown`. [The promises](../docs/promises.md) now say to go on until there is a result |
 | `TooLarge` comes from objects that only an older run had read | Was real, and went with [bug 30](bugs/30-refusals-from-old-values.md). `a_transaction_is_not_too_large_for_what_only_an_older_run_has_read` now shows that |
 | A script on 9,990 undeclared keys is charged for discovering them | Went with [bug 28](bugs/28-time-limits-count-load.md): its stopwatch stands during each step. On three real nodes of a busy machine it commits, in 91 s, and one on 4,000 keys in 9 s |

@@ -92,7 +92,7 @@ But one run of the body never waits for longer, and others get in between two ru
 for as long as the client thinks. So either writers wait for over 500 ms, or a client that thinks for longer may lose every time. We keep the 500 ms.
 No design gets round that. The write is acknowledged between the `WATCH`'s reply and the `EXEC`, so strict serializability can order it neither before the one nor after the other.
 The same goes for "at most once" and a client that takes over 200 ms. That is why one or two of 3,000 loops in one Python process fail twice. In the run that we traced, the client's own event loop
-stood still for 431 ms, from before the first turn's `OK` until it could send its `GET`.
+stood still for 431 ms, from before the first turn's `OK` until it could send its `GET`. The audit's own traces found a stall of over 500 ms in each such loop.
 Turns that grew to 4 s were tried, and [taken out again](bugs/70-watch-loops-lose-for-ever.md).
 
 ### Pinned turns

@@ -10,11 +10,12 @@
 Read-only users get turns, one at a time on each node, with a pause between. A node remembers their failures apart from others', so they too may retry on another connection.
 A write before `MULTI` now [commits inside the turn, with a receipt](../watch.md#writes-before-multi). So does a pop that finds its item, and a script runs inside it too.
 Their siblings are fixed as well. A later `WATCH` joins the turn, and a `WATCH` of a new key no longer begins a new one. A loop that has failed in a turn, and changes its connection, gets [a pinned turn](../watch.md#pinned-turns).
+A client that paused just once then failed 11 prompt attempts, while it was barred from turns. Now it waits for its turn after three.
 What is left is a client that thinks for over 500 ms. It [cannot have a bound](../watch.md#a-turn-must-end) while writers are promised theirs, whatever the design.
 And a retry on a new connection, after over a second or at another node, cannot be told from a first attempt. To bound it, every `WATCH` would have to take a turn.
 
 **Test.** In `crates/sim/src/random/redis/watch_bound.rs`, each of these lost 9 times without its fix: `a_client_may_think_for_longer_than_a_first_turn_lasts`, `a_read_only_user_gets_a_turn`, `a_read_only_user_may_retry_on_another_connection`,
-`a_loop_may_write_before_its_multi`, `a_loop_may_watch_other_keys_in_each_attempt`, `a_loop_may_watch_a_new_key_and_write_another` and `a_loop_with_a_new_key_each_time_may_retry_on_another_connection`.
+`a_client_may_pause_once_for_longer_than_any_turn_lasts`, `a_loop_may_write_before_its_multi`, `a_loop_may_watch_other_keys_in_each_attempt`, `a_loop_may_watch_a_new_key_and_write_another` and `a_loop_with_a_new_key_each_time_may_retry_on_another_connection`.
 `such_a_write_is_applied_once_though_its_run_is_lost` fails if the receipt is ignored. A third of the random runs on strings now write before `MULTI`.
 `a_loop_may_write_before_its_multi_what_its_block_uses` in `crates/redis/tests/redis/watch_bound.rs` now passes, and the reproduction no longer shows.
 `a_client_may_think_for_longer_than_any_turn_lasts`, in the simulator, is expected to fail.
@@ -26,6 +27,6 @@ A third reader found no fault in these repairs. But their tests ran a losing loo
 The receipts and the pinned turns have had no second reader.
 
 **Cost.** A read-only user can now make writers wait too, for one turn at a time on each node. If many such loops lose at once, they wait in line, which can take long.
-A turn also holds the keys that its loop writes before `MULTI`, and a connection's first such write costs one more commit. For a second after a loop has failed in a turn, new turns on its keys at that node are pinned.
+A `WATCH` may wait for up to 64 s, on a connection that has often overrun its turns. A turn also holds the keys that its loop writes before `MULTI`, and a connection's first such write costs one more commit. For a second after a loop has failed in a turn, new turns on its keys at that node are pinned.
 
 **Known issue.** A `WATCH` loop may lose for ever on a busy key if one attempt takes over 500 ms. So may one that retries on a new connection, after over a second or at another node. Think before the `WATCH`, and retry on the same connection; or use a script.

@@ -43,6 +43,8 @@ struct Loop {
     /// Each is sent when the last is answered.
     before: &'static [&'static str],
     think_ms: u64,
+    /// For how much longer it thinks in its second attempt.
+    pause_ms: u64,
     block: &'static str,
     /// Whether each attempt has a new connection.
     reconnects: bool,
@@ -55,6 +57,7 @@ const PLAIN: Loop = Loop {
     user: "writer",
     before: &["WATCH hot"],
     think_ms: 50,
+    pause_ms: 0,
     block: "HINCRBY hot 0 1",
     reconnects: false,
     fields: 1,
@@ -74,7 +77,7 @@ fn contend(seed: u64, each: Loop) -> (usize, Duration) {
 }
 
 fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
-    let Loop { user, before, think_ms, block, reconnects, fields, rival } = each;
+    let Loop { user, before, think_ms, pause_ms, block, reconnects, fields, rival } = each;
     simulate(setup, ms(60_000), async move |handle| {
         let (mut client, mut writer) =
             (Client::log_in(&handle, user).await, Client::log_in(&handle, "writer").await);
@@ -99,7 +102,7 @@ fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
             for commands in before {
                 client.ask(&numbered(commands)).await;
             }
-            handle.sleep(ms(think_ms)).await;
+            handle.sleep(ms(think_ms + if failures == 1 { pause_ms } else { 0 })).await;
             if client.ask(&format!("MULTI; {}; EXEC", numbered(block))).await != Reply::Nil {
                 break;
             }
@@ -164,6 +167,13 @@ fn a_client_may_think_for_longer_than_a_first_turn_lasts() {
 fn also_on_a_new_connection_each_time_or_on_a_large_collection() {
     assert_bounded(BOUND, Loop { think_ms: 450, reconnects: true, ..PLAIN });
     assert_bounded(BOUND, Loop { think_ms: 450, ..LARGE });
+}
+
+#[test]
+fn a_client_may_pause_once_for_longer_than_any_turn_lasts() {
+    for each in [PLAIN, NEW_KEY] {
+        assert_bounded(BOUND, Loop { think_ms: 10, pause_ms: 700, ..each });
+    }
 }
 
 #[test]
