@@ -381,6 +381,9 @@ Findings 1 to 5 again, and the one failure of [the checks of the promises](promi
 
 The crawl used to fail in about one run of four, so two passes do not show it to be mended.
 
+**Finding 3** could not be judged on that machine. Twice more, at a load of 113 to 161, it failed with the discovering bodies, and also with none: 74% and 59% of the hot stream missed their deadline.
+So the hot keys were offered more than they could do there. In the simulator the file has no wait over 0.4 s.
+
 **Finding 4.** Five requests of 6,201 took over 12 s, and four of those declared nothing. They add a cut that is too short to give up, a view change, and their usual trips. Plain `INCR`s on spared nodes waited 3.7 s at most.
 
 **Finding 5** is a queue, and no starvation. The simulator shows the same 19 to 22 s, if a fifth of the bodies discover four keys among the audit's. Those that have lost twice go one after another, by age, about ten a second, and most of the clients end up among them.

@@ -161,6 +161,8 @@ After the sixteen bugs it gained the checks on refusals and deadlines, `stand-in
 Times are the longest waits. The audit allows 12 s, which is more than any promise says. Each finding links to its runs.
 
 ### Not fixed when last measured
+Findings 1 to 5 were [run again](audit-runs.md#after-the-fixes-to-starvation) after the fixes to starvation. They are [bug 73](bugs/73-long-waits-after-a-disturbance.md).
+
 | | Finding | Evidence | Where it stands |
 |--:|---|---|---|
 | 1 | **A minority that turns very slow can hold up healthy nodes** (`crawl`) | [At first](audit-runs.md#the-fifth-audit), over 20 s. [Later](audit-runs.md#after-the-sixteen-bugs), 14.8 and 12.9 s on nodes that were not slowed. [Under the ring](audit-runs.md#after-the-ring), 3 of 13 runs failed on an overfull machine, and [then four](audit-runs.md#after-snapshots-procedures-and-the-lease) while another test flooded the disk | Eased several times: [slow nodes](slow-nodes.md#a-minority-that-turns-very-slow-at-once), [stability](stability.md#the-crawl), [slow members](slow-members.md). **Not cured.** With the new rule, [1 of 4 runs failed](audit-runs.md#after-waiting-and-collections), at a load of about 21: in its last crawl, 99 requests on nodes that were not slowed waited 12 to 15.4 s |

@@ -1,6 +1,6 @@
 # Extensions: a body that keeps its turn
 
-**Decision.** A body's *second* run keeps its turn when it discovers an object, if others want what it holds. The hub fetches the new object in a turn of its own, an *extension*, and joins the two.
+**Decision.** A writer's *second* run keeps its turn when it discovers an object, if others want what it holds. The hub fetches the new object in a turn of its own, an *extension*, and joins the two.
 If others want the new object too, the extension is withdrawn, and the body gives its turn back [as before](discovery.md). The code is `hub/extensions.rs` and `member/extensions.rs`. It needs format 28.
 
 ## The problem
@@ -37,10 +37,12 @@ Simulated draws of `--stability`. p99 in ms, after the disturbance. Draws 20163,
 - **Where all want all, an extension only does harm.** It is withdrawn, and has held others up meanwhile. So a member keeps a score. If over a third are withdrawn, or a run needs a third, it lets only one run in 32 ask.
 - **A first run does not ask.** Its keys often do not depend on the values, so the second run has them all, and such turns follow each other by handoff.
   A storm on a berth and 50 cranes ends in 0.3 s that way, between three sites. With a fetch in each turn it would take as long as the next section's.
-- **A long walk does not either.** Those who wait for a turn hold their other objects. With no limit, declared writers beside bodies of seven objects waited 1.3 s, for 0.43. With two they wait 0.49.
+- **Nor does a turn that only reads.** Readers with reservations go side by side anyway. With extensions, those of draw 20204 kept their writers waiting for 3.8 s, for 1.0.
+- **Nor does a long walk.** Those who wait for a turn hold their other objects. With no limit, declared writers beside bodies of seven objects waited 1.3 s, for 0.43. With two they wait 0.49.
 
 ## What it costs
 An object stays with one body while that fetches. 3,000 bodies on a berth, a crane and a ship of their own, from 48 nodes in three sites 4 ms apart, had 5,933 aborts and took 7.7 s.
 They now have 2,999, and take 14.5 s. So such bodies, whose keys do not depend on the values, have half the rate that they had on one hot key. Declare their keys.
+In one simulated run of `hot.toml`, of 7 s with 100,000 objects, the p99 of the declared stream went from 59 to 101 ms, and that of the chasers from 119 to 176. Other fixes came between the two builds.
 
 [The draws](stability.md#with-extensions) have the rest.

@@ -102,6 +102,11 @@ Of the other thirteen, six recover too slowly, and in seven the bystanders meet 
 | 20124 | 45 ms if the node that submits is the hub, and 140 if not | No backlog. The stall moved the hub, and nothing moves it back |
 | 20232 | | Slow: it drains in some 15 s |
 
+**The count of failures hardly moves.** Of seeds 20000 to 20299, 24 failed on `055d650`, and 23 with extensions; other fixes came between the two. Many are near a limit, and come and go with any change.
+20163, 20228, 20297, 20134 and 20017 pass now. 20193 still fails, but with 213 ms for 1,089. 20220 and 20227 newly miss their limit by a little.
+20202 newly collapses: its undeclared bodies walk over 81 objects, and have 3.3 s, for 2.4. So did 20204, until readers were left out; it then passed, and we did not run the 300 again.
+Of 50 fresh draws with undeclared writers on up to 30 nodes, from seed 40000 on, 3 fail with extensions and 3 without.
+
 ## What one object can take
 Empty bodies from all nodes, in three sites 4 ms apart, on quiet [modelled machines](machines.md). p99 in ms, of one run of 2 s, which flatters whoever falls behind.
 

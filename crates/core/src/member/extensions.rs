@@ -85,8 +85,10 @@ impl Txn {
     fn extension(&self) -> Option<(GrantId, Wants)> {
         let (Hold::Turn(turn), Some(run)) = (&self.hold, &self.run) else { return None };
         let is_at_risk = turn.hot && self.contention.conflicts() == 1 && !self.uses_token;
+        // Readers with reservations go side by side anyway, and an extended turn would keep its writers waiting in line.
+        let writes = self.wants.iter().any(|want| want.mode == Mode::Write);
         // Its grant may have been replaced while it ran.
-        if !is_at_risk || !self.objects().is_some_and(|objects| run.agrees_with(objects)) {
+        if !is_at_risk || !writes || !self.objects().is_some_and(|objects| run.agrees_with(objects)) {
             return None;
         }
         let wants = tidy(run.needed.iter().copied().filter(|&want| !self.has(want)).collect());
