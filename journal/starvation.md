@@ -53,7 +53,7 @@ Two rules let others pass for a fixed time, at each of three levels: the head st
 **So the oldest transaction takes a step within 16 rounds and 15 s.** A step is a start or a resumption of its body, or its answer. It has 9 runs at most, and so only so many steps.
 Then the next is the oldest, and so each ends. One that is overtaken without bound becomes the oldest too, and then breaks the bound.
 
-This is an argument and no proof: it takes the turns that are in the way to move at the pace of one round. And it is far from tight, as the figures below show. It finds starvation, and not slowness.
+This is an argument and no proof: it takes the turns that are in the way to move at the pace of one round, and adds nothing for a run that stands aside for want of a thread, and asks again. And it is far from tight, as the figures below show. It finds starvation, and not slowness.
 
 ## The random run
 A seed draws 1 to 12 nodes with small limits, and one to four *crowds* of 1 to 6,000 clients. Each has two lone bystanders, who come late and want its object or its node.
@@ -82,3 +82,6 @@ To tell the bugs apart, we took the fixes out of the new code one at a time.
 
 **On the new code** it found [118](bugs/118-waiters-take-every-thread.md), and the worse half of [120](bugs/120-visits-for-those-who-gave-up.md). Listing the queues found [119](bugs/119-storm-takes-every-place-at-a-hub.md) and [121](bugs/121-blocked-submit-is-passed.md).
 One other failure was the run's own. It drew a body of 4 s with 12 confirmations over a slow link, which rightly met its time limit. Such a body now works for 2 s at most.
+
+**The seeds 900000 to 904999 all pass,** with those fixes and with [extensions](extensions.md). They had 12.7 million transactions, and took 0.7 s each on a busy machine, and 78 s at most.
+The oldest transaction never used more than 15% of its bound. CI runs the seeds 0 to 399.

@@ -7,7 +7,7 @@
 **Cause.** Requests with reservations skip the hub's admission queue, and yet counted against the berth's share there. Whoever waited for that share never found room.
 
 **Fix.** Whoever could not be made to wait is a *guest* of its objects (`Pass::Regardless`), and is not held against those who do wait.
-Such requests can fill the hub's window too, but not for good: each transaction's first request must queue. We tried that with 4,000 clients and a window of 8, and nobody starved.
+Such requests can fill the hub's window too. That became [bug 119](119-storm-takes-every-place-at-a-hub.md).
 
 **Test.** `those_that_skip_the_hubs_queue_do_not_keep_an_objects_share` in `crates/sim/tests/starvation.rs`. Without the fix the writer starves.
 
