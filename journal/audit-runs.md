@@ -379,7 +379,7 @@ Findings 1 to 5 again, and the one failure of [the checks of the promises](promi
 
 \* The first run's episodes, or its script, were not kept. These are as near as its description allows, so the seed does not give the same faults.
 
-The crawl used to fail in about one run of four, so two passes do not show it to be mended.
+Seed 730651 ran once more with extensions, in a test build, at a load of 79 to 87: 11.5 s. The crawl used to fail in about one run of four, so three passes do not show it to be mended.
 
 **Finding 3** could not be judged on that machine. Twice more, at a load of 113 to 161, it failed with the discovering bodies, and also with none: 74% and 59% of the hot stream missed their deadline.
 So the hot keys were offered more than they could do there. In the simulator the file has no wait over 0.4 s.
