@@ -46,6 +46,14 @@ fn no_wake_up_is_lost_under_random_faults() {
     all_pass(400, Skew::Waiting);
 }
 
+/// These seeds have waiters among the rarer faults too, and alarms that ring again and again.
+#[test]
+fn no_wake_up_is_lost_under_the_rarer_faults() {
+    for skew in [Skew::Partitions, Skew::StandIns, Skew::Disks, Skew::Waiting] {
+        all_pass_from(400, 50, skew);
+    }
+}
+
 #[test]
 fn collections_stay_whole_and_leave_nothing_under_random_faults() {
     all_pass(200, Skew::Collections);
@@ -56,11 +64,15 @@ fn nobody_starves_while_clients_keep_coming() {
     all_pass(400, Skew::Arrivals);
 }
 
-/// Outside CI, a machine of under 16 cores runs its share of the seeds.
 fn all_pass(most: u64, skew: Skew) {
+    all_pass_from(0, most, skew);
+}
+
+/// Outside CI, a machine of under 16 cores runs its share of the seeds.
+fn all_pass_from(first: u64, most: u64, skew: Skew) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let seeds = if std::env::var_os("CI").is_some() { most } else { most * cores.min(16) / 16 };
-    let campaign = Campaign::run(0..seeds, skew, |_| {}, |_| {});
+    let campaign = Campaign::run(first..first + seeds, skew, |_| {}, |_| {});
     println!("{campaign}");
     assert!(campaign.failed.is_empty(), "{} of {seeds} seeds failed", campaign.failed.len());
 }

@@ -10,7 +10,7 @@ use super::LocalMember;
 use super::txn::{Hold, Run, RunState, Txn};
 use crate::context::Context;
 use crate::types::Rare;
-use crate::types::client::{Failure, MAX_BUSY_BODIES, Objects, RunId, TxnId};
+use crate::types::client::{Failure, MAX_BUSY_BODIES, MAX_RETRIES, Objects, RunId, TxnId};
 use std::time::Duration;
 
 /// A body that takes this many times as long as its own work is kept from running by a fault. All the bodies that a
@@ -41,7 +41,8 @@ impl LocalMember {
     }
 
     /// The priority token outlasts a revocation. So a holder that has outstayed even the longest turn keeps it only while
-    /// it gets on, or one that is kept from running would shut its rivals out for ever. Its run goes on either way.
+    /// it gets on, or one that is kept from running would shut its rivals out for ever. Its run goes on, unless it has no
+    /// retry left: it would then lose, and take the token again, without end.
     pub fn charge_body(&mut self, cx: &mut Context, id: RunId, span: Duration) {
         let has_outstayed =
             self.txns.get(&id.txn).is_some_and(|txn| txn.uses_token && matches!(txn.hold, Hold::Nothing));
@@ -51,7 +52,10 @@ impl LocalMember {
             run.stalled = (run.stalled + elapsed).saturating_sub(span.saturating_mul(SLOWEST));
             if run.stalled > cx.settings.timing.body_limit {
                 run.stalled = Duration::ZERO;
-                self.release_token(cx, id.txn);
+                match self.txn(id.txn).trace.retries < MAX_RETRIES {
+                    true => self.release_token(cx, id.txn),
+                    false => self.stop(cx, id.txn),
+                }
             }
         }
     }

@@ -1,7 +1,7 @@
 //! More slow bodies than the node has cores or threads for.
 
 use crate::{Cluster, TIMEOUT, add, eventually};
-use harbor::{Error, Failure, Harbor, MAX_BUSY_BODIES, Pending, Tx};
+use harbor::{Error, Failure, Harbor, MAX_BUSY_BODIES, MAX_RETRIES, Pending, Tx};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use std::cell::Cell;
@@ -18,7 +18,7 @@ fn compute_for(span: Duration) {
 }
 
 /// A process has one place for these, so the tests share it.
-static GILS: [Mutex<()>; 12] = [const { Mutex::new(()) }; 12];
+static GILS: [Mutex<()>; 11] = [const { Mutex::new(()) }; 11];
 
 fn locate_gils() {
     let range = GILS.as_ptr_range();
@@ -109,17 +109,21 @@ fn a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever() 
     let (node, runs, (began, beginnings)) = (&cluster.nodes[0], AtomicUsize::new(0), mpsc::channel());
     // One for each run.
     let held = Vec::from_iter(GILS[..10].iter().map(|gil| gil.lock().unwrap()));
-    let _starved = node.transaction().writes(["berth"]).run_async(move |tx| {
+    let starved = node.transaction().writes(["berth"]).run_async(move |tx| {
         let gil = &GILS[runs.fetch_add(1, SeqCst)];
         began.send(()).unwrap();
         drop(gil.lock());
         add(tx, "berth", 1)
     });
     // Each run lasts until a rival has changed what it read.
+    let mut lost = 0;
     for (_gil, ()) in held.into_iter().zip(beginnings) {
         let rival = node.transaction().writes(["berth"]).deadline(Instant::now() + TIMEOUT);
-        rival.run(|tx| add(tx, "berth", 1)).expect("the rival was shut out");
+        lost = rival.run(|tx| add(tx, "berth", 1)).expect("the rival was shut out");
     }
+    // Nor does it come back for the token without end.
+    assert!(lost <= MAX_RETRIES.into(), "it has lost {lost} runs");
+    assert!(matches!(starved.wait(), Err(Error::Failed(Failure::TimeLimit))));
 }
 
 #[test]
@@ -128,14 +132,18 @@ fn a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_to
         (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(20.0), Some(200.0));
     });
     locate_gils();
-    let (node, gil, is_done) = (&cluster.nodes[0], &GILS[11], AtomicBool::new(false));
+    static IS_TAKEN: AtomicBool = AtomicBool::new(false);
+    let (node, gil, is_done) = (&cluster.nodes[0], &GILS[10], AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(SeqCst) {
                 let held = gil.lock();
-                std::thread::sleep(Duration::from_millis(40));
+                std::thread::sleep(Duration::from_millis(60));
                 drop(held);
-                std::thread::sleep(Duration::from_millis(1));
+                // The body gets its share, however late its thread wakes.
+                while !IS_TAKEN.swap(false, SeqCst) && !is_done.load(SeqCst) {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
             }
         });
         scope.spawn(|| {
@@ -143,12 +151,13 @@ fn a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_to
                 node.transaction().writes(["berth"]).run(|tx| add(tx, "berth", 1)).unwrap();
             }
         });
-        // A run takes 1.5 s, of which 75 ms are its own.
+        // A run takes 1.3 s, of which 80 ms are its own.
         let starved = node.atomically(move |tx| {
             let count = add(tx, "berth", 1)?;
-            for _ in 0..37 {
+            for _ in 0..20 {
                 drop(gil.lock());
-                compute_for(Duration::from_millis(2));
+                IS_TAKEN.store(true, SeqCst);
+                compute_for(Duration::from_millis(4));
                 tx.check()?;
             }
             Ok(count)

@@ -43,11 +43,16 @@ pub enum Skew {
 }
 
 impl Skew {
-    /// Waiters meet the rarer faults too, and with those a limit on memory.
     pub(super) fn has_waiters(self, seed: u64) -> bool {
         self == Skew::Waiting
-            || seed % 4 == 1 && matches!(self, Skew::Partitions | Skew::StandIns | Skew::Disks)
+            || has_more_waiters(seed) && matches!(self, Skew::Partitions | Skew::StandIns | Skew::Disks)
     }
+}
+
+/// In a fifth of the seeds, waiters meet the rarer faults too, and with those a limit on memory. And some have alarms
+/// that ring again and again.
+pub(super) fn has_more_waiters(seed: u64) -> bool {
+    seed % 500 >= 400
 }
 
 pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {

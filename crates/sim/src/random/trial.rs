@@ -92,7 +92,8 @@ impl Trial {
             redis: Redis::draw(&setup, skew == Skew::Collections).filter(|_| memory.is_none()),
             // So would large values of the waiters.
             waiting: skew.has_waiters(seed).then(|| {
-                Waiting::new(rng.fork(), if memory.is_some() { 0 } else { traffic.workload.value_bytes[1] })
+                let value_bytes = if memory.is_some() { 0 } else { traffic.workload.value_bytes[1] };
+                Waiting::new(rng.fork(), value_bytes, plan::has_more_waiters(seed))
             }),
             world: World::new(setup),
             traffic,

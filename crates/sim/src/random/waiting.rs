@@ -24,6 +24,7 @@ pub(super) struct Waiting {
     /// How many of the stocks this run uses.
     stocks: usize,
     value_bytes: usize,
+    repeats_alarms: bool,
     due: Agenda<Errand>,
     open: BTreeMap<Ticket, Plan>,
     /// The least and the most that each object may hold, by the answers so far.
@@ -65,10 +66,11 @@ fn names() -> impl Iterator<Item = &'static str> {
 }
 
 impl Waiting {
-    pub fn new(mut rng: Rng, value_bytes: usize) -> Waiting {
+    pub fn new(mut rng: Rng, value_bytes: usize, repeats_alarms: bool) -> Waiting {
         let (due, open, told, survey) = Default::default();
         let bounds = names().map(|name| (name, (0, 0))).collect();
-        Waiting { stocks: rng.usize(1..=STOCKS.len()), value_bytes, rng, due, open, bounds, told, survey }
+        let stocks = rng.usize(1..=STOCKS.len());
+        Waiting { stocks, value_bytes, repeats_alarms, rng, due, open, bounds, told, survey }
     }
 
     /// Plans up to `most` transactions within `span`, from some of `nodes`.
@@ -132,17 +134,18 @@ impl Waiting {
             body = body.discover().add(TALLY, 1);
         }
         let (impatience, span) = (if waits { rng.u32(..12) } else { u32::MAX }, rng.span(ms(1)..=ms(2000)));
+        let is_restless = impatience == 3 && self.repeats_alarms;
         body = match impatience {
             0 => body.timeout_at(world.now() + span),
             1 => body.deadline_in(span),
-            3 => body.timeout_at(world.now() + span).waking_after(span / 8),
+            _ if is_restless => body.timeout_at(world.now() + span).waking_after(span / 8),
             _ => body,
         };
         let ticket = world.submit(node, Job::Story(Box::new(body.padded_to(self.value_bytes))));
         if impatience == 2 {
             self.due.add(world.now() + span, Errand::Cancel(node, ticket));
         }
-        self.open.insert(ticket, Plan { goal, is_tallied, is_patient: waits && impatience > 3 });
+        self.open.insert(ticket, Plan { goal, is_tallied, is_patient: waits && impatience > 2 && !is_restless });
     }
 
     pub fn note(&mut self, ended: &Ended<Job>) {
