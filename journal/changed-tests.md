@@ -150,8 +150,10 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | In format 28 a member finds out by itself (bug 65), which hides the planted bug. Both old cases run in format 27, and the sound one in the newest too | As strict. No step or assertion changed, the planted bug must still be caught, and the sound case runs in one more format |
 | `watch_bound.rs`, the demo's watch on the machine, and the test of bug 103, as above | Their moves and changes were read once more, by someone who did not make them | Agreed. The loops keep their bound of 8 and their think times, and nothing is run again |
 | The random runs' Redis clients | A cancel waits while its transaction's process is frozen (bug 107). Seed 39 of `--stand-ins` had failed without that | As strict. No limit, seed or assertion changed, and a cancel that Harbor mishandles still fails the run |
-| `scripts_that_wait_for_their_ration_keep_no_hot_object_from_others` | It blocks 32 scripts, where it blocked 24, since the ration has grown (bug 43) | Awaits a second reader. No assertion changed |
-| The random runs' judge | A pop whose client has hung up may fail though it has not waited (bug 108) | Awaits a second reader. Any other transaction still needs to have waited |
+| `scripts_that_wait_for_their_ration_keep_no_hot_object_from_others` | It blocks 32 scripts, where it blocked 24, since the ration has grown (bug 43) | As strict. Its point is a ration that is used up, and 24 no longer do that. No assertion changed |
+| The random runs' judge | A pop whose client has hung up may fail though it has not waited (bug 108) | As strict. Only a pop has such a cancel, and it must really have been cancelled. Its body already refused to take an item then. Any other transaction still needs to have waited |
+| Random runs with long partitions, stand-ins, hung disks or waiters | A quarter of the first three got waiters, and one patient waiter in nine got a timeout | **Was weaker:** those seeds lost their old draws, and a run with waiters settles between its episodes. The old seeds draw what they did again. The new draws have seeds of their own, from 400 |
+| `a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever` | It also wants the body to end within the bound on retries (bug 28) | Stricter |
 
 | Test | What changed, and why | Verdict |
 |---|---|---|
@@ -163,3 +165,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: a node that is cut off gives up in time | The time begins again when that node commits, as the promise says. In seed 117 of `--long-partitions`, a link came back within the minority, with acknowledgements from before the cut | Awaits a second reader |
 | Random runs with `--hung-disks` | One more kind of fault, a load that outlasts the lease. So each seed is another run | Awaits a second reader |
 | Nine stories of revoked turns, and the random runs' tardy bodies (bug 72) | A slow declared body now keeps its turn, so theirs are `revocable()`, as a `WATCH` turn is. [The bug's file](bugs/72-declared-body-runs-again.md) lists them | Not yet checked. No step or assertion changed |
+| `a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token` | Its rival for the GIL waits until the body has had it, or a busy machine could starve the body (bug 28) | Awaits a second reader. No assertion changed, and it still fails if the token's holder pays by the wall clock |

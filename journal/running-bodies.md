@@ -108,7 +108,7 @@ By the wall clock, 32 bodies that share one core or one GIL each pay for all, an
 
 A turn is still timed by the wall clock. A body that is starved of a core for longer than the longest turn loses that turn, and runs again if what it read has changed.
 The priority token outlasts a turn. From then on its holder keeps it only while it gets a 64th of the time, or one that waited for a GIL that is never released would freeze its keys on every node.
-One that falls 5 s behind that pace gives the token up, and its run goes on. A node's own bodies cannot slow it so far, even on one core.
+One that falls 5 s behind that pace gives the token up, and its run goes on. If it has no retry left, it gets `TimeLimit`. A node's own bodies cannot slow it so far, even on one core.
 
 ## What it costs the user
 A body must hold no lock across a call on its `Tx`, and the compiler cannot say so. Another body on that thread may want the lock, and then both are stuck for good.

@@ -39,7 +39,7 @@ The reading that found [the bugs](bugs/README.md) also suspected things that it 
 | What a waiter reads, at its timeout too | Checked since [bug 99](bugs/99-judge-misses-two-planted-bugs.md). `follow` is the library's, and so is still not simulated |
 | Whether a node that is cut off ever gives up | Checked since bug 99, but not in partial partitions |
 | Work within a poll | Counted and bounded since [bug 34](bugs/34-wide-transactions-end-views.md) |
-| Waiters never met long partitions, stand-ins or a memory limit, and their alarms rang once | A quarter of the runs with long partitions, stand-ins or hung disks now have waiters, and some alarms ring eight times. 600 runs that all had waiters found nothing |
+| Waiters never met long partitions, stand-ins or a memory limit, and their alarms rang once | Seeds 400 to 499 of each 500 now have waiters among long partitions, stand-ins or hung disks, and some of their alarms ring eight times. CI runs 200 such seeds, besides the old ones. 600 runs that all had waiters found nothing |
 | `TooLarge` is never drawn | Still so. Only the stories of `crates/sim/tests/refusals.rs` reach it |
 | A node that any fault has touched is excused until the faults stop | Still so. With that excuse taken from slow and long-healed nodes, and from every time limit, 300 runs found nothing |
 

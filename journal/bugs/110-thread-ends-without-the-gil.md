@@ -10,6 +10,7 @@
 
 **Test.** `test_a_thread_of_the_node_has_the_gil_while_greenlet_forgets_it` in `python/tests/test_process.py`. Without the fix the call is made without the GIL. It skips where the interpreter is linked statically. The first reproduction no longer crashes.
 
-**Review.** Left for a second reader.
+**Review.** Run, on Python 3.11 with freed memory overwritten. In 60 processes, nodes were opened and closed 850 times, while another thread forked 800 times, and then exited in their midst.
+Their threads had thread-locals with finalizers that give up the GIL. Nothing crashed or hung. No other version of Python was tried.
 
 **Cost.** One more thread state for each thread that ends.

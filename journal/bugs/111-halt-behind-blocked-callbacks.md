@@ -10,6 +10,6 @@
 
 **Test.** `a_node_halts_though_callbacks_block_all_its_threads` in `crates/harbor/tests/library/shutdown.rs`. Without the fix it does not halt.
 
-**Review.** Left for a second reader.
+**Review.** Read: only the disk's writes are dropped, and none is queued after the stop. Its test passed 10 times on a busy machine. Nothing was found.
 
 **Cost.** None known.

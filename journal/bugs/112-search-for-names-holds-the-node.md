@@ -10,6 +10,7 @@
 
 **Test.** `a_node_commits_while_it_searches_many_transactions_for_the_name_of_an_object` in `crates/harbor/tests/library/overload.rs`. Without the fix nothing commits during a search.
 
-**Review.** Left for a second reader.
+**Review.** Run. Sixteen searches at once filled each other's pauses: a `SET` took 95 ms in place of 3. And they had all of the port's threads, so a viewer could keep `/health` waiting behind a hundred more.
+The port now makes one search at a time. Without that, `a_readers_searches_for_names_do_not_keep_a_health_check_waiting` in `crates/cli/tests/operate/strangers.rs` waits for 85 of 100 searches.
 
-**Cost.** A long search takes twice as long.
+**Cost.** A long search takes twice as long. `/metrics` waits for the searches that came before it.

@@ -10,6 +10,6 @@
 
 **Test.** `a_pass_over_a_few_large_values_rests_little` in `crates/harbor/src/api/sweeper.rs`. Without the fix the pass rests for a second after each page.
 
-**Review.** Left for a second reader.
+**Review.** Read, and its test run. A full page of small values rests as before, and so does the end of a pass. Nothing was found.
 
 **Cost.** An idle cluster of large values reads up to 8 MiB a second, in eight epochs, where it read 1 MiB in one.

@@ -10,6 +10,7 @@
 
 **Test.** `a_turn_ends_at_once_if_its_transaction_fails_while_the_hub_holds_its_confirmation` in `crates/sim/tests/turns.rs`. Without the fix the next transaction waits for the revocation.
 
-**Review.** Left for a second reader.
+**Review.** Run, in the simulator, 400 times: such a turn among others with handoffs, some of which confirmed too, while the hub or the member died or a record was held.
+No turn was revoked, and every answer agreed with the data. No confirmation there had writes. By reading, the values that are handed off include those.
 
 **Cost.** None known.

@@ -10,6 +10,6 @@
 
 **Test.** `what_the_guide_to_deploying_makes_is_ignored_by_git_and_docker` in `crates/tidy/tests/documents.rs`. It fails without those lines.
 
-**Review.** Left for a second reader.
+**Review.** Run: the test does fail without those lines. A backup that is killed leaves a draft, `quay.backup.partial.*`, which was not ignored. Now it is, and the test asks for that.
 
 **Cost.** None.

@@ -21,7 +21,12 @@ A third reader read the repair, ran its tests, and found nothing.
 **The token's holder.** That repair brought this bug back for a body at its sixth retry. With 75 ms of work and a twentieth of the GIL, it met a limit of 200 ms.
 No body pays by the wall clock for that now. A holder that has outstayed its turn keeps the token while it gets a 64th of the time, which is less than the node's own bodies can leave it.
 One that falls a whole time limit behind that pace gives the token up, and goes on. Its machine is then at fault, and the bound on retries holds once that is over.
-`a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token` got `TimeLimit` before this. It has had no second reader.
+`a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token` got `TimeLimit` before this.
+
+**The review of that.** Run. A body that fell behind in every run took the token, gave it up and lost, without end, and shut its rivals out each time.
+Now one that falls behind with no retry left gets `TimeLimit`. With the usual timing it has by then had two runs of 17 s or more under the token.
+`a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever` now asks for that, and failed before.
+By reading, the pace is judged only once a turn is over. So a starved holder that discovers a key every few seconds keeps the token until it has done its work.
 
 **Cost.** Two system calls for each step of a body, and one or two reads of `/proc` for each look at a long one. That was not measured. On a busy machine an endless body or script keeps its thread for longer: until it has had its whole limit.
 A holder of the priority token that is short of a core or of the GIL keeps its rivals, and all who want the token, waiting for up to 64 times its own work.

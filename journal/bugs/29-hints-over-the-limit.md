@@ -12,6 +12,7 @@ In the library a guessed part does not count as read until it is used, so it goe
 **Test.** `what_a_node_remembers_of_lists_puts_no_command_over_a_limit` in `crates/redis/tests/redis/large.rs`, and `what_handles_remember_puts_no_transaction_over_a_limit` in `crates/harbor/tests/library/collections.rs`.
 Without the fix both are refused as too large. The reproduction no longer shows.
 
-**Review.** Read only: whether an answer can rest on a part that was only peeked at. A leaf that fits is then read, and one that does not sends the search to the top. Nothing was found.
+**Review.** Read: whether an answer can rest on a part that was only peeked at. A leaf that fits is then read, and one that does not sends the search to the top. Nothing was found.
+Later run: such lists under `ONCE`, `WATCH`, `MULTI`, `BLPOP`, `EXPIRE` and `DEL`. None was refused.
 
 **Cost.** A Redis command that hints put over a limit takes a second transaction. A body may fetch a guessed part twice, if it discovers another before it uses that one.

@@ -10,6 +10,7 @@
 
 **Test.** `a_block_guesses_at_only_so_many_parts` in `crates/redis/src/session/tests.rs`. Without the fix it counts 12,800 parts. Neither reproduction shows now.
 
-**Review.** Read only: the bound is checked for each key, so one command can pass it only by its own guesses. Nothing was found.
+**Review.** Read: the bound is checked for each key, so one command can pass it only by its own guesses. Nothing was found.
+Later run: blocks with one command of 200,000 members or 180,000 keys, and one of 200,000 commands. Another client's `PING` took 40 ms at most.
 
 **Cost.** A block that needs more parts than that takes more trips.

@@ -12,5 +12,6 @@ Its optional clean-up then used freed memory, or dropped a reference that was no
 **Test.** `test_a_bodys_exception_may_outlive_its_thread` in `python/tests/test_process.py`. Without the fix, one of its lists is overwritten. Neither of the first reproductions shows any more.
 
 **Review.** Read, and its test run. Bodies also raised 150 exceptions, each to five waiters. Nothing found.
+Later run again, with freed memory overwritten: bodies raised while their nodes were closed 850 times. Nothing crashed.
 
 **Cost.** The switch holds for the whole process. A thread of the program's own that ends with a greenlet suspended may leak a little memory.

@@ -15,5 +15,7 @@ And scripts take at most 24 of the 32 threads, so that plain commands go on. The
 
 **Review.** Run, on two cores: 64 endless scripts inside `WATCH` and `MULTI`, and 64 that first paused for 20 undeclared keys. At most 26 threads ran, and a `SET` took 0.24 s at most.
 A script that resumes is not rationed, so better timing might take more threads. The ration also brought back [bug 41](41-no-thread-keeps-a-hot-key.md), which is mended there. The 8 further threads came after this review.
+A second review ran 300 endless scripts that discover keys, on two cores, for a minute. At most 33 threads ran, and a `SET` took 0.7 s at most.
+The reproduction times out because of its control: those 48 scripts now get their whole second each, and are still running when the next 48 come. With a pause between the two, and its own limits, it passes.
 
 **Cost.** One reading of the clock for each table in a result. Up to 8 more threads while scripts are slow.

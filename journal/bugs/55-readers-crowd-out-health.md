@@ -10,6 +10,7 @@
 
 **Test.** `a_readers_idle_connections_leave_room_for_a_health_check` in `crates/cli/tests/operate/strangers.rs`. Without the fix the health check is pushed out. The reproduction, with `harbor found` added to its set-up, no longer shows.
 
-**Review.** Only read: readers make room only while they have over half the places, and the `harbor` command's connections still go last. Nothing was found.
+**Review.** Read: readers make room only while they have over half the places, and the `harbor` command's connections still go last. Nothing was found.
+Later run, with 63, 64, 65 and 127 readers, and with new ones coming all the time: all 200 health checks passed. But readers could keep one waiting, by [bug 112](112-search-for-names-holds-the-node.md).
 
 **Cost.** On a full port, strangers can now push out readers, down to half the places.

@@ -46,7 +46,9 @@ fn what_the_guide_to_deploying_makes_is_ignored_by_git_and_docker() {
     let guide = read("docs/deploy.md");
     let word_after = |start: &str| guide.split_once(start).unwrap().1.split_whitespace().next().unwrap();
     let folder = word_after("harbor init --dir ");
-    for made in [folder, word_after(&format!("harbor backup --dir {folder} "))] {
+    // A backup that is killed leaves a draft, with a longer name.
+    let backups = format!("{}*", word_after(&format!("harbor backup --dir {folder} ")));
+    for made in [folder, &backups] {
         for list in [".gitignore", ".dockerignore"] {
             assert!(
                 read(list).lines().any(|line| line.trim_start_matches('/') == made),

@@ -145,7 +145,8 @@ impl Waiting {
         if impatience == 2 {
             self.due.add(world.now() + span, Errand::Cancel(node, ticket));
         }
-        self.open.insert(ticket, Plan { goal, is_tallied, is_patient: waits && impatience > 2 && !is_restless });
+        self.open
+            .insert(ticket, Plan { goal, is_tallied, is_patient: waits && impatience > 2 && !is_restless });
     }
 
     pub fn note(&mut self, ended: &Ended<Job>) {

@@ -33,6 +33,8 @@ pub struct Endpoint {
     tls: Option<TlsAcceptor>,
     sampler: Sampler,
     hooks: BTreeMap<&'static str, Hook>,
+    /// Held by the one request that may be searching for the names of objects.
+    searching: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Answers `POST /api/test/NAME`. It may block.
@@ -54,7 +56,8 @@ impl Endpoint {
     pub fn new(harbor: Harbor, config_file: Option<PathBuf>) -> Result<Endpoint> {
         let tls = crate::tls::acceptor(harbor.config(), harbor.id())?.map(TlsAcceptor::from);
         let build = concat!(env!("CARGO_PKG_VERSION"), " embedded");
-        Ok(Endpoint { sampler: Sampler::new(config_file), tls, hooks: BTreeMap::new(), build, harbor })
+        let (hooks, searching) = Default::default();
+        Ok(Endpoint { sampler: Sampler::new(config_file), tls, hooks, searching, build, harbor })
     }
 
     /// Names the program that runs the node, for `harbor status`.

@@ -71,10 +71,9 @@ impl Endpoint {
     async fn look(&self, path: &str, query: &str) -> Result<Response> {
         let (harbor, build) = (&self.harbor, self.build);
         match path {
-            "/metrics" => Ok(reply(
-                metrics::CONTENT_TYPE,
-                with_node(harbor, |harbor| metrics::render(harbor, build)).await?,
-            )),
+            "/metrics" => {
+                Ok(reply(metrics::CONTENT_TYPE, self.search(|harbor| metrics::render(harbor, build)).await?))
+            }
 
             // This node alone.
             "/api/node" => {
@@ -83,7 +82,7 @@ impl Endpoint {
             }
             "/api/serving" => self.report(|harbor| harbor.internal().status().serving).await,
             "/api/view" => self.report(|harbor| harbor.internal().view()).await,
-            "/api/hot" => self.report(|harbor| harbor.internal().hot_objects(20)).await,
+            "/api/hot" => json(&self.search(|harbor| harbor.internal().hot_objects(20)).await?),
             "/api/slow" => self.report(Slow::all_of).await,
             "/api/sighting" => {
                 let object = ObjectId(parameter(query, "object")?.parse()?);
@@ -91,7 +90,7 @@ impl Endpoint {
             }
             "/api/key" => {
                 let object = ObjectId(parameter(query, "object")?.parse()?);
-                self.report(move |harbor| harbor.internal().key_of(object)).await
+                json(&self.search(move |harbor| harbor.internal().key_of(object)).await?)
             }
 
             // The whole cluster, as this node finds it by asking the others.
@@ -128,6 +127,16 @@ impl Endpoint {
         let body = read(request.into_body()).await?;
         let answer = tokio::task::spawn_blocking(move || hook(&body)).await?;
         Ok(reply(BINARY, answer.map_err(|problem| anyhow!(problem))?))
+    }
+
+    /// For a call that looks for names. Several at once would leave the node no time, and health checks no thread.
+    async fn search<T: Send + 'static>(&self, call: impl FnOnce(&Harbor) -> T + Send + 'static) -> Result<T> {
+        let searching = self.searching.clone().lock_owned().await;
+        with_node(&self.harbor, move |harbor| {
+            let _searching = searching;
+            call(harbor)
+        })
+        .await
     }
 
     async fn report<T: Serialize + Send + 'static>(
