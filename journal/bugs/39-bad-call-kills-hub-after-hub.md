@@ -14,5 +14,6 @@ Four tests in `crates/harbor/tests/library/procedures.rs` need a hub that runs c
 
 **Review.** Read, and the tests run. Random runs still host calls, send them home and find their results in the log (seeds 0 to 99).
 `a_procedure_with_a_token_waits_like_a_closure` had three nodes, and so no longer reached a hub. It has five now.
+Later run, in the simulator: each hub that ran a call died of it, and the call was sent again, in clusters of 3 to 9 with any minority down. One hub died at most, and only if it and the caller could be spared.
 
 **Cost.** Speed. Calls never move in a cluster of four or fewer, nor in one of five or six with a member down. They are then as fast as closures. After a failover, a member whose calls missed their deadlines runs that procedure itself for a minute.

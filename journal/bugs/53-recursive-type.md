@@ -11,5 +11,6 @@
 **Test.** `a_type_that_wraps_only_itself_is_refused_another_types_value` in `crates/harbor/tests/library/values.rs`. Without the fix, the process dies of SIGSEGV. The first reproduction no longer shows.
 
 **Review.** Read, and the tests of deep values run. What `set` accepts is never too deep for the new count. Nothing found.
+Later run: such types as a map's key or value, a field, each kind of variant, transparent, and in pairs, over numbers, strings and bytes. Each was refused.
 
 **Cost.** Each typed read passes through one more layer. Not measured.
