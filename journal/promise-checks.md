@@ -373,3 +373,11 @@ A test build, with the fixes of bugs 52, 69 and 108 to 116 too. The load was 86 
 
 The late requests were sent as all nine nodes started after a blackout, four of them on damaged disks. A few requests committed 7 s later, and then a view was lost. The late ones all committed. No listed promise bounds that wait, and we count it under bug 73.
 That whole run was slow, so we compared test builds of `9c169ae`, `2a4284a` and `90a9493`, side by side, with its clients and a rolling restart. They acknowledged 4,966, 6,079 and 5,033 transactions. So we blame the machine for the slowness, and not a fix.
+
+## Repeated at ce48f41
+A test build, with the fixes of bugs 49, 96, 97 and 132, and with [extensions](extensions.md). The load was 56 to 108. No promise was seen broken.
+- `--hard` with rude clients, the library and a chaser, on 5 nodes (seed 392851); and five kinds of trouble at once, on 6 (146).
+- 9 nodes with `--wide 4 --large 1 --chasers 3`, and five episodes (392852). That load was meant as an overload, and had 60 s for an answer. The longest wait was 17.5 s.
+- The runs that showed bug 132 (392836). It showed in none of 28 episodes. The run on 3 nodes kept every promise. That on 4 has no verdict: our own time limit ended it three quarters through.
+
+The check of limits was not run again, so these runs do not say that D37 and D66 to D68 now hold.
