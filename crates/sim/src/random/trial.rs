@@ -27,7 +27,7 @@ use harbor_workload::Anomaly;
 use std::time::Duration;
 
 /// Under `naive`, n rivals for one object take n²/2 runs, which for thousands is hours of simulating. More than these,
-/// if they outlast a whole deadline, are left to finish under `window`.
+/// once they have been seen to get fewer over a whole deadline, are left to finish under `window`.
 const NAIVE_BACKLOG: usize = 200;
 
 pub(super) struct Trial {
@@ -280,10 +280,10 @@ impl Trial {
         while !self.run_until(self.deadline(), ms(10), Trial::is_settled) {
             let still_open = self.chaos.living().into_iter().map(|id| self.world.open_txns(id).len()).sum();
             assert!(still_open < open && still_open > 0, "stuck after {after}\n{}", self.world.describe());
-            open = still_open;
-            if open > NAIVE_BACKLOG {
+            if open != usize::MAX && still_open > NAIVE_BACKLOG {
                 self.world.stop_being_naive();
             }
+            open = still_open;
         }
         redundancy::check(&self.world);
         self.space.check(&self.world);
@@ -539,12 +539,12 @@ mod tests {
             *setup = Setup::new(5).spread(3, 1).with(|settings| settings.scheduler = Scheduler::Naive);
         });
         trial.found();
-        let first = trial.deadline();
-        let second = first + (first - trial.world.now());
+        let span = trial.deadline() - trial.world.now();
+        let (second, third) = (trial.deadline() + span, trial.deadline() + 2 * span);
         for node in trial.chaos.living().into_iter().cycle().take(600) {
             trial.world.submit(node, Job::Story(Box::new(txn().add("berth", 1).work(ms(2)))));
         }
         trial.settle("a storm");
-        assert!((first..second).contains(&trial.world.now()), "it ended {}", trial.describe());
+        assert!((second..third).contains(&trial.world.now()), "it ended {}", trial.describe());
     }
 }
