@@ -3,11 +3,12 @@
 It goes by the names of fields, and not by classes. It rounds an `int` to a `float`, and merges equal items of a set.
 """
 
+import copy
 import dataclasses
 from collections import OrderedDict
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime
-from functools import partial
 from itertools import chain, repeat
 from types import GenericAlias
 from typing import Any, get_origin
@@ -69,7 +70,6 @@ def is_coerced(stored: Any, value: Any, type: inspect.Type) -> bool:
     if stored is value:
         return False
     if isinstance(stored, int):
-        # It need not equal `value`, which a `__post_init__` may have moved or changed on purpose.
         return isinstance(value, float) and float(stored) != stored
     if not isinstance(stored, (list, tuple, dict)):
         return False
@@ -84,7 +84,7 @@ def is_coerced(stored: Any, value: Any, type: inspect.Type) -> bool:
 
 
 def _is_class_of(type: inspect.Type, value: Any) -> bool:
-    """A union may have several tagged structs. And a `__post_init__` may have made anything of a field."""
+    """A union may have several tagged structs."""
     if isinstance(type, (inspect.DataclassType, inspect.StructType, inspect.NamedTupleType)):
         return isinstance(value, get_origin(type.cls) or type.cls)
     if isinstance(type, (inspect.CollectionType, inspect.TupleType)):
@@ -102,8 +102,8 @@ def _items(stored: Sequence[Any], value: Any, type: Any) -> Iterable[_Part] | No
         types = type.item_types
     elif isinstance(type, inspect.NamedTupleType) or getattr(type, "array_like", False):
         types = [field.type for field in type.fields]
-        value = [getattr(value, field.name, _MISSING) for field in type.fields]
         stored = stored if getattr(type, "tag", None) is None else stored[1:]
+        value = [_field(item, value, field)[1] for item, field in zip(stored, type.fields)]
     else:
         return []
     if len(value) < len(stored):
@@ -123,6 +123,16 @@ def _entries(stored: dict[Any, Any], value: Any, type: Any) -> Iterable[_Part] |
         keys = zip(stored, value, repeat(type.key_type))
         values = zip(stored.values(), value.values(), repeat(type.value_type))
         return None if len(value) < len(stored) else chain(keys, values)
-    found = value.get if isinstance(value, Mapping) else partial(getattr, value)
     fields = [field for field in getattr(type, "fields", []) if field.encode_name in stored]
-    return [(stored[field.encode_name], found(field.name, _MISSING), field.type) for field in fields]
+    return [_field(stored[field.encode_name], value, field) for field in fields]
+
+
+def _field(stored: Any, owner: Any, field: inspect.Field) -> _Part:
+    """What a `__post_init__` makes of a field is on purpose. So there the field is read once more, by itself."""
+    if hasattr(owner, "__post_init__") or hasattr(owner, "__attrs_post_init__"):
+        # The code of the classes within may change the data, or may have done so, and then fail.
+        with suppress(Exception):
+            value = msgspec.convert(copy.deepcopy(stored), annotation(field.type), builtin_types=BINARY)
+            return stored, value, field.type
+    value = owner.get(field.name) if isinstance(owner, Mapping) else getattr(owner, field.name, None)
+    return stored, value, field.type

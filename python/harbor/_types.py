@@ -16,6 +16,7 @@ _SCALARS: dict[type, Any] = {
     inspect.FloatType: float,
     inspect.StrType: str,
     inspect.BytesType: bytes,
+    inspect.ByteArrayType: bytearray,
     inspect.DateTimeType: datetime.datetime,
     inspect.DateType: datetime.date,
     inspect.TimeType: datetime.time,
@@ -23,6 +24,7 @@ _SCALARS: dict[type, Any] = {
     inspect.UUIDType: uuid.UUID,
     inspect.DecimalType: decimal.Decimal,
 }
+_COLLECTIONS = {inspect.ListType: list, inspect.SetType: set, inspect.FrozenSetType: frozenset}
 
 _remembered = functools.lru_cache(inspect.type_info)
 
@@ -47,7 +49,7 @@ def options(type: inspect.Type) -> Iterator[inspect.Type]:
 
 
 def annotation(type: inspect.Type) -> Any:
-    """The reverse of `describe`, for a type that a set can hold. It leaves out constraints."""
+    """The reverse of `describe`. It leaves out constraints."""
     generic: Any
     parts: Any
     if isinstance(type, inspect.Metadata):
@@ -60,8 +62,10 @@ def annotation(type: inspect.Type) -> Any:
         generic, parts = tuple, map(annotation, type.item_types)
     elif isinstance(type, inspect.VarTupleType):
         generic, parts = tuple, [annotation(type.item_type), ...]
-    elif isinstance(type, inspect.FrozenSetType):
-        generic, parts = frozenset, [annotation(type.item_type)]
+    elif isinstance(type, inspect.CollectionType):
+        generic, parts = _COLLECTIONS[type.__class__], [annotation(type.item_type)]
+    elif isinstance(type, inspect.DictType):
+        generic, parts = dict, [annotation(type.key_type), annotation(type.value_type)]
     else:
         return getattr(type, "cls", _SCALARS.get(type.__class__, Any))
     return generic[tuple(parts)]

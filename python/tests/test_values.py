@@ -203,6 +203,25 @@ def test_a_type_may_add_to_what_it_reads(node: Harbor) -> None:
     assert round_trip(node, {"file": "aurora"}, read_as=Manifest) == Manifest(Path("aurora"))
 
 
+def test_what_a_class_makes_of_its_fields_is_not_judged_and_hides_nothing(node: Harbor) -> None:
+    @dataclass
+    class Voyage:
+        legs: list[list[int]]
+        flags: set[str]
+        tons: dict[str, float]
+
+        def __post_init__(self) -> None:
+            self.legs = sorted(filter(None, self.legs))
+            self.flags.add("NO")
+            self.tons = {name: int(tons) for name, tons in self.tons.items() if tons}
+
+    stored = {"legs": [[2, 3], [], [1]], "flags": ["SE"], "tons": {"ore": 0, "coal": 5}}
+    assert round_trip(node, stored, read_as=Voyage) == Voyage([[1], [2, 3]], {"SE"}, {"coal": 5})
+    for flags, tons in [(["SE", "SE"], 1), ([], 2**53 + 1)]:
+        with pytest.raises(EncodingError):
+            round_trip(node, {"legs": [], "flags": flags, "tons": {"ore": tons}}, read_as=Voyage)
+
+
 def test_a_set_drops_no_duplicate_beside_a_tuple_that_grows(node: Harbor) -> None:
     class Berth(NamedTuple):
         quay: str
