@@ -166,3 +166,10 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs with `--hung-disks` | One more kind of fault, a load that outlasts the lease. So each seed is another run | Awaits a second reader |
 | Nine stories of revoked turns, and the random runs' tardy bodies (bug 72) | A slow declared body now keeps its turn, so theirs are `revocable()`, as a `WATCH` turn is. [The bug's file](bugs/72-declared-body-runs-again.md) lists them | Not yet checked. No step or assertion changed |
 | `a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token` | Its rival for the GIL waits until the body has had it, or a busy machine could starve the body (bug 28) | Awaits a second reader. No assertion changed, and it still fails if the token's holder pays by the wall clock |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `strings_and_integers_are_stored_as_redis_stores_them` | A `Vec<u8>` is `Kind::Bytes` (bug 25) | As strict. The bytes are the same, and each is still read as `Kind::String` too. `a_list_of_bytes_is_a_string_to_redis_clients_of_either_build` shows that Redis clients see no change |
+| `a_list_of_bytes_reads_as_one_of_wider_numbers`, and Python's `test_a_set_drops_no_duplicate_beside_a_tuple_that_grows` | They were expected to fail (bugs 25 and 106) | Stricter. The assertions are unchanged, and the first has more |
+| `formats/28.backup` | It was written again, with a `Vec<u8>` (bug 25) | As strict. Format 28 is not released, no sample was taken out, and `27.backup` is untouched |
+| Random runs: a great backlog under `naive` finishes under `window` (bug 100) | One seed would have taken hours | **Was weaker:** the change came before the first check of progress. It now comes after. What is still lost is `naive` in the rest of such a run; every check is made. Its own test allows one more deadline for that |

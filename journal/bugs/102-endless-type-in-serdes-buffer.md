@@ -20,7 +20,10 @@ The fix belongs in serde, as a limit like that of [bug 53](53-recursive-type.md)
 **Test.** In `crates/harbor/tests/library/values.rs`, `an_untagged_enum_that_holds_itself_is_refused_what_no_variant_takes` ends its process without the fix.
 `so_is_one_that_reads_from_serdes_own_buffer` is expected to fail. It reads in a child process.
 
-**Review.** The open part was read, and its test run. No way was found either. The fix of the sibling has had no second reader yet.
+**Review.** The open part was read, and its test run. No way was found either. Another read the argument, and **it holds:** serde calls nothing of ours on the way down.
+Probing would not even help, since `Endless` and `struct W(Option<u32>)` answer null alike, and any other data is fatal.
+The sibling's fix was read, and its test run. With `panic = "abort"` it would have ended the process in a sound reading that took over 2 MiB of stack. It now stands aside there; no such build was run.
+A procedure's arguments and result are also read on the caller's thread. If that has 2 MiB of stack or less, such an enum overflows it as before.
 
 **Cost.** None known. The fix needs unwinding, so a program that is built with `panic = "abort"` still ends. Until it is stopped, such an enum copies its data at each level, so a large list may still take all memory.
 

@@ -43,7 +43,11 @@ Two old tests expected the bug, and now expect its fix. `a_token_returns_its_fir
 
 **Review.** Run. The first fix refused a `Cow::Borrowed`, which reads back owned. That is mended: `a_borrowed_cow_is_the_same_as_an_owned_one` failed before. The check of fields and items is the second reader's own.
 A third read its two `unsafe` blocks, and found them sound: equal ids mean types that differ in lifetimes at most, and so have one layout. Miri was not run.
-`ordinary_values_that_choose_their_own_shape_are_stored` tries untagged, tagged, flattened and JSON values, and none is refused. Newtypes, `Kind::Bytes` and `floats.rs` have had no second reader yet.
+`ordinary_values_that_choose_their_own_shape_are_stored` tries untagged, tagged, flattened and JSON values, and none is refused.
+A fourth found that `set` gave each type with a list some bytes of its own making, to tell a list from a set. A digest that takes only its own length then panicked.
+That is mended: `a_list_of_bytes_is_given_no_data_but_its_own` failed before. Newtypes and `floats.rs` were read, and nothing found.
+So was each place that writes or looks at a kind: objects, items, receipts, procedures, backups and the Redis commands. None lets `Kind::Bytes` into format 27, or takes it for other than a string.
+The test beside 86b2857 and the first reproduction were run. **The proof holds:** no check through serde is exact. It does not rule out one that is wrong less often than the attempt.
 
 **Cost.** A tuple, array or set of `u8` is no longer a string to Redis clients or to `get_raw`, and takes up to two bytes for each. Old values still read, and older builds read the new form.
 Python reads it as a list, and no longer as `bytes`. `Kind::Bytes` needs format 28, and 4 bytes of envelope. A `Vec<u8>` that was stored before cannot be told from text, and so does not read as wider numbers.

@@ -29,6 +29,9 @@ So the choice is between this bug and a thread for each waiting body. The rustdo
 
 **Test.** `the_scopes_of_a_thread_local_nest_across_a_discovery` in `crates/harbor/tests/library/threads.rs`, expected to fail. It keeps a number where `scoped-tls` keeps a pointer.
 
+**Review.** Read. **The argument holds, as a choice and not as an impossibility.** While a waiting body holds no thread, no order of resuming is both sound and live, and no fifth way was found.
+But a thread for each does mend the bug, at the measured cost, and by giving up that promise of `Tx::block_on`. Threads for discoveries alone would keep the promise, and leave the bug to scopes round `block_on`. That was not tried.
+
 **Cost.** None known.
 
 **Known issue.** Memory safety is at stake if a Rust body calls its `Tx` inside the scope of a scoped thread-local, such as one of `scoped-tls`. End such a scope before each call on `Tx`.

@@ -155,6 +155,28 @@ fn two_keys_of_a_map_do_not_become_one() {
 }
 
 #[test]
+fn nor_do_they_where_another_variant_has_a_field_of_that_name() {
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    enum Cargo {
+        #[serde(other)]
+        Other,
+    }
+    #[derive(Debug, Serialize, Deserialize)]
+    #[serde(tag = "type", rename_all_fields = "PascalCase")]
+    enum Space {
+        Hold {
+            #[serde(flatten)]
+            tons: BTreeMap<Cargo, u32>,
+        },
+        Tank {
+            oil: u32,
+        },
+    }
+    let stored = serde_json::json!([{"type": "Hold", "Oil": 5, "Ore": 5}, {"type": "Tank", "Oil": 9}]);
+    expect_failure(134, "{Other: 5}", || assert_refused(round_trip::<_, Vec<Space>>(stored)));
+}
+
+#[test]
 fn a_float_reads_as_an_integer_within_a_tagged_type_and_only_where_it_must() {
     #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]

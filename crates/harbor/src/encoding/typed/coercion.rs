@@ -5,28 +5,34 @@
 //! was read would store. Fields may come and go, but **a place that both have must hold the same in both**.
 //!
 //! A *place* is a path of field names, and of positions in tuples. All the items of any other list share one, because
-//! a set may reorder them.
+//! a set may reorder them. What that leaves in doubt is for [`merging`](super::merging).
 
-use super::fingerprint::{Form, forms, hash};
+use super::fingerprint::hash;
+use super::merging::Rereading;
+use super::outline::{Form, Outline};
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
-pub fn check(stored: &[u8], value: &impl Serialize) -> Checked<()> {
-    let again = to_cbor(value)?;
-    if stored == again {
+/// `read` reads other data as the value's type.
+pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outline>) -> Checked<()> {
+    if cbor == to_cbor(value)? {
         return Ok(());
     }
-    let (stored, again) = (from_cbor(stored)?, from_cbor(&again)?);
-    let forms = forms(value);
-    let mut again = Positions::of_value(&again, &forms);
+    let (stored, outline) = (from_cbor(cbor)?, Outline::of(value)?);
+    let rereading = Rereading::new(&stored, cbor.len(), &outline, read);
+    let mut again = Positions::of_value(&outline);
     let stored = again.alike(&stored);
     let new_places = again.places.iter().filter(|(path, _)| !stored.places.contains_key(path));
     let new: BTreeSet<Content> = new_places.flat_map(|(_, place)| place.contents.iter().copied()).collect();
     for (path, mut place) in stored.places {
         let changed = match again.places.get_mut(&path) {
-            Some(other) => !place.agrees_with(other),
+            Some(other) => {
+                !place.agrees_with(other)
+                    || rereading.merges_keys(&place.keys, &other.keys)
+                    || rereading.merges_items(&place.lists, &other.lists)
+            }
             // The field was dropped, or is now read under another name.
             None => place
                 .contents
@@ -46,16 +52,20 @@ pub fn check(stored: &[u8], value: &impl Serialize) -> Checked<()> {
 struct Positions<'a> {
     /// By the hash of the path.
     places: BTreeMap<u64, Position<'a>>,
-    /// The paths at which the value has a list or a map that is [`Form::Loose`].
+    /// The paths at which the value has a list that is no tuple.
     loose: BTreeSet<u64>,
-    /// Of the lists and maps that are yet to be added. Stored data has none.
+    /// Of the lists and keys that are yet to be added. Stored data has none.
     forms: Option<std::slice::Iter<'a, Form>>,
 }
 
+#[derive(Default)]
 struct Position<'a> {
     /// The last name on its path.
     field: Option<&'a str>,
     contents: Vec<Content>,
+    lists: Vec<(&'a Value, Option<Form>)>,
+    /// Of all the maps here.
+    keys: Vec<(&'a Value, Option<Form>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,10 +82,7 @@ enum Content {
     List {
         length: usize,
     },
-    /// A struct's entries are not counted.
-    Map {
-        length: Option<usize>,
-    },
+    Map,
     /// A very large integer, or something of another program's.
     Tag(u64),
 }
@@ -101,12 +108,12 @@ impl Content {
 
 impl<'a> Positions<'a> {
     /// A path may turn out to be loose after a tuple has been found there. Then it begins again.
-    fn of_value(value: &'a Value, forms: &'a [Form]) -> Positions<'a> {
+    fn of_value(Outline { tree, forms }: &'a Outline) -> Positions<'a> {
         let mut loose = BTreeSet::new();
         loop {
             let known = loose.len();
             let mut positions = Positions { loose, forms: Some(forms.iter()), ..Positions::default() };
-            positions.add(0, None, value);
+            positions.add(0, None, tree);
             if positions.loose.len() == known {
                 return positions;
             }
@@ -121,12 +128,12 @@ impl<'a> Positions<'a> {
         positions
     }
 
-    /// For the next list or map.
-    fn is_rigid(&mut self, path: u64) -> bool {
-        if self.forms.as_mut().is_some_and(|forms| forms.next() != Some(&Form::Rigid)) {
-            self.loose.insert(path);
-        }
-        !self.loose.contains(&path)
+    fn next_form(&mut self) -> Option<Form> {
+        self.forms.as_mut()?.next().copied()
+    }
+
+    fn place(&mut self, path: u64, field: Option<&'a str>) -> &mut Position<'a> {
+        self.places.entry(path).or_insert_with(|| Position { field, ..Position::default() })
     }
 
     fn add(&mut self, path: u64, field: Option<&'a str>, value: &'a Value) {
@@ -140,23 +147,29 @@ impl<'a> Positions<'a> {
                 Content::Tag(*tag)
             }
             Value::Array(items) => {
-                let is_rigid = self.is_rigid(path);
+                let form = self.next_form();
+                if form.is_some_and(|form| form != Form::Tuple) {
+                    self.loose.insert(path);
+                }
+                self.place(path, field).lists.push((value, form));
+                let is_rigid = !self.loose.contains(&path);
                 for (position, item) in items.iter().enumerate() {
                     self.add(hash((path, "item", is_rigid.then_some(position))), field, item);
                 }
                 Content::List { length: items.len() }
             }
             Value::Map(entries) => {
-                let length = self.is_rigid(path).then_some(entries.len());
                 for (key, value) in entries {
+                    let form = self.next_form();
+                    self.place(path, field).keys.push((key, form));
                     self.add(hash((path, "key")), field, key);
                     self.add(hash((path, "value", key.as_text())), key.as_text().or(field), value);
                 }
-                Content::Map { length }
+                Content::Map
             }
             _ => Content::Null,
         };
-        self.places.entry(path).or_insert(Position { field, contents: Vec::new() }).contents.push(content);
+        self.place(path, field).contents.push(content);
     }
 }
 

@@ -7,33 +7,14 @@ use super::variants::Probes;
 use serde::Serialize;
 use serde::de::value::Error;
 use serde::ser::{self, Error as _};
-use std::cell::RefCell;
 use std::hash::{BuildHasher, Hash};
 
 /// Of options, structs, lists and the like. The CBOR library has the same limit, but only when it reads.
 pub const MAX_DEPTH: usize = 256;
 pub const TOO_DEEP: &str = "it is nested too deeply";
-/// The name of the enum that the CBOR library writes as a tag.
-const CBOR_TAG: &str = "@@TAG@@";
 
 pub fn fingerprint(value: &impl Serialize, probes: &Probes) -> super::Checked<u64> {
-    value.serialize(Part { depth: 0, sum: 0, key: 0, probes, forms: None }).map_err(|error| error.to_string())
-}
-
-/// What CBOR does not say of a list or a map.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Form {
-    /// A tuple, whose items keep their places; or a map, which keeps its entries.
-    Rigid,
-    /// A list that may be a set; or a struct, whose fields may come and go.
-    Loose,
-}
-
-/// One for each list and map of the value's CBOR, in the order of their beginnings, until it gets too deep.
-pub fn forms(value: &impl Serialize) -> Vec<Form> {
-    let forms = RefCell::default();
-    _ = value.serialize(Part { depth: 0, sum: 0, key: 0, probes: &Probes::default(), forms: Some(&forms) });
-    forms.into_inner()
+    value.serialize(Part { depth: 0, sum: 0, key: 0, probes }).map_err(|error| error.to_string())
 }
 
 pub fn hash(value: impl Hash) -> u64 {
@@ -43,7 +24,6 @@ pub fn hash(value: impl Hash) -> u64 {
 /// One part of a value. Its hash is that of the sum of its name's and its items'.
 struct Part<'a> {
     probes: &'a Probes,
-    forms: Option<&'a RefCell<Vec<Form>>>,
     depth: usize,
     sum: u64,
     /// In a map, the hash of the key whose value comes next.
@@ -53,8 +33,7 @@ struct Part<'a> {
 type Hashed<T = u64> = std::result::Result<T, Error>;
 
 impl Part<'_> {
-    fn begin(self, name: impl Hash, forms: &[Form]) -> Hashed<Self> {
-        self.forms.inspect(|all| all.borrow_mut().extend(forms));
+    fn named(self, name: impl Hash) -> Hashed<Self> {
         Ok(Part { sum: hash(name), ..self })
     }
 
@@ -138,37 +117,35 @@ impl ser::Serializer for Part<'_> {
         variant: &str,
         value: &T,
     ) -> Hashed {
-        let forms: &[Form] = if name == CBOR_TAG { &[] } else { &[Form::Rigid] };
-        Ok(hash((name, variant, self.begin((), forms)?.inner(value)?)))
+        Ok(hash((name, variant, self.inner(value)?)))
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Hashed<Self> {
-        self.begin("seq", &[Form::Loose])
+        self.named("seq")
     }
 
     fn serialize_tuple(self, _: usize) -> Hashed<Self> {
-        self.begin("tuple", &[Form::Rigid])
+        self.named("tuple")
     }
 
     fn serialize_tuple_struct(self, name: &str, _: usize) -> Hashed<Self> {
-        self.begin(name, &[Form::Rigid])
+        self.named(name)
     }
 
     fn serialize_tuple_variant(self, name: &str, _: u32, variant: &str, _: usize) -> Hashed<Self> {
-        self.begin((name, variant), if name == CBOR_TAG { &[] } else { &[Form::Rigid; 2] })
+        self.named((name, variant))
     }
 
-    /// A struct with a flattened field comes as a map of no known length.
-    fn serialize_map(self, length: Option<usize>) -> Hashed<Self> {
-        self.begin("map", &[if length.is_some() { Form::Rigid } else { Form::Loose }])
+    fn serialize_map(self, _: Option<usize>) -> Hashed<Self> {
+        self.named("map")
     }
 
     fn serialize_struct(self, name: &str, _: usize) -> Hashed<Self> {
-        self.begin(name, &[Form::Loose])
+        self.named(name)
     }
 
     fn serialize_struct_variant(self, name: &str, _: u32, variant: &str, _: usize) -> Hashed<Self> {
-        self.begin((name, variant), &[Form::Rigid, Form::Loose])
+        self.named((name, variant))
     }
 
     /// As the CBOR library says.

@@ -8,7 +8,10 @@
 mod coercion;
 mod fingerprint;
 mod floats;
+mod merging;
+mod outline;
 mod reader;
+mod reordering;
 mod runaway;
 mod string;
 #[cfg(test)]
@@ -17,6 +20,7 @@ mod variants;
 
 use crate::encoding::envelope::Kind;
 use fingerprint::fingerprint;
+use outline::Outline;
 use reader::Manner;
 use serde::{Serialize, de::DeserializeOwned};
 use variants::{Probes, variant};
@@ -29,7 +33,7 @@ pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kin
     // This comes first, for it stops at a depth that would overflow the stack.
     let plain = fingerprint(value, &Probes::default())?;
     let cbor = to_cbor(value)?;
-    let string = string::from_cbor::<T>(&cbor);
+    let string = string::from_cbor(&cbor, value);
     let (from_cbor, probes) = match reader::read::<T>(&cbor, Manner::AsStored) {
         Ok((back, notes)) => (Ok(back), notes.into_probes::<T>(&cbor)),
         Err(problem) => (Err(problem), Probes::default()),
@@ -49,18 +53,18 @@ pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kin
 }
 
 pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
+    let outline = |cbor: &[u8]| Outline::of(&read::<T>(cbor).ok()?).ok();
     match kind {
         Kind::Typed => {
-            let value =
-                from_cbor(bytes).or_else(|problem| floats::read_as_integers(bytes).ok_or(problem)?)?;
-            coercion::check(bytes, &value).map(|()| value)
+            let value = read(bytes)?;
+            coercion::check(bytes, &value, outline).map(|()| value)
         }
         Kind::Integer => {
             let value = string::read(kind, bytes)?;
             // It may have become its digits as text, or a float.
-            if string::from_cbor::<T>(&to_cbor(&value)?).is_none_or(|(_, again)| again != bytes) {
+            if string::from_cbor(&to_cbor(&value)?, &value).is_none_or(|(_, again)| again != bytes) {
                 let stored = to_cbor(&string::read::<ciborium::Value>(kind, bytes)?)?;
-                coercion::check(&stored, &value)
+                coercion::check(&stored, &value, outline)
                     .map_err(|_| "it is an integer, which the type would turn into something else")?;
             }
             Ok(value)
@@ -71,6 +75,10 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
             .or_else(|problem| decode(Kind::Typed, &to_cbor(&bytes)?).map_err(|_| problem)),
         _ => Err(format!("it is of the kind {kind:?}, which no Rust type can read")),
     }
+}
+
+fn read<T: DeserializeOwned>(cbor: &[u8]) -> Checked<T> {
+    from_cbor(cbor).or_else(|problem| floats::read_as_integers(cbor).ok_or(problem)?)
 }
 
 fn to_cbor(value: &impl Serialize) -> Checked<Vec<u8>> {

@@ -42,7 +42,8 @@ impl<E> Watched<E> {
 
 impl<E: de::Error> de::Error for Watched<E> {
     fn custom<T: fmt::Display>(problem: T) -> Self {
-        if stack_address() < FLOOR.get() {
+        // Where unwinding would end the process, the rest of the stack may yet be enough.
+        if cfg!(panic = "unwind") && stack_address() < FLOOR.get() {
             resume_unwind(Box::new(Runaway));
         }
         Watched(E::custom(problem))

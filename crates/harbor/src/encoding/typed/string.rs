@@ -1,5 +1,6 @@
 //! Strings, integers and byte strings, as Redis stores them: bare bytes, and decimal digits for an integer.
 
+use super::outline::{Form, Outline};
 use super::runaway::{self, Watched};
 use crate::encoding::envelope::Kind;
 use serde::de::value::SeqDeserializer;
@@ -11,7 +12,7 @@ use std::str::FromStr;
 type Misfit = Watched<de::value::Error>;
 
 /// The value as a string, if its CBOR looks like one. Only reading it back can tell whether it is one.
-pub fn from_cbor<T: Serialize + DeserializeOwned>(cbor: &[u8]) -> Option<(Kind, Vec<u8>)> {
+pub fn from_cbor<T: Serialize + DeserializeOwned>(cbor: &[u8], value: &T) -> Option<(Kind, Vec<u8>)> {
     let integer = |digits: String| (Kind::Integer, digits.into_bytes());
     let string = |bytes: Vec<u8>| (Kind::String, bytes);
     // The first byte gives the type: RFC 8949, appendix B.
@@ -20,16 +21,24 @@ pub fn from_cbor<T: Serialize + DeserializeOwned>(cbor: &[u8]) -> Option<(Kind, 
         0x20..0x40 | 0xc3 => super::from_cbor::<i128>(cbor).ok().map(|n| integer(n.to_string())),
         0x60..0x80 => super::from_cbor::<String>(cbor).ok().map(|text| string(text.into_bytes())),
         0x40..0x60 => super::from_cbor(cbor).ok().map(string),
-        0x80..0xa0 if is_list_of_bytes::<T>() => super::from_cbor(cbor).ok().map(|list| (Kind::Bytes, list)),
+        // An empty list, of something other than bytes.
+        0x80 if read::<T>(Kind::String, &[0]).is_err() => None,
+        0x80..0xa0 => {
+            super::from_cbor(cbor).ok().filter(|_| may_be_a_string(value)).map(|list| (Kind::Bytes, list))
+        }
         _ => None,
     }
 }
 
-/// Whether it holds any bytes in any order, as a tuple, an array or a set does not. As a string, `(52, 50)` would be the
-/// integer 42 too.
-fn is_list_of_bytes<T: Serialize + DeserializeOwned>() -> bool {
-    let again = |bytes| super::from_cbor::<Vec<u8>>(&super::to_cbor(&read::<T>(Kind::String, bytes)?)?);
-    [&[1, 0, 0][..], &[0]].into_iter().all(|bytes| again(bytes).is_ok_and(|again| again == bytes))
+/// Whether a list of small numbers is no tuple, array or set. As a string, `(52, 50)` would be the integer 42 too.
+fn may_be_a_string<T: Serialize>(list: &T) -> bool {
+    is_vec_of_bytes::<T>()
+        || Outline::of(list).is_ok_and(|list| matches!(list.forms[..], [Form::List | Form::Collection]))
+}
+
+/// It needs no looking into.
+fn is_vec_of_bytes<T>() -> bool {
+    typeid::of::<T>() == typeid::of::<Vec<u8>>()
 }
 
 pub fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> super::Checked<T> {
@@ -41,7 +50,7 @@ pub fn read_whole<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> super::Check
     let as_list = Cell::default();
     let value = read_noting(Kind::String, bytes, &as_list)?;
     if as_list.get()
-        && !is_list_of_bytes::<T>()
+        && !is_vec_of_bytes::<T>()
         && super::from_cbor::<Vec<u8>>(&super::to_cbor(&value)?).is_ok_and(|kept| kept.len() < bytes.len())
     {
         return Err("it would be changed to fit the type".into());

@@ -166,8 +166,153 @@ fn tuples_and_maps_are_compared_rightly_among_sets() {
     let tagged = ciborium::Value::Tag(99, Box::new(vec![ciborium::Value::Array(Vec::new())].into()));
     let tank = Cargo::Tank((0..9).map(|n| (n, u128::MAX)).collect());
     let cargo = vec![Cargo::Empty, Cargo::Bulk(1, vec![2]), tank, Cargo::Boxed { sizes: set() }];
-    let value = (tagged, cargo, set(), vec![Untagged::A((1u8, 2u8)), Untagged::B(set())]);
+    let value = (tagged, cargo, set(), i128::MIN, vec![Untagged::A((1u8, 2u8)), Untagged::B(set())]);
     assert_eq!(change(&value), Ok(value));
+}
+
+#[test]
+fn an_outline_is_what_would_be_stored() {
+    stored! {
+        struct Unit;
+        enum Cargo { Empty, Bulk(u8, f32), Boxed { sizes: BTreeSet<char> }, Tank(BTreeMap<i128, i128>) }
+    }
+    let tank = Cargo::Tank([(1, i128::MIN), (2, -1), (3, i128::MAX)].into());
+    let cargo = vec![Cargo::Empty, Cargo::Bulk(1, 0.1), Cargo::Boxed { sizes: ['é'].into() }, tank];
+    let tags = [Some(99), None].map(|tag| ciborium::tag::Captured(tag, Field { field: ByteBuf::from([7]) }));
+    let value = (cargo, tags, Unit, u128::MAX, Flattened { id: 1, rest: Tagged::Full { field: Some(true) } });
+    let Outline { tree, forms } = Outline::of(&value).unwrap();
+    assert_eq!(Ok(tree), from_cbor(&to_cbor(&value).unwrap()));
+    use outline::Form::*;
+    let of_cargo = [List, Name, Tuple, Name, Name, Set, Name, Key, Key, Key];
+    assert_eq!(forms, [&[Tuple][..], &of_cargo, &[Tuple], &[Name; 5]].concat());
+}
+
+#[test]
+fn a_struct_that_is_written_by_hand_as_a_map_gains_and_loses_fields() {
+    #[derive(Clone, Debug, PartialEq, Deserialize)]
+    struct ByHand<const KEYS_ARE_TEXT: bool> {
+        row: u32,
+        note: Option<u32>,
+    }
+    impl<const KEYS_ARE_TEXT: bool> Serialize for ByHand<KEYS_ARE_TEXT> {
+        fn serialize<S: serde::Serializer>(&self, writer: S) -> Result<S::Ok, S::Error> {
+            let entries = [("row", Some(self.row)), ("note", self.note)];
+            match KEYS_ARE_TEXT {
+                true => writer.collect_map(entries),
+                false => writer.collect_map(entries.map(|(name, value)| (json!(name), value))),
+            }
+        }
+    }
+    fn check<const KEYS_ARE_TEXT: bool>() {
+        let new = ByHand::<KEYS_ARE_TEXT> { row: 7, note: None };
+        becomes(json!({"row": 7}), new.clone());
+        becomes(json!({"row": 7, "note": null, "price": 199}), new.clone());
+        becomes(json!({"row": 7, "price": 199, "sold": true}), new);
+    }
+    check::<true>();
+    check::<false>();
+}
+
+#[test]
+fn keys_do_not_merge_in_a_flattened_map_whose_neighbours_come_and_go() {
+    stored! {
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Cargo { Coal, #[serde(other)] Other }
+        struct Hold {
+            #[serde(alias = "id")] number: u8,
+            #[serde(default)] deck: u8,
+            #[serde(skip_serializing_if = "Option::is_none")] note: Option<u8>,
+            #[serde(flatten)] tons: BTreeMap<Cargo, u32>,
+        }
+        #[serde(untagged)]
+        enum Space { Hold(Hold), Seat(Seat) }
+    }
+    is_no::<Hold>(json!({"number": 1, "deck": 0, "Oil": 5, "Ore": 5}));
+    is_no::<Hold>(json!({"id": 1, "Other": 5, "Ore": 6}));
+    let twice = ciborium::Value::Map(vec![("Oil".into(), 5.into()), (b"Oil"[..].into(), 5.into())]);
+    assert!(change::<Untagged<BTreeMap<String, u8>, ()>>(&twice).is_err());
+    let old = json!({"id": 1, "note": null, "Coal": 5, "Ore": 6});
+    let hold = Hold { number: 1, deck: 0, note: None, tons: [(Cargo::Coal, 5), (Cargo::Other, 6)].into() };
+    becomes(old.clone(), hold.clone());
+    let seat = json!({"row": 7, "price": 199, "sold": 1});
+    becomes(json!([old, seat]), vec![Space::Hold(hold), Space::Seat(Seat { row: 7, price: 199 })]);
+    is_no::<Vec<Space>>(json!([old, seat, {"id": 2, "Oil": 5, "Ore": 5}]));
+}
+
+#[test]
+fn one_variant_may_drop_a_map_that_another_keeps() {
+    stored! {
+        #[serde(tag = "type")]
+        enum Deck { Full { seats: BTreeMap<char, u8> }, Empty {} }
+    }
+    let decks = ["Full", "Empty"].map(|name| json!({"type": name, "seats": {"a": 1, "b": 2}}));
+    becomes(json!(decks), vec![Deck::Full { seats: [('a', 1), ('b', 2)].into() }, Deck::Empty {}]);
+}
+
+#[test]
+fn a_set_drops_no_duplicate_where_another_variant_has_a_tuple() {
+    stored! {
+        struct Berth(u8, #[serde(default)] u8);
+        #[serde(tag = "type", content = "at")]
+        enum Stop<T: Ord> { Any(BTreeSet<T>), One(Berth), Pair(T, T) }
+        #[derive(Eq, PartialOrd, Ord)]
+        struct Quay { number: u8, #[serde(default)] depth: u8 }
+    }
+    let stop = |name, at| json!({"type": name, "at": at});
+    let (shrinks, grows) = (stop("Any", json!([0, 0])), stop("One", json!([0])));
+    is_no::<Vec<Stop<u8>>>(json!([shrinks, grows]));
+    let quays = |numbers: &[u8]| numbers.iter().map(|n| json!({"number": n})).collect::<serde_json::Value>();
+    let quay = |number| Quay { number, depth: 0 };
+    is_no::<Vec<Stop<Quay>>>(json!([stop("Any", quays(&[1, 1])), grows]));
+    becomes(
+        json!([stop("Any", quays(&[1])), stop("Any", quays(&[2, 1])), stop("Pair", quays(&[1, 1]))]),
+        vec![Stop::Any([quay(1)].into()), Stop::Any([quay(1), quay(2)].into()), Stop::Pair(quay(1), quay(1))],
+    );
+    // Nothing but the order of a tuple tells what is read from what is stored.
+    is_no::<Vec<Untagged<(BTreeSet<u8>, Berth), Vec<bool>>>>(json!([[[0, 0], [0]], [true]]));
+    // A type reads its own values, whether or not they are too many to be tried one by one.
+    for pairs in [2, 5000] {
+        let sets = [(0..1).collect(), (0..9).collect()].map(Untagged::<(u8, u8), HashSet<u8>>::B);
+        let value = [&sets[..], &vec![Untagged::A((1, 1)); pairs]].concat();
+        assert_eq!(change(&value), Ok(value));
+    }
+}
+
+#[test]
+fn a_value_that_is_written_in_another_order_each_time_reads_back() {
+    type Route = (HashSet<u32>, Vec<(u8, u8)>);
+    stored! {
+        #[serde(from = "HashMap<String, Route>", into = "HashMap<String, Route>")]
+        struct Routes(BTreeMap<String, Route>);
+    }
+    impl From<HashMap<String, Route>> for Routes {
+        fn from(routes: HashMap<String, Route>) -> Routes {
+            Routes(routes.into_iter().collect())
+        }
+    }
+    impl From<Routes> for HashMap<String, Route> {
+        fn from(routes: Routes) -> Self {
+            routes.0.into_iter().collect()
+        }
+    }
+    let routes = Routes((0..9).map(|n| (n.to_string(), ((0..9).collect(), vec![(1, 2); n]))).collect());
+    (0..20).for_each(|_| assert_eq!(change(&routes).as_ref(), Ok(&routes)));
+}
+
+#[test]
+fn a_list_of_bytes_is_given_no_data_but_its_own() {
+    stored! {
+        #[serde(from = "Vec<u8>")]
+        struct Digest(Vec<u8>);
+    }
+    impl From<Vec<u8>> for Digest {
+        fn from(bytes: Vec<u8>) -> Digest {
+            assert_eq!(bytes.len(), 4);
+            Digest(bytes)
+        }
+    }
+    assert_eq!(encode(&Digest(b"four".to_vec())), Ok((Kind::Bytes, b"four".to_vec())));
+    survives(Digest(b"four".to_vec()));
 }
 
 #[test]
