@@ -66,7 +66,7 @@ type Written<T = Value> = Result<T, Error>;
 struct Writer<'a>(&'a mut Vec<Form>);
 
 /// The items of a list, or the keys and values of a map in turn.
-struct Parts<'a> {
+struct Container<'a> {
     forms: &'a mut Vec<Form>,
     is_map: bool,
     /// The enum and the variant that hold them.
@@ -76,15 +76,19 @@ struct Parts<'a> {
 
 impl<'a> Writer<'a> {
     /// A map has no form.
-    fn begin(self, variant: Option<(&'static str, &'static str)>, form: Option<Form>) -> Written<Parts<'a>> {
+    fn begin(
+        self,
+        variant: Option<(&'static str, &'static str)>,
+        form: Option<Form>,
+    ) -> Written<Container<'a>> {
         if !matches!(variant, Some((CBOR_TAG, _))) {
             self.0.extend(variant.map(|_| Form::Name).into_iter().chain(form));
         }
-        Ok(Parts { forms: self.0, is_map: form.is_none(), variant, parts: Vec::new() })
+        Ok(Container { forms: self.0, is_map: form.is_none(), variant, parts: Vec::new() })
     }
 }
 
-impl Parts<'_> {
+impl Container<'_> {
     fn add(&mut self, part: &(impl Serialize + ?Sized)) -> Written<()> {
         part.serialize(Writer(self.forms)).map(|part| self.parts.push(part))
     }
@@ -128,13 +132,13 @@ macro_rules! scalars {
 impl<'a> ser::Serializer for Writer<'a> {
     type Ok = Value;
     type Error = Error;
-    type SerializeSeq = Parts<'a>;
-    type SerializeTuple = Parts<'a>;
-    type SerializeTupleStruct = Parts<'a>;
-    type SerializeTupleVariant = Parts<'a>;
-    type SerializeMap = Parts<'a>;
-    type SerializeStruct = Parts<'a>;
-    type SerializeStructVariant = Parts<'a>;
+    type SerializeSeq = Container<'a>;
+    type SerializeTuple = Container<'a>;
+    type SerializeTupleStruct = Container<'a>;
+    type SerializeTupleVariant = Container<'a>;
+    type SerializeMap = Container<'a>;
+    type SerializeStruct = Container<'a>;
+    type SerializeStructVariant = Container<'a>;
 
     scalars!(
         serialize_i8 i8, serialize_i16 i16, serialize_i32 i32, serialize_i64 i64, serialize_i128 i128,
@@ -193,15 +197,15 @@ impl<'a> ser::Serializer for Writer<'a> {
         list.finish()
     }
 
-    fn serialize_seq(self, _: Option<usize>) -> Written<Parts<'a>> {
+    fn serialize_seq(self, _: Option<usize>) -> Written<Container<'a>> {
         self.begin(None, Some(Form::Collection))
     }
 
-    fn serialize_tuple(self, _: usize) -> Written<Parts<'a>> {
+    fn serialize_tuple(self, _: usize) -> Written<Container<'a>> {
         self.begin(None, Some(Form::Tuple))
     }
 
-    fn serialize_tuple_struct(self, _: &str, _: usize) -> Written<Parts<'a>> {
+    fn serialize_tuple_struct(self, _: &str, _: usize) -> Written<Container<'a>> {
         self.begin(None, Some(Form::Tuple))
     }
 
@@ -211,15 +215,15 @@ impl<'a> ser::Serializer for Writer<'a> {
         _: u32,
         variant: &'static str,
         _: usize,
-    ) -> Written<Parts<'a>> {
+    ) -> Written<Container<'a>> {
         self.begin(Some((name, variant)), Some(Form::Tuple))
     }
 
-    fn serialize_map(self, _: Option<usize>) -> Written<Parts<'a>> {
+    fn serialize_map(self, _: Option<usize>) -> Written<Container<'a>> {
         self.begin(None, None)
     }
 
-    fn serialize_struct(self, _: &str, _: usize) -> Written<Parts<'a>> {
+    fn serialize_struct(self, _: &str, _: usize) -> Written<Container<'a>> {
         self.begin(None, None)
     }
 
@@ -229,7 +233,7 @@ impl<'a> ser::Serializer for Writer<'a> {
         _: u32,
         variant: &'static str,
         _: usize,
-    ) -> Written<Parts<'a>> {
+    ) -> Written<Container<'a>> {
         self.begin(Some((name, variant)), None)
     }
 
@@ -241,7 +245,7 @@ impl<'a> ser::Serializer for Writer<'a> {
 
 macro_rules! items {
     ($($trait:ident $method:ident $($field:ident)?),*) => {$(
-        impl ser::$trait for Parts<'_> {
+        impl ser::$trait for Container<'_> {
             type Ok = Value;
             type Error = Error;
 
@@ -263,7 +267,7 @@ items!(
     SerializeStruct serialize_field name, SerializeStructVariant serialize_field name
 );
 
-impl ser::SerializeMap for Parts<'_> {
+impl ser::SerializeMap for Container<'_> {
     type Ok = Value;
     type Error = Error;
 
