@@ -173,3 +173,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_list_of_bytes_reads_as_one_of_wider_numbers`, and Python's `test_a_set_drops_no_duplicate_beside_a_tuple_that_grows` | They were expected to fail (bugs 25 and 106) | Stricter. The assertions are unchanged, and the first has more |
 | `formats/28.backup` | It was written again, with a `Vec<u8>` (bug 25) | As strict. Format 28 is not released, no sample was taken out, and `27.backup` is untouched |
 | Random runs: a great backlog under `naive` finishes under `window` (bug 100) | One seed would have taken hours | **Was weaker:** the change came before the first check of progress. It now comes after. What is still lost is `naive` in the rest of such a run; every check is made. Its own test allows one more deadline for that |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `a_large_body_waits_for_room_once_and_a_small_one_never` | The largest body has grown (bug 97), so two replies fitted in its room. Each now asks for just over half of it, as they did | Awaits a second reader. No assertion changed |

@@ -77,17 +77,18 @@ mod tests {
     #[test]
     fn a_large_body_waits_for_room_once_and_a_small_one_never() {
         let shared = Arc::new(Semaphore::new(LARGEST));
+        let over_half = limits::OWN_BODY_BYTES + LARGEST / 2 + 1;
         let (first, second) = (Budget::new(&shared), Budget::new(&shared));
-        first.grow_to(limits::REPLY_BYTES).unwrap();
+        first.grow_to(over_half).unwrap();
         second.grow_to(limits::OWN_BODY_BYTES).unwrap();
-        second.grow_to(limits::REPLY_BYTES).unwrap_err();
+        second.grow_to(over_half).unwrap_err();
         let mut waiting = pin!(second.wait());
         assert!(block_on(poll_once(&mut waiting)).is_none());
         first.shrink_to(limits::OWN_BODY_BYTES);
         block_on(waiting);
         // A run that needs little must leave the room to the next, which may need much.
         second.grow_to(0).unwrap();
-        first.grow_to(limits::REPLY_BYTES).unwrap_err();
+        first.grow_to(over_half).unwrap_err();
         second.grow_to(usize::MAX).unwrap();
     }
 }

@@ -210,7 +210,8 @@ impl Tree {
         let is_few = top.len() <= SMALL_MAP_ENTRIES && top.size() <= SMALL_MAP_BYTES;
         let is_small = (is_few || !top.is_overfull(MAP_LEAF_BYTES)) && self.root.can_hold(&top);
         // The collector finds a sorted set's stale names by its id.
-        if self.shape != Shape::Sequence && top.is_leaf() && is_small && tally == 0 {
+        let has_stale_names = tally != 0 && !self.root.is_small();
+        if self.shape != Shape::Sequence && top.is_leaf() && is_small && !has_stale_names {
             return self.make_small(parts, top, if self.is_counted() { 0 } else { TALLIES });
         }
         while top.is_overfull(self.usual_bytes(&top)) {
