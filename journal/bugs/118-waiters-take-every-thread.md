@@ -10,6 +10,6 @@
 
 **Test.** `old_waiters_do_not_keep_every_thread_from_a_newer_transaction` in `crates/sim/tests/starvation.rs`. Without the fix the newer one starves. The seed that showed it passes.
 
-**Review.** Left for a second reader.
+**Review.** A second reader read the change, and ran its test. A waking never moves the id of a run that is open, and a hub's runs for others still come last. Nothing was found.
 
 **Cost.** None known.

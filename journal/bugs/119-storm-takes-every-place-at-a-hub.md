@@ -11,6 +11,6 @@ Since the fix of [71](71-storm-has-more-aborts-than-commits.md) that was false: 
 
 **Test.** `a_storm_of_undeclared_bodies_does_not_keep_every_place_at_its_hub` in `crates/sim/tests/starvation.rs`. Without the fix the write starves.
 
-**Review.** Left for a second reader.
+**Review.** A second reader read the counts of urgent requests on each way in and out, and ran the test. Nothing was found.
 
 **Cost.** A hub that is full of urgent requests may have an eighth of a window more under way.

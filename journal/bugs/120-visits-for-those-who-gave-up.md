@@ -13,7 +13,8 @@ A resting one that had been retried took a whole [visit](../slow-members.md), an
 **Test.** `a_slow_member_does_not_wait_for_visits_of_transactions_that_have_given_up`, `nobody_waits_at_a_hub_behind_requests_that_were_given_up` and `requests_that_were_given_up_do_not_stay_parked` in `crates/sim/tests/starvation.rs`.
 Each fails without the fix. In the seed that showed it, the longest wait is now 1 s.
 
-**Review.** Left for a second reader.
+**Review.** A second reader read each way out of the directory, and ran the tests. Nothing was found. Only a transaction that has ended is named, and a fencing forgets the names before they can be used again.
+A parked request claims no object, and one that has been admitted is not found. A request that waits for a reservation as the word passes is not withdrawn, and has its turn as before.
 
 **Cost.** Two new messages, both called `Abandoned`, in format 28: the fix works only from that format on. A member sends one for each transaction that ends while its request is out.
 While deadlines are missed, a hub looks through all its requests five times a second. That was not measured.

@@ -8,8 +8,8 @@
 
 **Fix.** It also goes on each time that 65,536 have ended on a full node.
 
-**Test.** `a_blocked_caller_goes_on_though_others_keep_the_node_full` in `crates/harbor/src/runtime/capacity.rs`. It was not run without the fix, and the bug was not shown on a whole node.
+**Test.** `a_blocked_caller_goes_on_though_others_keep_the_node_full` in `crates/harbor/src/runtime/capacity.rs`. Without the fix the caller waits until its deadline. The bug was not shown on a whole node.
 
-**Review.** Left for a second reader.
+**Review.** A second reader ran the test without the fix, and read the callers. Nothing was found.
 
 **Cost.** A full node may hold one more transaction for each thread that blocks.

@@ -1,32 +1,47 @@
 # 72. A declared body is run again, where the rustdoc said that it is not
 
-**Status:** fixed
+**Status:** open
 
 **How it showed.** A body that kept to its declared key, and took 300 ms, ran twice as soon as a rival wanted that key.
 
 **Cause.** Every first turn was revoked after 200 ms, and cached objects were taken after 100. The rustdoc of `Transaction` and of Python's `atomically` said that such a body "is not run again however many others want them".
 
-**Fix.** A body that has not strayed has its objects for its whole time limit (`Txn::keeps_its_objects`): in a turn, in the cache, after a confirmation and after a wait. Three rules keep the other promises.
+**Tried.** That cause is mended. A body that has not strayed has its objects for its whole time limit (`Txn::keeps_its_objects`): in a turn, in the cache, after a confirmation and after a wait. Three rules keep the other promises.
 - A paused node is fenced for its silence, as before, whatever its turns may last.
 - A run that has no thread gives its objects up by itself, after 200 ms, then 1 s, then 5 s. It has not begun, so that is no retry, and [bug 41](41-no-thread-keeps-a-hot-key.md) stays fixed.
 - A `WATCH` turn asks for a short deadline (`Reads::Revocable`). Such a turn, or a strayed body's, hands nothing off once it has taken 100 ms. It may just have been revoked, and would take its followers' runs with it.
 
-A declared body can still be run again, but never for a rival's sake alone:
+**Rivals alone can still cost it a run in two cases,** and so the bug is open.
+- It writes over 4 KiB, and its node's [budget](../large-values.md) of 16 MiB is spent. It gives its objects back while it waits for room, and the rivals' own writes may be what has spent that.
+  This was not tried: let it wait with its turn, and pass the line whenever no record with a share is out, since those with shares may be queued behind it. It would then hold its rivals up for as long as the log takes.
+- Its key is that of a large collection. The parts cannot be declared, so the body discovers them. We know no fix but to [extend](../extensions.md) a first turn too.
+
+These need more than a rival:
 
 | If | Because |
 |---|---|
 | A node pauses or fails, or a link stalls | Its rival must commit, or a paused holder would freeze it. The body has then read an old value |
-| It writes over 4 KiB, and its node's [budget](../large-values.md) of 16 MiB is spent | It must not hold others up while it waits for room. Beyond 64 MiB its run is dropped, with or without a rival |
+| Its node has over 64 MiB of writes waiting for the budget | Its run is dropped, with or without a rival |
 | It has confirmed or called `block_on`, and a long body has its thread | [A run cannot change threads](../running-bodies.md#a-run-cannot-change-threads) |
-| It is kept from its core, or from its thread, until its turn has lasted 12 s | That is a pause too |
+| It is kept from its core, or from its thread, until its turn, or a recall of its cached objects, has lasted 12 s | That is a pause too |
 | It declares only reads, and then writes or confirms | It began on a snapshot, which locks nothing. `lock_reads` avoids that |
+| Its cell has a node of an older release | That node's slow turn may feed it as it is revoked. Such a hub also gives a woken waiter only 200 ms |
 | It is a procedure, and its hub's run fails or is slow | That costs [one retry at most](../../docs/promises.md#procedures) |
 
-**Test.** `a_slow_body_that_keeps_to_its_declared_objects_is_not_run_again` in `crates/sim/tests/threads.rs`, and the four after it. Three fail without the first rule, one without that on handoffs, and bug 41's without that on threads.
+**Test.** `a_slow_body_that_keeps_to_its_declared_objects_is_not_run_again` in `crates/sim/tests/threads.rs`, and the five after it. Three fail without the first rule, one without that on handoffs, and bug 41's without that on threads.
 [The random run](../starvation.md#the-random-run) checks it too. The first reproduction no longer shows.
 Nine old stories used a slow declared body to get a turn revoked: seven in `turns.rs`, and one each in `slow_links.rs` and `readers/roll_calls.rs`. That body is now `revocable()`, and nothing else in them has changed.
 So are the random runs' tardy bodies, and a third of their others.
+`large_writers_of_one_declared_object_do_not_cost_each_other_a_run` in `crates/sim/tests/large_values.rs` is expected to fail.
 
-**Review.** Left for a second reader.
+**Review.** Run. A second reader broke the fix twice. Both are mended, and each test failed first.
+- A body that waited for a GIL kept its *cached* objects for ever: it never meets its time limit, and no hub times a recall. It now loses them after 12 s, as it would a turn. See `a_body_that_is_kept_from_running_does_not_keep_cached_objects_for_ever` in `crates/harbor/tests/library/threads.rs`.
+- An extension restarted the 100 ms of the rule on handoffs, but not the hub's deadline. So a declared follower could lose a run. See `a_declared_body_is_not_fed_by_an_extended_turn_that_is_revoked_as_it_ends`.
 
-**Cost.** A declared body that is stuck keeps its keys for 5 s, where it lost them after 200 ms. Several on one key do so one after another. No format has changed.
+The fix had also [blunted three old tests](../changed-tests.md#since-86b2857), which are mended. Twenty stuck bodies on one key kept a writer waiting for 101 s, and no deadline, snapshot, other key or view suffered.
+A node whose threads *stay* taken, by a stream of long bodies, still keeps a hot key for one wait after another. Behind 200 of its clients, with bodies of 4 s on 32 threads, a rival waited 24 s. With this fix switched off it waited 19 s.
+The large collection and the mixed cluster were only read.
+
+**Cost.** A declared body that is stuck keeps its keys for 5 s, where it lost them after 200 ms. One that is kept from running keeps them for 12 s. Several on one key do so one after another. No format has changed.
+
+**Known issue.** A body that keeps to its declared keys may still be run again because others want them: if one is a large collection, or if it writes over 4 KiB while its node has 16 MiB of such writes under way. Give no body an effect outside its transaction.

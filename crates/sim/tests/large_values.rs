@@ -56,6 +56,16 @@ fn waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up() {
     story.expect("chart", 100);
 }
 
+#[test]
+fn large_writers_of_one_declared_object_do_not_cost_each_other_a_run() {
+    harbor_known_bugs::expect_failure(72, "run again", || {
+        let mut story = Story::with(narrow());
+        let (_, member) = story.hub_and_member();
+        let writers = (0..10).map(|_| (member, txn().add("chart", 1).padded_to(WINDOW / 2)));
+        assert_eq!(commit_all(&mut story, writers), 0, "a body was run again");
+    });
+}
+
 /// The world checks the size of every frame, queue and epoch.
 #[test]
 fn large_writes_to_cached_objects_wait_for_room_in_an_epoch() {

@@ -188,6 +188,27 @@ fn a_declared_body_is_not_fed_by_a_turn_that_is_revoked_as_it_ends() {
 }
 
 #[test]
+fn a_declared_body_is_not_fed_by_an_extended_turn_that_is_revoked_as_it_ends() {
+    // Only a member's own turns then feed each other.
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.handoff = false));
+    let (hub, member) = story.hub_and_member();
+    // It loses its first run as it fetches the ship. So its second keeps its turn while it fetches the truck.
+    let body = txn().add("berth", 1).work(ms(10)).discover().add("ship", 1);
+    let slow = story.submit(member, body.work(ms(170)).add("truck", 1).work(ms(90)));
+    story.run_for(ms(5));
+    story.submit(hub, txn().add("berth", 1).work(ms(20)));
+    story.run_for(ms(15));
+    let next = story.submit(member, txn().add("berth", 1));
+    story.hold_from(hub, member, MessageKind::Revoked);
+    story.run_for(ms(330));
+    assert!(story.reached(Rare::TurnExtended) == 1 && story.is_holding(hub, member));
+    story.release(hub, member);
+    assert_eq!(story.expect_commit(next).runs, 1);
+    story.expect_commit(slow);
+    story.expect("berth", 3);
+}
+
+#[test]
 fn a_declared_body_keeps_nothing_on_a_paused_node_or_past_its_time_limit() {
     for (pauses, most) in [(true, ms(500)), (false, ms(5500))] {
         let (mut story, member, other) = with_threads(32);

@@ -225,8 +225,10 @@ fn a_slow_body_gets_longer_turns_until_it_fits() {
 fn a_body_past_the_time_limit_fails_and_changes_nothing() {
     let mut story = Story::with(port());
     let (_, [alice]) = cell(&story, 0);
-    let endless = story.submit(alice, txn().add("berth", 1).work(ms(30_000)));
-    assert_eq!(story.wait_for(endless).outcome, Outcome::Failed(Failure::TimeLimit));
+    for body in [txn().revocable(), txn()] {
+        let endless = story.submit(alice, body.add("berth", 1).work(ms(30_000)));
+        assert_eq!(story.wait_for(endless).outcome, Outcome::Failed(Failure::TimeLimit));
+    }
     story.expect("berth", 0);
 }
 
@@ -317,8 +319,10 @@ fn a_body_that_keeps_confirming_loses_its_turn_like_any_slow_one() {
 fn a_body_that_confirms_for_ever_meets_the_time_limit() {
     let mut story = Story::with(Setup::new(5).with(|settings| settings.timing.body_limit = ms(400)));
     let (_, member) = story.hub_and_member();
-    let poller = story.submit(member, (0..2000).fold(txn().add("berth", 1), |txn, _| txn.reveal("berth")));
-    assert_eq!(story.wait_for(poller).outcome, Outcome::Failed(Failure::TimeLimit));
+    for body in [txn().revocable(), txn()] {
+        let poller = story.submit(member, (0..2000).fold(body.add("berth", 1), |txn, _| txn.reveal("berth")));
+        assert_eq!(story.wait_for(poller).outcome, Outcome::Failed(Failure::TimeLimit));
+    }
 }
 
 /// With the usual timing a turn is over long before its node gives up.

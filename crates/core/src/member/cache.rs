@@ -10,6 +10,7 @@ use crate::types::Rare;
 use crate::types::client::{Mode, Objects, TxnId, Want};
 use crate::types::messages::ToHub;
 use crate::types::{ObjectId, Time, Value};
+use std::time::Duration;
 
 const MAX_BYTES: usize = 12 << 20;
 
@@ -106,12 +107,9 @@ impl Cache {
         }
     }
 
-    /// Transactions that have held up a recall for too long.
-    pub fn overdue_borrowers(&self, cx: &Context) -> Vec<TxnId> {
-        let overdue = self
-            .recalled
-            .iter()
-            .filter(|&(_, &since)| cx.now - since >= cx.settings.timing.turn_deadline / 2);
+    /// Transactions that have held up a recall for so long.
+    pub fn overdue_borrowers(&self, now: Time, span: Duration) -> Vec<TxnId> {
+        let overdue = self.recalled.iter().filter(|&(_, &since)| now - since >= span);
         let mut borrowers: Vec<_> =
             overdue.filter_map(|(object, _)| self.objects.get(object)?.borrower).collect();
         borrowers.sort_unstable();

@@ -150,6 +150,11 @@ impl Timing {
         self.suspect_after * 3
     }
 
+    /// A body may wait for a thread for as long as it may run.
+    pub(crate) fn longest_turn(&self) -> Duration {
+        self.body_limit * 2 + self.turn_deadline * 10
+    }
+
     /// How often a silent link is probed.
     pub(crate) fn probe_period(&self) -> Duration {
         self.suspect_after + self.widest_rtt

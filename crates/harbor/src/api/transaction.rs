@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 ///
 /// Still, no body can count on running only once. It may be run again if a node pauses or fails, if it
 /// [confirms](Tx::confirm) or [waits](Tx::block_on) and then finds its thread taken, or if it writes over 4 KiB while its
-/// node has 16 MiB of such writes under way.
+/// node has 16 MiB of such writes under way. The parts of a large [collection](crate::collections) cannot be declared.
 ///
 /// ```
 /// # let dir = tempfile::tempdir().unwrap();

@@ -127,6 +127,28 @@ fn a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever() 
 }
 
 #[test]
+fn a_body_that_is_kept_from_running_does_not_keep_cached_objects_for_ever() {
+    locate_gils();
+    let cluster = Cluster::start(1, |config, _| {
+        (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(50.0), Some(200.0));
+    });
+    let (node, (began, beginnings)) = (&cluster.nodes[0], mpsc::channel());
+    let write = || node.transaction().writes(["berth"]).deadline(Instant::now() + TIMEOUT);
+    eventually(|| {
+        write().run(|tx| add(tx, "berth", 1)).unwrap();
+        node.internal().counters().local_commits > 0
+    });
+    let _held = GILS[10].lock().unwrap();
+    let _starved = node.transaction().writes(["berth"]).run_async(move |tx| {
+        _ = began.send(());
+        drop(GILS[10].lock());
+        add(tx, "berth", 1)
+    });
+    beginnings.recv().unwrap();
+    write().run(|tx| add(tx, "berth", 1)).expect("the rival was shut out");
+}
+
+#[test]
 fn a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token() {
     let cluster = Cluster::start(1, |config, _| {
         (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(20.0), Some(200.0));
@@ -200,7 +222,9 @@ fn scripts_that_wait_for_their_ration_keep_no_hot_object_from_others() {
     eventually(|| blocked.load(SeqCst) >= MAX_BUSY_BODIES);
     let revocations = || cluster.nodes.iter().map(|node| node.internal().counters().revocations).sum::<u64>();
     let book = |node: &Harbor| node.transaction().writes(["berth"]).run(|tx| add(tx, "berth", 1)).unwrap();
-    let script = |_| node.transaction().rationed().writes(["berth"]).run_async(|tx| add(tx, "berth", 1));
+    // Only such turns are revoked, and so counted, if they are kept.
+    let script =
+        |_| node.transaction().rationed().revocable().writes(["berth"]).run_async(|tx| add(tx, "berth", 1));
     let before = revocations();
     pending.extend((0..SCRIPTS).map(script));
     std::thread::scope(|scope| {
