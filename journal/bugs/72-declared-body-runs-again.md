@@ -38,7 +38,7 @@ So are the random runs' tardy bodies, and a third of their others.
 - A body that waited for a GIL kept its *cached* objects for ever: it never meets its time limit, and no hub times a recall. It now loses them after 12 s, as it would a turn. See `a_body_that_is_kept_from_running_does_not_keep_cached_objects_for_ever` in `crates/harbor/tests/library/threads.rs`.
 - An extension restarted the 100 ms of the rule on handoffs, but not the hub's deadline. So a declared follower could lose a run. See `a_declared_body_is_not_fed_by_an_extended_turn_that_is_revoked_as_it_ends`.
 
-The fix had also [blunted three old tests](../changed-tests.md#since-86b2857), which are mended. Twenty stuck bodies on one key kept a writer waiting for 101 s, and no deadline, snapshot, other key or view suffered.
+The fix had also [blunted four old tests](../changed-tests.md#since-86b2857), which are mended. Twenty stuck bodies on one key kept a writer waiting for 101 s, and no deadline, snapshot, other key or view suffered.
 A node whose threads *stay* taken, by a stream of long bodies, still keeps a hot key for one wait after another. Behind 200 of its clients, with bodies of 4 s on 32 threads, a rival waited 24 s. With this fix switched off it waited 19 s.
 The large collection and the mixed cluster were only read.
 

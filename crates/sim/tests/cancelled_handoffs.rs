@@ -10,6 +10,7 @@ use harbor_core::planted::Bug;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{Setup, Story, Ticket, Txn, ms, txn};
 use rayon::prelude::*;
+use std::convert::identity;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
@@ -19,21 +20,23 @@ const STEP: Duration = Duration::from_micros(250);
 
 #[test]
 fn no_body_mixes_values_and_no_update_is_lost() {
-    let try_seed =
-        |seed| catch_unwind(|| storm(seed, None)).unwrap_or_else(|_| panic!("storm {seed} failed"));
-    let fallen: u64 = (0..STORMS).into_par_iter().map(try_seed).sum();
-    assert!(fallen > STORMS * 10, "only {fallen} turns fell with the one that handed off to them");
+    for kind in [Txn::revocable, identity] {
+        let try_seed =
+            |seed| catch_unwind(|| storm(seed, kind, None)).unwrap_or_else(|_| panic!("storm {seed} failed"));
+        let fallen: u64 = (0..STORMS).into_par_iter().map(try_seed).sum();
+        assert!(fallen > STORMS * 10, "only {fallen} turns fell with the one that handed off to them");
+    }
 }
 
 #[test]
 fn sparing_the_followers_of_a_dropped_turn_is_caught() {
-    let wrong = (0..STORMS).find_map(|seed| catch_unwind(|| storm(seed, Some(Bug::SpareFollowers))).err());
+    let wrong = (0..STORMS).find_map(|seed| catch_unwind(|| storm(seed, Txn::revocable, Some(Bug::SpareFollowers))).err());
     let message = wrong.expect("no storm has caught it").downcast::<String>().unwrap();
     assert!(message.contains("an update was lost") || message.contains("an inconsistent state"), "{message}");
 }
 
 /// Returns how many turns fell with the one that handed off to them.
-fn storm(seed: u64, planted: Option<Bug>) -> u64 {
+fn storm(seed: u64, kind: fn(Txn) -> Txn, planted: Option<Bug>) -> u64 {
     let mut rng = Rng::with_seed(seed);
     let mut story = Story::with(setup(&mut rng).seed(seed).with(|settings| settings.planted = planted));
     let (view, plain) = (story.view().id, story.plain_members());
@@ -43,7 +46,7 @@ fn storm(seed: u64, planted: Option<Bug>) -> u64 {
     for step in 0..STEPS {
         for _ in 0..rng.u8(..4) {
             let (amount, body) = draw_body(&mut rng, variety);
-            tickets.push((amount, story.submit(nodes[rng.usize(..nodes.len())], body)));
+            tickets.push((amount, story.submit(nodes[rng.usize(..nodes.len())], kind(body))));
         }
         if let Some(link) = make_trouble(&mut story, &mut rng, trouble) {
             held.push((step + rng.usize(4..60), link));

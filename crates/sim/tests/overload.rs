@@ -56,7 +56,6 @@ fn requests_queued_behind_slow_bodies_keep_the_window_only_for_a_while() {
     let ((_, [holder]), (_, [waiter])) = (cell(&story, 1), cell(&story, 3));
     let cranes = Vec::from_iter((0..WINDOW).map(|n| format!("crane {n}")));
     cranes.iter().for_each(|crane| _ = story.submit(holder, txn().add(crane, 1).work(ms(4000))));
-    // By then each has lost one turn, and has a second that may last a second.
     story.run_for(ms(400));
     cranes.iter().for_each(|crane| _ = story.submit(waiter, txn().add(crane, 1)));
     let wait = calm_wait(&mut story, waiter);
