@@ -30,7 +30,8 @@ fn no_body_mixes_values_and_no_update_is_lost() {
 
 #[test]
 fn sparing_the_followers_of_a_dropped_turn_is_caught() {
-    let wrong = (0..STORMS).find_map(|seed| catch_unwind(|| storm(seed, Txn::revocable, Some(Bug::SpareFollowers))).err());
+    let wrong = (0..STORMS)
+        .find_map(|seed| catch_unwind(|| storm(seed, Txn::revocable, Some(Bug::SpareFollowers))).err());
     let message = wrong.expect("no storm has caught it").downcast::<String>().unwrap();
     assert!(message.contains("an update was lost") || message.contains("an inconsistent state"), "{message}");
 }
