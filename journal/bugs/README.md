@@ -87,7 +87,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | fixed |
 | [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | open |
 | [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | open |
-| [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | fixed |
+| [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | open |
 | [73](73-long-waits-after-a-disturbance.md) | Some workloads wait for over 12 s, or never drain their backlog | open |
 
 ## A sound majority that does not serve, status that lies, and space that never comes back
