@@ -179,3 +179,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Test | What changed, and why | Verdict |
 |---|---|---|
 | `a_large_body_waits_for_room_once_and_a_small_one_never` | The largest body has grown (bug 97), so two replies fitted in its room. Each now asks for just over half of it, as they did | Awaits a second reader. No assertion changed |
+| `a_loop_on_one_large_collection_fails_at_most_once`, `a_loop_may_write_before_its_multi_what_its_block_uses` and `clients_that_send_all_before_they_read_do_not_wait_for_each_other` | They were expected to fail (bugs 69, 70 and 52) | As strict. Only the mark went |
+| `a_loop_on_one_large_collection_fails_at_most_once`, on a real node | It would fail if its thread stood still for 150 ms, which the promise excuses. Its 20,000 fields and its bound of 1 are now a case of the simulator's test of that name. The real one, `a_loop_on_one_large_collection_ends`, allows 8 | As strict together. Awaits a second reader |
+| The harness of the simulator's `watch_bound.rs` | A loop is now described by a value, so that it can reconnect, pause and back off | As strict. The old loops keep their seeds, think times and bounds |
+| `crates/redis/src/server/tests.rs` | Its harness makes `Buffers` in place of a `Pool` (bug 52) | As strict. No size or assertion changed |
+| Random runs: writes before `MULTI` (bug 70) | A third of the seeds with Redis strings make them, in two attempts of three | Nothing that they drew is lost, and the other seeds draw as before. **But the search for an order grew:** one seed in 190 needed 2 million states, and its limit of 16 million could take tens of gigabytes |
+| That search | It keeps fingerprints of its states, and refuses two kinds of wrong step at once | It accepts no history that it refused before, since it only leaves states out. Awaits a second reader |

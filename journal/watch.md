@@ -107,7 +107,17 @@ A turn must let go of its keys to fetch anything else, such as a part of a large
 
 The price is that such turns go one at a time in the whole cluster, and bodies that resort to the token queue with them. So a turn is pinned only if the failed attempt used a large collection or a script, or if a loop has failed
 in a turn and then needs a new one. The second is what bounds a loop that changes its connection: the library's count of retries stays with the old transaction.
-The hub never takes a pinned turn back in time, so the body itself ends a first one after 200 ms.
+The hub never takes a pinned turn back in time, so the body itself ends a first one after 200 ms. Its commands' processor time counts too.
+
+Three processes on a very busy machine, large hashes with three clients each, one run of 8 s. Before is a release build, and pinned a development build.
+
+| Hashes | A client thinks for | Loops a second, before and pinned | Longest loop, s | Most failures |
+|--:|--:|--:|--:|--:|
+| 1 | 10 ms | 30, 45 | 0.2, 0.2 | 2, 1 |
+| 30 | 10 ms | 287, 624 | 0.9, 2.7 | 3, 1 |
+| 30 | 100 ms | 123, 211 | 1.4, 8.0 | 3, 1 |
+
+More loops end, since those that wait in line leave their keys to the rest. But the line is as long as all their turns together. A write to another key waited for 0.2 s at most, either way.
 
 ### Writes before `MULTI`
 Such a write must commit before its reply. That used to end the turn. To keep its key out of the turn does not do either: the write may then queue behind somebody who waits for the turn.

@@ -11,7 +11,7 @@ The fix to try: let a block in such a turn leave the collection in one object, a
 
 **Test.** `and_if_its_own_block_makes_it_large` in `crates/sim/src/random/redis/watch_bound.rs` is expected to fail.
 
-**Review.** None yet.
+**Review.** Only read. An [extension](../extensions.md) could fetch the new parts, but a member may pass one up, so it gives no bound. Nor does a guess from the size of the failed block, since the next may be larger.
 
 **Cost.** None known.
 

@@ -14,6 +14,10 @@ A connection can still break between a pop's commit and its reply, as in Redis. 
 `all_that_is_sent_while_a_pop_waits_runs_after_it` is its control. `and_takes_nothing_if_it_has_closed_meanwhile` in `crates/redis/src/server/tests.rs` has the buffers full. Neither reproduction shows now.
 
 **Review.** Run over TLS, with up to 30 MB behind the pop. A closed client took nothing, and its commands did not run. A live one got every reply, in order.
-The first fix closed a live client that sent too much. That is mended under [bug 52](52-overload-resets-connections.md), and the repair has had no second reader.
+The first fix closed a live client that sent too much. That is mended under [bug 52](52-overload-resets-connections.md).
+That repair was run over TLS with the buffers full. Four clients closed behind 0.3 to 3 MB and took nothing, and four live ones were answered, with up to 150 MB.
+But the fix of [bug 70](70-watch-loops-lose-for-ever.md) had brought this bug back: a pop within a `WATCH` turn did not listen for its client's close, and took an item that came later.
+That is mended, and `a_pop_within_a_turn_takes_nothing_once_its_client_has_gone` in `crates/sim/src/random/redis/watch_bound.rs` failed before.
+By reading, a network that loses packets for a whole second, just as a client that was held back is read, looks like a quiet client. That is one more way for a connection to break unseen.
 
 **Cost.** A pop whose client has been held back takes its item up to a few seconds late, and another may take it first. Each such loss reads up to 64 MiB more, and at 1 GiB the connection is closed, as in Redis.

@@ -16,7 +16,9 @@ Spilling to disk was not built. It needs a bound too, and would share the disk w
 `a_client_that_trickles_gives_the_pass_up_and_is_answered`, `nor_does_it_keep_the_pass_if_the_reserve_is_empty` and `a_client_that_sends_more_behind_a_pop_than_there_is_room_for_is_held_back`. All but the first failed with the first fix alone.
 `the_holder_of_the_pass_does_not_wait_for_room_for_its_reply` is in `crates/redis/src/session/tests.rs`. The reproduction no longer shows.
 
-**Review.** The first fix was run with 300 clients over TLS, each with a request or a reply of 15 MB. The second has had no second reader.
+**Review.** The first fix was run with 300 clients over TLS, each with a request or a reply of 15 MB. So was the second, with 40 clients that never read and filled the buffers. 21 of those were closed, and everybody else was answered within 51 s.
+A pipeline that never ended kept the pass for ever if the reserve was full. Now one that is in the way adds no replies until its client has read the rest.
+`a_pipeline_that_never_ends_does_not_keep_the_pass` failed before.
 
 **Cost.** The buffers may pass their 1 GiB by the reserve, and by what one connection holds: up to 1 GiB behind a pop, and otherwise a request, its replies and a script. While they are full, large requests are served one at a time.
-Each client that stalls with the pass holds the others up for a second, or for 10 s if the reserve is full.
+Each client that stalls with the pass holds the others up for a second, or for 10 s if the reserve is full. One that reads slowly then holds them up until it has read what it was owed, at 1 MiB in 10 s or faster.

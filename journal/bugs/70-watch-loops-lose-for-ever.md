@@ -18,13 +18,15 @@ And a retry on a new connection, after over a second or at another node, cannot 
 `a_client_may_pause_once_for_longer_than_any_turn_lasts`, `a_loop_may_write_before_its_multi`, `a_loop_may_watch_other_keys_in_each_attempt`, `a_loop_may_watch_a_new_key_and_write_another` and `a_loop_with_a_new_key_each_time_may_retry_on_another_connection`.
 `such_a_write_is_applied_once_though_its_run_is_lost` fails if the receipt is ignored. A third of the random runs on strings now write before `MULTI`.
 `a_loop_may_write_before_its_multi_what_its_block_uses` in `crates/redis/tests/redis/watch_bound.rs` now passes, and the reproduction no longer shows.
-`a_client_may_think_for_longer_than_any_turn_lasts`, in the simulator, is expected to fail.
+`a_client_may_think_for_longer_than_any_turn_lasts`, in the simulator, is expected to fail. So is `and_then_retry_on_another_connection`, whose control is `a_client_may_back_off_for_over_a_second`.
 
 **Review.** The first fix let a turn grow to 4 s, and gave turns to read-only users like anybody else. Both were run against a writer. One slow client kept it out for 1.8 s at a time, and 20 read-only ones cut it to 60 writes, from 833.
 The longer turns are taken out, and read-only users' turns are rationed. The writer then waited 0.52 s at most, beside a client that thought for 450 ms.
 `no_client_earns_a_turn_that_keeps_a_writer_out_for_long` in the simulator's `watch_bound.rs`, and `read_only_users_take_their_turns_one_at_a_time` in `crates/redis/src/session/tests.rs`, both failed before.
 A third reader found no fault in these repairs. But their tests ran a losing loop again if it had been slow, and the client of over 500 ms had no test. They are [in the simulator now](../changed-tests.md).
-The receipts and the pinned turns have had no second reader.
+The receipts were read, and run under random faults. No write was lost or applied twice. But a pop within a turn [took an item for a client that had gone](14-closed-connection-takes-item.md), and [pinned turns held others up](69-watch-loop-on-large-collection.md). Both are mended.
+By reading, a run that had just been abandoned could still answer that a command wrote nothing, while the next run made it write. It now stays silent. That needs a thread to stall within a few instructions, and has no test.
+The wait of a penalised `WATCH` breaks no promise: it refuses nothing, holds no key, and counts no failure.
 
 **Cost.** A read-only user can now make writers wait too, for one turn at a time on each node. If many such loops lose at once, they wait in line, which can take long.
 A `WATCH` may wait for up to 64 s, on a connection that has often overrun its turns. A turn also holds the keys that its loop writes before `MULTI`, and a connection's first such write costs one more commit. For a second after a loop has failed in a turn, new turns on its keys at that node are pinned.

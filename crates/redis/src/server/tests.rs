@@ -139,6 +139,37 @@ fn clients_that_never_read_keep_no_pipeline_out() {
     play(256 * MIB, &[&hoarder, &hoarder, &other]);
 }
 
+/// It reads all the time, but always has more replies to come than the sockets hold.
+#[test]
+fn a_pipeline_that_never_ends_does_not_keep_the_pass() {
+    let (served, reply) = (AtomicUsize::new(0), bulk(MIB));
+    let streamer = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+        rustix::net::sockopt::set_socket_recv_buffer_size(&stream, 256 << 10).unwrap();
+        let value = "x".repeat(MIB - 1000);
+        write!(stream, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n{value}\r\n", value.len()).unwrap();
+        expect(stream, b"+OK\r\n");
+        stream.write_all(&b"GET k\r\n".repeat(40)).unwrap();
+        stream.read_exact(&mut bulk(value.len())).unwrap();
+        all.wait();
+        for _ in 0..1000 {
+            stream.write_all(b"GET k\r\n").unwrap();
+            expect(stream, &bulk(value.len()));
+            if served.load(SeqCst) == 1 {
+                return;
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+        panic!("it has kept the pass for most of a minute");
+    };
+    let other = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+        all.wait();
+        echo(stream, MIB);
+        expect(stream, &reply);
+        served.store(1, SeqCst);
+    };
+    play(0, &[&streamer, &other]);
+}
+
 /// Sends a pop, and so many requests of 100 kB behind it. An item comes once the sender is held back, and the sender
 /// closes before that or not. Returns whether the item is gone.
 fn send_behind_a_pop(room: usize, count: usize, closes: bool) -> bool {

@@ -33,20 +33,18 @@ impl Session {
         // Its keys are also held by the transaction.
         let own = if let Job::Command(request, _) = &job { 2 * weight(&request.args) } else { 0 };
         let (batch, held) = (self.batch(vec![job]), self.buffered() + own);
-        // An item that is there costs a `WATCH` loop no turn. But a nil would use a token up.
-        if self.watch.has_turn() && matches!(batch.jobs[0], Job::Command(_, None)) {
-            let answer = self.run_some(&batch, &mut 1, out).await.remove(0);
-            if !matches!(answer, Answer::Reply(Reply::NilArray)) {
-                return self.answer_pop(&batch, answer, out).await.map(ControlFlow::Continue);
-            }
-        }
-        // Its own turn could keep out the push that it waits for.
-        self.watch.end_turn();
+        // An item that is there costs a `WATCH` loop no turn, so it first only looks. But a nil would use a token up.
+        let mut only_looks = self.watch.has_turn() && matches!(batch.jobs[0], Job::Command(_, None));
         self.service.sessions_blocked.fetch_add(1, Relaxed);
         let Blocked { hung_up, .. } = &Blocked { service: self.service.clone(), hung_up: Cancel::new() };
         let until = timeout.map(|timeout| self.service.clock.now() + timeout);
         let answer = loop {
-            let wait = Arc::new(Wait::new(until, hung_up.clone()));
+            if !only_looks {
+                // Its own turn could keep out the push that it waits for.
+                self.watch.end_turn();
+            }
+            let wait =
+                Arc::new(Wait::new(if only_looks { Some(Duration::ZERO) } else { until }, hung_up.clone()));
             // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
             let listen = async {
                 // It may take an item that is there, but not wait.
@@ -57,23 +55,23 @@ impl Session {
                 std::future::pending().await
             };
             let batch = Batch { wait: Some(wait.clone()), ..batch.clone() };
-            if let Some(answer) = or(listen, self.run_some(&batch, &mut 1, &mut Vec::new())).await.pop() {
-                break answer;
-            }
-            // Whoever has the pass may need the room.
-            batch.budget.shrink_to(0);
-            if !out.catch_up(held).await {
-                hung_up.cancel();
+            let answer = or(listen, self.run_some(&batch, &mut 1, &mut Vec::new())).await.pop();
+            match answer {
+                Some(Answer::Reply(Reply::NilArray)) if only_looks => only_looks = false,
+                Some(answer) => break answer,
+                None => {
+                    // Whoever has the pass may need the room.
+                    batch.budget.shrink_to(0);
+                    if !out.catch_up(held).await {
+                        hung_up.cancel();
+                    }
+                }
             }
         };
-        self.answer_pop(&batch, answer, out).await?;
-        Ok(if hung_up.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-    }
-
-    async fn answer_pop(&mut self, batch: &Batch, answer: Answer, out: &mut impl Output) -> io::Result<()> {
         batch.budget.shrink_to(answer.weight());
         self.conclude(&batch.jobs[0], answer).write(self.protocol, out)?;
-        out.has_room().await
+        out.has_room().await?;
+        Ok(if hung_up.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
     }
 }
 

@@ -60,6 +60,11 @@ pub trait Clock: Send + Sync {
     fn now(&self) -> Duration;
 
     fn sleep(&self, span: Duration) -> Sleep;
+
+    /// How much this run has computed so far. In simulated time that is nothing.
+    fn processor_time(&self, _tx: &Tx) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The client's end of a connection. Writing to it buffers a reply, and must not block.
@@ -204,5 +209,9 @@ impl Clock for Instant {
 
     fn sleep(&self, span: Duration) -> Sleep {
         Box::pin(futures_timer::Delay::new(span))
+    }
+
+    fn processor_time(&self, tx: &Tx) -> Duration {
+        tx.handle().processor_time()
     }
 }

@@ -62,6 +62,18 @@ fn a_write_that_ends_a_turn_gives_back_the_room_for_its_reply() {
     assert!(eventually(is_free), "an idle watcher holds room");
 }
 
+#[test]
+fn a_script_uses_up_the_time_of_its_turn() {
+    let (harbor, _dir) = node();
+    let mut session = Session::new(&Service::new(&harbor));
+    let fail = ["SET key 1", "MULTI", "EXEC"];
+    let endless = "EVAL while(true)do\tend 1 key";
+    for line in [&["WATCH key"], &fail[..], &["WATCH key", endless], &fail].concat() {
+        say(&mut session, line);
+    }
+    assert!(!session.watch.has_turn(), "it keeps its keys after a second of computing");
+}
+
 /// Each guess may search those before it, and that is on the loop that serves all connections.
 #[test]
 fn a_block_guesses_at_only_so_many_parts() {

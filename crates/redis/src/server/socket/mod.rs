@@ -30,6 +30,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 pub const CHUNK: usize = 16 << 10;
 /// How often a connection that holds much, or waits for room, looks whether anything is due.
 const TICK: Duration = Duration::from_millis(500);
+/// A client that has taken no reply for so long is not reading.
+const READING_TIME: Duration = Duration::from_secs(2);
 
 /// Writing to it buffers a reply.
 pub struct Socket<'a> {
@@ -39,6 +41,8 @@ pub struct Socket<'a> {
     may_have_input: bool,
     tls: Option<Box<ServerConnection>>,
     unsent: VecDeque<u8>,
+    /// When some of that was last sent, while it had the pass.
+    sent_at: Option<Instant>,
     /// Read while a pop waited, in pieces of one `CHUNK`.
     ahead: VecDeque<Vec<u8>>,
     /// The bytes of input that the session holds, and those that were last handed out for it.
@@ -69,6 +73,7 @@ impl<'a> Socket<'a> {
             may_have_input: false,
             tls,
             unsent: VecDeque::new(),
+            sent_at: None,
             ahead: VecDeque::new(),
             held: 0,
             given: 0,
@@ -263,6 +268,14 @@ impl<'a> Socket<'a> {
         !self.unsent.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.wants_write())
     }
 
+    /// Whether its commands must wait for the client to read. A pipeline that never ends would never give the pass back.
+    /// So one that is in the way sends all that it has first, unless its client reads nothing until it has sent all.
+    fn owes_too_much(&self) -> bool {
+        let is_reading = self.sent_at.is_some_and(|at| at.elapsed() < READING_TIME);
+        self.unsent.len() >= limits::UNSENT_BYTES
+            || is_reading && !self.unsent.is_empty() && self.room.is_in_the_way()
+    }
+
     fn interest(&self) -> Interest {
         if self.owes() { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE }
     }
@@ -278,6 +291,7 @@ impl<'a> Socket<'a> {
             match sent {
                 Ok(count) => {
                     self.unsent.drain(..count);
+                    self.sent_at = self.room.has_pass().then(Instant::now);
                     self.room.note_moved(count);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -314,9 +328,9 @@ impl<'a> Socket<'a> {
 impl Output for Socket<'_> {
     async fn has_room(&mut self) -> io::Result<()> {
         tokio::task::coop::consume_budget().await;
-        while self.unsent.len() >= limits::UNSENT_BYTES {
+        while self.owes_too_much() {
             self.send_some()?;
-            if self.unsent.len() >= limits::UNSENT_BYTES {
+            if self.owes_too_much() {
                 self.wait_for_client(Interest::WRITABLE).await?;
             }
         }

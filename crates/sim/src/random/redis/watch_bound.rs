@@ -48,6 +48,8 @@ struct Loop {
     block: &'static str,
     /// Whether each attempt has a new connection.
     reconnects: bool,
+    /// For how long it backs off after a failure.
+    back_off_ms: u64,
     fields: usize,
     /// What the other client keeps sending.
     rival: &'static str,
@@ -60,6 +62,7 @@ const PLAIN: Loop = Loop {
     pause_ms: 0,
     block: "HINCRBY hot 0 1",
     reconnects: false,
+    back_off_ms: 0,
     fields: 1,
     rival: "HINCRBY hot 0 1",
 };
@@ -77,13 +80,14 @@ fn contend(seed: u64, each: Loop) -> (usize, Duration) {
 }
 
 fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
-    let Loop { user, before, think_ms, pause_ms, block, reconnects, fields, rival } = each;
+    let Loop { user, before, think_ms, pause_ms, block, reconnects, back_off_ms, fields, rival } = each;
     simulate(setup, ms(60_000), async move |handle| {
         let (mut client, mut writer) =
             (Client::log_in(&handle, user).await, Client::log_in(&handle, "writer").await);
-        writer
-            .ask(&format!("HSET hot{}", String::from_iter((0..fields).map(|field| format!(" {field} 0")))))
-            .await;
+        for first in (0..fields).step_by(1000) {
+            let some = (first..fields.min(first + 1000)).map(|field| format!(" {field} 0"));
+            writer.ask(&format!("HSET hot{}", String::from_iter(some))).await;
+        }
         let longest_wait = Rc::new(Cell::new(Duration::ZERO));
         let (longest, clock) = (longest_wait.clone(), handle.clone());
         handle.spawn(async move {
@@ -107,6 +111,9 @@ fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
                 break;
             }
             failures += 1;
+            if back_off_ms > 0 {
+                handle.sleep(ms(back_off_ms)).await;
+            }
         }
         // The writer's last wait must end, to be counted.
         handle.sleep(ms(1000)).await;
@@ -181,6 +188,18 @@ fn a_client_may_think_for_longer_than_any_turn_lasts() {
     expect_failure(70, "it lost", || assert_bounded(BOUND, Loop { think_ms: 700, ..PLAIN }));
 }
 
+#[test]
+fn a_client_may_back_off_for_over_a_second() {
+    assert_bounded(1, Loop { back_off_ms: 1100, ..PLAIN });
+}
+
+#[test]
+fn and_then_retry_on_another_connection() {
+    expect_failure(70, "it lost", || {
+        assert_bounded(BOUND, Loop { back_off_ms: 1100, reconnects: true, ..PLAIN })
+    });
+}
+
 /// A turn waits for 500 ms at most. The rest is for the commits before and after it.
 #[test]
 fn no_client_earns_a_turn_that_keeps_a_writer_out_for_long() {
@@ -228,6 +247,7 @@ fn nor_do_they_use_up_its_free_replies() {
 #[test]
 fn a_loop_on_one_large_collection_fails_at_most_once() {
     assert_bounded(1, LARGE);
+    assert_bounded(1, Loop { before: &["WATCH hot", "HGET hot 1#"], fields: 20_000, ..PLAIN });
     assert_bounded(1, Loop { reconnects: true, ..LARGE });
     assert_bounded(1, Loop { user: "viewer", block: "HGET hot 0", ..LARGE });
 }
@@ -253,6 +273,34 @@ fn also_if_it_has_grown_large_since_the_failure() {
         client.ask("MULTI; HINCRBY hot 0 1; EXEC").await
     });
     assert_ne!(reply, Reply::Nil);
+}
+
+/// There are more of them than the node has places, each on a collection of its own.
+#[test]
+fn pinned_turns_that_wait_in_line_hold_up_no_other_command() {
+    let setup = Setup::new(1).with(|settings| settings.limits.open_txns = 128);
+    let waited = simulate(setup, ms(60_000), async |handle| {
+        let mut clients = Vec::new();
+        for key in 0..200 {
+            let mut client = Client::log_in(&handle, "writer").await;
+            client.ask(&format!("HSET k{key} a _ b _ c _ d _ e _ f _ g _ h _ i _ j _")).await;
+            let attempt = format!("WATCH k{key}; HSET k{key} a 0; MULTI; PING; EXEC");
+            assert_eq!(client.ask(&attempt).await, Reply::Nil);
+            clients.push(client);
+        }
+        for (key, mut client) in clients.into_iter().enumerate() {
+            handle.spawn(async move {
+                client.ask(&format!("WATCH k{key}")).await;
+                std::future::pending().await
+            });
+        }
+        handle.sleep(ms(10)).await;
+        let (mut other, began) = (Client::log_in(&handle, "writer").await, handle.now());
+        other.ask("SET other 1").await;
+        other.ask("HSET k199 a 1").await;
+        handle.now() - began
+    });
+    assert!(waited < ms(100), "it waited for {waited:?}");
 }
 
 /// Each `_` stands for 5,000 bytes.
@@ -294,6 +342,26 @@ fn such_a_write_is_applied_once_though_its_run_is_lost() {
             }
         });
     }
+}
+
+/// The pop waits for the producer's turn on its list, and its client leaves meanwhile.
+#[test]
+fn a_pop_within_a_turn_takes_nothing_once_its_client_has_gone() {
+    let left = simulate(Setup::new(1), ms(60_000), async |handle| {
+        let (mut worker, mut producer) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        for (client, key) in [(&mut worker, "hot"), (&mut producer, "jobs")] {
+            let attempt = format!("WATCH {key}; SET {key} 0; DEL {key}; MULTI; PING; EXEC");
+            assert_eq!(client.ask(&attempt).await, Reply::Nil);
+            client.ask(&format!("WATCH {key}")).await;
+        }
+        assert!(worker.1.unwrap().ask(&handle, &["BLPOP jobs 0".into()], Some(ms(50))).await.is_none());
+        handle.sleep(ms(50)).await;
+        assert_ne!(producer.ask("MULTI; RPUSH jobs a; EXEC").await, Reply::Nil);
+        handle.sleep(ms(1000)).await;
+        producer.ask("LLEN jobs").await
+    });
+    assert_eq!(left, Reply::Text("1".into()));
 }
 
 #[test]
