@@ -8,6 +8,9 @@
 //! | `TRYAGAIN`, or a failed `EXEC` | Left out. If it was applied, its values come from nowhere |
 //! | `UNKNOWN`, with a token | Sent again until it is answered, and entered once |
 //! | `UNKNOWN`, without | Entered once if anyone saw a value of it. Otherwise it made no difference, for it removes no key |
+//!
+//! Two wrong steps would show only much later, and so are refused at once: an `APPEND` after something else than it was
+//! seen to follow, and a write between a `WATCH` and the `EXEC` that succeeded.
 
 use super::connection::Reply;
 use super::model::{Command, Key, Number, Store};
@@ -16,9 +19,10 @@ use harbor_core::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-/// A search that goes on longer fails the run, rather than take all memory. About one run in 30,000 needs a sixteenth of this.
+/// A search that goes on longer fails the run, with under 1 GiB of memory. About one run in 30,000 needs a sixteenth of this.
 const MOST_STATES: usize = 1 << 24;
 
 pub(super) struct History {
@@ -29,6 +33,9 @@ pub(super) struct History {
     last_number: Number,
     pub rare: BTreeMap<&'static str, u64>,
 }
+
+/// For each value that was seen, a reply that had it.
+type Sightings<'a> = FxHashMap<Number, &'a str>;
 
 /// Two events at one time still have an order, which the number gives.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +89,7 @@ impl History {
     /// Panics if there is no such order.
     pub fn check(&self) {
         let (operations, skew) = (self.settled(), self.skew + ms(1));
+        let sightings = Sightings::from_iter(operations.values().flat_map(Operation::values_seen));
         let mut open: Vec<usize> = operations.keys().copied().collect();
         open.sort_by_key(|index| operations[index].sent);
         // Each state is the operations that are left, by when they were sent, and the store.
@@ -101,9 +109,9 @@ impl History {
                 ready = vec![read];
             }
             for index in ready {
-                for next in operations[&index].outcomes(&store, skew) {
+                for next in operations[&index].outcomes(&store, skew, &sightings) {
                     let rest: Vec<usize> = underway.iter().copied().filter(|&other| other != index).collect();
-                    if seen.insert((left.len(), rest, next.clone())) {
+                    if seen.insert(fingerprint(&(left.len(), rest, &next))) {
                         stack.push((left.iter().copied().filter(|&other| other != index).collect(), next));
                     }
                 }
@@ -128,7 +136,7 @@ impl History {
     fn settled(&self) -> BTreeMap<usize, Operation> {
         let mut first_seen: FxHashMap<Number, Moment> = FxHashMap::default();
         for operation in &self.operations {
-            for value in operation.values_seen() {
+            for (value, _) in operation.values_seen() {
                 first_seen
                     .entry(value)
                     .and_modify(|at| *at = operation.answered.min(*at))
@@ -155,9 +163,18 @@ impl History {
     }
 }
 
+/// Whole states would take gigabytes. If two had one fingerprint, a run could fail, but none could pass unexplained.
+fn fingerprint(state: &impl Hash) -> u128 {
+    let mut hasher = DefaultHasher::new();
+    state.hash(&mut hasher);
+    let low = hasher.finish();
+    hasher.write_u8(0);
+    u128::from(hasher.finish()) << 64 | u128::from(low)
+}
+
 impl Operation {
     /// The states in which it can leave `store`, given what it answered.
-    fn outcomes(&self, store: &Store, skew: Duration) -> Vec<Store> {
+    fn outcomes(&self, store: &Store, skew: Duration, sightings: &Sightings) -> Vec<Store> {
         // All shifted by the skew, so that none is before time began.
         let clock = self.sent.0..=self.answered.0 + 2 * skew;
         let guarded =
@@ -170,13 +187,22 @@ impl Operation {
         for key in keys {
             stores = stores.into_iter().flat_map(|store| store.after_expiry(key, &clock)).collect();
         }
+        let begun = self.commands.iter().filter(|command| matches!(command, Command::Watch(..))).count();
+        let watches = store.watches() + begun;
         stores.retain_mut(|store| {
             guarded.clone().all(|(key, attempt)| store.unwatch(key, attempt))
                 && self.commands.iter().enumerate().all(|(index, &command)| {
                     let reply = self.replies.as_ref().map(|replies| &replies[index]);
                     let expected = store.apply(command, reply, &clock);
-                    !command.is_checked() || reply.is_none_or(|reply| *reply == expected)
+                    match command {
+                        Command::Append(key, value) => {
+                            sightings.get(&value).is_none_or(|seen| seen.starts_with(store.text(key)))
+                        }
+                        Command::Watch(..) => true,
+                        _ => reply.is_none_or(|reply| *reply == expected),
+                    }
                 })
+                && store.watches() + guarded.clone().count() == watches
         });
         stores
     }
@@ -184,15 +210,16 @@ impl Operation {
     fn only_reads(&self, store: &Store, skew: Duration) -> bool {
         let reads =
             self.guard.is_none() && self.commands.iter().all(|command| matches!(command, Command::Get(_)));
-        reads && self.outcomes(store, skew).contains(store)
+        reads && self.outcomes(store, skew, &Sightings::default()).contains(store)
     }
 
-    fn values_seen(&self) -> impl Iterator<Item = Number> {
+    /// Each with the reply that had it.
+    fn values_seen(&self) -> impl Iterator<Item = (Number, &str)> {
         let shown = self.replies.iter().flatten().filter_map(|reply| match reply {
             Reply::Text(text) if text.contains(',') => Some(text),
             _ => None,
         });
-        shown.flat_map(|text| text.split(',').filter_map(|value| value.parse().ok()))
+        shown.flat_map(|text| text.split(',').filter_map(|value| Some((value.parse().ok()?, &text[..]))))
     }
 }
 
@@ -250,6 +277,14 @@ mod tests {
             is_explained(&[&[(at, at + 1, Watch(0, 0), "OK")], &flicker[..]].concat())
         };
         assert!(watched_at(6) && !watched_at(0));
+    }
+
+    /// Only one order of these appends is right, and nothing tells which until all are over.
+    #[test]
+    fn many_appends_at_once_do_not_make_the_search_too_long() {
+        let all = String::from_iter((1..=14).rev().map(|value| format!("{value},")));
+        let appends = (1..=14).map(|value| (0, value.into(), Append(0, value), "1"));
+        assert!(is_explained(&Vec::from_iter(appends.chain([(20, 21, Get(0), &all[..])]))));
     }
 
     #[test]

@@ -111,11 +111,6 @@ impl Command {
         matches!(self, Command::Delete(_) | Command::SetExpiring(..))
     }
 
-    /// Whether the model knows its reply.
-    pub fn is_checked(self) -> bool {
-        !matches!(self, Command::Append(..) | Command::Watch(..))
-    }
-
     /// Leaves of an array only the items in it, as one string.
     pub fn condense(self, reply: Reply) -> Reply {
         let Reply::Array(parts) = &reply else { return reply };
@@ -223,6 +218,15 @@ impl Store {
     /// Ends an attempt's watch on a key, and returns whether the key is untouched.
     pub fn unwatch(&mut self, key: Key, attempt: Number) -> bool {
         self.untouched.remove(&(key, attempt))
+    }
+
+    /// How many watched keys are untouched.
+    pub fn watches(&self) -> usize {
+        self.untouched.len()
+    }
+
+    pub fn text(&self, key: Key) -> &str {
+        self.entries.get(&key).map_or("", |entry| &entry.value)
     }
 
     fn items(&self, key: Key) -> impl Iterator<Item = &str> {
