@@ -184,4 +184,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | The harness of the simulator's `watch_bound.rs` | A loop is now described by a value, so that it can reconnect, pause and back off | As strict. The old loops keep their seeds, think times and bounds |
 | `crates/redis/src/server/tests.rs` | Its harness makes `Buffers` in place of a `Pool` (bug 52) | As strict. No size or assertion changed |
 | Random runs: writes before `MULTI` (bug 70) | A third of the seeds with Redis strings make them, in two attempts of three | Nothing that they drew is lost, and the other seeds draw as before. **But the search for an order grew:** one seed in 190 needed 2 million states, and its limit of 16 million could take tens of gigabytes |
-| That search | It keeps fingerprints of its states, and refuses two kinds of wrong step at once | It accepts no history that it refused before, since it only leaves states out. The three planted bugs of `WATCH` are still caught. Of over 800 such seeds, the worst now needs 7,000 states. Awaits a second reader |
+| That search | It keeps fingerprints of its states, and refuses two kinds of wrong step at once | It accepts no history that it refused before, since it only leaves states out. The three planted bugs of `WATCH` are still caught. That very history now needs 97,000 states, and the worst of 800 more needs 7,000. Awaits a second reader |
