@@ -157,9 +157,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 
 | Test | What changed, and why | Verdict |
 |---|---|---|
-| `a_token_keeps_the_largest_reply` | It wanted a reply just short of 1 MiB refused, which was bug 97. It now wants a whole MiB kept, and 2 MiB refused | Not yet checked |
-| `a_full_cluster_runs_every_script_and_keeps_only_so_many` | The 42nd script must now run, and not get `-OOM` (bug 93). As before, exactly 41 are kept | Not yet checked |
-| Random runs: `table_bytes` (bug 49) | Two seeds in 17 have next to no room for values at their hubs, and every run weighs its nodes | Not yet checked. No check was taken out |
+| `a_token_keeps_the_largest_reply` | It wanted a reply just short of 1 MiB refused, which was bug 97. It now wants a whole MiB kept, and 2 MiB refused | As strict, by reading. Each reply must come again, on both sides of the split, and a refusal still uses no token up. It no longer pins the exact size that is refused, which nothing publishes |
+| `a_full_cluster_runs_every_script_and_keeps_only_so_many` | The 42nd script must now run, and not get `-OOM` (bug 93). As before, exactly 41 are kept | As strict, by reading. The count is exact, a refused script still uses nothing up, and it now also wants a write refused beyond the quota |
+| Random runs: `table_bytes` (bug 49) | Two seeds in 17 have next to no room for values at their hubs, and every run weighs its nodes | Stricter, by reading. No draw or check changed. Those seeds take fewer handoffs and cache less, and the other 15 are as they were |
 | The harness of `views/tests` | It has no log, so it calls a node caught up once that is in a live view (bug 90). No step or assertion changed | Awaits a second reader |
 | `a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_last_sign`, and `a_late_word_from_the_leader_neither_shortens_a_lease_nor_renews_it` | They wanted a refusal from a node that had lost only the leader, which is bug 125. Those cases now run in format 27, with the same steps and limits. The second also runs in the newest, where nobody hears the node. `time_in_which_a_node_commits_without_a_leader_does_not_count`, a test of the random runs' judge, is in format 27 too | Awaits a second reader |
 | Random runs: a node that is cut off gives up in time | The time begins again when that node commits, as the promise says. In seed 117 of `--long-partitions`, a link came back within the minority, with acknowledgements from before the cut | Awaits a second reader |
@@ -185,3 +185,10 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `crates/redis/src/server/tests.rs` | Its harness makes `Buffers` in place of a `Pool` (bug 52) | As strict. No size or assertion changed |
 | Random runs: writes before `MULTI` (bug 70) | A third of the seeds with Redis strings make them, in two attempts of three | Nothing that they drew is lost, and the other seeds draw as before. **But the search for an order grew:** one seed in 190 needed 2 million states, and its limit of 16 million could take tens of gigabytes |
 | That search | It keeps fingerprints of its states, and refuses two kinds of wrong step at once | It accepts no history that it refused before, since it only leaves states out. The three planted bugs of `WATCH` are still caught. That very history now needs 97,000 states, and the worst of 800 more needs 7,000. Awaits a second reader |
+| That search | It keeps fingerprints of its states, and refuses two kinds of wrong step at once | It accepts no history that it refused before, since it only leaves states out. The three planted bugs of `WATCH` are still caught. Of over 800 such seeds, the worst now needs 7,000 states. Awaits a second reader |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `a_hub_that_runs_large_transactions_keeps_its_role`, `a_leader_that_runs_large_transactions_keeps_its_roles` | Both are new since 86b2857. Their bodies read 25 MB in place of 5, since [5 MB cannot explain their lag](large-values.md#at-the-published-limits). A new test wants the handover at 5 | Awaits a second reader |
+| Random runs with `--collections` (bug 96) | After one action in four, a client also acts on a sorted set. So each seed is another run | Awaits a second reader. The list and the hash have as many actions as before |
+| Random runs: the majority commits | A transaction that a rival scheduler has put to sleep does not count as waiting, until it is due. In seed 1904 of `--stand-ins`, the last one slept for over 40 s under `backoff`, as that may | Awaits a second reader. The limit is the same, and no transaction sleeps so under `ring` |

@@ -77,7 +77,9 @@ On three hubs, 30 clients also each read eight sets of 48,000 members in one com
 No view ended in these runs. **But with three hubs, the first two tries of the `MGET`s failed:** each ended a view for a slow role holder, and further views gave the role back. The node was the leader both times.
 Two excuses were missing from [the rule](slow-holders.md#the-rules). Values that a hub hands to its own bodies did not count as bulk work, and the leader's own bulk work excused nothing.
 The second try had the first mended, and the third had both. There was only that one run with both. `a_hub_that_runs_large_transactions_keeps_its_role` and `a_leader_that_runs_large_transactions_keeps_its_roles`,
-in `crates/sim/tests/slow_holders.rs`, each failed before its fix. The price is that a role holder that is really slow keeps its role while it runs such bodies.
+in `crates/sim/tests/slow_holders.rs`, each failed before its fix.
+Both excuses were at first without limit, so a role holder with slow links kept its role for as long as it read 5 MB a few times a second. A second reader found that, and `large_transactions_excuse_only_what_they_could_explain` failed.
+They are now 4 ms for each MiB, and the two tests read 25 MB in place of 5. The `MGET`s then ran once more on three hubs, on the same keys and on different ones, at a load of 90. No view ended. The other rows were not run again.
 
 ## What we got wrong
 - **We took the last view changes for the machine's load.** With every byte bounded, 3 of 9 runs on five nodes were still in a second view after their first burst. A hub copied a large epoch about a dozen times in one poll,

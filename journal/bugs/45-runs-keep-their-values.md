@@ -14,5 +14,6 @@ A run that gave its objects up for want of a thread kept their values too. It no
 `runs_that_find_no_thread_do_not_keep_large_values`, beside it, failed on the simulator's check of the bytes that a node holds.
 
 **Review.** A second reader ran 30 bodies of which every discovery drops the run, through a view change. Each came to the token, and kept the bound on retries (`a_new_view_asks_again_for_the_priority_token_a_few_at_a_time` in `wide.rs`). A run that is lost in another way stays counted until its transaction's next turn ends, which errs on the safe side.
+Another read the change to `stand_aside`, and found nothing: a run with no values is always overdue, so its body never begins.
 
 **Cost.** While a node's runs keep 128 MiB, each discovery by a body that has read more than 4 KiB costs it a retry, and the sixth takes the priority token. A record that is lost then costs a retry too.

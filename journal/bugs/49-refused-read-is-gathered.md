@@ -15,7 +15,9 @@ A home answers once it has applied the epoch that was open as the question came,
 **Test.** `a_read_that_is_too_large_is_refused_before_all_of_it_has_come` in `crates/sim/tests/refusals.rs` failed before. It counts hops, and a hollow object's hop is counted only if it is refilled.
 `crates/sim/tests/hollow.rs` has two more stories. The simulator now [weighs each node](../large-values.md#the-simulator), and random runs catch `KeepEveryValue`, which takes the fix out. The first reproduction no longer shows.
 
-**Review.** Left for a second reader.
+**Review.** A second reader broke it once. A hollow copy woke the waiters that had read it, and their turns took the other hubs' copies, which came back hollow. So waiters at two full hubs woke each other for ever ([trap 58](../../docs/traps.md)).
+The hub's own fetch now has the object refilled. `trap_58_waiters_at_full_hubs_do_not_wake_each_other` in `hollow.rs` failed before.
+No stale or missing value was found. Late refills, rebuilds, snapshots, handoffs, hosted calls and extensions were read. About 250 random runs of six kinds ran with a table of 1 KiB or none. The one that failed showed [a wrong check](../changed-tests.md#since-86b2857).
 
 **Cost.** Format 28 has two more messages, and an older format gathers values as before. A turn with a hollow object takes no handoff, and waits for an epoch and a round trip to the home, or for that shard's rebuild.
-That befalls any turn that wants more than 16 MiB from one other hub at once. Values of up to 100 bytes, and those that waiters have read, are never left out.
+That befalls any turn that wants more than 16 MiB from one other hub at once. Values of up to 100 bytes are never left out, and those that waiters have read are refilled and kept.

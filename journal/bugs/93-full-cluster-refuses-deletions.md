@@ -14,6 +14,8 @@ Beyond that quota a new script runs, and its text is not kept. At first it got `
 
 **Review.** A second reader broke the first fix twice. It ran a new `EVAL` without keeping its text, so `EVALSHA` said `NOSCRIPT`, as in bug 31. And data slipped past the limit without bound: `EXPIRE` made a key larger and `SET` used that room, or `SET` took the place of a `WATCH`'s placeholder.
 Both are mended. The tests of both failed before: `bookkeeping_does_not_turn_into_data_in_a_full_cluster`, and what is now `a_full_cluster_runs_every_script_and_keeps_only_so_many`.
-That one has changed since, and needs a second reader. It still wants 41 scripts kept, and no more. It wanted `-OOM` for the 42nd, and now wants it to run.
+That one has changed since. It still wants 41 scripts kept, and no more. It wanted `-OOM` for the 42nd, and now wants it to run.
+Another reader weighed that, by reading. Clients can send new scripts without end, so a full cluster must at last refuse one, forget an old one, or not keep the new one. The first is this bug, and the second breaks a promise already made.
+The third costs least: `NOSCRIPT` asks a client to send the text again, which works. A script that is kept still has its day renewed.
 
 **Cost.** In a full cluster such a `WATCH` or `EVAL` takes two commits, and `EVALSHA` of a script beyond the quota gets `NOSCRIPT`, as it did when that script was refused. Each transaction's written objects are parsed once more. Bookkeeping may take a cluster a little past its limit. A token's receipt still counts as data. No format changes.

@@ -13,7 +13,9 @@ The collector removes the names as it comes to the dropped leaves, up to 1,024 i
 **Test.** `the_oldest_part_of_a_large_sorted_set_can_be_trimmed` in `crates/redis/tests/redis/limits.rs` failed before. `a_range_of_any_size_is_removed_from_a_sorted_set`, beside it, tries the commands that could show a stale name.
 `the_collector_removes_the_names_of_dropped_members_and_no_others` in `crates/harbor/src/tree/tests.rs` compares with a model, and wants no part left. The first reproduction no longer shows.
 
-**Review.** Left for a second reader.
+**Review.** A second reader compared 3,600 random commands on three real nodes with Redis, among 332 long trims: the sorted-set commands, scripts, `COPY`, `RENAME`, `DEL` and expiry. All nodes were killed just after a trim,
+and backups with stale names were restored into an empty cluster and over a full one. No answer differed, and no part was left at the end. 606 long trims in a cluster at its memory limit all worked, and in format 27 a node of 86b2857 read a set that this build had trimmed.
+The random runs with `--collections` had no long trim. They now have a sorted set with stale names, and 60 seeds passed.
 
 **Cost.** Stale names are stored only from format 28 on. Before that, a range is bounded by the 20 MiB that its leaves may take. While a set has stale names, a look-up by name reads one more leaf, the collector takes turns with its writers,
 and a page of `ZSCAN` may be empty. A long trim writes the garbage list, as `DEL` does.

@@ -49,3 +49,19 @@ fn a_hollow_object_loses_no_write_and_wakes_its_waiters() {
     assert!(story.reached(Rare::ObjectMadeHollow) > 0);
     story.expect("berth", 60);
 }
+
+/// Each waiter's turn takes the other hub's copy. If that came back hollow and woke the waiter there, it would never end.
+#[test]
+fn trap_58_waiters_at_full_hubs_do_not_wake_each_other() {
+    let mut story = three_hubs(0);
+    let nodes = story.nodes();
+    story.commit(nodes[0], txn().set("berth", 1));
+    let waiters = [0, 1].map(|nth| story.submit(nodes[nth], txn().await_value("berth", 5..=6).add("berth", 1)));
+    story.run_for(ms(500));
+    let before = story.reached(Rare::WaiterFindsNothingChanged);
+    story.run_for(ms(1000));
+    assert_eq!(story.reached(Rare::WaiterFindsNothingChanged), before, "they are woken in vain");
+    story.commit(nodes[2], txn().add("berth", 4));
+    waiters.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    story.expect("berth", 7);
+}

@@ -2,7 +2,7 @@
 
 use harbor_core::NodeId;
 use harbor_core::views::Reason;
-use harbor_sim::{DiskTrouble, MachineModel, Setup, Story, ms, txn};
+use harbor_sim::{DiskTrouble, MachineModel, Setup, Story, Txn, ms, txn};
 use std::time::Duration;
 
 fn six_racks() -> Setup {
@@ -112,41 +112,75 @@ fn a_root_that_takes_thousands_of_requests_at_a_time_keeps_its_role() {
     assert_eq!(story.view().id, view.id);
 }
 
+/// Stores so many values of 1 MB on a node, and returns a body that reads them all.
+fn reader_of_megabytes(story: &mut Story, node: NodeId, megabytes: usize) -> impl Fn() -> Txn + use<> {
+    let names = Vec::from_iter((0..megabytes).map(|number| format!("chart {number}")));
+    for some in names.chunks(5) {
+        story.commit(node, some.iter().fold(txn(), |body, name| body.set(name, 1)).padded_to(1_000_000));
+    }
+    story.run_for(ms(1000));
+    move || names.iter().fold(txn(), |body, name| body.read(name))
+}
+
 /// The same for one whose own bodies are handed large values, though none of those crosses a link.
 #[test]
 fn a_hub_that_runs_large_transactions_keeps_its_role() {
     let mut story = Story::with(six_racks());
     let (view, hub) = (story.view().id, story.view().cells[3].hub);
-    let names = Vec::from_iter((0..5).map(|number| format!("chart {number}")));
-    story.commit(hub, names.iter().fold(txn(), |body, name| body.set(name, 1)).padded_to(1_000_000));
-    story.run_for(ms(1000));
+    let large = reader_of_megabytes(&mut story, hub, 25);
     load(&mut story, ms(3000), hub, |story, step| match step % 12 {
         0 => story.pause(hub),
         11 => {
             story.resume(hub);
-            story.submit(hub, names.iter().fold(txn(), |body, name| body.read(name)));
+            story.submit(hub, large());
         }
         _ => {}
     });
     assert_eq!(story.view().id, view);
 }
 
-/// The leader judges itself by how late all answers come. Its own work excuses that too.
-#[test]
-fn a_leader_that_runs_large_transactions_keeps_its_roles() {
+/// Whether one of three hubs keeps its roles while its links are slow, and it runs ten bodies of that size in a second.
+fn keeps_its_roles(is_leader: bool, megabytes: usize) -> bool {
     let mut story = Story::with(
         Setup { thorough: false, ..Setup::new(3).spread(3, 1) }.with(|settings| settings.cell_size = Some(1)),
     );
     story.run_for(ms(1000));
     let (view, leader) = (story.view().id, story.leader().unwrap());
-    let names = Vec::from_iter((0..5).map(|number| format!("chart {number}")));
-    story.commit(leader, names.iter().fold(txn(), |body, name| body.set(name, 1)).padded_to(1_000_000));
-    story.slow(leader, ms(40));
+    let hub = story.nodes().into_iter().find(|&node| (node == leader) == is_leader).unwrap();
+    let large = reader_of_megabytes(&mut story, hub, megabytes);
+    story.slow(hub, ms(40));
     for _ in 0..50 {
-        story.submit(leader, names.iter().fold(txn(), |body, name| body.read(name)));
+        story.submit(hub, large());
         story.run_for(ms(100));
     }
-    assert_eq!(story.view().id, view);
+    story.view().id == view
+}
+
+/// The leader judges itself by how late all answers come. Its own work excuses that too.
+#[test]
+fn a_leader_that_runs_large_transactions_keeps_its_roles() {
+    assert!(keeps_its_roles(true, 25));
+}
+
+#[test]
+fn large_transactions_excuse_only_what_they_could_explain() {
+    assert_eq!([false, true].map(|is_leader| keeps_its_roles(is_leader, 5)), [false; 2]);
+}
+
+#[test]
+fn a_slow_hub_hands_over_though_it_writes_a_few_megabytes_each_second() {
+    let mut story = Story::with(six_racks());
+    let hub = story.view().cells[3].hub;
+    story.run_for(ms(1000));
+    story.slow(hub, ms(40));
+    for _ in 0..8 {
+        let body = (0..5).fold(txn(), |body, number| body.set(&format!("chart {number}"), 1));
+        story.submit(hub, body.padded_to(800_000));
+        story.run_for(ms(1000));
+    }
+    harbor_known_bugs::expect_failure(133, "keeps its roles", || {
+        assert!(story.roles(hub).is_empty(), "it keeps its roles")
+    });
 }
 
 #[test]

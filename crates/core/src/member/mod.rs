@@ -596,6 +596,10 @@ impl LocalMember {
         self.txns.values().map(|txn| txn.held_bytes())
     }
 
+    pub fn backing_off(&self, now: Time) -> usize {
+        self.sleepers.iter().filter(|(due, id)| *due > now && self.txns.contains_key(id)).count()
+    }
+
     pub fn objects_cached(&self) -> usize {
         self.cached.len()
     }

@@ -22,7 +22,8 @@ impl Standstill {
         let nodes = || nodes.iter().filter_map(|&id| Some((id, world.node(id)?)));
         let ended = nodes().map(|(_, node)| node.counters().committed + node.counters().failed).sum();
         let waits = |(id, node): &(_, &harbor_core::Node)| {
-            chaos.stayed_with_majority(*id, self.ended.1..now) && node.status().open_txns > 0
+            // A rival scheduler may put a transaction to sleep for a minute.
+            chaos.stayed_with_majority(*id, self.ended.1..now) && node.status().open_txns > node.backing_off()
         };
         match nodes().find(waits).filter(|_| ended == self.ended.0) {
             Some((id, _)) => assert!(

@@ -37,10 +37,10 @@ impl Turns {
         self.turn(number).weigh(table) > MAX_READ_BYTES
     }
 
-    /// For a turn that could be granted, but that some of its objects are hollow.
+    /// For a turn that could go on, but that some of its objects are hollow.
     pub fn refill(&mut self, cx: &mut Context, number: u64, table: &mut ObjectTable) {
         let turn = self.turns.get_mut(&number).expect("a turn that is ready is open");
-        if !turn.is_first() {
+        if !turn.is_first() || turn.refill.is_awaited() {
             return;
         }
         if turn.refill == Refill::NotAsked {

@@ -1,10 +1,10 @@
-//! Clients of one list and one hash, which keep growing out of their roots and shrinking back.
+//! Clients of one list, one hash and one sorted set, which keep growing out of their roots and shrinking back.
 //!
-//! Each block counts itself on the *lanes* that it writes, and reads the counts of those that it only reads. The list is
-//! one lane, and the hash's fields are dealt to several, so that its writers do run side by side. Every block has a
+//! Each block counts itself on the *lanes* that it writes, and reads the counts of those that it only reads. The list and the sorted set
+//! are one lane each, and the hash's fields are dealt to several, so that its writers do run side by side. Every block has a
 //! token, and is sent until it is answered. So the counts give the order, and [`replay`] checks each reply in it.
 //!
-//! The garbage collector's own body runs among them. At the end they delete both keys, and no part may be left.
+//! The garbage collector's own body runs among them. At the end they delete the keys, and no part may be left.
 
 mod replay;
 
@@ -13,13 +13,17 @@ use super::runtime::Handle;
 use crate::ms;
 use crate::random::dice::Dice;
 use fastrand::Rng;
-use replay::{Block, HASH_LANES, LIST_LANE};
+use replay::{Block, HASH_LANES, LIST_LANE, SORTED_LANE};
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
 /// More than any object here holds.
 pub const LARGEST_PART: usize = 40 << 10;
+/// The sorted set's members are among so many names.
+const NAMES: usize = 600;
+/// A trim of more members leaves stale names to the collector.
+const SHORT_TRIM: usize = 256;
 
 pub(super) struct Large {
     runtime: Handle,
@@ -59,6 +63,9 @@ impl Large {
                 while let Some(left) = large.actions.get().checked_sub(1) {
                     large.actions.set(left);
                     large.act(&mut rng).await;
+                    if rng.u32(..4) == 0 {
+                        large.act_on_sorted_set(&mut rng).await;
+                    }
                 }
             });
         }
@@ -66,8 +73,9 @@ impl Large {
 
     pub fn begin_census(self: &Rc<Large>) {
         self.spawn(async |large, mut rng| {
-            let commands = ["LRANGE list 0 -1", "HGETALL hash", "HLEN hash", "DEL list", "DEL hash"];
-            large.commit(&mut rng, None, commands.map(String::from).into(), 0..LIST_LANE + 1, true).await;
+            let reads = ["LRANGE list 0 -1", "HGETALL hash", "HLEN hash", "ZRANGE sorted 0 -1"];
+            let commands = reads.into_iter().chain(["DEL list", "DEL hash", "DEL sorted"]).map(String::from);
+            large.commit(&mut rng, None, commands.collect(), 0..SORTED_LANE + 1, true).await;
             while large.collect_garbage(&mut rng).await != Some(false) {}
         });
     }
@@ -126,6 +134,30 @@ impl Large {
             }
         };
         self.commit(rng, None, commands, lanes, writes).await;
+    }
+
+    async fn act_on_sorted_set(&self, rng: &mut Rng) {
+        let names = rng.choose_multiple(0..NAMES, 40);
+        let some = String::from_iter(names.iter().map(|name| format!(" m{name}")));
+        let add = |rng: &mut Rng, names: Vec<usize>| {
+            let pairs = names.iter().map(|name| format!(" {} m{name}", rng.usize(..NAMES)));
+            format!("ZADD sorted{}", String::from_iter(pairs))
+        };
+        let (first, many) = (rng.usize(..100), rng.choose_multiple(0..NAMES, 400));
+        let trim = format!("ZREMRANGEBYRANK sorted {first} {}", first + SHORT_TRIM + rng.usize(..100));
+        let (commands, writes) = match rng.u32(..16) {
+            0..4 => (vec![add(rng, many), trim], true),
+            4..6 => (vec![add(rng, names)], true),
+            6..8 => (vec![format!("ZREM sorted{some}")], true),
+            8 => (vec![add(rng, names), "COPY sorted sorted2".into(), "RENAME sorted2 sorted".into()], true),
+            9 => (vec!["DEL sorted".into()], true),
+            10..13 => (vec![format!("ZMSCORE sorted{some}"), "ZCARD sorted".into()], false),
+            _ => {
+                self.collect_garbage(rng).await;
+                return;
+            }
+        };
+        self.commit(rng, None, commands, SORTED_LANE..SORTED_LANE + 1, writes).await;
     }
 
     /// The counts are not watched. If the block commits, they must be as they were after the `WATCH`.

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 pub const HASH_LANES: Range<usize> = 0..4;
 pub const LIST_LANE: usize = HASH_LANES.end;
+pub const SORTED_LANE: usize = LIST_LANE + 1;
 
 pub struct Block {
     /// Its lanes, each with the number of blocks that had written it.
@@ -21,6 +22,7 @@ pub struct Block {
 struct Expected {
     list: VecDeque<String>,
     hash: BTreeMap<String, String>,
+    scores: BTreeMap<String, usize>,
 }
 
 pub fn check(blocks: &[Block]) {
@@ -37,7 +39,7 @@ pub fn check(blocks: &[Block]) {
         }
     }
     let (mut contents, mut counts, mut left) =
-        (Expected::default(), [0; LIST_LANE + 1], Vec::from_iter(blocks));
+        (Expected::default(), [0; SORTED_LANE + 1], Vec::from_iter(blocks));
     // Of those that can go next, the readers must.
     left.sort_by_key(|block| block.writes);
     while !left.is_empty() {
@@ -76,9 +78,14 @@ fn sorted(command: &str, reply: &Reply) -> Reply {
 
 impl Expected {
     fn apply(&mut self, command: &str) -> Reply {
-        let Expected { list, hash } = self;
+        let Expected { list, hash, scores } = self;
         let words = Vec::from_iter(command.split(' '));
-        let (rest, len) = (&words[2..], list.len() as isize);
+        let (rest, len) = (&words[2..], if words[1] == "sorted" { scores.len() } else { list.len() } as isize);
+        let ranked = |scores: &BTreeMap<String, usize>| {
+            let mut names = Vec::from_iter(scores.keys().cloned());
+            names.sort_by_key(|name| scores[name]);
+            names
+        };
         let number = |count: usize| Reply::Text(count.to_string());
         let text = |item: &String| Reply::Text(item.clone());
         let span = || {
@@ -120,6 +127,20 @@ impl Expected {
             ("HGETALL", _) => {
                 Reply::Array(hash.iter().flat_map(|(field, value)| [text(field), text(value)]).collect())
             }
+            ("ZADD", _) => {
+                let pairs = rest.chunks(2).map(|pair| (pair[1].into(), pair[0].parse().expect("a score")));
+                number(pairs.map(|(name, score)| scores.insert(name, score)).filter(Option::is_none).count())
+            }
+            ("ZREM", _) => number(rest.iter().filter(|&&name| scores.remove(name).is_some()).count()),
+            ("ZREMRANGEBYRANK", _) => {
+                number(ranked(scores)[span()].iter().filter_map(|name| scores.remove(name)).count())
+            }
+            ("ZMSCORE", _) => Reply::Array(
+                rest.iter().map(|&name| scores.get(name).copied().map_or(Reply::Nil, number)).collect(),
+            ),
+            ("ZCARD", _) => number(scores.len()),
+            ("ZRANGE", _) => Reply::Array(ranked(scores)[span()].iter().map(text).collect()),
+            ("DEL", "sorted") => number(std::mem::take(scores).len().min(1)),
             ("DEL", "list") => number(std::mem::take(list).len().min(1)),
             ("DEL", _) => number(std::mem::take(hash).len().min(1)),
             // They come together, and put a copy in the original's place.
