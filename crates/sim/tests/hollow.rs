@@ -56,7 +56,8 @@ fn trap_58_waiters_at_full_hubs_do_not_wake_each_other() {
     let mut story = three_hubs(0);
     let nodes = story.nodes();
     story.commit(nodes[0], txn().set("berth", 1));
-    let waiters = [0, 1].map(|nth| story.submit(nodes[nth], txn().await_value("berth", 5..=6).add("berth", 1)));
+    let waiters =
+        [0, 1].map(|nth| story.submit(nodes[nth], txn().await_value("berth", 5..=6).add("berth", 1)));
     story.run_for(ms(500));
     let before = story.reached(Rare::WaiterFindsNothingChanged);
     story.run_for(ms(1000));

@@ -275,7 +275,8 @@ impl FailureDetector {
         }
         if let Some(me) = self.peers.get_mut(&cx.node.me) {
             // Most nodes are seldom asked, and a few rounds of late answers may be the leader's own work.
-            let late_by = self.usual_delay.saturating_sub(Duration::from_micros(cx.node.longest_recent_poll_us()));
+            let late_by =
+                self.usual_delay.saturating_sub(Duration::from_micros(cx.node.longest_recent_poll_us()));
             me.lag.note(cx.now, late_by, cx.timeouts.lag_period.max(cx.timeouts.slow_heartbeat));
         }
     }

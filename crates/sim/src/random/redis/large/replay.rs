@@ -80,7 +80,8 @@ impl Expected {
     fn apply(&mut self, command: &str) -> Reply {
         let Expected { list, hash, scores } = self;
         let words = Vec::from_iter(command.split(' '));
-        let (rest, len) = (&words[2..], if words[1] == "sorted" { scores.len() } else { list.len() } as isize);
+        let (rest, len) =
+            (&words[2..], if words[1] == "sorted" { scores.len() } else { list.len() } as isize);
         let ranked = |scores: &BTreeMap<String, usize>| {
             let mut names = Vec::from_iter(scores.keys().cloned());
             names.sort_by_key(|name| scores[name]);
