@@ -154,6 +154,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [130](130-watched-placeholder-expires.md) | An `EXEC` on a missing key fails after some minutes, though nobody wrote it | fixed |
 | [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
 | [132](132-overlapping-adds-copy-one-disk.md) | Of two `add`s at once in a local cluster, one fails though its nodes have joined | fixed |
+| [133](133-large-writes-excuse-a-slow-holder.md) | A slow role holder keeps its role while it writes large values | open |
 | [134](134-a-key-that-is-a-field-elsewhere.md) | Two keys of a flattened map can become one, if another variant has a field of that name | open |
 
 ## What the fixes cost the main job
