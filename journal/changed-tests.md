@@ -166,7 +166,8 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs with `--hung-disks` | One more kind of fault, a load that outlasts the lease. So each seed is another run | Awaits a second reader |
 | Nine stories of revoked turns, and the random runs' tardy bodies (bug 72) | A slow declared body now keeps its turn, so theirs are `revocable()`, as a `WATCH` turn is. [The bug's file](bugs/72-declared-body-runs-again.md) lists them | As strict. Each story still reaches its revocation, and no step or assertion changed. That a rival gets in after 200 ms is rightly gone for a plain declared body, and `threads.rs` has what holds now. The random runs have no tardy body that keeps its turn: seeds 0 to 119 were run once with those, and passed |
 | `scripts_that_wait_for_their_ration_keep_no_hot_object_from_others` | Unchanged, but it counts revocations, and after bug 72 its scripts could have none | **Had become empty:** it passed with the rule of bug 41 switched off. Its scripts are `revocable()` now, and it fails again without that rule |
-| `a_body_past_the_time_limit_fails_and_changes_nothing`, `a_body_that_confirms_for_ever_meets_the_time_limit`, and the storms of `cancelled_handoffs.rs` | Unchanged, but after bug 72 their slow bodies were never revoked | **Had become weaker.** All now try both kinds of body, and the storms' planted bug is sought among `revocable()` ones, as all were before. No draw or assertion changed. A dozen other stories have lost revocations too, but are not about those |
+| `a_body_past_the_time_limit_fails_and_changes_nothing`, `a_body_that_confirms_for_ever_meets_the_time_limit`, and the storms of `cancelled_handoffs.rs` | Unchanged, but after bug 72 their slow bodies were never revoked | **Had become weaker.** All now try both kinds of body, and the storms' planted bug is sought among `revocable()` ones, as all were before. No draw or assertion changed. A dozen other stories have lost revocations too, but are not about those. Two of them, of bugs 58 and 61, still fail with those fixes out |
+| Random runs with `--arrivals` | The last 100 seeds of each 500 are storms, and CI runs 500 (bug 119) | Stricter. The seeds 0 to 399 draw what they did |
 | `a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token` | Its rival for the GIL waits until the body has had it, or a busy machine could starve the body (bug 28) | Awaits a second reader. No assertion changed, and it still fails if the token's holder pays by the wall clock |
 
 | Test | What changed, and why | Verdict |

@@ -59,6 +59,7 @@ This is an argument and no proof: it takes the turns that are in the way to move
 A seed draws 1 to 12 nodes with small limits, and one to four *crowds* of 1 to 6,000 clients. Each has two lone bystanders, who come late and want its object or its node.
 A client submits its next transaction when its last has ended.
 A crowd's bodies declare or discover, and may confirm, be wide or large, call a procedure, read a snapshot, pop with a timeout, wake in vain, or have a deadline.
+The last 100 seeds of each 500 have one crowd, a *storm* of 1,500 clients or more on one node.
 In up to a third of the seeds a minority of members is slow, for good or by turns. Nothing else fails.
 
 The crowds join within 5 s, and go on until all that was submitted in the first 6 s has ended. So a run is long only if somebody starves. It fails if:
@@ -77,11 +78,12 @@ To tell the bugs apart, we took the fixes out of the new code one at a time.
 | 57, 66, 72 | Within 50 seeds | With an earlier draw, which had no bystanders |
 | 58, 62, 118 | By 2 to 4 of 900 seeds each | |
 | 61 | By 1 of 900 | Only with 58 out too, whose fix also ends it |
-| 59, 60, 63, 64, 119 | Not by 900 | Only their stories guard those |
+| 119 | By 3 of the seeds 400 to 499 | Those are storms. The draw before them missed it in 900 |
+| 59, 60, 63, 64 | Not by 900 | Only their stories guard those. 60 seeds with a node's threads all taken did not find 60 either |
 | 65 | Never | It needs a broken link |
 
 **On the new code** it found [118](bugs/118-waiters-take-every-thread.md), and the worse half of [120](bugs/120-visits-for-those-who-gave-up.md). Listing the queues found [119](bugs/119-storm-takes-every-place-at-a-hub.md) and [121](bugs/121-blocked-submit-is-passed.md).
 One other failure was the run's own. It drew a body of 4 s with 12 confirmations over a slow link, which rightly met its time limit. Such a body now works for 2 s at most.
 
-**The seeds 900000 to 904999 all pass,** with those fixes and with [extensions](extensions.md). They had 12.7 million transactions, and took 0.7 s each on a busy machine, and 78 s at most.
-The oldest transaction never used more than 15% of its bound. CI runs the seeds 0 to 399.
+**The seeds 900000 to 904999 all pass,** with those fixes and with [extensions](extensions.md), before there were storms. They had 12.7 million transactions, and took 0.7 s each on a busy machine, and 78 s at most.
+The oldest transaction never used more than 15% of its bound. CI runs the seeds 0 to 499.

@@ -11,6 +11,7 @@ Since the fix of [71](71-storm-has-more-aborts-than-commits.md) that was false: 
 
 **Test.** `a_storm_of_undeclared_bodies_does_not_keep_every_place_at_its_hub` in `crates/sim/tests/starvation.rs`. Without the fix the write starves.
 
-**Review.** A second reader read the counts of urgent requests on each way in and out, and ran the test. Nothing was found.
+**Review.** A second reader read the counts of urgent requests on each way in and out, and saw the test fail without the fix. Nothing was found.
+The random run now draws storms, and 3 of 100 such seeds fail without the fix.
 
 **Cost.** A hub that is full of urgent requests may have an eighth of a window more under way.

@@ -61,7 +61,7 @@ fn collections_stay_whole_and_leave_nothing_under_random_faults() {
 
 #[test]
 fn nobody_starves_while_clients_keep_coming() {
-    all_pass(400, Skew::Arrivals);
+    all_pass(500, Skew::Arrivals);
 }
 
 fn all_pass(most: u64, skew: Skew) {

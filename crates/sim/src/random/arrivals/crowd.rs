@@ -123,6 +123,17 @@ impl Crowd {
         crowd
     }
 
+    /// Thousands of clients of one node, with short bodies. Often all discover one object.
+    pub fn make_storm(&mut self, rng: &mut Rng) {
+        self.nodes.truncate(1);
+        (self.clients, self.habit, self.deadline) = (rng.usize(1500..=6000), Habit::Plain, None);
+        (self.own, self.confirmations) = (self.own.min(1), self.confirmations.min(1));
+        if rng.bool() {
+            (self.declares, self.writes) = (self.own, vec![0]);
+        }
+        self.work = self.pace() * 2;
+    }
+
     /// One client that comes late, and is easily starved by this crowd: it wants the same object, or only the same node.
     pub fn bystander(&self, number: usize, setup: &Setup, anywhere: NodeId, rng: &mut Rng) -> Crowd {
         let light = setup.settings.limits.window_bytes / 4096;

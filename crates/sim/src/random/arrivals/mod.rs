@@ -85,6 +85,11 @@ impl Arrivals {
         if rng.one_in(12) {
             crowds[0].clients = rng.usize(1500..=6000);
         }
+        // It takes a thousand requests to fill a hub's places. Beside other crowds, so many would make a round too long.
+        if seed % 500 >= 400 {
+            crowds.truncate(1);
+            crowds[0].make_storm(rng);
+        }
         let first_bystander = crowds.len();
         for number in first_bystander..first_bystander * 3 {
             crowds.push(crowds[number % first_bystander].bystander(number, &setup, rng.pick(&nodes), rng));
