@@ -1,8 +1,10 @@
 //! A second run keeps its turn while it fetches an object that nobody else wants.
 
-use harbor_core::Rare;
+mod cast;
+
+use harbor_core::{Format, Lane, Rare};
 use harbor_known_bugs::expect_failure;
-use harbor_sim::{Setup, Story, Ticket, Txn, txn};
+use harbor_sim::{Setup, Story, Ticket, Txn, ms, txn};
 use std::time::Duration;
 
 /// From all 24 nodes, so that none sees a storm of its own. Each body declares nothing.
@@ -67,4 +69,87 @@ fn members_that_pause_in_extended_turns_freeze_nobody() {
     paused.iter().for_each(|&node| story.resume(node));
     lost_runs(&mut story, tickets);
     story.expect("berth", 481);
+}
+
+/// Three sites, with two cells of four in each.
+fn port() -> Setup {
+    Setup { thorough: false, ..Setup::new(24).spread(3, 2) }.with(|settings| settings.cell_size = Some(4))
+}
+
+/// Bodies from all nodes in turn, each beside a declared writer of the berth. Returns how many lost a run.
+fn beside_writers(story: &mut Story, body: impl Fn(usize) -> Txn) -> usize {
+    let (nodes, mut tickets) = (story.nodes(), Vec::new());
+    for n in 0..96 {
+        tickets.push(story.submit(nodes[n * 5 % 24], body(n)));
+        story.submit(nodes[n * 7 % 24], txn().add("berth", 1));
+        story.run_for(ms(5));
+    }
+    lost_runs(story, tickets).into_iter().filter(|&lost| lost > 0).count()
+}
+
+fn walk(n: usize, steps: usize) -> Txn {
+    (0..steps).fold(txn().discover().add("berth", 1), |body, step| body.add(&format!("link {n}.{step}"), 1))
+}
+
+#[test]
+fn a_turn_that_only_reads_is_not_extended() {
+    let mut story = Story::with(port());
+    let look = |n| txn().discover().read("berth").read(&format!("crane {n}")).read(&ship(n));
+    assert!(beside_writers(&mut story, look) > 48);
+    assert_eq!(story.reached(Rare::TurnExtended), 0);
+}
+
+#[test]
+fn a_long_walk_teaches_its_whole_cell() {
+    let mut story = Story::with(port());
+    assert!(beside_writers(&mut story, |n| walk(n, 6)) > 48);
+    let extended = story.reached(Rare::TurnExtended);
+    assert!((1..=24).contains(&extended), "6 hubs of 24 members extended turns {extended} times");
+}
+
+#[test]
+fn no_turn_is_extended_in_an_older_format() {
+    for format in [Format::SHORT_CHECKPOINTS, Format::NEWEST] {
+        let mut story = Story::with(port().with(|settings| settings.newest_format = format));
+        beside_writers(&mut story, |n| walk(n, 2));
+        assert_eq!(story.reached(Rare::TurnExtended) > 0, format >= Format::FIXES);
+    }
+}
+
+/// The body is handed the berth by a turn whose record never reaches the hub. That turn is dropped before the extension
+/// is asked for, while it is on its way, or after it has joined. Another writer queues behind it at the crane.
+#[test]
+fn an_extended_turn_falls_with_the_one_that_fed_it() {
+    let mut extended_and_fell = 0;
+    for moment in 0..30 {
+        let mut story = Story::with(cast::port());
+        let (hub, [feeder, walker, other]) = cast::cell(&story, 1);
+        story.commit(hub, txn().add("berth", 0).add("twin", 0));
+        let walk = story.submit(walker, txn().add("berth", 1).discover().add("twin", 1).add("crane", 1));
+        story.run_for(Duration::from_micros(50));
+        story.submit(other, txn().read("berth").work(ms(3)));
+        story.run_for(Duration::from_micros(50));
+        let feed = story.submit(feeder, txn().add("berth", 10));
+        story.run_for(ms(1));
+        story.hold(feeder, hub, Lane::Data);
+        let last = story.submit(other, txn().add("berth", 100));
+        story.run_for(ms(2));
+        let mut lift = None;
+        for step in 0..=moment {
+            lift = lift.or((step == 4).then(|| story.submit(other, txn().add("crane", 10))));
+            story.run_for(Duration::from_micros(400));
+        }
+        let was_extended = story.reached(Rare::TurnExtended) > 0;
+        story.break_link(feeder, hub, Lane::Data);
+        story.heal();
+        let mut seen = [walk, feed, last].map(|ticket| story.expect_commit(ticket).body.saw("berth"));
+        seen.sort();
+        assert!(seen[0] == 0 && [1, 10, 100].contains(&seen[1]), "they saw {seen:?} at {moment}");
+        lift.inspect(|&lift| _ = story.expect_commit(lift));
+        assert_eq!(story.read_on(hub, "berth"), 111);
+        assert_eq!(story.read_on(hub, "crane"), if lift.is_some() { 11 } else { 1 });
+        extended_and_fell +=
+            u32::from(was_extended && story.reached(Rare::HandedOffTurnFallsWithOneBefore) > 0);
+    }
+    assert!(extended_and_fell > 0);
 }

@@ -8,6 +8,7 @@
 //! | [`budget`] | member | bytes written and not yet durable |
 //! | [`kept`] | member | bytes that runs have read, and keep between turns |
 //! | [`queue`] | hub | requests under way, and their objects |
+//! | [`credit`] | both | extensions of turns, where many are in vain |
 //!
 //! What waits for room does so in a [`deadline_queue`]. At member and hub alike, [`shares`] keeps one object from
 //! taking all the room. Work is *let in* here; to *admit* is the directory's word, for giving it a place in the order.
@@ -20,6 +21,7 @@
 
 mod asking;
 mod budget;
+mod credit;
 mod deadline_queue;
 mod kept;
 mod member_queues;
@@ -29,6 +31,7 @@ mod shares;
 
 pub(crate) use asking::Asking;
 pub(crate) use budget::{Budget, BudgetVerdict};
+pub(crate) use credit::{Credit, MOST_EXTENSIONS};
 pub(crate) use deadline_queue::TimeBounds;
 pub(crate) use kept::KeptValues;
 pub(crate) use places::{Place, Places};

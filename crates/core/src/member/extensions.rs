@@ -7,45 +7,36 @@
 
 use super::LocalMember;
 use super::txn::{Hold, Txn, tidy};
+use crate::admission::{Credit, MOST_EXTENSIONS};
 use crate::context::Context;
+use crate::quota::Width;
 use crate::types::Format;
 use crate::types::client::{Mode, TxnId, Want, Wants};
 use crate::types::messages::{GrantId, ToHub};
 use crate::types::view::View;
 
-/// For one run. Those who wait for a turn hold their other objects meanwhile. Those who wait for a reservation hold
-/// nothing, which suits a longer walk.
-const MOST_EXTENSIONS: u8 = 2;
-/// Each extension earns one credit, and pays this if it is withdrawn.
-const PENALTY: i8 = 3;
-const MOST_CREDIT: i8 = 16;
-const MOST_DEBT: i8 = 2;
-/// In debt, a member lets only one run in so many ask.
-const TRIAL: u8 = 32;
-
 #[derive(Default)]
 pub(super) struct Extensions {
     is_in_format: bool,
-    credit: i8,
-    passed_up: u8,
+    /// Each extension earns, and pays more if it is withdrawn.
+    credit: Credit,
 }
 
 impl Extensions {
     pub fn new(view: &View) -> Extensions {
-        Extensions { is_in_format: view.format >= Format::FIXES, credit: MOST_CREDIT, passed_up: 0 }
+        Extensions { is_in_format: view.format >= Format::FIXES, credit: Credit::FULL }
     }
 
     /// Whether a run that has had so many may ask for another.
     fn may_ask(&mut self, had: u8) -> bool {
         if had == MOST_EXTENSIONS {
-            self.credit = -MOST_DEBT;
+            self.credit.forfeit();
             return false;
         }
-        if had == 0 {
-            self.passed_up = if self.credit < 0 { (self.passed_up + 1) % TRIAL } else { 0 };
+        let may = self.is_in_format && (had > 0 || self.credit.allows_one());
+        if may {
+            self.credit.earn();
         }
-        let may = self.is_in_format && (had > 0 || self.passed_up == 0);
-        self.credit = MOST_CREDIT.min(self.credit + i8::from(may));
         may
     }
 }
@@ -54,7 +45,7 @@ impl LocalMember {
     /// Returns false if it must give its turn back. Otherwise it waits for the new objects as it would for handoffs.
     pub(super) fn extend_turn(&mut self, cx: &mut Context, id: TxnId) -> bool {
         let txn = self.txns.get_mut(&id).expect("a transaction that strays is open");
-        let Some((grant, wants)) = txn.extension() else { return false };
+        let Some((grant, wants)) = txn.extension(cx) else { return false };
         let run = txn.run.as_mut().expect("it has stepped");
         run.extensions = run.extensions.filter(|&had| self.extensions.may_ask(had)).map(|had| had + 1);
         if run.extensions.is_none() {
@@ -68,7 +59,7 @@ impl LocalMember {
 
     /// It gives its turn back after all.
     pub(super) fn extension_withdrawn(&mut self, cx: &mut Context, id: TxnId) {
-        self.extensions.credit = (self.extensions.credit - PENALTY).max(-MOST_DEBT);
+        self.extensions.credit.pay();
         self.let_go(cx, id);
         let txn = self.txn(id);
         txn.run.iter_mut().for_each(|run| run.extensions = None);
@@ -82,7 +73,7 @@ impl LocalMember {
 
 impl Txn {
     /// The turn to extend, and by what, if that could save its run.
-    fn extension(&self) -> Option<(GrantId, Wants)> {
+    fn extension(&self, cx: &Context) -> Option<(GrantId, Wants)> {
         let (Hold::Turn(turn), Some(run)) = (&self.hold, &self.run) else { return None };
         let is_at_risk = turn.hot && self.contention.conflicts() == 1 && !self.uses_token;
         // Readers with reservations go side by side anyway, and an extended turn would keep its writers waiting in line.
@@ -94,6 +85,7 @@ impl Txn {
         let wants = tidy(run.needed.iter().copied().filter(|&want| !self.has(want)).collect());
         // A reader that has come to write would wait for its own turn.
         let is_new = |want: &Want| !self.has(Want { mode: Mode::Read, ..*want });
-        wants.iter().all(is_new).then_some((turn.id, wants))
+        let is_narrow = Width::of(cx, self.wants.len() + wants.len()) == Width::Narrow;
+        (is_narrow && wants.iter().all(is_new)).then_some((turn.id, wants))
     }
 }

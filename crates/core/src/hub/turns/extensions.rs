@@ -1,11 +1,12 @@
 //! The turns' side of an [extension](crate::hub::extensions): a turn that is never granted, but joins another.
 
-use super::{TurnStage, Turns};
+use super::{Turn, TurnStage, Turns};
+use crate::admission::MOST_EXTENSIONS;
 use crate::context::Context;
 use crate::hub::object_table::ObjectTable;
 use crate::hub::sessions::SessionTable;
 use crate::quota::Width;
-use crate::types::messages::{GrantId, ToMember};
+use crate::types::messages::{GrantId, ToMember, TurnRequest};
 use crate::types::settings::Timing;
 use crate::types::{MemberIndex, Rare, Time};
 use std::time::Duration;
@@ -16,11 +17,29 @@ fn patience(timing: &Timing) -> Duration {
 }
 
 impl Turns {
-    /// Whether that grant stands, and may wait for `more` objects.
-    pub fn may_extend(&self, cx: &Context, grant: GrantId, member_index: MemberIndex, more: usize) -> bool {
-        self.granted(grant, member_index).is_some_and(|turn| {
-            Width::of(cx, turn.request.wants.len() + more) == Width::Narrow && turn.slowness().is_zero()
-        })
+    /// Whether that grant stands, and may wait for `more` objects. In debt, a hub lets few turns begin to.
+    pub fn may_extend(
+        &mut self,
+        cx: &Context,
+        grant: GrantId,
+        member_index: MemberIndex,
+        more: usize,
+    ) -> bool {
+        let Some(turn) = self.granted(grant, member_index) else { return false };
+        Width::of(cx, turn.request.wants.len() + more) == Width::Narrow
+            && turn.slowness().is_zero()
+            && (turn.extensions > 0 || self.credit.allows_one())
+    }
+
+    /// A walk that outruns its extensions has held others up in vain. One such teaches the whole cell, whose members
+    /// would otherwise each have to find out.
+    pub fn judge_extensions(&mut self, turn: &Turn, committed: bool) {
+        match turn.extensions {
+            0 => {}
+            _ if committed => self.credit.earn(),
+            MOST_EXTENSIONS => self.credit.pay(),
+            _ => {}
+        }
     }
 
     /// Makes the turn `number` an extension of `grant`, whose deadline moves by as long as that may take.
@@ -63,7 +82,8 @@ impl Turns {
             let followers = &mut self.get(grant.turn).followers;
             followers.extend((!followers.contains(&follower)).then_some(follower));
         }
-        let wants = &mut self.get(grant.turn).request.wants;
+        let Turn { request: TurnRequest { wants, .. }, extensions, .. } = self.get(grant.turn);
+        *extensions = extensions.saturating_add(1);
         wants.extend(&extension.request.wants);
         wants.sort_unstable_by_key(|want| want.object);
         for want in &extension.request.wants {
