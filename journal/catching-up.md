@@ -27,15 +27,19 @@ To a cold start it shows the vacant voter id. So if every member runs and too fe
 A node that lacks an epoch catches up when a checkpoint has made that epoch needless. That takes a live view, and a view takes a leader. So three things cannot wait.
 
 - **The first election of a cold start.** Nobody has caught up, since nobody can tell a sound disk from an old one before a recovery. If none voted, a power cut would be for ever.
-  By then each has been given the most advanced Raft log of [all members](cold-start.md). An empty disk *can* be told, and abstains, unless an even cluster starts without one member and needs it.
+  By then each has been given the most advanced Raft log of [all members](cold-start.md). An empty disk *can* be told, and abstains, unless an even cluster starts without one member.
   The leave ends when the view is live. A forced start has it too.
 - **A leader that has been removed** hands over to a member that stays, and no view opens until it has. If all of those are behind, one of them stands. The others still abstain.
 - **What it stores counts,** both Raft's entries and new fragments. It does hold them, and storing a checkpoint is how it catches up. If they did not count, nobody could catch up after a cold start, or beside a bare majority.
 
-The first process under a node's id has forgotten nothing, and votes from its admission on.
+The first two are wider than they must be, so [bug 90](bugs/90-emptied-node-votes-early.md) is open.
+
+The first process under a node's id has forgotten nothing, and votes from its admission on. So does one that was let in as a joiner.
 
 ## What it costs
 - After a start, a node's clients wait until it has read its log back. If it lacks an epoch that it may have acknowledged, as it often does after a crash under load, they wait for a checkpoint of all the data too. `/ready` always did.
+  We timed a killed node's first answer, on three local nodes with 200 MB, twice in each case. It had taken 0.03 to 0.06 s. It now takes 0.5 to 1.3 s if the cluster was idle, 2.0 to 2.3 s under writes, and 1.7 to 2.4 s on an empty disk.
+  The node is `up` no later than it was. The machine was busy, and the new build was not a release build.
 - A node of a cluster of one waits for that reading as well, so `Harbor::open` takes longer with a long log.
 - If more than f members are down or behind, no leader is elected until enough have caught up. In an odd cluster no recovery could have ended then anyway.
   In an even one of six or more it could, if they were exactly half, and two or more were down. That cluster now waits for them, or for a write-off.

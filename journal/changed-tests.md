@@ -168,6 +168,16 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `scripts_that_wait_for_their_ration_keep_no_hot_object_from_others` | Unchanged, but it counts revocations, and after bug 72 its scripts could have none | **Had become empty:** it passed with the rule of bug 41 switched off. Its scripts are `revocable()` now, and it fails again without that rule |
 | `a_body_past_the_time_limit_fails_and_changes_nothing`, `a_body_that_confirms_for_ever_meets_the_time_limit`, and the storms of `cancelled_handoffs.rs` | Unchanged, but after bug 72 their slow bodies were never revoked | **Had become weaker.** All now try both kinds of body, and the storms' planted bug is sought among `revocable()` ones, as all were before. No draw or assertion changed. A dozen other stories have lost revocations too, but are not about those. Two of them, of bugs 58 and 61, still fail with those fixes out |
 | Random runs with `--arrivals` | The last 100 seeds of each 500 are storms, and CI runs 500 (bug 119) | Stricter. The seeds 0 to 399 draw what they did |
+| `a_token_keeps_the_largest_reply` | It wanted a reply just short of 1 MiB refused, which was bug 97. It now wants a whole MiB kept, and 2 MiB refused | Not yet checked |
+| `a_full_cluster_runs_every_script_and_keeps_only_so_many` | The 42nd script must now run, and not get `-OOM` (bug 93). As before, exactly 41 are kept | Not yet checked |
+| Random runs: `table_bytes` (bug 49) | Two seeds in 17 have next to no room for values at their hubs, and every run weighs its nodes | Not yet checked. No check was taken out |
+| The harness of `views/tests` | It has no log, so it calls a node caught up once that is in a live view (bug 90). No step or assertion changed | As strict, by reading. Its nodes now abstain until a view is live, which is harder on the cluster than voting at once. `catching_up.rs` has those that stay behind |
+| `a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_last_sign`, and `a_late_word_from_the_leader_neither_shortens_a_lease_nor_renews_it` | They wanted a refusal from a node that had lost only the leader, which is bug 125. Those cases now run in format 27, with the same steps and limits. The second also runs in the newest, where nobody hears the node. `time_in_which_a_node_commits_without_a_leader_does_not_count`, a test of the random runs' judge, is in format 27 too | **The first was weaker:** no node lost only the leader in the newest format. That case is back, with a node that nobody hears. The second is as strict. So is the third, whose judge knows no formats |
+| Random runs: a node that is cut off gives up in time | The time begins again when that node commits, as the promise says. In seed 117 of `--long-partitions`, a link came back within the minority, with acknowledgements from before the cut | The old check was wrong: at 86b2857 too, a commit renewed the lease. The new one allows that and nothing else, with the same limit |
+| Random runs with `--hung-disks` | One more kind of fault, a load that outlasts the lease. So each seed is another run | **Was weaker:** the old seeds lost their draws, and a fifth of their faults. Seeds 0 to 199 draw what they did again. The new fault has seeds of its own, from 200, and as many |
+| The allowances of `wear`, which is new | Its author widened them for a slow disk and for power cuts | Both are plateaus, as runs of 640 commits show, and no document promises less. But it allows 12 times the data and more, where trimming aims at 3. So it catches growth without bound, and not a log that is merely large |
+| `one_node_that_cannot_hear_the_leader_does_not_depose_it` | It had failed since the fix of bug 125, by which the leader hands over. Its assertions are unchanged in format 27. In the newest it wants one handover, to another node, and no other election | Awaits a second reader |
+| Nine stories of revoked turns, and the random runs' tardy bodies (bug 72) | A slow declared body now keeps its turn, so theirs are `revocable()`, as a `WATCH` turn is. [The bug's file](bugs/72-declared-body-runs-again.md) lists them | Not yet checked. No step or assertion changed |
 | `a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token` | Its rival for the GIL waits until the body has had it, or a busy machine could starve the body (bug 28) | Awaits a second reader. No assertion changed, and it still fails if the token's holder pays by the wall clock |
 
 | Test | What changed, and why | Verdict |

@@ -67,6 +67,6 @@ that had paused twice, the one pause of two halves took up to 7.5 s in the simul
 - **The one pause is 3.3 s,** of which 2.8 go to noticing, unless reroutes carry the link until TCP breaks it. A probe at the first doubt could save about a second,
   but would open thousands of connections whenever data queues. Not built.
 - If only the leader reaches everybody, it holds every role and all the data. That serves, but at one hub's speed, and a large cluster's data may not fit.
-- A member that has lost only the leader [gets another](bugs/125-member-cut-from-the-leader.md) if some node reaches more than that leader does. If none does, it stays without.
+- A member that has lost only the leader [gets another](bugs/125-member-cut-from-the-leader.md) if some node reaches more than that leader does. If none does, it [stays without](bugs/135-no-leader-reaches-everybody.md).
 - A plain member that cannot reach its hub asks for a probe only once a transaction of its own waits.
 - If the only node between two halves restarts, there is no majority until a cold start, and that needs [the coordinator to reach everybody](views.md#limits).

@@ -51,7 +51,7 @@ at once, nodes would be down too often for a broken link to matter. Two strikes 
 that waits until some process enters a view or takes a rare path for the first time, and often hits that very
 process. We did not measure either against its alternative.
 
-**Health and space are checked too.** `--hung-disks` draws disks that hang, and logs that take up to three leases to load. Each check below is made in every run, and a planted bug takes the fix out.
+**Health and space are checked too.** `--hung-disks` draws disks that hang, and logs that take long to load: up to three leases, in seeds 200 to 499 of each 500. Each check below is made in every run, and a planted bug takes the fix out.
 
 | Check | Judged by | Catches |
 |---|---|---|
@@ -64,7 +64,8 @@ process. We did not measure either against its alternative.
 | The log is within its budget, once the cluster has settled | The files' sizes | |
 
 Ordinary runs write too little to strain that budget. So `wear` draws runs of one hot value, a slow home and many power cuts, and checks it at each commit. Those catch bugs 81, 94 and 95.
-They also showed that a slow disk holds what comes during a few of its writes: with values of 300 kB, and 80 ms for each write, up to 17 MB. It grows no further.
+They also showed that a slow disk holds what comes during a few of its writes: with values of 300 kB, and 80 ms for each write, 17 MB in those runs, and 38 MB in a longer one. It grows no further.
+Power cuts every few milliseconds keep spare segments from being removed, and the log then stays at 13 segments. Neither level rose in the second half of 640 commits.
 
 **One thread for each world.** A parallel simulation, with sites in step at their 2 ms distance, would
 shorten a full-size run, but a campaign gains nothing from it: seeds are parallel already.

@@ -2,6 +2,7 @@
 
 use harbor_core::client::Failure;
 use harbor_core::scan::Scan;
+use harbor_core::views::Command;
 use harbor_core::{Format, MessageKind, NodeId};
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, reader, txn};
 use std::time::Duration;
@@ -9,8 +10,19 @@ use std::time::Duration;
 /// A node with no role is back, and lacks a write. Its hub's fragments are held, so it cannot catch up.
 fn with_one_behind(setup: Setup, is_empty: bool) -> (Story, NodeId) {
     let mut story = Story::with(setup);
-    let (hub, leader) = (story.view().root, story.leader().unwrap());
-    let node = story.nodes().into_iter().rfind(|node| ![hub, leader].contains(node)).unwrap();
+    let node = *idlers(&story).last().unwrap();
+    put_behind(&mut story, node, is_empty);
+    (story, node)
+}
+
+/// The nodes that are neither the hub nor the leader.
+fn idlers(story: &Story) -> Vec<NodeId> {
+    let busy = [story.view().root, story.leader().unwrap()];
+    story.nodes().into_iter().filter(|node| !busy.contains(node)).collect()
+}
+
+fn put_behind(story: &mut Story, node: NodeId, is_empty: bool) {
+    let hub = story.view().root;
     let disk = if is_empty { Default::default() } else { story.save_disk(node) };
     story.commit(hub, txn().set("berth", 7));
     story.rewind(node, disk);
@@ -21,7 +33,6 @@ fn with_one_behind(setup: Setup, is_empty: bool) -> (Story, NodeId) {
     story.set_disk_trouble(node, None);
     story.run_for(ms(500));
     assert!(!story.is_caught_up(node));
-    (story, node)
 }
 
 fn in_each_case(nodes: usize, test: impl Fn(Story, NodeId)) {
@@ -102,9 +113,62 @@ fn a_sound_majority_elects_a_leader_without_it() {
 fn a_leader_that_stops_hands_over_to_a_node_that_may_stand() {
     let (mut story, node) = with_one_behind(Setup::new(3), true);
     let leader = story.leader();
-    story.command(leader.unwrap(), harbor_core::views::Command::StepDown);
+    story.command(leader.unwrap(), Command::StepDown);
     story.run_until("another leads", |story| story.leader().is_some() && story.leader() != leader);
     assert!(story.leader() != Some(node) && !story.is_caught_up(node));
+}
+
+/// In format 27 the leader cannot tell who is behind. Whoever that is, it may be the first in line.
+#[test]
+fn a_leader_that_is_ignored_hands_over_to_another() {
+    for nodes in [3, 5] {
+        let start = || Story::with(Setup::new(nodes).with(|s| s.newest_format = Format::SHORT_CHECKPOINTS));
+        for node in idlers(&start()) {
+            let mut story = start();
+            put_behind(&mut story, node, true);
+            let leader = story.leader();
+            story.command(leader.unwrap(), Command::StepDown);
+            let moved = story.happens_within(ms(3000), |story| story.leader().is_some() && story.leader() != leader);
+            assert!(moved, "the leader waits for node {node} of {nodes}");
+            assert!(story.leader() != Some(node));
+        }
+    }
+}
+
+/// It has never been a member, so it has forgotten nothing. And it could not catch up before the change has ended.
+#[test]
+fn a_newcomer_that_has_restarted_votes_if_the_leader_dies_while_it_joins() {
+    for delay in (0..16_000).step_by(500) {
+        let mut story = Story::new(3);
+        let leader = story.leader().unwrap();
+        story.commit(leader, txn().set("berth", 7));
+        let newcomer = story.start_newcomer(0, 0);
+        let id = newcomer.id;
+        story.command(leader, Command::Add(vec![newcomer]));
+        story.run_until("it hears the leader", |story| story.node(id).unwrap().status().views.leader.is_some());
+        story.run_for(ms(4));
+        story.restart(id);
+        story.run_until("the change begins", |story| story.view().members.len() == 4);
+        story.run_for(Duration::from_micros(delay));
+        story.kill(leader);
+        assert!(story.happens_within(ms(3000), |story| story.leader().is_some()), "nobody leads ({delay} µs)");
+        let node = story.nodes().into_iter().find(|&node| node != leader).unwrap();
+        assert_eq!(story.read_on(node, "berth"), 7);
+    }
+}
+
+/// Of six, four sound members are a majority without it.
+#[test]
+fn an_empty_disk_has_no_vote_in_a_cold_start_that_can_do_without_it() {
+    harbor_known_bugs::expect_failure(90, "the empty disk leads", || {
+        let mut story = Story::new(6);
+        story.commit(NodeId(0), txn().set("berth", 7));
+        story.nodes().into_iter().for_each(|node| story.cut_power(node));
+        story.wipe(NodeId(0));
+        (0..5).for_each(|node| story.start(NodeId(node)));
+        story.run_until("there is a leader", |story| story.leader().is_some());
+        assert!(story.leader() != Some(NodeId(0)), "the empty disk leads");
+    });
 }
 
 /// Node 0 coordinates, and would be the first to stand.

@@ -37,6 +37,11 @@ fn the_majority_serves_while_disks_hang_and_logs_load() {
 }
 
 #[test]
+fn the_majority_serves_while_a_load_outlasts_the_lease() {
+    all_pass_from(200, 200, Skew::Disks);
+}
+
+#[test]
 fn the_log_stays_within_its_budget_under_wear() {
     (0..150).into_par_iter().for_each(|seed| random::wear(seed, |_| {}));
 }

@@ -108,8 +108,13 @@ impl Kind {
     }
 }
 
+/// The other seeds draw what they did before there was such a fault.
+fn has_endless_loads(seed: u64) -> bool {
+    seed % 500 >= 200
+}
+
 impl Chaos {
-    pub fn new(setup: &Setup, severity: Severity, skew: Skew, mut rng: Rng) -> Chaos {
+    pub fn new(setup: &Setup, severity: Severity, skew: Skew, seed: u64, mut rng: Rng) -> Chaos {
         let evicts = setup.settings.evict_after.is_some();
         let allowed: Vec<_> = match severity {
             // An eviction that nobody asked for could shrink the budget under faults that it allowed.
@@ -134,7 +139,9 @@ impl Chaos {
         }
         if skew == Skew::Disks {
             kinds.truncate(1);
-            kinds.extend([Kind::HungDisk, Kind::HungDisk, Kind::LongLoad, Kind::EndlessLoad, Kind::Kill]);
+            kinds.extend([Kind::HungDisk, Kind::HungDisk, Kind::LongLoad]);
+            kinds.extend(has_endless_loads(seed).then_some(Kind::EndlessLoad));
+            kinds.push(Kind::Kill);
         }
         Chaos {
             kinds,

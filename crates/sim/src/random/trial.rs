@@ -75,7 +75,7 @@ impl Trial {
             *window = (*window).max(16 * LARGEST_PART);
         }
         plan::draw_machines(&traffic, &mut setup);
-        let chaos = Chaos::new(&setup, severity, skew, rng.fork());
+        let chaos = Chaos::new(&setup, severity, skew, seed, rng.fork());
         if setup.trace {
             eprintln!("{severity:?} {:?}\n{setup:?}\n{:?}", chaos.kinds, traffic.workload);
         }

@@ -20,7 +20,7 @@ use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
 use detector::{FailureDetector, Peer, Standing};
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use view_changer::ViewChanger;
@@ -37,6 +37,8 @@ pub(super) struct Leader {
     news: bool,
     next_decision: Time,
     next_handover: Time,
+    /// How often each node has been asked to take over.
+    handovers: BTreeMap<NodeId, u32>,
     /// Until then it leads even if it lags.
     stays_until: Time,
 }
@@ -277,13 +279,16 @@ impl Leader {
             let caught_up =
                 peer.identity.is_some_and(|(_, s)| state.voter_config.votes(s) && group.has_caught_up(s));
             let stays = state.is_member(node) && !state.leaving.contains(&node);
-            node != cx.node.me && peer.is_up() && caught_up && stays
+            let is_better = gives_way || connectivity.placing(node) > connectivity.placing(cx.node.me);
+            node != cx.node.me && peer.is_up() && caught_up && stays && is_better
         };
         let (&successor, _) = self.detector.peers.iter().filter(fit).max_by_key(|&(&node, peer)| {
             let is_quick = self.detector.is_among_most(peer, cx.timeouts);
             (
                 // Such a node most likely abstains.
                 peer.condition != Some(Condition::CatchingUp),
+                // In format 27 it does not say so, and shows it only by ignoring a handover.
+                Reverse(self.handovers.get(&node).filter(|_| peer.condition.is_none())),
                 connectivity.placing(node),
                 connectivity.allows(node),
                 is_quick,
@@ -291,13 +296,14 @@ impl Leader {
                 Reverse(peer.rank.number),
             )
         })?;
-        (gives_way || connectivity.placing(successor) > connectivity.placing(cx.node.me)).then_some(successor)
+        Some(successor)
     }
 
     fn hand_over(&mut self, cx: &mut ControlContext, group: &Group, successor: NodeId) {
         if cx.now >= self.next_handover && group.is_idle() {
             cx.node.reached(Rare::HandedOverLeadership);
             self.next_handover = cx.now + cx.timeouts.timeout;
+            *self.handovers.entry(successor).or_default() += 1;
             cx.send(successor, ControlMessage::TakeOver { absentees_in: self.view_changer.absentees_in() });
         }
     }

@@ -1,8 +1,7 @@
 //! Role holders and leaders that crash, pause or are cut off, and what each costs in views.
 
 use super::harness::{Cluster, Disk, members, ms};
-use crate::types::NodeId;
-use crate::types::Rare;
+use crate::types::{Format, NodeId, Rare};
 use crate::types::membership::Command;
 use crate::types::messages::ControlMessage;
 use std::time::Duration;
@@ -111,11 +110,18 @@ fn stalls_of_the_scheduler_end_no_view() {
 
 #[test]
 fn one_node_that_cannot_hear_the_leader_does_not_depose_it() {
-    let mut cluster = Cluster::serving(9, 1, 1);
-    cluster.cut_links.insert((0, 3));
-    cluster.run(ms(20_000));
-    assert!(cluster.reached(Rare::Campaign) > 2);
-    assert_eq!(cluster.reached(Rare::Elected), 1);
+    // In a newer format the leader hands over, once, to a node that reaches it.
+    for (format, handovers) in [(Format::SHORT_CHECKPOINTS, 0), (Format::NEWEST, 1)] {
+        let mut cluster = Cluster::new(1, &members(9, 1, 1), 9, |settings| settings.newest_format = format);
+        cluster.settle(ms(1000));
+        cluster.run(ms(1000));
+        cluster.cut_links.insert((0, 3));
+        cluster.run(ms(20_000));
+        assert!(cluster.reached(Rare::Campaign) > if handovers == 0 { 2 } else { 1 });
+        assert_eq!(cluster.reached(Rare::HandedOverLeadership), handovers);
+        assert_eq!(cluster.reached(Rare::Elected), 1 + handovers);
+        assert!(cluster.leader() != 3);
+    }
 }
 
 #[test]
