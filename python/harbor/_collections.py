@@ -117,6 +117,8 @@ class Map(_Collection, Generic[K, T]):
     def get(self, tx: Tx, key: K, default: U, *, for_update: bool = False) -> T | U: ...
     def get(self, tx: Tx, key: K, default: Any = None, *, for_update: bool = False) -> Any:
         """`for_update` saves a trip if the body will go on to write the entry."""
+        # That gain was not measured for maps. It is off because readers of one entry would then
+        # queue. See journal/discovery.md, "Reading and then writing".
         found = self._ask(tx, "get_for_update" if for_update else "get", self._keys.encode(key))
         return self._values.decode(found[0]) if found else default
 

@@ -25,6 +25,9 @@ pub struct WorkloadFlags {
     #[arg(long, value_name = "SECONDS", requires = "file")]
     warmup: Option<f64>,
     /// Every stream that declares its objects calls a procedure, which Harbor may run on another node
+    // Simulated on uneven machines, it took the p99 of `shift-peak` from 882-1,162 ms to 290-539; on quiet ones it
+    // gained nothing. It is off so that a workload runs as its file says. Turn it on to see whether hot objects would
+    // gain. See journal/procedures.md.
     #[arg(long, requires = "file")]
     procedures: bool,
 }
@@ -42,6 +45,8 @@ pub struct SettingFlags {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub max_k: Option<u16>,
     /// The nodes that should hold the roles, such as hub and root, while they are up
+    // For unequal machines. `NodeConfig::prefer_roles` has the gain, and why it is off; so has
+    // journal/preferred-nodes.md.
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     pub prefer_roles: Vec<u16>,
     /// Members never hand an object straight to each other

@@ -35,9 +35,12 @@ pub struct NodeArgs {
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "config")]
     metrics: Option<String>,
     /// Give this node roles before those that do not say so, as `prefer_roles` in the cluster file does
+    // For the larger of unequal machines. `NodeConfig::prefer_roles` has the gain, and why it is off; so has
+    // journal/preferred-nodes.md.
     #[arg(long, requires = "config")]
     prefer_roles: bool,
     /// Listen beyond loopback even without TLS and passwords
+    // Only for a trusted network. `Config::insecure` has the gain, and why it is off; so has journal/tls.md.
     #[arg(long)]
     insecure: bool,
     /// Logs go to stderr: as text on a terminal, and otherwise as one JSON object a line

@@ -6,7 +6,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 /// Runs a test that asserts what is promised. While `bug` is open, it panics with `symptom` in its message.
 ///
 /// Any other panic is a real failure. A pass is only reported, since a bug may hide by chance.
-/// With `HARBOR_NO_EXCUSES=1` the test fails like any other. Whoever fixes the bug removes this call.
+/// Whoever fixes the bug removes this call.
+///
+/// With `HARBOR_NO_EXCUSES=1` the test fails like any other. That gains only a sight of the failure, so set it while
+/// you work on the bug. It is off so that CI passes. See `journal/bugs/README.md`.
 pub fn expect_failure(bug: u32, symptom: &str, test: impl FnOnce()) {
     if std::env::var_os("HARBOR_NO_EXCUSES").is_some() {
         return test();

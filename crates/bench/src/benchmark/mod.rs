@@ -57,6 +57,8 @@ pub struct BenchArgs {
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
     /// Mutual TLS between the nodes
+    // It gains nothing on a trusted network, and is off because it costs a fifth more processor time. Turn it on to
+    // measure a cluster as it would be deployed. See journal/tls.md.
     #[arg(long)]
     tls: bool,
     #[command(flatten)]

@@ -27,6 +27,8 @@ pub struct RestoreArgs {
     #[arg(long)]
     check: bool,
     /// Write over whatever the cluster holds. Keys that are not in the backup stay
+    // It spares emptying the cluster first; no gain was measured. It is off because it destroys newer values, and
+    // leaves a mix of two states. Give it to put the saved keys back among others. See journal/backups.md.
     #[arg(long, conflicts_with = "check")]
     overwrite: bool,
     /// Give up an unfinished restore, and let clients in to whatever it has written so far

@@ -55,6 +55,8 @@ enum Action {
         #[command(flatten)]
         dir: Dir,
         /// Without this, the command only says what it would risk
+        // It gains a cluster that serves again, which is nothing to measure. It is off because acknowledged writes may
+        // go. Give it only when the missing disks are gone for good. See journal/recovery.md.
         #[arg(long)]
         accept_data_loss: bool,
     },

@@ -17,7 +17,8 @@ pub struct Settings {
     pub joiners: Vec<Member>,
     /// Whether it was asked to found a cluster, and has not yet done so. Otherwise an empty disk is a lost one.
     pub founder: bool,
-    /// Whether this node should be given roles before those that do not say so.
+    /// Whether this node should be given roles before those that do not say so. Off by default: the cluster
+    /// file's `prefer_roles` says why, and `journal/preferred-nodes.md`.
     pub prefers_roles: bool,
     /// [`Format::NEWEST`], except in a test that plays another build.
     pub newest_format: Format,
@@ -37,9 +38,10 @@ pub struct Settings {
     /// Whether the directory reserves objects for a body that keeps losing. Without that, it has only the priority
     /// token.
     pub reservations: bool,
-    /// Remove a member once it has been down this long.
+    /// Remove a member once it has been down this long. Off by default: the cluster file's `evict_after_s` says why.
     pub evict_after: Option<Duration>,
-    /// Writes that add data are refused while any home's shards hold more than this many bytes.
+    /// Writes that add data are refused while any home's shards hold more than this many bytes. Off by default:
+    /// the cluster file's `memory_limit_mb` says why.
     pub memory_limit: Option<u64>,
     /// Each node reads its whole log back once in this span, to find corruption.
     pub scrub_every: Duration,
@@ -86,7 +88,8 @@ impl Settings {
     }
 }
 
-/// Who gets each object next. All but `Ring` are rivals, kept to be measured against.
+/// Who gets each object next. All but `Ring` are rivals, kept to be measured against: the cluster
+/// file's `scheduler` says what they gain and lose, and `journal/sweep.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Scheduler {
@@ -112,7 +115,8 @@ pub struct Timing {
     /// become durable the span grows, up to the second.
     pub epoch_interval: Duration,
     pub longest_epoch_interval: Duration,
-    /// How long a busy link between role holders may be silent before its packets are rerouted.
+    /// How long a busy link between role holders may be silent before its packets are rerouted. Off on one
+    /// machine: the cluster file's `reroutes` says why.
     pub reroute_after: Option<Duration>,
     /// The longest round trip expected between two nodes.
     pub widest_rtt: Duration,

@@ -114,6 +114,9 @@ impl<'a> Transaction<'a> {
 
     /// Locks the keys of [`Transaction::reads`] even if a snapshot would do, so that nobody changes them while the body
     /// runs. That spares a second run to a body that is likely to write or confirm.
+    ///
+    /// That gain was not measured. It is off because locked reads hold writers up: simulated, the writers of
+    /// `boards.toml` had a p99 of about 51 ms beside them, and 26 beside snapshots. See `journal/snapshots.md`.
     pub fn lock_reads(self) -> Self {
         Transaction { reads: Reads::Locked, ..self }
     }

@@ -10,6 +10,10 @@ use std::time::Duration;
 #[serde(deny_unknown_fields)]
 pub struct Tuning {
     /// Who gets each object next. All but the default are there to be measured against.
+    ///
+    /// The rivals are off because they promise no bound on retries, and fall behind on hot objects: simulated,
+    /// `shift-peak` had a p99 of 1,472 ms under `fifo`, against 46 under the ring's forerunner. With no hot object
+    /// `fifo` was as quick, and spares the root its counting. Choose one only to compare. See `journal/sweep.md`.
     pub scheduler: Option<Scheduler>,
     /// Members to a hub. By default, about the square root of their number.
     pub cell_size: Option<usize>,
@@ -22,12 +26,27 @@ pub struct Tuning {
     /// Whether nodes on one machine talk over Unix sockets, which no firewall sees. They do by default.
     pub local_sockets: Option<bool>,
     /// Whether a hub flushes for those of its members that share its disk. It does on a machine with 100 nodes.
+    ///
+    /// With 600 nodes on one machine, it took p99 from 152 to 101 ms (one run each). It is off below 100 nodes because
+    /// durability then rests on how ext4 flushes, and no gain was measured there: 100 is a cautious guess. Turn it on
+    /// if fewer nodes queue for one ext4 disk, whose files nobody defragments. See `journal/shared-flushes.md`.
     pub shared_flushes: Option<bool>,
     /// Whether packets go round a link that stands still. They do by default, between machines.
+    ///
+    /// On 24 machines, that took the median p99 of three runs from 1,512 to 325 ms. It is off if all nodes share a
+    /// machine, whatever is set here, since only links between machines stand still. See `journal/stalled-links.md`.
     pub reroutes: Option<bool>,
     /// A member that has been down this long is removed. By default none ever is.
+    ///
+    /// Dead members then stop counting against the minority that may fail; no gain was measured. It is off because the
+    /// cluster shrinks unasked, and that minority with it, and an evicted node can come back only under a new id. Set
+    /// it where machines go for good and nobody removes them. See `journal/bugs/04-reused-ids.md`.
     pub evict_after_s: Option<f64>,
     /// Writes that add data are refused while any home holds more than this.
+    ///
+    /// A full cluster then refuses writes, and can still read and delete, where it would run out of memory; no gain was
+    /// measured. It is off because no one size suits all machines. Set it if the data may outgrow them. See
+    /// `journal/bugs/93-full-cluster-refuses-deletions.md`.
     pub memory_limit_mb: Option<u64>,
     /// Each node reads its whole log back once in this time, to find damage. A day by default.
     pub scrub_every_s: Option<f64>,

@@ -32,6 +32,9 @@ pub struct Setup {
     /// twice and no bound on bytes is broken. Too slow for millions of objects.
     pub thorough: bool,
     /// Prints every step to standard error. `HARBOR_TRACE=1` turns it on too.
+    ///
+    /// It shows why a seed fails, and is off because it prints so much; its cost was not measured. Turn it on for one
+    /// seed. See `journal/simulator.md`.
     pub trace: bool,
 }
 
