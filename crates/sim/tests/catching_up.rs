@@ -128,7 +128,8 @@ fn a_leader_that_is_ignored_hands_over_to_another() {
             put_behind(&mut story, node, true);
             let leader = story.leader();
             story.command(leader.unwrap(), Command::StepDown);
-            let moved = story.happens_within(ms(3000), |story| story.leader().is_some() && story.leader() != leader);
+            let moved =
+                story.happens_within(ms(3000), |story| story.leader().is_some() && story.leader() != leader);
             assert!(moved, "the leader waits for node {node} of {nodes}");
             assert!(story.leader() != Some(node));
         }
@@ -145,13 +146,18 @@ fn a_newcomer_that_has_restarted_votes_if_the_leader_dies_while_it_joins() {
         let newcomer = story.start_newcomer(0, 0);
         let id = newcomer.id;
         story.command(leader, Command::Add(vec![newcomer]));
-        story.run_until("it hears the leader", |story| story.node(id).unwrap().status().views.leader.is_some());
+        story.run_until("it hears the leader", |story| {
+            story.node(id).unwrap().status().views.leader.is_some()
+        });
         story.run_for(ms(4));
         story.restart(id);
         story.run_until("the change begins", |story| story.view().members.len() == 4);
         story.run_for(Duration::from_micros(delay));
         story.kill(leader);
-        assert!(story.happens_within(ms(3000), |story| story.leader().is_some()), "nobody leads ({delay} µs)");
+        assert!(
+            story.happens_within(ms(3000), |story| story.leader().is_some()),
+            "nobody leads ({delay} µs)"
+        );
         let node = story.nodes().into_iter().find(|&node| node != leader).unwrap();
         assert_eq!(story.read_on(node, "berth"), 7);
     }

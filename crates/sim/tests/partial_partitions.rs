@@ -150,7 +150,9 @@ fn a_view_that_never_opens_does_not_make_a_cut_off_node_hold_its_clients_longer(
 
 #[test]
 fn a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_last_sign() {
-    for (loses_leader, format) in [(true, Format::SHORT_CHECKPOINTS), (true, Format::NEWEST), (false, Format::NEWEST)] {
+    for (loses_leader, format) in
+        [(true, Format::SHORT_CHECKPOINTS), (true, Format::NEWEST), (false, Format::NEWEST)]
+    {
         let mut story = without_reroutes(format);
         let (leader, view) = (story.leader().unwrap(), story.view());
         let is_plain = |id: &&NodeId| **id != leader && !view.holders.contains_key(id);
@@ -162,7 +164,9 @@ fn a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_las
         story.partition(&[member], &lost);
         // In this format the others would find it another leader, if they heard it.
         if loses_leader && format == Format::NEWEST {
-            all_but(&story, &[leader, member]).into_iter().for_each(|other| story.hold(member, other, Lane::Control));
+            all_but(&story, &[leader, member])
+                .into_iter()
+                .for_each(|other| story.hold(member, other, Lane::Control));
         }
         expect_refusal_on_time(&mut story, ticket);
     }

@@ -1,9 +1,9 @@
 //! Role holders and leaders that crash, pause or are cut off, and what each costs in views.
 
 use super::harness::{Cluster, Disk, members, ms};
-use crate::types::{Format, NodeId, Rare};
 use crate::types::membership::Command;
 use crate::types::messages::ControlMessage;
+use crate::types::{Format, NodeId, Rare};
 use std::time::Duration;
 
 fn full_size() -> Cluster {
