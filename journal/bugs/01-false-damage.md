@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log, at 86b2857.
+
 **How it showed.** A view ended with a tail, and a spare's read of it took 100 ms. The spare reported damage, and dropped its copy. One lost disk of three then lost acknowledged writes.
 
 **Cause.** The read was made under the old view's tag. When the next view went live, the log server swapped its history. It then looked in the old pages for the new tag, and took the new copy for damaged.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** A cluster grew from one node to three. The first came back with an empty disk and its first file. It called a taken key free, and went on alone.
 
 **Cause.** A cold start took empty disks for a new cluster.

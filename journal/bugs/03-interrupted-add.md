@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** `add` was stopped after its order, so the newest file still called two members joiners. The first node lost its disk, and served alone. An old disk did the same.
 
 **Cause.** A founder was not told of its file's joiners. A cold start also ignored the joiners in its own log, and every file but the coordinator's.

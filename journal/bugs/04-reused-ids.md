@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** Three nodes shrank to one and grew to three, under the old ids. The first node's disk was put back. It served alone, with the newest file, and its log won the next cold start.
 
 **Cause.** A log ignores the nodes that it has seen off, and `add` counted on from the highest id in the file. Nothing noticed that two logs had forked.

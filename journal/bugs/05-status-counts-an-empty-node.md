@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** A member with no `metrics` address was started on an empty disk. `status` said at once that a node could be lost. One was, and the cluster never served again.
 
 **Cause.** For a node that it could not ask, `status` took "the leader hears it" for "it has caught up". The leader did not know who had.

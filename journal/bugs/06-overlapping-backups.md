@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** One backup stalled, and a second to the same file said "Saved". The first then went on, and the file was damaged.
 
 **Cause.** Both opened `FILE.partial`. The second renamed it, and the first went on writing into it. A draft that was there already also kept its mode.

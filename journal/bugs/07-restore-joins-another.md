@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** A restore was aborted, the cluster emptied, and the same file restored again. The first command joined the second restore, wrote the rest of the file, and let clients in.
 
 **Cause.** A step named only the backup. Finishing also succeeded if there was no marker at all. And the cluster was found empty before the marker was written, so two restores could both pass.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** The operator's file was from before a node was added. That node served part of the backup, and the restore overwrote a write that it had acknowledged.
 
 **Cause.** The command told the nodes of its own file to look for the marker. Nothing told the others, or those with no `metrics` address.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** Two transactions each called `fastrand::seed`, and filled a queue with 600 jobs. Both were acknowledged. The first queue then held the second's jobs.
 
 **Cause.** A large collection's id came from `Tx::random`, which drew from `fastrand`'s thread-local. The program shares that.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** A deployment moved a symlink in the data path while the node ran. The next segment was made in another directory. After a restart, 20 of 21 acknowledged writes were gone.
 
 **Cause.** The lock was held on a handle, but files were made, renamed and removed by path.

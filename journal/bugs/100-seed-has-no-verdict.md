@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, at 86b2857.
+
 **How it showed.** `harbor sim --seeds 555084059..555084060` was stopped after 20 minutes of processor time, and later after 85.
 
 **Cause.** It was slow, and not stuck. The seed draws 600 nodes and the rival scheduler `naive`, which promises no bound. We printed its open transactions as it went.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** The developer who mended bugs 2 to 4.
+
 **How it showed.** A cluster grows from one node to three. The first node's disk and its cluster file are both put back to when it was alone. It starts before it hears the others, and serves old data.
 
 **Cause.** It reads the same bytes as a one-node cluster that restarts, and that one must serve.

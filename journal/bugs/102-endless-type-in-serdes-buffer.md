@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** The developer who mended bug 53.
+
 **How it showed.** A number was read as an untagged enum that holds `struct Endless(Option<Box<Endless>>)`. The process died of SIGSEGV.
 So it did if text was read as the untagged `enum Term { Number(u32), Bracketed(Box<Term>) }`, a sibling that a real program is likelier to have.
 

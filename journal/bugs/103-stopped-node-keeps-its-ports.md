@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A test that failed once.
+
 **How it showed.** Once, on a busy machine, the test of embedded nodes found the HTTP port of a stopped node still in use.
 
 **Cause.** Inferred, and then shown by the test below. A child has copies of all its parent's descriptors from `fork` until `exec`. So a port stayed taken if another thread was just starting a program, and a node that was started again at once failed.

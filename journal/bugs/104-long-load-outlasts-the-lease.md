@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log's fixes.
+
 **How it showed.** After a power cut the nodes took 20 s to load their logs. Transactions failed with `Unavailable` after 8 s, though the faults had stopped.
 
 **Cause.** Only a hub's word renewed a member's lease, and there is no hub until enough nodes have loaded.

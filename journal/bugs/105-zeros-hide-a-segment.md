@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log's fixes.
+
 **How it showed.** The first 32 KiB of a lone node's newest segment were turned to zeros. The node served old values with no complaint, though its last records were intact.
 
 **Cause.** A start took such a segment for one that was allocated and never used, and did not read the rest.

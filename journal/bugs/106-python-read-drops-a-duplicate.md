@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the fix of bug 13.
+
 **How it showed.** `[["a", "a"], ["b"]]`, read as a tuple of a `set[str]` and a `NamedTuple` with one default, lost an `"a"` with no error. It was what was left of [13](13-python-set-changes-values.md).
 
 **Cause.** `is_coerced` compared all the numbers and lengths at one level together, since a set has no order. So one list that shrank could hide behind another that grew.

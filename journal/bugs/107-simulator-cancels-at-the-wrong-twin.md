@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A random run.
+
 **How it showed.** Seed 39 of `--stand-ins` failed as "stuck after the faults stop": a blocking pop with no timeout never ended, beside an empty list.
 
 **Cause.** The simulator's fault, and not Harbor's. The pop was cancelled while its process was frozen. The cancel went to whichever process had the node's name, and so was lost.

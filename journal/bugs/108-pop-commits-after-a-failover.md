@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer who followed up [a suspicion](../suspicions.md) of the first readers.
+
 **How it showed.** A `BLPOP` found an item on a hub that had just been cut off. Its client hung up, and the node noticed. Seconds later the cut was mended, the pop committed, and the item was lost.
 
 **Cause.** Only the body looked at the hang-up. A run that has ended is not run again if what it read still holds, so its record was simply sent anew.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer who followed up [a suspicion](../suspicions.md) of the first readers.
+
 **How it showed.** The garbage collector ran a `__del__` that read a key through its body's `tx`. While it waited for the key, another thread freed one of the objects that were being collected. The collector then looped for ever with the GIL, in 4 of 4 runs.
 
 **Cause.** The heads of the collector's lists are on the stack. A call on a `Tx` leaves the greenlet, and others use that stack meanwhile. Freeing an object wrote to a head that was not there.

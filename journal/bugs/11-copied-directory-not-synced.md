@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** Data directories were copied with `cp`, and the nodes started on the copies. After a power cut each refused its directory, since `identity.toml` was empty.
 
 **Cause.** A start synced the log and the `views` files, but not `identity.toml`, nor the directory's own entry in its parent.

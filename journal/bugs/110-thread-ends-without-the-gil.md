@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer who followed up [a suspicion](../suspicions.md) of the first readers.
+
 **How it showed.** Only with help. With a pause of 20 ms put into `Py_AddPendingCall`, and freed memory overwritten (`PYTHONMALLOC=debug`), Python 3.11 died of SIGSEGV. With either alone it lived.
 
 **Cause.** greenlet makes that call as a thread ends, without the GIL. Before 3.12 it reads the state of whichever thread has the GIL, and that one may be ending too. A node's idle threads end together.

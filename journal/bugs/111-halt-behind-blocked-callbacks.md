@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer who followed up [a suspicion](../suspicions.md) of the first readers.
+
 **How it showed.** On a member with no role, callbacks blocked all threads, the watchdog's included. `halt` did not return until they did.
 
 **Cause.** A write to the disk was queued for the thread that polls, and held the data directory. `halt` waits for that to be free.

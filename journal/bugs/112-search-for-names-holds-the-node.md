@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer who followed up [a suspicion](../suspicions.md) of the first readers.
+
 **How it showed.** With 200 transactions open that each named a key of 1 MB, each search stopped the node for 0.1 s or more. `/api/key`, `/api/hot` and `/metrics` all search so.
 
 **Cause.** The search hashed the names of all open transactions with the driver locked, and nothing bounds those.

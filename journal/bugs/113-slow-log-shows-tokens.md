@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer who followed up [a suspicion](../suspicions.md) of the first readers.
+
 **How it showed.** A slow `ONCE` was listed with its token. A user who may write could fetch its reply with that, or use up the token of one that had failed.
 
 **Cause.** The token is part of its receipt's key, and that was named like any other.

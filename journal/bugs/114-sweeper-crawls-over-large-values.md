@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer who followed up [a suspicion](../suspicions.md) of the first readers.
+
 **How it showed.** Among 240 values of 530 kB, expired keys were still there after a minute. The manual said 2,500 keys a second.
 
 **Cause.** The sweeper rested for a second after each page, and a page ends at 1 MiB.

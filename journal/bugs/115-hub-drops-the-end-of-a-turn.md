@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer who followed up [a suspicion](../suspicions.md) of the first readers.
+
 **How it showed.** In the simulator, with `give_up_after_ms` below `turn_deadline_ms`, a transaction failed while its confirmation was on its way. Its objects stayed locked until the turn was revoked. No answer was wrong. It was not seen with the usual timing.
 
 **Cause.** The confirmation and the report that gave the turn up came together. The hub took the second for that of a void turn.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer who followed up [a suspicion](../suspicions.md) of the first readers.
+
 **How it showed.** Its `harbor init --dir quay` is run in the checkout. By reading, `git add -A` would take the keys and passwords, and the image's build would copy them. The same goes for its backup.
 
 **Cause.** Neither `.gitignore` nor `.dockerignore` had them.

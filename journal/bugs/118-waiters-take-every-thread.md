@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The random run of clients that keep coming.
+
 **How it showed.** [The random run](../starvation.md#the-random-run) had waiters whose alarms rang faster than their node ran them. A newer transaction on that node had no thread in 332 s.
 
 **Cause.** That of [66](66-old-waiters-starve-newer-transactions.md), one queue further on. Threads took runs in the order of their transactions' ids, and a waiter keeps its id.

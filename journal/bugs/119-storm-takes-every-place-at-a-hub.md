@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The developer who listed the queues.
+
 **How it showed.** Beside 10,000 clients of one cell whose bodies discovered one berth, a write of an idle key had no answer in 30 s, in which 19,892 others committed.
 
 **Cause.** Requests with reservations skip the hub's queue, and yet fill its window and its places. The argument was that each transaction's first request queues, so that they drain.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** One byte of the last record was changed after a clean stop. The node started with no complaint, and answered with the value before.
 
 **Cause.** Nothing followed the last record to show that it had been whole, so it looked like a torn write. A larger cluster has the other disks to tell it.

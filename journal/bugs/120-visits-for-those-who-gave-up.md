@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The developer who listed the queues, and the random run of clients that keep coming.
+
 **How it showed.** A slow member's transactions had missed their deadlines. Another slow member's write of their key then had no answer in 8 s, on an idle cluster. An earlier story had 288 such requests, up to 4 minutes old.
 In [the random run](../starvation.md#the-random-run), with no slow member, 15 clients with short deadlines kept a write waiting for over 318 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The developer who listed the queues.
+
 **How it showed.** By reading, as [the queues were listed](../starvation.md). `submit` blocks while its node holds 65,536 transactions. Futures and callbacks never block, so they could keep it that full for good.
 
 **Cause.** The caller waited for a count that others were free to raise.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An old test, after the fix of bug 90.
+
 **How it showed.** The fix of bug 90 took one draw from each node's random numbers, and an old test then failed: of 3,000 items, 1,524 were taken in time. Of its first 12 seeds, one did that.
 
 **Cause.** Each round of waiters was four times as large as the last, but only four times the last round's commits took handoffs. After a round that had mostly run in vain, hundreds were let in that each needed a round trip to the hub, and the pushes queued behind them.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The developer who mended bug 90.
+
 **How it showed.** A member lost its link to the leader, and no other. It was not ready, though it committed. After the next view change it refused every transaction, for as long as the link was dead. The brief lets only a node that is cut off from the majority refuse.
 
 **Cause.** Views reach a node only from the leader, and that took it for dead. The lead moved to a node with better links only while a recovery waited for absentees.

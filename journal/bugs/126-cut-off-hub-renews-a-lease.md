@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A random run.
+
 **How it showed.** In seed 18 of `harbor sim --long-partitions`, a node that was cut off still held a transaction after 15 s.
 
 **Cause.** Its lease had run out, and then it reached its hub again, which was in the minority too. To attach counted as a sign of a working cluster.

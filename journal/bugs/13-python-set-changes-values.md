@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** A subclass of a dataclass lost its fields, and another class became the declared one. A `datetime` under `Any` became text. An `int` was rounded to a `float`, by `set` and by `get`. None raised an error.
 
 **Cause.** `Codec.encode` converted the value to the type and stored the outcome, but never compared the two. Nor did `decode`.

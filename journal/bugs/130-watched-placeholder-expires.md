@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, as fine print (F19).
+
 **How it showed.** The manual said that such an `EXEC` "may fail without cause over 5 minutes after its `WATCH`". In Redis it does not.
 
 **Cause.** The key's placeholder expires, and only another `WATCH` renewed it.

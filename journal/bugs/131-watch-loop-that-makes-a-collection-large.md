@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** The developer who mended bug 69.
+
 **How it showed.** Beside a busy writer, a loop whose block took a small hash over the size at which it is split failed 3 times. The manual says once, for it used the same key each time.
 
 **Cause.** The turn must let go of its keys to fetch the new parts. It is not [pinned](../watch.md#pinned-turns), since the collection is still small when it begins.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 9c169ae.
+
 **How it showed.** The audit killed an `add`, and ran it again twice at once. In 2 of 13 such episodes one command ended with "cannot copy the disk of node 18: Directory not empty". The change of members had been made.
 It was a release build of 9c169ae: `harbor-audit local --nodes 3,4 --seed 392836 --clients 8 --queues 2 --quitters 2`, with the episodes `interrupted-change,backups,interrupted-change,restores` eight times over.
 

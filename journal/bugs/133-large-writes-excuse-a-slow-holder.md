@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** A reader of the fix of bug 97.
+
 **How it showed.** In the simulator, a hub's links turned 40 ms slower, and it wrote 4 MB once a second. It still had its role after 8 s. With 0.8 MB ten times a second, it handed over.
 
 **Cause.** A node that has put off bulk work, or whose link is busy, is [excused without limit](../slow-holders.md#the-rules) for 0.4 s (`context.rs::load`). A verdict takes four late periods in a row, so one such write a second spoils every verdict.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** A reader of the fix of bug 106.
+
 **How it showed.** By reading the fix of [106](106-python-read-drops-a-duplicate.md). A list holds two variants of a tagged enum. One has a flattened map whose keys have a `#[serde(other)]`, and the other has a field `Oil`.
 The map's `Oil` and `Ore` read as one `Other`, with no error.
 

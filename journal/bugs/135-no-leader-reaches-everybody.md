@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** A reader of the fix of bug 125.
+
 **How it showed.** Four nodes had two dead links, one for each pair. So each reached two others, which makes a majority. One of them failed its transactions for as long as the links were dead.
 On 80 nodes with many dead links, the lead also moved every 2 s, in one story of five. No view ended for that.
 

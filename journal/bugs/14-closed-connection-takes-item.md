@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, and the outside check of the promises, at 86b2857.
+
 **How it showed.** A client sent `BLPOP`, then 900 kB more, and closed. An item that was pushed 10 s later went to it, and was lost. Its later commands ran.
 
 **Cause.** The socket was not read while the pop waited, and a close arrives only behind all that was sent before it.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** With one node's wall clock 11 minutes out, `ONCE` charged a fee twice within a second.
 
 **Cause.** A receipt ended at a Unix time. Its writer's clock set that, and any other's judged it.

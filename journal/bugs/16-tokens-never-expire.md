@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, and a reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** A nightly script with the token "nightly invoice" ran once, and was then acknowledged without running. Receipts filled the memory, and no client could delete them.
 
 **Cause.** Only a timer in the process that wrote a receipt removed it, in one attempt that could be too large. A repeat never looked at its age.

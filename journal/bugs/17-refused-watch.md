@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, at 86b2857.
+
 **How it showed.** A pipelined `WATCH` named a reserved key, or one of 1 MiB. It was refused, the block behind it ran, and an update was lost.
 
 **Cause.** The request was refused as it was parsed, before the connection had noted its keys as missed.

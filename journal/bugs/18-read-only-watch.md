@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, and the outside check of the promises, at 86b2857.
+
 **How it showed.** A watched key was made and deleted again, and the `EXEC` succeeded. It also failed when another client merely watched that missing key.
 
 **Cause.** Such users left no placeholder, lest they fill the memory.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** A wait for a pop was interrupted, and the pop committed. The next `wait` raised `UsageError`, which says that nothing changed. The job was lost.
 
 **Cause.** `Pending` marked its result as taken before that had come.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** A dict whose keys are dicts could be stored, but not read. A pop of it raised `EncodingError`, and a body that caught that committed the removal. As a token's result, it raised that error after the commit.
 
 **Cause.** A pop put its item back only if the declared type refused it. This error came earlier, from the native half. An exception from a dataclass's own code lost the item too.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, and the outside check of the promises, and a reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** After `restore --abort`, large collections gave wrong lengths and could not be listed. `FLUSHALL` did not give the memory back.
 
 **Cause.** Roots and parts were written in the file's order, and an abort only removed the marker. Nothing leads to a part whose root is missing.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** A lease was renewed in good time, by a transaction that committed after the old expiry. `KEYS` listed it meanwhile, and `Harbor::scan` did not.
 
 **Cause.** The library judged a page by the clock alone. Only Redis's walks asked a transaction.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** With no type, or `int | float`, the keys 9, 9.5, 14, 14.5 and 18 came back as 9, 14, 18, 9.5, 14.5. A range missed keys, and 14.0 was not found.
 
 **Cause.** Stored ints and floats have different tags. That suits Rust, where they are different types, but Python takes them for one.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** `next(timeout=0)` raised `TimedOut` after a change had been acknowledged. So did a node that was cut off.
 
 **Cause.** It raised `TimedOut` by the local clock, without a read.

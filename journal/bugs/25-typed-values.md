@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** In four ways. The untagged `Debit(5)` committed, and read as `Credit(5)`. `(52u8, 50u8)` read as the `i64` 42. `(u8, u8)` to `(u16, u16)`, `Vec<u8>` to `Vec<u16>` and `u32` to `f64` all failed, though each value fits.
 And a token that had committed, sent again with another type of result, gave `Encoding`, which says that nothing changed. A sibling: the bytes `[1, 1]` read as a set of one.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, at 86b2857.
+
 **How it showed.** Twelve cases gave other answers than Redis 7.0 does, and the manual listed none of them.
 
 **Cause.** Each had its own. The table has them.

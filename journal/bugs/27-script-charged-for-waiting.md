@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, and a reader of access control and input, at 86b2857.
+
 **How it showed.** Between distant sites, a script of 60 `HINCRBY`s on one large hash got "ran past its time limit". Its token then kept that error.
 
 **Cause.** The script's second went by the wall clock. Waits for keys were taken off, but waits for the parts of a collection were not.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Whoever traced the tests that failed now and then, and a reader of the libraries, at 86b2857.
+
 **How it showed.** Of 32 scripts of 0.1 s on one core, 31 were refused. Of 64 Python bodies of 190 ms, 61 got `TimeLimit`. A pause of the process failed a script too. Three old tests failed now and then for the same reason.
 
 **Cause.** Both limits went by the wall clock. A node runs up to 32 slow bodies at once, so each paid for all the others.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, at 86b2857.
+
 **How it showed.** `EXISTS` of 40 lists with large items was refused on the node that had met them, and answered on another. In the library, so was `len` of 350 maps that had once been large.
 
 **Cause.** The parts that hints suggest were fetched with the rest, and counted against the transaction's limits whether or not they were used.

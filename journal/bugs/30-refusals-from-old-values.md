@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the core, at 86b2857.
+
 **How it showed.** A minute after the majority had deleted the objects, a hub that was cut off still refused a transaction for their size, or because the cluster was full. The majority committed the same one.
 
 **Cause.** The hub refused a turn by its own table, and the member failed a finished run at once. Neither waited for the log, as trap 13 asks of errors.

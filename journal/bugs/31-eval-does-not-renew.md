@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, at 86b2857.
+
 **How it showed.** A day after a script's first `EVAL`, `EVALSHA` failed, however lately it had been sent again. The rest of its block was applied.
 
 **Cause.** `EVAL` stored a script for a day, and never renewed one that was there.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** Of 3,000 bodies of 10 ms on one key, 1,188 committed. `close` returned after 13 s, with no error.
 
 **Cause.** `Harbor::shutdown` waited for a fixed time, though commits went on.

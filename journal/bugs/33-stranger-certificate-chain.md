@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of access control and input, at 86b2857.
+
 **How it showed.** Two calls a second, each with eleven certificates of one name, stopped all commits for a minute.
 
 **Cause.** The verifier tries every path through the certificates that it is sent. One call took 1.3 s, on the node's event loop.

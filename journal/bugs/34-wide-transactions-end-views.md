@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, and a reader of access control and input, at 86b2857.
+
 **How it showed.** 300 clients each sent one `MSET` of 10,000 keys to three nodes. In 70 s, 19 views ended, 8 commands committed, and 100 were refused.
 
 **Cause.** Every limit counted requests, and none counted objects. So one poll worked on millions, and the node answered no heartbeat meanwhile. In the next view every member asked for all of them again at once.

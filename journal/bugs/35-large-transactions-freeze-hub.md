@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the core, at 86b2857.
+
 **How it showed.** Eight scripts named the same 10,000 keys of 2,000 bytes. Four views ended, and a bystander waited 43 s.
 
 **Cause.** A turn was listed as a follower once for each object that it shared with the turn ahead. While its member's window was full, each of those entries weighed all its objects again: 400 million look-ups in one poll.

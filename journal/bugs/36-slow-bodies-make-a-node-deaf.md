@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** Three healthy nodes, each given 600 bodies of 40 ms a second, failed half of them, some with `Unknown`.
 
 **Cause.** The sockets were read only when a time slice ended on the thread that began it. After a takeover, the next poller began with the next slow body, and was lost in turn. Callbacks starved in the same way, and with them the answers and a plain member's writes to its disk.

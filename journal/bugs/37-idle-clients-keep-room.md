@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, and a reader of access control and input, at 86b2857.
+
 **How it showed.** After a short burst, every reply over 256 KiB waited for ever on an idle node.
 
 **Cause.** A pop that had waited for room, and then found its item gone, slept with 100 MiB. And the batch that ended a `WATCH` turn stayed in the turn's mailbox, with its room.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, and a reader of access control and input, at 86b2857.
+
 **How it showed.** After the `EXEC` of a block of 7 MB on a large set, another client's `PING` got no answer in 70 s.
 
 **Cause.** Each guess at a part searched all the guesses before it, on the loop that serves the connections. Their number was bounded only between jobs, and a block is one job.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** One bad call ended two nodes of three. With a deadline, and sent again as the documents advise, it ended four of seven.
 
 **Cause.** A call that ends its hub is then run by its caller, and ends that too. Two nodes are a majority of three. And if its deadline passed first, the caller lived, and offered the next try to the next hub.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Python package, at 86b2857.
+
 **How it showed.** Two seconds after a body had raised, the process died of SIGSEGV. With `gc.freeze()`, one of the program's own lists was freed while in use, and a wrong value was committed. The build's profile made no difference.
 
 **Cause.** The exception's traceback kept the frame of `serve`, which referred to the thread's main greenlet. When the thread ended, greenlet took that reference for a leak.

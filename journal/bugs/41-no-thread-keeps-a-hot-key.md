@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** With all 32 threads of one member taken, an `INCR` on another node had no answer in 65 s. And one stuck body made 300 undeclared increments take 21 s.
 
 **Cause.** Each of the member's transactions was granted the key, found no thread, and kept it until its turn was revoked after 200 ms. Likewise each run that was suspended on a stuck thread kept it for 100 ms before it started over.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** 32 bodies blocked, and each got `TimeLimit`. No transaction on that node ever ran again, and it said that it was ready.
 
 **Cause.** A run that was given up still counted among the 32 threads.

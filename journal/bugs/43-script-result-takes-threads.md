@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of access control and input, at 86b2857.
+
 **How it showed.** 48 scripts of 150 bytes each returned a table that named one large, empty table a million times. The node ran no transaction for over a minute.
 
 **Cause.** Turning a result into a reply was bounded in size and depth, but not in time. A table can be slow to walk, or to copy from, and add almost nothing.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of access control and input, at 86b2857.
+
 **How it showed.** A read-only user's script of 105 bytes kept a thread for over a minute.
 
 **Cause.** Lua's hash of numbers has no seed, and is taken modulo the table's size less one. So keys can be spread out at one size, and all collide at the next. The growth is one instruction, and was then quadratic.

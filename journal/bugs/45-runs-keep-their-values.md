@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, and a reader of access control and input, at 86b2857.
+
 **How it showed.** 150 scripts each read the same 24 MB, and then one key that they had not declared. Their node grew to 3.3 GB.
 
 **Cause.** A body that discovers an object hands its turn back, which frees the hub's window. But its run keeps its values, and each grant is a fresh copy. So does a run whose turn is revoked, one that waits for the budget, and one that waits for its acknowledgement.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the core, at 86b2857.
+
 **How it showed.** 300 readers queued behind a writer that made eight values large. Their node grew to 2.8 GB, and a bystander waited 14 s.
 
 **Cause.** A turn was charged to its member's window for the values that the hub had at the grant. Those that came by handoff were the writer's new ones, of any size, and each reader was sent them twice.

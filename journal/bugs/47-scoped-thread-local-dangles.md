@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** Two bodies each set a `scoped-tls` variable, and were suspended inside its scope. A third then held a reference to a value that had been freed.
 
 **Cause.** Bodies take turns on one thread, so scopes that span a call on `Tx` need not end in the reverse order of their beginnings. Such crates rest on that order.

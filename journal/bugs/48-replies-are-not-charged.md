@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of access control and input, at 86b2857.
+
 **How it showed.** Half a megabyte of `COMMAND`s made a node take 4.4 GB. Clients that left the end of a large reply unread made it hold 2.7 GB.
 
 **Cause.** A pipeline held 2,048 ready replies, whatever they weighed. A socket's buffer was charged by its length, and kept its capacity until it was empty.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of access control and input, at 86b2857.
+
 **How it showed.** One `EXISTS` named 450 values of 1 MB at other hubs. It was refused, but its hub had grown by 430 MB. One command could so move 10 GB.
 
 **Cause.** The directory never sees a value, and the hub weighs a turn only when all its objects have come (`hub/turns/mod.rs::offer`). Even a dropped turn must gather them (trap 9). They stayed until they were evicted.

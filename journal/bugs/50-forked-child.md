@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the libraries, at 86b2857.
+
 **How it showed.** Beside a busy node, one fork in some hundreds hung before its first line, and kept the directory's lock. A child that was forked while another thread was in `Harbor.open` kept the lock too.
 
 **Cause.** The node's threads dropped Python objects without the GIL. PyO3 puts those on a list, under a lock that a fork can copy while it is held. The child's first native call then waited for it.

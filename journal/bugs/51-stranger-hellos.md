@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of access control and input, at 86b2857.
+
 **How it showed.** About 850 hellos a second to each peer port left 16 commits in 10 s.
 
 **Cause.** Each hello cost a key exchange and a signature on the node's event loop.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** Of 120 clients that each sent one `MSET` of 15 MB, about 40 were reset. After a first fix, clients that sent a whole pipeline before they read were still reset. So was one that sent much behind a blocking pop.
 A client that trickled its request held up all large ones, and 29 that never read kept the whole 1 GiB from everybody else.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** A list was read as `struct Chain(Option<Box<Chain>>)`. The stack overflowed.
 
 **Cause.** The CBOR library limits the depth of lists and maps, but not of options and newtypes.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of access control and input, at 86b2857.
+
 **How it showed.** While strangers held their 4 MiB, a client that sent 8 KB in one write with its `AUTH` was cut off.
 
 **Cause.** All that had been read was charged to the strangers' pool, though most of it followed the login.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of access control and input, at 86b2857.
+
 **How it showed.** A viewer held 127 connections to the HTTP port, and opened silent ones. No health check got through.
 
 **Cause.** The least trusted connection made room for a new one, and every newcomer is a stranger at first. So all newcomers shared one place.

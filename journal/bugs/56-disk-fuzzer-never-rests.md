@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of access control and input, at 86b2857.
+
 **How it showed.** With a forged number in the `views` file, a node logged hundreds of thousands of empty epochs.
 
 **Cause.** The recovery point said that the log began far beyond its end, and nothing checked that. Recovery took all the epochs between for a tail, and logged them again.

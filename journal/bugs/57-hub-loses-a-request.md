@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the core, and a reader of the queues, at 86b2857.
+
 **How it showed.** A member's link was slow for a second, while its hub's window was full. 291 of 900 `BLPOP`s then had no answer a minute after their timeouts, on a healthy cluster.
 
 **Cause.** A waiter can have two requests out: the one that its hub let in to wake it, and the one that it sends when its alarm rings. The hub's admission queue was a map by transaction. When the old request gave way and went back there, it replaced the new one.

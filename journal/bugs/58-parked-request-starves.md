@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, at 86b2857.
+
 **How it showed.** 180 clients each wrote one of three berths, and a ledger. One more wrote only the ledger. It waited 70 s, while 12,170 later writers of the ledger committed.
 
 **Cause.** A request is parked under one object, and left only when that object's wait queue was not full. Requests that were parked under other objects, or were never parked, joined that queue however full it was. Nothing aged.

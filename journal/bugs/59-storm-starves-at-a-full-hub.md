@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, at 86b2857.
+
 **How it showed.** Beside lasting overload with six other backlogs, 522 of 3,000 transactions on one berth committed. The berth then lay idle for a minute.
 
 **Cause.** The shares that might have room were kept on a stack. A full hub lets in only a few from its top, and each turn that ended pushed more. The berth's entry was buried, and the stack grew without bound.

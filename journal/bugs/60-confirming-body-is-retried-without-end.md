@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, at 86b2857.
+
 **How it showed.** A declared body that confirmed five times, on a node whose threads were busy with bodies of 4 s, had 52 runs in ten minutes and never committed.
 
 **Cause.** The longest turn allows for one wait for a thread, but the body waits anew after each confirmation. So it was revoked again and again. Only a body that had strayed took the priority token, which brings a thread of its own.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, at 86b2857.
+
 **How it showed.** A healthy node's `INCR` had no answer for 65 s, while four members on slow links wrote its key 100 times. One slow member could do the same with calls of a procedure.
 
 **Cause.** Slow members' visits went by the clock, whether or not the last had ended. A queue that holds a slow member's turn counts as full, so with long bodies it was full for good.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, at 86b2857.
+
 **How it showed.** 400 clients each read ten objects that they had not declared, and then wrote one berth. A transaction that declared the berth waited for a minute, in which 24,758 others wrote it.
 
 **Cause.** Requests with reservations skip the hub's admission queue, and yet counted against the berth's share there. Whoever waited for that share never found room.

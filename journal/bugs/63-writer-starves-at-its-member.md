@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, at 86b2857.
+
 **How it showed.** 3,000 clients of one node each confirmed a read, and then discovered one berth. A transaction that declared the berth waited for a minute, in which 60,000 others wrote it.
 
 **Cause.** That of [62](62-writer-starves-at-its-hub.md), at the member. A body that has confirmed or been retried may not step back, and yet counted against the share.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the queues, at 86b2857.
+
 **How it showed.** Beside 6,000 clients that read values of 4,000 bytes, a turn of 5,000 bytes was never granted. It kept its object from all other nodes meanwhile.
 
 **Cause.** Light turns never wait for their member's window, but they filled it.

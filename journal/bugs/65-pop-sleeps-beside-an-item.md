@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** A node lost its link to its hub and nothing else. Its `BLPOP` was neither woken nor failed in 72 s, and the node stayed `up`.
 
 **Cause.** A member whose transactions all sleep sent its hub nothing, and ran its lease down only while it heard no leader.

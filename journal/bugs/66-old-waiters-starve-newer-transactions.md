@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the core, at 86b2857.
+
 **How it showed.** Beside 50,000 waiters on an object that kept changing, a plain transaction on that object had no answer for a minute.
 
 **Cause.** Those who waited for a place or a share went in the order of their ids, and a waiter keeps its id when it wakes. So it came back ahead of every newer transaction.

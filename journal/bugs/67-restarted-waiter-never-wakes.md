@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the core, at 86b2857.
+
 **How it showed.** A program whose first transaction waits was killed and started again, while its first request was still in its hub's queue. The new waiter slept on after its condition came true.
 
 **Cause.** A restarted member numbers its requests afresh (trap 40). The hub knew a waiter's turn by that number, took the end of the dead process's turn for a revocation of the new one's, and forgot the waiter.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the core, at 86b2857.
+
 **How it showed.** A waiter with `wake_after` of 5 s was cut off together with its hub. Ten minutes later it still ran on the old value.
 
 **Cause.** Only a transaction that is 8 s old is failed, and each waking reset its age.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, at 86b2857.
+
 **How it showed.** With distant sites, a loop on one large hash failed 32 times in a row. With no delay at all, loops on one large sorted set failed twice, where the manual says once.
 
 **Cause.** A turn claims keys, and not their parts. To fetch a part it must let go, and a writer then takes the mark. So the loop needs several attempts.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** Beside one busy writer, three loops never committed: one that thinks for 250 ms, a read-only user's, and one that writes a key before `MULTI` and uses it in the block.
 
 **Cause.** A turn's allowance never grew. Read-only users got no turns. And a write must commit before its reply, which ends the turn.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** 3,000 bodies that each wrote one berth and one of 50 cranes, and declared nothing, had about 4,300 aborts.
 That case is mended. But with a third key, and spread over 48 simulated nodes, they still had 5,933.
 

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** A body that kept to its declared key, and took 300 ms, ran twice as soon as a rival wanted that key.
 
 **Cause.** Every first turn was revoked after 200 ms, and cached objects were taken after 100. The rustdoc of `Transaction` and of Python's `atomically` said that such a body "is not run again however many others want them".

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** The long audit failed its limit of 12 s on findings 1 to 5 of [its journal](../audit.md): many members that turn slow at once, undeclared bodies on hot keys, and faults between distant sites. `harbor sim --stability` failed 23 draws of 300.
 
 **Cause.** Not one. [The journal](../stability.md#with-extensions) traces each. We found nobody who is overtaken without bound.

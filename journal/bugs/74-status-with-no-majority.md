@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, and the outside check of the promises, at 86b2857.
+
 **How it showed.** Five nodes were split 1, 2 and 2, and `status` said "Healthy". With one dead and two restarted, `write-off` said that the cluster served and sent no order, and `force-start` refused.
 
 **Cause.** A member served until its lease ran out, and an idle member's lease does not run. The commands believed any one node that said so.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log, at 86b2857.
+
 **How it showed.** One node of three restarted on a slow disk. A view made it a hub, and nothing committed until it had read its whole log. A sibling lost data: a forced start went ahead without the one survivor, which was still reading, and that node then dropped its log.
 
 **Cause.** Admission needs only Raft's files, and any admitted node could get a role. It cannot report to a recovery until its log is loaded.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log, and a reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** A standby's disk stopped answering, and then the hub died. Five views in a row made the standby the hub, and nothing committed for 15 s. `status` called the node up throughout.
 
 **Cause.** The node answered heartbeats, however long a write had been out. It could not save a view, and so never entered one.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log, at 86b2857.
+
 **How it showed.** A transaction of 15 MB, disks that read 3 MB a second, and a restart: 28 views in 91 s, and none finished.
 
 **Cause.** A member that was reading made no headway that anyone could see. The root gave up after three timeouts, and each new view began the read again.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log, at 86b2857.
+
 **How it showed.** The hub died, and the only other holder of the last epoch had rot in it. With reports longer than a packet, no recovery ended in 1,000 s.
 
 **Cause.** Only fresh reports, in a new view, could end that recovery. But members repeated their whole reports, which kept the links busy. That passed for headway, so the root never complained.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** The leader and those first in line for its place crashed together. The rest refused everything for minutes.
 
 **Cause.** A node's wait before it stands for election grows with the square of its rank, so that hundreds never campaign at once. Nothing shortened it when those ahead were dead.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** An `add` could not finish, and the operator removed the joiner. The command said so, but the node joined once it could be reached.
 
 **Cause.** The joiner was in no view, so `remove` took its work for done, and sent nothing.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log, at 86b2857.
+
 **How it showed.** With three shards and one key of 600 kB that was written again and again, each log passed 660 MB for 6.8 MB of data.
 
 **Cause.** The log is trimmed only when every shard's checkpoint has ended, and each went at the pace of the writes to its own shard.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** Seven of fifteen nodes died, and lookups of their names took 10 s. The rest committed nothing for 37 s. One such name made `harbor status` take 10 s.
 
 **Cause.** All lookups shared four threads, which the dead names filled. The HTTP client used its runtime's blocking threads, and a command waited for those at its end.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** Of five nodes, a plain member lost its link to its hub, and no other. It refused every transaction, and no view changed.
 
 **Cause.** Only role holders complained of links in a live view, so the leader never took a connectivity probe.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** After a power cut all five nodes ran, and three reached everybody. The first could not reach the last, and the cluster waited for ever.
 
 **Cause.** Only the member with the lowest id coordinated, or the second if that was missing.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** The power failed before `add` had rewritten the file. A new member did not come back, and `write-off` said that there was no such member.
 
 **Cause.** With no view, the command took the file's word on who the members are.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** One `add` ended while another's node was still awaited. After a power cut, all members waited for that node.
 
 **Cause.** The first command struck `joiner` from every node of the file.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** Three nodes grew to four, and the file was copied to every host. Later one died and two restarted. The cluster waited for the dead one.
 
 **Cause.** The node that had not restarted reported the file that it had read at its start.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** Two of three nodes ran and reached each other. They said "no majority is within reach; mend the network", and named a forced start. The runbook said that service would resume by itself.
 
 **Cause.** The message and the runbook counted only the restarted nodes, where the missing count too. The waiting itself is needed. The missing node may have committed a write with the restarted one alone, whose disk was then put back to an older copy.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** One host of three answered no call. The restore wrote its marker and then failed, so a cluster that had served refused everybody.
 
 **Cause.** The command had to tell every node, and took only "connection refused" for stopped.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** A node of three was started on an empty disk. While still `catching-up` it answered a read, and its vote elected a leader. No answer was wrong.
 
 **Cause.** By design, a node got its vote when Raft readmitted it. By then it had Raft's whole log, but not its fragments. Its answers come from its hub, and never from its disk, so serving did not wait either.

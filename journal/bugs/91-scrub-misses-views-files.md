@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log, at 86b2857.
+
 **How it showed.** Both files rotted on one node, and later on another. All looked healthy until a power cut, and then the cluster refused to start.
 
 **Cause.** The scrub walked only the log's fragments.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, at 86b2857.
+
 **How it showed.** With a program that embeds the library as the root, 2,000 expired keys were still held after a minute.
 
 **Cause.** The expirer belonged to the Redis listener, and worked only on the root.

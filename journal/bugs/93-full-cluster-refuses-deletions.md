@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, and the outside check of the promises, and a reader of the views and the operator's commands, at 86b2857.
+
 **How it showed.** At `memory_limit_mb`, most `SREM`s and `HDEL`s of a large collection got `-OOM`. So did a new script that only reads or deletes, `EXPIRE`, and `WATCH` of a missing key.
 
 **Cause.** The limit refuses whatever makes its objects larger. A collection's tally, a script's text, an expiry and a placeholder all do.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log, at 86b2857.
+
 **How it showed.** With syncs of 80 ms on the home, the others' logs for one counter passed 40 MB, and were never trimmed.
 
 **Cause.** A home measured the log by its own disk. A slow disk puts many epochs in one page, or misses them.

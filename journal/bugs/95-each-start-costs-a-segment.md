@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the log, at 86b2857.
+
 **How it showed.** One counter took 212 MB of disk after 100 starts.
 
 **Cause.** A restarted node began a new segment, and the log's size counted only records.

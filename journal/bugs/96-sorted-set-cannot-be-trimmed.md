@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the Redis layer, at 86b2857.
+
 **How it showed.** `ZREMRANGEBYSCORE` of 12,001 members from 100,000 was refused as too large, though they were only 2.5 MB. A range of 8,001 worked.
 
 **Cause.** Each member's entry by name lies in another leaf, and each leaf counted towards a transaction's 10,000 objects. [More objects](97-limits-lower-than-published.md) alone would only move the wall: each leaf is written, too.

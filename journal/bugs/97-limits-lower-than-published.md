@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The outside check of the promises, at 86b2857.
+
 **How it showed.** A script on 10,000 keys was refused, and so was `ONCE` with an `MSET` of as many. So were `SADD` and `ZADD` of an item of 1 MiB less 320 bytes. `SMEMBERS` failed on 12 MB of 20-byte members, where about 14 MB is published,
 and `LRANGE` on 29 MB of 10-byte items. So did `COPY` of half of either. A reply under `ONCE` had to be about 100 bytes short of 1 MiB.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** Whoever traced the tests that failed now and then, at 86b2857.
+
 **How it showed.** On a busy machine a full run failed 4 tests of 924. Repeats found more.
 
 **Cause.** Several.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A reader of the core, at 86b2857.
+
 **How it showed.** With a woken reader acknowledged at once, and no record made, 400 of 400 runs of `--waiting` passed. With a lease that never runs out, 200 of 200 of `--long-partitions` did.
 
 **Cause.** What a waiter read was in no history. And nothing checked that a node which is cut off ever gives up.

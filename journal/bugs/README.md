@@ -1,7 +1,7 @@
 # Bugs
 
 Random faults found no wrong answer in 86b2857. Reading its code with intent to break it, and checking each promise from outside, found bugs 1 to 100.
-Each has a file: how it showed, its cause, the fix, its test, and what the fix cost. The numbers are fixed, and a new bug takes the next.
+Each has a file: who found it, how it showed, its cause, the fix, its test, and what the fix cost. The numbers are fixed, and a new bug takes the next.
 
 An open bug has a test that is expected to fail (`crates/known-bugs`), and a line in [the known issues](../../README.md#known-issues). `HARBOR_NO_EXCUSES=1` makes those tests fail plainly.
 
