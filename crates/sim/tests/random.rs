@@ -65,6 +65,11 @@ fn collections_stay_whole_and_leave_nothing_under_random_faults() {
 }
 
 #[test]
+fn so_does_a_sorted_set_with_stale_names() {
+    all_pass_from(200, 100, Skew::Collections);
+}
+
+#[test]
 fn nobody_starves_while_clients_keep_coming() {
     all_pass(500, Skew::Arrivals);
 }

@@ -160,7 +160,7 @@ fn a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_to
         scope.spawn(|| {
             while !is_done.load(SeqCst) {
                 let held = gil.lock();
-                std::thread::sleep(Duration::from_millis(60));
+                std::thread::sleep(Duration::from_millis(80));
                 drop(held);
                 // The body gets its share, however late its thread wakes.
                 while !IS_TAKEN.swap(false, SeqCst) && !is_done.load(SeqCst) {
@@ -173,7 +173,7 @@ fn a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_to
                 node.transaction().writes(["berth"]).run(|tx| add(tx, "berth", 1)).unwrap();
             }
         });
-        // A run takes 1.3 s, of which 80 ms are its own.
+        // A run takes 1.6 s, of which 80 ms are its own.
         let starved = node.atomically(move |tx| {
             let count = add(tx, "berth", 1)?;
             for _ in 0..20 {

@@ -32,6 +32,8 @@ pub(super) struct Large {
     item_bytes: usize,
     fields: usize,
     clients: usize,
+    /// The other seeds draw what they did before there was one.
+    has_sorted_set: bool,
     actions: Cell<u32>,
     at_work: Cell<usize>,
     /// Numbers each item, token and moment.
@@ -41,12 +43,13 @@ pub(super) struct Large {
 }
 
 impl Large {
-    pub fn new(runtime: Handle, mut rng: Rng) -> Rc<Large> {
+    pub fn new(runtime: Handle, seed: u64, mut rng: Rng) -> Rc<Large> {
         Rc::new(Large {
             runtime,
             item_bytes: rng.pick(&[30, 300, 900]),
             fields: rng.pick(&[40, 100]),
             clients: rng.pick(&[2, 4, 8]),
+            has_sorted_set: seed % 500 >= 200,
             rng: rng.into(),
             actions: 0.into(),
             at_work: 0.into(),
@@ -63,7 +66,7 @@ impl Large {
                 while let Some(left) = large.actions.get().checked_sub(1) {
                     large.actions.set(left);
                     large.act(&mut rng).await;
-                    if rng.u32(..4) == 0 {
+                    if large.has_sorted_set && rng.u32(..4) == 0 {
                         large.act_on_sorted_set(&mut rng).await;
                     }
                 }
