@@ -351,3 +351,24 @@ fn the_collector_removes_the_names_of_dropped_members_and_no_others() {
         world.must_leave_nothing();
     }
 }
+
+/// The collector knows the set only by its id, and cannot change its root.
+#[test]
+fn a_sorted_set_stays_large_until_its_stale_names_are_gone() {
+    use sorted::{by_name, by_score};
+    let mut world = World::default();
+    let name = |score: u64| format!("{score:040}").into_bytes();
+    world.with_map(Kind::SortedSet, 0, |set, parts| {
+        for score in 0..1000u64 {
+            set.insert(parts, &by_name(&name(score)), &score.to_be_bytes()).unwrap();
+            set.insert(parts, &by_score(score, &name(score)), b"").unwrap();
+        }
+        set.drop_members(parts, 1..1000).unwrap();
+    });
+    world.parts.collect_garbage().unwrap();
+    world.with_map(Kind::SortedSet, 0, |set, parts| {
+        assert_eq!((set.stale_names(parts).unwrap(), set.len(parts).unwrap()), (0, 2));
+        assert!(set.remove(parts, &by_name(&name(0))).unwrap().is_some() && set.is_small());
+    });
+    world.must_leave_nothing();
+}

@@ -154,26 +154,36 @@ fn two_keys_of_a_map_do_not_become_one() {
     assert_eq!(round_trip::<_, Vec<BTreeMap<Cargo, u32>>>(tons(["Coal", "Ore"])).unwrap()[0].len(), 2);
 }
 
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum AnyCargo {
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all_fields = "PascalCase")]
+enum Space {
+    Hold {
+        #[serde(flatten)]
+        tons: BTreeMap<AnyCargo, u32>,
+    },
+    Tank {
+        oil: u32,
+    },
+}
+
 #[test]
 fn nor_do_they_where_another_variant_has_a_field_of_that_name() {
-    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-    enum Cargo {
-        #[serde(other)]
-        Other,
-    }
-    #[derive(Debug, Serialize, Deserialize)]
-    #[serde(tag = "type", rename_all_fields = "PascalCase")]
-    enum Space {
-        Hold {
-            #[serde(flatten)]
-            tons: BTreeMap<Cargo, u32>,
-        },
-        Tank {
-            oil: u32,
-        },
-    }
     let stored = serde_json::json!([{"type": "Hold", "Oil": 5, "Ore": 5}, {"type": "Tank", "Oil": 9}]);
-    expect_failure(134, "{Other: 5}", || assert_refused(round_trip::<_, Vec<Space>>(stored)));
+    assert_refused(round_trip::<_, Vec<Space>>(stored));
+}
+
+#[test]
+fn nor_at_the_end_of_a_long_list_beside_a_long_text() {
+    let mut spaces = vec![serde_json::json!({"type": "Tank", "Oil": 9}); 100];
+    spaces.push(serde_json::json!({"type": "Hold", "Oil": 5, "Ore": 5}));
+    let read = round_trip::<_, (String, Vec<Space>)>(("x".repeat(100_000), spaces));
+    expect_failure(134, "{Other: 5}", || assert_refused(read.map(|(_, mut spaces)| spaces.pop())));
 }
 
 #[test]

@@ -87,7 +87,22 @@ fn the_oldest_part_of_a_large_sorted_set_can_be_trimmed() {
     assert_is_served(client.ask("ZREMRANGEBYSCORE window -inf 0"));
 }
 
-/// Its names alone would be more than a transaction may write. They stay for a while, and no command may show them.
+/// Of many members, and of a few large ones.
+#[test]
+fn so_can_more_than_a_transaction_may_read() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    for (members, bytes) in [(400, 100_000), (200, 200_000)] {
+        for number in 0..=members {
+            let words = [number.to_string(), format!("{number}{}", "x".repeat(bytes))];
+            assert_eq!(call(&mut client, "ZADD window", words), ":1");
+        }
+        client.converse(&format!("ZREMRANGEBYRANK window 0 -2 -> :{members} \n ZCARD window -> :1"));
+        client.converse("DEL window -> :1");
+    }
+}
+
+/// Its names stay for a while, and no command may show them.
 #[test]
 fn a_range_of_any_size_is_removed_from_a_sorted_set() {
     let cluster = Cluster::start(1);
@@ -105,7 +120,9 @@ fn a_range_of_any_size_is_removed_from_a_sorted_set() {
     assert_eq!([ask("ZADD window 2001", 2001), ask("ZADD window NX 7", 2002)], [":1", ":1"]);
     assert_eq!([ask("ZRANK window", 2002), ask("ZRANK window", 2001)], [":0", ":1"]);
     client.converse("ZCARD window -> :3 \n COPY window copy -> :1 \n ZCARD copy -> :3 \n PERSIST copy -> :1");
-    for command in ["ZSCAN window 0 COUNT 10000", "ZRANDMEMBER window 10", "ZRANGE copy 0 -1"] {
+    // The copy has no stale names, which nobody would collect. So one short page has all of it.
+    let scans = ["ZSCAN window 0 COUNT 10000", "ZSCAN copy 0 COUNT 10"];
+    for command in scans.into_iter().chain(["ZRANDMEMBER window 10", "ZRANGE copy 0 -1"]) {
         assert_eq!(client.ask(command).len() / 3000, 3, "{command}");
     }
     assert_eq!(call(&mut client, "ZREM window", [2001, 2002, 5999].map(name)), ":3");

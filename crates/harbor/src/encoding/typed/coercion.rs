@@ -5,14 +5,16 @@
 //! was read would store. Fields may come and go, but **a place that both have must hold the same in both**.
 //!
 //! A *place* is a path of field names, and of positions in tuples. All the items of any other list share one, because
-//! a set may reorder them. What that leaves in doubt is for [`merging`](super::merging).
+//! a set may reorder them. What that leaves in doubt is for [`merging`](super::merging) and [`excerpts`](super::excerpts).
 
+use super::excerpts::Excerpts;
 use super::fingerprint::hash;
-use super::merging::Rereading;
+use super::merging::{MOST_BYTES_READ, Rereading};
 use super::outline::{Form, Outline};
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// `read` reads other data as the value's type.
@@ -21,17 +23,17 @@ pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outl
         return Ok(());
     }
     let (stored, outline) = (from_cbor(cbor)?, Outline::of(value)?);
-    let rereading = Rereading::new(&stored, cbor.len(), &outline, read);
-    let mut again = Positions::of_value(&outline);
-    let stored = again.alike(&stored);
-    let new_places = again.places.iter().filter(|(path, _)| !stored.places.contains_key(path));
+    let rereading = Rereading::new(&stored, cbor.len(), &outline, &read);
+    let mut again = Positions::of_value(&outline, BTreeSet::new());
+    let mut before = again.alike(&stored);
+    let new_places = again.places.iter().filter(|(path, _)| !before.places.contains_key(path));
     let new: BTreeSet<Content> = new_places.flat_map(|(_, place)| place.contents.iter().copied()).collect();
-    for (path, mut place) in stored.places {
+    let mut doubts = Vec::new();
+    for (&path, place) in &mut before.places {
         let changed = match again.places.get_mut(&path) {
             Some(other) => {
-                !place.agrees_with(other)
-                    || rereading.merges_keys(&place.keys, &other.keys)
-                    || rereading.merges_items(&place.lists, &other.lists)
+                doubts.extend(place.doubtful_parts(other).map(|part| (path, part)));
+                place.is_changed(other, &rereading)
             }
             // The field was dropped, or is now read under another name.
             None => place
@@ -41,8 +43,38 @@ pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outl
                 .any(|found| new.contains(&found)),
         };
         if changed {
-            let what = place.field.map_or("it".to_owned(), |field| format!("`{field}`"));
-            return Err(format!("{what} would be changed to fit the type"));
+            return Err(place.complaint());
+        }
+    }
+    if doubts.is_empty() {
+        return Ok(());
+    }
+    let has_no_tuple = |place: &Position| place.lists.iter().all(|list| list.1 != Some(Form::Tuple));
+    let loose = before.places.iter().filter(|(path, _)| again.places.get(path).is_some_and(has_no_tuple));
+    let excerpts = Excerpts::new(&stored, loose.flat_map(|(_, place)| &place.lists).map(|list| list.0));
+    check_excerpts(doubts.into_iter().map(|(path, part)| (path, excerpts.of(part))), &again.loose, read)
+}
+
+/// Each at one path. Most changes of a type that leave doubts are sound, so those that there is no time for pass.
+fn check_excerpts(
+    excerpts: impl Iterator<Item = (u64, Value)>,
+    loose: &BTreeSet<u64>,
+    read: fn(&[u8]) -> Option<Outline>,
+) -> Checked<()> {
+    let bytes_read = Cell::new(0);
+    let read = |cbor: &[u8]| {
+        bytes_read.set(bytes_read.get() + cbor.len());
+        read(cbor)
+    };
+    for (path, excerpt) in excerpts.take_while(|_| bytes_read.get() < MOST_BYTES_READ) {
+        let cbor = to_cbor(&excerpt)?;
+        let Some(outline) = read(&cbor) else { continue };
+        let mut again = Positions::of_value(&outline, loose.clone());
+        if let Some(place) = again.alike(&excerpt).places.get_mut(&path)
+            && let Some(other) = again.places.get_mut(&path)
+            && place.is_changed(other, &Rereading::new(&excerpt, cbor.len(), &outline, &read))
+        {
+            return Err(place.complaint());
         }
     }
     Ok(())
@@ -62,6 +94,8 @@ struct Positions<'a> {
 struct Position<'a> {
     /// The last name on its path.
     field: Option<&'a str>,
+    parts: Vec<&'a Value>,
+    /// Of each of those, until they are sorted.
     contents: Vec<Content>,
     lists: Vec<(&'a Value, Option<Form>)>,
     /// Of all the maps here.
@@ -108,8 +142,7 @@ impl Content {
 
 impl<'a> Positions<'a> {
     /// A path may turn out to be loose after a tuple has been found there. Then it begins again.
-    fn of_value(Outline { tree, forms }: &'a Outline) -> Positions<'a> {
-        let mut loose = BTreeSet::new();
+    fn of_value(Outline { tree, forms }: &'a Outline, mut loose: BTreeSet<u64>) -> Positions<'a> {
         loop {
             let known = loose.len();
             let mut positions = Positions { loose, forms: Some(forms.iter()), ..Positions::default() };
@@ -169,11 +202,43 @@ impl<'a> Positions<'a> {
             }
             _ => Content::Null,
         };
-        self.place(path, field).contents.push(content);
+        let place = self.place(path, field);
+        place.parts.push(value);
+        place.contents.push(content);
     }
 }
 
-impl Position<'_> {
+impl<'a> Position<'a> {
+    fn is_changed(&mut self, again: &mut Position, rereading: &Rereading) -> bool {
+        !self.agrees_with(again)
+            || rereading.merges_keys(&self.keys, &again.keys)
+            || rereading.merges_items(&self.lists, &again.lists)
+    }
+
+    fn complaint(&self) -> String {
+        let what = self.field.map_or("it".to_owned(), |field| format!("`{field}`"));
+        format!("{what} would be changed to fit the type")
+    }
+
+    /// Those whose change another item could hide: by a default, by a field that it drops, or by one of the same name.
+    fn doubtful_parts(&self, again: &Position) -> impl Iterator<Item = &'a Value> {
+        let is_unpaired = self.parts.len() != again.parts.len();
+        let keys = |place: &Position| {
+            place.keys.iter().map(|key| hash(to_cbor(key.0))).fold(0, u64::wrapping_add)
+        };
+        let may_merge_keys = again.keys.iter().any(|key| key.1 == Some(Form::Key))
+            && (is_unpaired || self.parts.len() > 1 && keys(self) != keys(again));
+        let may_merge_items =
+            is_unpaired && again.lists.iter().any(|list| matches!(list.1, Some(Form::Set | Form::Collection)));
+        let numbers = BTreeSet::from_iter(again.contents.iter().take_while(|_| is_unpaired).copied());
+        let is_doubtful = move |(part, content): &(&&Value, &Content)| match part {
+            Value::Map(entries) => may_merge_keys && entries.len() > 1,
+            Value::Array(items) => may_merge_items && items.len() > 1,
+            _ => is_unpaired && content.roundings().any(|rounded| numbers.contains(&rounded)),
+        };
+        self.parts.iter().zip(&self.contents).filter(is_doubtful).map(|(part, _)| *part)
+    }
+
     /// One may have fewer contents than the other, where some items of a list leave a field out.
     fn agrees_with(&mut self, other: &mut Position) -> bool {
         let mut both = [&mut self.contents, &mut other.contents];

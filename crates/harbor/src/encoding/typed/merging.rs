@@ -13,13 +13,13 @@ use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Further readings of one value may come to about so many bytes. What is in doubt after that counts as merged.
-const MOST_BYTES_READ: usize = 8 << 20;
+pub const MOST_BYTES_READ: usize = 8 << 20;
 
 pub struct Rereading<'a> {
     stored: &'a Value,
     /// Of the value that `stored` was read as.
     outline: &'a Outline,
-    read: fn(&[u8]) -> Option<Outline>,
+    read: &'a dyn Fn(&[u8]) -> Option<Outline>,
     /// How many more parts may be tried.
     tries: Cell<usize>,
     /// Whether the value would store the same again, in some order.
@@ -49,7 +49,7 @@ impl<'a> Rereading<'a> {
         stored: &'a Value,
         bytes: usize,
         outline: &'a Outline,
-        read: fn(&[u8]) -> Option<Outline>,
+        read: &'a dyn Fn(&[u8]) -> Option<Outline>,
     ) -> Self {
         let tries = Cell::new((MOST_BYTES_READ / bytes).max(4));
         Rereading { stored, outline, read, tries, is_unchanged: OnceCell::new() }

@@ -240,6 +240,48 @@ fn keys_do_not_merge_in_a_flattened_map_whose_neighbours_come_and_go() {
 }
 
 #[test]
+fn no_change_hides_behind_the_default_of_another_item() {
+    stored! {
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Cargo { Coal, #[serde(other)] Other }
+        struct Hold {
+            #[serde(default = "both_decks")] decks: BTreeSet<u8>,
+            #[serde(default = "no_coal")] tons: BTreeMap<Cargo, u32>,
+        }
+    }
+    fn both_decks() -> BTreeSet<u8> {
+        [1, 2].into()
+    }
+    fn no_coal() -> BTreeMap<Cargo, u32> {
+        [(Cargo::Coal, 0), (Cargo::Other, 0)].into()
+    }
+    is_no::<Vec<Hold>>(json!([{"decks": [1, 1]}, {}]));
+    is_no::<Vec<Hold>>(json!([{"tons": {"Oil": 5, "Ore": 5}}, {}]));
+    let by_number = BTreeMap::from([(1u8, json!({"decks": [1, 1]})), (2, json!({}))]);
+    assert!(change::<BTreeMap<u8, Hold>>(&by_number).is_err());
+    let usual = Hold { decks: both_decks(), tons: no_coal() };
+    becomes(json!([{"decks": [2, 1], "tons": {"Coal": 0, "Ore": 0}}, {}]), vec![usual.clone(), usual.clone()]);
+    // Nor is a sound value refused for having more doubts than can be settled.
+    let holds = [vec![json!({"decks": [2, 1]}); 500], vec![json!({})]].concat();
+    let log = "x".repeat(100_000);
+    becomes(json!([log, holds]), (log.clone(), vec![usual; 501]));
+}
+
+#[test]
+fn nor_behind_a_field_that_another_variant_drops() {
+    stored! {
+        #[serde(tag = "type")]
+        enum Deck<T> { Full { load: T }, Empty {} }
+    }
+    let decks = |full, empty| json!([{"type": "Full", "load": full}, {"type": "Empty", "load": empty}]);
+    is_no::<Vec<Deck<BTreeSet<u8>>>>(decks(json!([1, 1]), json!([1])));
+    becomes(decks(json!([1]), json!([1, 1])), vec![Deck::Full { load: BTreeSet::from([1u8]) }, Deck::Empty {}]);
+    let (exact, inexact) = (json!(16_777_216), json!(16_777_217));
+    is_no::<Vec<Deck<f32>>>(decks(inexact.clone(), exact.clone()));
+    becomes(decks(exact, inexact), vec![Deck::Full { load: 16_777_216f32 }, Deck::Empty {}]);
+}
+
+#[test]
 fn one_variant_may_drop_a_map_that_another_keeps() {
     stored! {
         #[serde(tag = "type")]
