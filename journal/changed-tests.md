@@ -160,25 +160,17 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_token_keeps_the_largest_reply` | It wanted a reply just short of 1 MiB refused, which was bug 97. It now wants a whole MiB kept, and 2 MiB refused | As strict, by reading. Each reply must come again, on both sides of the split, and a refusal still uses no token up. It no longer pins the exact size that is refused, which nothing publishes |
 | `a_full_cluster_runs_every_script_and_keeps_only_so_many` | The 42nd script must now run, and not get `-OOM` (bug 93). As before, exactly 41 are kept | As strict, by reading. The count is exact, a refused script still uses nothing up, and it now also wants a write refused beyond the quota |
 | Random runs: `table_bytes` (bug 49) | Two seeds in 17 have next to no room for values at their hubs, and every run weighs its nodes | Stricter, by reading. No draw or check changed. Those seeds take fewer handoffs and cache less, and the other 15 are as they were |
-| The harness of `views/tests` | It has no log, so it calls a node caught up once that is in a live view (bug 90). No step or assertion changed | Awaits a second reader |
-| `a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_last_sign`, and `a_late_word_from_the_leader_neither_shortens_a_lease_nor_renews_it` | They wanted a refusal from a node that had lost only the leader, which is bug 125. Those cases now run in format 27, with the same steps and limits. The second also runs in the newest, where nobody hears the node. `time_in_which_a_node_commits_without_a_leader_does_not_count`, a test of the random runs' judge, is in format 27 too | Awaits a second reader |
-| Random runs: a node that is cut off gives up in time | The time begins again when that node commits, as the promise says. In seed 117 of `--long-partitions`, a link came back within the minority, with acknowledgements from before the cut | Awaits a second reader |
-| Random runs with `--hung-disks` | One more kind of fault, a load that outlasts the lease. So each seed is another run | Awaits a second reader |
 | Nine stories of revoked turns, and the random runs' tardy bodies (bug 72) | A slow declared body now keeps its turn, so theirs are `revocable()`, as a `WATCH` turn is. [The bug's file](bugs/72-declared-body-runs-again.md) lists them | As strict. Each story still reaches its revocation, and no step or assertion changed. That a rival gets in after 200 ms is rightly gone for a plain declared body, and `threads.rs` has what holds now. The random runs have no tardy body that keeps its turn: seeds 0 to 119 were run once with those, and passed |
 | `scripts_that_wait_for_their_ration_keep_no_hot_object_from_others` | Unchanged, but it counts revocations, and after bug 72 its scripts could have none | **Had become empty:** it passed with the rule of bug 41 switched off. Its scripts are `revocable()` now, and it fails again without that rule |
 | `a_body_past_the_time_limit_fails_and_changes_nothing`, `a_body_that_confirms_for_ever_meets_the_time_limit`, and the storms of `cancelled_handoffs.rs` | Unchanged, but after bug 72 their slow bodies were never revoked | **Had become weaker.** All now try both kinds of body, and the storms' planted bug is sought among `revocable()` ones, as all were before. No draw or assertion changed. A dozen other stories have lost revocations too, but are not about those. Two of them, of bugs 58 and 61, still fail with those fixes out |
 | Random runs with `--arrivals` | The last 100 seeds of each 500 are storms, and CI runs 500 (bug 119) | Stricter. The seeds 0 to 399 draw what they did |
-| `a_token_keeps_the_largest_reply` | It wanted a reply just short of 1 MiB refused, which was bug 97. It now wants a whole MiB kept, and 2 MiB refused | Not yet checked |
-| `a_full_cluster_runs_every_script_and_keeps_only_so_many` | The 42nd script must now run, and not get `-OOM` (bug 93). As before, exactly 41 are kept | Not yet checked |
-| Random runs: `table_bytes` (bug 49) | Two seeds in 17 have next to no room for values at their hubs, and every run weighs its nodes | Not yet checked. No check was taken out |
 | The harness of `views/tests` | It has no log, so it calls a node caught up once that is in a live view (bug 90). No step or assertion changed | As strict, by reading. Its nodes now abstain until a view is live, which is harder on the cluster than voting at once. `catching_up.rs` has those that stay behind |
 | `a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_last_sign`, and `a_late_word_from_the_leader_neither_shortens_a_lease_nor_renews_it` | They wanted a refusal from a node that had lost only the leader, which is bug 125. Those cases now run in format 27, with the same steps and limits. The second also runs in the newest, where nobody hears the node. `time_in_which_a_node_commits_without_a_leader_does_not_count`, a test of the random runs' judge, is in format 27 too | **The first was weaker:** no node lost only the leader in the newest format. That case is back, with a node that nobody hears. The second is as strict. So is the third, whose judge knows no formats |
 | Random runs: a node that is cut off gives up in time | The time begins again when that node commits, as the promise says. In seed 117 of `--long-partitions`, a link came back within the minority, with acknowledgements from before the cut | The old check was wrong: at 86b2857 too, a commit renewed the lease. The new one allows that and nothing else, with the same limit |
 | Random runs with `--hung-disks` | One more kind of fault, a load that outlasts the lease. So each seed is another run | **Was weaker:** the old seeds lost their draws, and a fifth of their faults. Seeds 0 to 199 draw what they did again. The new fault has seeds of its own, from 200, and as many |
-| The allowances of `wear`, which is new | Its author widened them for a slow disk and for power cuts | Both are plateaus, as runs of 640 commits show, and no document promises less. But it allows 12 times the data and more, where trimming aims at 3. So it catches growth without bound, and not a log that is merely large |
-| `one_node_that_cannot_hear_the_leader_does_not_depose_it` | It had failed since the fix of bug 125, by which the leader hands over. Its assertions are unchanged in format 27. In the newest it wants one handover, to another node, and no other election | Awaits a second reader |
-| Nine stories of revoked turns, and the random runs' tardy bodies (bug 72) | A slow declared body now keeps its turn, so theirs are `revocable()`, as a `WATCH` turn is. [The bug's file](bugs/72-declared-body-runs-again.md) lists them | Not yet checked. No step or assertion changed |
-| `a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token` | Its rival for the GIL waits until the body has had it, or a busy machine could starve the body (bug 28) | Awaits a second reader. No assertion changed, and it still fails if the token's holder pays by the wall clock |
+| The allowances of `wear`, which is new | Its author widened them for a slow disk and for power cuts | Both are plateaus, as runs of 640 commits show, and no document promises less. But it allows 12 times the data and more, where trimming aims at 3. So it catches growth without bound, and not a log that is merely large. Another reader ran the narrower ones: 3 of seeds 0 to 899 fail, all beyond CI's 150. With the wider ones, its three planted bugs are still caught |
+| `one_node_that_cannot_hear_the_leader_does_not_depose_it` | It had failed since the fix of bug 125, by which the leader hands over. Its assertions are unchanged in format 27. In the newest it wants one handover, to another node, and no other election | As strict, and it fails without the handover. **But old and new both passed without the rule that they name:** their deaf node holds a role, so its log falls behind, and it could not win. A plain member is now deaf too. Without the rule that one takes the lead, in both formats |
+| `a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_token` | Its rival for the GIL waits until the body has had it, or a busy machine could starve the body (bug 28) | **Was a little weaker:** its steps had changed too, and gave the body a fifteenth of the GIL. It has a twentieth again. No assertion changed, and it fails if the token's holder pays by the wall clock |
 
 | Test | What changed, and why | Verdict |
 |---|---|---|
@@ -189,17 +181,20 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 
 | Test | What changed, and why | Verdict |
 |---|---|---|
-| `a_large_body_waits_for_room_once_and_a_small_one_never` | The largest body has grown (bug 97), so two replies fitted in its room. Each now asks for just over half of it, as they did | Awaits a second reader. No assertion changed |
+| `a_large_body_waits_for_room_once_and_a_small_one_never` | The largest body has grown (bug 97), so two replies fitted in its room. Each now asks for just over half of it, as they did | As strict. The old size no longer filled the room. No assertion changed, and it fails if a body does not wait |
 | `a_loop_on_one_large_collection_fails_at_most_once`, `a_loop_may_write_before_its_multi_what_its_block_uses` and `clients_that_send_all_before_they_read_do_not_wait_for_each_other` | They were expected to fail (bugs 69, 70 and 52) | As strict. Only the mark went |
-| `a_loop_on_one_large_collection_fails_at_most_once`, on a real node | It would fail if its thread stood still for 150 ms, which the promise excuses. Its 20,000 fields and its bound of 1 are now a case of the simulator's test of that name. The real one, `a_loop_on_one_large_collection_ends`, allows 8 | As strict together. Awaits a second reader |
+| `a_loop_on_one_large_collection_fails_at_most_once`, on a real node | It would fail if its thread stood still for 150 ms, which the promise excuses. Its 20,000 fields and its bound of 1 are now a case of the simulator's test of that name. The real one, `a_loop_on_one_large_collection_ends`, allows 8 | As strict together. With no pinned turns, the simulator's case of 20,000 fields loses twice, and fails. The real test passes then, so it shows only that such a loop ends |
 | The harness of the simulator's `watch_bound.rs` | A loop is now described by a value, so that it can reconnect, pause and back off | As strict. The old loops keep their seeds, think times and bounds |
 | `crates/redis/src/server/tests.rs` | Its harness makes `Buffers` in place of a `Pool` (bug 52) | As strict. No size or assertion changed |
 | Random runs: writes before `MULTI` (bug 70) | A third of the seeds with Redis strings make them, in two attempts of three | Nothing that they drew is lost, and the other seeds draw as before. **But the search for an order grew:** one seed in 190 needed 2 million states, and its limit of 16 million could take tens of gigabytes |
-| That search | It keeps fingerprints of its states, and refuses two kinds of wrong step at once | It accepts no history that it refused before, since it only leaves states out. The three planted bugs of `WATCH` are still caught. That very history now needs 97,000 states, and the worst of 800 more needs 7,000. Awaits a second reader |
-| That search | It keeps fingerprints of its states, and refuses two kinds of wrong step at once | It accepts no history that it refused before, since it only leaves states out. The three planted bugs of `WATCH` are still caught. Of over 800 such seeds, the worst now needs 7,000 states. Awaits a second reader |
+| That search | It keeps fingerprints of its states, and refuses two kinds of wrong step at once | As strict, by reading: each new condition only leaves states out, so it accepts no history that it refused before. Two planted bugs of `WATCH` were run again, and are caught. That very history now needs 97,000 states, and the worst of 800 more needs 7,000 |
 
 | Test | What changed, and why | Verdict |
 |---|---|---|
-| `a_hub_that_runs_large_transactions_keeps_its_role`, `a_leader_that_runs_large_transactions_keeps_its_roles` | Both are new since 86b2857. Their bodies read 25 MB in place of 5, since [5 MB cannot explain their lag](large-values.md#at-the-published-limits). A new test wants the handover at 5 | Awaits a second reader |
-| Random runs with `--collections` (bug 96) | After one action in four, a client also acts on a sorted set. So each seed is another run | Awaits a second reader. The list and the hash have as many actions as before |
-| Random runs: the majority commits | A transaction that a rival scheduler has put to sleep does not count as waiting, until it is due. In seed 1904 of `--stand-ins`, the last one slept for over 40 s under `backoff`, as that may | Awaits a second reader. The limit is the same, and no transaction sleeps so under `ring` |
+| `a_hub_that_runs_large_transactions_keeps_its_role`, `a_leader_that_runs_large_transactions_keeps_its_roles` | Both are new since 86b2857. Their bodies read 25 MB in place of 5, since [5 MB cannot explain their lag](large-values.md#at-the-published-limits). A new test wants the handover at 5 | As strict. The old ones wanted 5 MB to excuse any lag, which let a slow hub keep its role. Both fail if large bodies excuse nothing, and the second if they do not excuse the leader |
+| Random runs with `--collections` (bug 96) | After one action in four, a client also acts on a sorted set. So each seed is another run | **Was weaker:** the old seeds lost their draws. Seeds 0 to 199 draw what they did again, up to the last census. The sorted set has seeds of its own, from 200, and CI runs 100 |
+| Random runs: the majority commits | A transaction that a rival scheduler has put to sleep does not count as waiting, until it is due. In seed 1904 of `--stand-ins`, the last one slept for over 40 s under `backoff`, as that may | The old check was wrong, by reading: `backoff` may sleep for 60 s, and the limit can be 8. The new one excuses only a sleeper that is not yet due, and none sleeps under `ring` or `fifo`. It still catches `HideLoad`. Other fixes have shifted seed 1904, which now passes either way |
+| Five tests of bugs 49, 72, 90, 96 and 97, in `refusals.rs`, `threads.rs`, `health.rs` and `limits.rs` | They were expected to fail, and had no row | As strict. Only the mark went |
+| `the_oldest_part_of_a_large_sorted_set_can_be_trimmed`, `a_range_of_any_size_is_removed_from_a_sorted_set` | Unchanged, but the fix of bug 97 let a transaction hold what they remove | **Had become weaker:** both passed without the fix of bug 96. `so_can_more_than_a_transaction_may_read` does not |
+| `a_range_of_any_size_is_removed_from_a_sorted_set` | It also scans the copy, since it passed if `COPY` took the stale names along | Awaits a second reader. One more check, and no other change |
+| `nor_do_they_where_another_variant_has_a_field_of_that_name` | It was expected to fail (bug 134). A new test is, for what is left of that | Awaits a second reader. Only the mark went |

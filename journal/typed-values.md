@@ -34,6 +34,7 @@ So we check for ourselves, and chose the crate that stores the most, in a standa
 - **`get`** compares the stored bytes with those that the value would store. If they differ, it compares them field by field.
   Fields may come and go, but one that both have must hold the same. A strict deserializer of our own would be cheaper, but cannot see into serde's buffer.
   Where counting cannot tell whether two keys or items became one, it repeats one in the data, and reads that too (`merging.rs`).
+  Where one item of a list could hide another's change, it reads the data without the other items (`excerpts.rs`).
 
 So both need `Serialize` and `Deserialize`. One call on a `Tx`, in ns, before and after; the middle of three runs, of which the worst took up to 1.8 times as long:
 
@@ -57,6 +58,7 @@ A tuple, an array or a set of `u8` is no string, and is stored as CBOR.
 - Serde skips a stored field that the type lacks. Renaming an optional field with no `alias` therefore reads `None`.
 - Under an `alias`, only the rounding of numbers is noticed. `#[serde(skip)]` fields look the same to both checks.
   So do untagged variants that hold the same type, if the enum is directly in an option or a box, or in serde's buffer ([bug 25](bugs/25-typed-values.md)).
-- Keys of plain text, or integers, that a type's own code drops or merges look like fields that it lacks. So does a flattened map's key that is a field of another variant ([bug 134](bugs/134-a-key-that-is-a-field-elsewhere.md)).
+- Keys of plain text, or integers, that a type's own code drops or merges look like fields that it lacks.
+- In a large value, one item of a list can still hide a change to another ([bug 134](bugs/134-a-key-that-is-a-field-elsewhere.md)).
 - As in Redis, the text "7" is also the integer 7, and the byte 55.
 - A type that holds nothing but itself, such as `struct N(Option<Box<N>>)`, recurses without end if it reads from serde's buffer ([bug 102](bugs/102-endless-type-in-serdes-buffer.md)).

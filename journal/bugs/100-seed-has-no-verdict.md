@@ -19,5 +19,6 @@ The seed now passes, in 7.5 minutes of processor time, which is too long for CI.
 **Review.** Read, and its test run. The cause fits the code: the two schedulers differ only in `rivals::after_conflict`, and `naive` has every loser run again at once.
 The first fix was **less strict**. It changed schedulers after one deadline, before any progress had been asked for, so a great backlog that was truly stuck under `naive` would have passed. It now waits for the second, at which that fails as before.
 The seed was run again, and passes. But other fixes have shifted its fate: it now ends after 45 simulated seconds, so only the test reaches this fix.
+A third reader read that repair, and found nothing. The test fails without the fix, and with the first one too.
 
 **Cost.** In such a run, the rest of the run is under `window`. The seed was never run to its end under `naive` alone.

@@ -17,5 +17,6 @@ The simulator's pops are now withdrawn in the same way. So its judge lets a pop 
 
 **Review.** Run, in the simulator: 16,000 waiters were cancelled around the moment of their commit, while the hub died, a link broke, a record was held, or a node paused or was cut off.
 Some confirmed, discovered or were calls. Each that was told `Cancelled` had changed nothing, and each that was told of a commit had made one.
+A later reader switched off each half of the fix. The Redis test fails without either, and the story without the member's.
 
 **Cost.** A waiter of the library that is cancelled while it commits now gets `Cancelled` if a fault undoes that commit. It used to commit afterwards.

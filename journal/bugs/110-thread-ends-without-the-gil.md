@@ -14,5 +14,6 @@
 
 **Review.** Run, on Python 3.11 with freed memory overwritten. In 60 processes, nodes were opened and closed 850 times, while another thread forked 800 times, and then exited in their midst.
 Their threads had thread-locals with finalizers that give up the GIL. Nothing crashed or hung. No other version of Python was tried.
+A later reader switched the fix off, and saw its test fail.
 
 **Cost.** One more thread state for each thread that ends.

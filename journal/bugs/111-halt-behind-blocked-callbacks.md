@@ -13,5 +13,6 @@
 **Test.** `a_node_halts_though_callbacks_block_all_its_threads` in `crates/harbor/tests/library/shutdown.rs`. Without the fix it does not halt.
 
 **Review.** Read: only the disk's writes are dropped, and none is queued after the stop. Its test passed 10 times on a busy machine. Nothing was found.
+A later reader switched the fix off. The test has to win a race to show the bug, and failed in 5 of 7 runs on a busy machine.
 
 **Cost.** None known.

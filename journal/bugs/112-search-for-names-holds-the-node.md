@@ -14,5 +14,6 @@
 
 **Review.** Run. Sixteen searches at once filled each other's pauses: a `SET` took 95 ms in place of 3. And they had all of the port's threads, so a viewer could keep `/health` waiting behind a hundred more.
 The port now makes one search at a time. Without that, `a_readers_searches_for_names_do_not_keep_a_health_check_waiting` in `crates/cli/tests/operate/strangers.rs` waits for 85 of 100 searches.
+A third reader read that repair. Every search of the port takes its turn, and one whose client has gone keeps the turn until it ends. Nothing was found. Each test was seen to fail without its rule.
 
 **Cost.** A long search takes twice as long. `/metrics` waits for the searches that came before it.

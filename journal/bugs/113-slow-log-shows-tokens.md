@@ -13,5 +13,6 @@
 **Test.** `the_slow_log_does_not_show_tokens` in `crates/redis/tests/redis/security.rs`. Without the fix the token is there.
 
 **Review.** Run. Beside slow commands with tokens, a viewer read the slow log, the hottest objects, the metrics, `KEYS`, `SCAN`, `CLIENT LIST` and `INFO`. No token was there, nor in the node's log.
+A later reader switched the fix off, and saw its test fail.
 
 **Cost.** The list of the hottest objects cannot name a receipt.

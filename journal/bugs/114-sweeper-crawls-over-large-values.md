@@ -13,5 +13,6 @@
 **Test.** `a_pass_over_a_few_large_values_rests_little` in `crates/harbor/src/api/sweeper.rs`. Without the fix the pass rests for a second after each page.
 
 **Review.** Read, and its test run. A full page of small values rests as before, and so does the end of a pass. Nothing was found.
+A later reader switched the fix off, and saw its test fail.
 
 **Cost.** An idle cluster of large values reads up to 8 MiB a second, in eight epochs, where it read 1 MiB in one.

@@ -14,5 +14,6 @@
 
 **Review.** Run, in the simulator, 400 times: such a turn among others with handoffs, some of which confirmed too, while the hub or the member died or a record was held.
 No turn was revoked, and every answer agreed with the data. No confirmation there had writes. By reading, the values that are handed off include those.
+A later reader switched the fix off, and saw its test fail.
 
 **Cost.** None known.

@@ -13,5 +13,6 @@
 **Test.** `old_waiters_do_not_keep_every_thread_from_a_newer_transaction` in `crates/sim/tests/starvation.rs`. Without the fix the newer one starves. The seed that showed it passes.
 
 **Review.** A second reader read the change, and ran its test. A waking never moves the id of a run that is open, and a hub's runs for others still come last. Nothing was found.
+A later reader switched the fix off, and saw its test fail.
 
 **Cost.** None known.

@@ -13,5 +13,6 @@
 **Test.** `a_blocked_caller_goes_on_though_others_keep_the_node_full` in `crates/harbor/src/runtime/capacity.rs`. Without the fix the caller waits until its deadline. The bug was not shown on a whole node.
 
 **Review.** A second reader ran the test without the fix, and read the callers. Nothing was found.
+A later reader switched the fix off, and saw its test fail.
 
 **Cost.** A full node may hold one more transaction for each thread that blocks.

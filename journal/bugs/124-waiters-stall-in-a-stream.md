@@ -12,6 +12,6 @@
 
 **Test.** `waiters_keep_up_with_a_steady_stream_at_a_few_runs_an_item` in `crates/sim/tests/waiting.rs`, which is unchanged, and fails without the fix. With the fix, 40 seeds of it pass.
 
-**Review.** Left for a second reader.
+**Review.** Read: a round still has at least one waiter, and another follows while any is behind. Nothing was found. The test was seen to fail with the old sizes.
 
 **Cost.** A change that concerns many waiters, of which only a few commit, may take more rounds to reach them all.

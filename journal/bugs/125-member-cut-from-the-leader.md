@@ -15,5 +15,6 @@ Only who leads changes, and not who may vote.
 
 **Review.** A second reader ran 40 stories with dead links drawn at random, on 4 to 80 nodes. In 39 the lead moved once at most. In one, on 80 nodes, it moved every 2 s, and the view went on. That is part of [bug 135](135-no-leader-reaches-everybody.md).
 The fix had broken a fourth old test, `one_node_that_cannot_hear_the_leader_does_not_depose_it`. 300 runs with stand-ins and the reproductions of bugs 74 to 97 found nothing new.
+A later reader switched the fix off, and saw the test itself fail.
 
 **Cost.** A new message, `IsStranded`, in format 28: the fix works only from that format on. While such a node is heard, the leader takes a probe every 4 s. If no node reaches more members than the leader, the lead stays, and that member still refuses (bug 135).

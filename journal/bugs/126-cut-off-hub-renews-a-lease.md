@@ -13,5 +13,6 @@
 **Test.** `a_hub_that_is_cut_off_too_renews_no_lease` in `crates/sim/tests/partial_partitions.rs`. Without the fix a transaction is held for 11 s, and not 8.
 
 **Review.** A second reader looked, by reading, for a node that attaches just before it hears a leader, and so keeps a lease that has run out. Such a node goes on testing the cluster, and the next commit renews it. Nothing broke.
+A later reader switched the fix off, and saw its test fail.
 
 **Cost.** None known.

@@ -14,5 +14,6 @@ One can still expire if the node cannot commit for 4 minutes, if a clock is that
 **Test.** `a_missing_key_may_be_watched_for_longer_than_its_placeholder_s_lease` in `crates/sim/src/random/redis/watch_bound.rs`. Without the fix its `EXEC` fails.
 
 **Review.** Run on real sockets for 11 minutes. The `EXEC` succeeded on a connection that was idle, on one inside `MULTI`, and on one that had slept in a pop. It failed, rightly, where the key had come and gone.
+A later reader switched the fix off, and saw its test fail.
 
 **Cost.** A read of all its watched keys every 38 s, for each connection that watches for so long.

@@ -13,6 +13,8 @@ It was a release build of 9c169ae: `harbor-audit local --nodes 3,4 --seed 392836
 
 **Test.** `adds_that_overlap_do_not_fail_each_other` in `crates/cli/tests/operate/membership.rs`. It failed without the fix, though it is a race, and may pass by chance. With the fix it passed 40 times of 40.
 
-**Review.** Its finder ran the first case again on ce48f41: it showed in none of 28 episodes. The fix itself was not read.
+**Review.** Its finder ran the first case again on ce48f41: it showed in none of 28 episodes.
+A second reader read the fix: no caller holds the lock already, and a command that is killed lets it go. Without it the test failed in 3 of 3 runs.
+By reading, a `wipe` of a new node during its `add` can still fail that command in the same way. Only a test cluster has either step.
 
 **Cost.** None known.

@@ -29,6 +29,7 @@ One that falls a whole time limit behind that pace gives the token up, and goes 
 Now one that falls behind with no retry left gets `TimeLimit`. With the usual timing it has by then had two runs of 17 s or more under the token.
 `a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever` now asks for that, and failed before.
 By reading, the pace is judged only once a turn is over. So a starved holder that discovers a key every few seconds keeps the token until it has done its work.
+A later reader read that last repair, and found nothing. A pause of the process counts for one turn's deadline at most. The test fails without the repair, having lost 10 runs.
 
 **Cost.** Two system calls for each step of a body, and one or two reads of `/proc` for each look at a long one. That was not measured. On a busy machine an endless body or script keeps its thread for longer: until it has had its whole limit.
 A holder of the priority token that is short of a core or of the GIL keeps its rivals, and all who want the token, waiting for up to 64 times its own work.

@@ -24,5 +24,6 @@ Now they have one share between them: `pinned_turns_that_wait_in_line_hold_up_no
 And nothing took a pinned turn from slow scripts. Beside scripts of 0.4 s a writer waited for 2.7 s, and now for 0.4 s, since a turn's processor time counts:
 `a_script_uses_up_the_time_of_its_turn` in `crates/redis/src/session/tests.rs`. Both tests failed before.
 By reading, a body that resorts to the token waits only for older turns, and loses no run by that.
+A later reader switched the pinning off. Both tests of large collections fail in the simulator. The one on a real node now allows 8 failures, and [passes](../changed-tests.md#since-86b2857).
 
 **Cost.** Turns on large collections, and of loops that run scripts, go one at a time in the whole cluster, and bodies that resort to the token queue with them. So a loop that has failed waits for all that failed before it, [on whatever key](../watch.md#pinned-turns): with 90 clients that thought for 100 ms, the longest loop took 8.0 s, and 1.4 s before. One loop may hold its keys for its allowance in each of up to 8 attempts.

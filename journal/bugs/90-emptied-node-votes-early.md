@@ -26,6 +26,7 @@ The control plane's own tests have no log, so their harness now calls a node cau
 A joiner that had restarted abstained, though it cannot catch up before its change has ended. If the leader died then, three sound nodes of four elected nobody (`a_newcomer_that_has_restarted_votes_if_the_leader_dies_while_it_joins`).
 In format 27 a leader asked the same abstaining node to take over again and again (`a_leader_that_is_ignored_hands_over_to_another`).
 By reading, a node that is `catching-up` and may stand was also passed over when it alone reached the absentees. That is mended too, with no test of its own. The reader also found the votes that keep this bug open.
+A third reader read both repairs, and saw both tests fail without them. A node that is leaving does not pass for a joiner, and a leader that is ignored goes on with its work. Nothing was found.
 
 **Cost.** After every start, clients wait until the node has read its log back, and for a checkpoint of all the data if it lacks an epoch that it may have acknowledged. That reading is no longer paced, and is done at every start.
 While more than f members are down or behind, there is no election. That is a new wait in an even cluster of six or more, with exactly half of it down or behind. It is more than the f that are promised.

@@ -12,12 +12,15 @@
 Its names are then *stale*. While a set has any, a name counts only if its entry by score exists. The top of the tree counts them, so the length is still read there, and a set with none is stored as it always was.
 The collector removes the names as it comes to the dropped leaves, up to 1,024 in a step. It spares a member that has been added again. `COPY` of such a set copies its members, and not its parts.
 
-**Test.** `the_oldest_part_of_a_large_sorted_set_can_be_trimmed` in `crates/redis/tests/redis/limits.rs` failed before. `a_range_of_any_size_is_removed_from_a_sorted_set`, beside it, tries the commands that could show a stale name.
+**Test.** `the_oldest_part_of_a_large_sorted_set_can_be_trimmed` in `crates/redis/tests/redis/limits.rs` failed before, but since the fix of bug 97 it passes without this one. `so_can_more_than_a_transaction_may_read` fails, and also if a short range is never dropped.
+`a_range_of_any_size_is_removed_from_a_sorted_set`, beside those, tries the commands that could show a stale name.
 `the_collector_removes_the_names_of_dropped_members_and_no_others` in `crates/harbor/src/tree/tests.rs` compares with a model, and wants no part left. The first reproduction no longer shows.
 
 **Review.** A second reader compared 3,600 random commands on three real nodes with Redis, among 332 long trims: the sorted-set commands, scripts, `COPY`, `RENAME`, `DEL` and expiry. All nodes were killed just after a trim,
 and backups with stale names were restored into an empty cluster and over a full one. No answer differed, and no part was left at the end. 606 long trims in a cluster at its memory limit all worked, and in format 27 a node of 86b2857 read a set that this build had trimmed.
-The random runs with `--collections` had no long trim. They now have a sorted set with stale names, and 60 seeds passed.
+The random runs with `--collections` had no long trim. They now have a sorted set with stale names, from seed 200, and 60 seeds passed.
+A third reader read every use of stale names, found no fault, and switched each off. The tests above missed two: that `COPY` leaves them out, and that a set stays large while it has any.
+Now the test of the commands notices the first, and `a_sorted_set_stays_large_until_its_stale_names_are_gone` the second. The fuzzer of collections notices if a forged count makes a small set do so.
 
 **Cost.** Stale names are stored only from format 28 on. Before that, a range is bounded by the 20 MiB that its leaves may take. While a set has stale names, a look-up by name reads one more leaf, the collector takes turns with its writers,
 and a page of `ZSCAN` may be empty. A long trim writes the garbage list, as `DEL` does.
