@@ -25,7 +25,7 @@ So do `a_set_drops_no_duplicate_beside_a_tuple_that_grows` and `two_keys_of_a_ma
 - In Python, a `__post_init__` that sorts or filters had sound data refused, and one that adds to a set could hide a duplicate: `test_what_a_class_makes_of_its_fields_is_not_judged_and_hides_nothing`.
 
 A number that `__post_init__` changes on purpose is accepted, as at 86b2857, and one that was rounded before it ran is refused.
-A third reader saw the tests of Python fail without the fix, read the mending in Rust, and found three more ways for one item of a list to hide another's loss. Those are part of [bug 134](134-a-key-that-is-a-field-elsewhere.md).
+A third reader saw the tests in both languages fail without the fix, read the mending in Rust, and found three more ways for one item of a list to hide another's loss. Those are part of [bug 134](134-a-key-that-is-a-field-elsewhere.md).
 
 **Cost.** A typed `get` always walks what it read, and reads the items of a set twice. It no longer writes the value out again. Not measured.
 The fields of a class with a `__post_init__` are read twice too, so that of a class within it runs twice.

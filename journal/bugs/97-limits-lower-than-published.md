@@ -20,7 +20,7 @@ The documents also said that a collection may have any size, and elsewhere that 
 Those limits come first for the very smallest items. 30 MB of 2-byte items would be a reply of 120 MB, and the copy of half of them would write 30 MB.
 
 **Test.** In `crates/redis/tests/redis/limits.rs`, these were seen to fail without the fix: `a_script_and_a_token_leave_room_for_ten_thousand_keys`, `the_largest_item_fits_in_every_kind_of_collection` and `one_command_reads_twelve_megabytes_of_small_members`.
-`one_command_copies_fifteen_megabytes_of_small_items_and_another_reads_thirty` is new. `one_command_removes_nine_thousand_scattered_members` fails with the larger leaves. The first reproduction no longer shows.
+`one_command_copies_fifteen_megabytes_of_small_items_and_another_reads_thirty` fails if an item of a reply counts for 32 bytes. `one_command_removes_nine_thousand_scattered_members` fails with the larger leaves. The first reproduction no longer shows.
 `a_token_keeps_the_largest_reply` has changed, and [is as strict](../changed-tests.md#since-86b2857). It wanted a reply just short of 1 MiB refused. It now wants that and a whole MiB kept, and 2 MiB refused.
 
 **Review.** A second reader put five of the largest items into one set, hash and sorted set on real nodes, and read, moved and removed some. That held. Another had 24 clients read a set of 2.5 million tiny members at once. The node peaked at 1.3 GB: such a reply is charged only once it is made, but a member's window lets few large turns run together.
