@@ -223,13 +223,12 @@ impl<'a> Position<'a> {
     /// Those whose change another item could hide: by a default, by a field that it drops, or by one of the same name.
     fn doubtful_parts(&self, again: &Position) -> impl Iterator<Item = &'a Value> {
         let is_unpaired = self.parts.len() != again.parts.len();
-        let keys = |place: &Position| {
-            place.keys.iter().map(|key| hash(to_cbor(key.0))).fold(0, u64::wrapping_add)
-        };
+        let keys =
+            |place: &Position| place.keys.iter().map(|key| hash(to_cbor(key.0))).fold(0, u64::wrapping_add);
         let may_merge_keys = again.keys.iter().any(|key| key.1 == Some(Form::Key))
             && (is_unpaired || self.parts.len() > 1 && keys(self) != keys(again));
-        let may_merge_items =
-            is_unpaired && again.lists.iter().any(|list| matches!(list.1, Some(Form::Set | Form::Collection)));
+        let may_merge_items = is_unpaired
+            && again.lists.iter().any(|list| matches!(list.1, Some(Form::Set | Form::Collection)));
         let numbers = BTreeSet::from_iter(again.contents.iter().take_while(|_| is_unpaired).copied());
         let is_doubtful = move |(part, content): &(&&Value, &Content)| match part {
             Value::Map(entries) => may_merge_keys && entries.len() > 1,

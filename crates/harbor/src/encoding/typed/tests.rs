@@ -260,7 +260,10 @@ fn no_change_hides_behind_the_default_of_another_item() {
     let by_number = BTreeMap::from([(1u8, json!({"decks": [1, 1]})), (2, json!({}))]);
     assert!(change::<BTreeMap<u8, Hold>>(&by_number).is_err());
     let usual = Hold { decks: both_decks(), tons: no_coal() };
-    becomes(json!([{"decks": [2, 1], "tons": {"Coal": 0, "Ore": 0}}, {}]), vec![usual.clone(), usual.clone()]);
+    becomes(
+        json!([{"decks": [2, 1], "tons": {"Coal": 0, "Ore": 0}}, {}]),
+        vec![usual.clone(), usual.clone()],
+    );
     // Nor is a sound value refused for having more doubts than can be settled.
     let holds = [vec![json!({"decks": [2, 1]}); 500], vec![json!({})]].concat();
     let log = "x".repeat(100_000);
@@ -275,7 +278,10 @@ fn nor_behind_a_field_that_another_variant_drops() {
     }
     let decks = |full, empty| json!([{"type": "Full", "load": full}, {"type": "Empty", "load": empty}]);
     is_no::<Vec<Deck<BTreeSet<u8>>>>(decks(json!([1, 1]), json!([1])));
-    becomes(decks(json!([1]), json!([1, 1])), vec![Deck::Full { load: BTreeSet::from([1u8]) }, Deck::Empty {}]);
+    becomes(
+        decks(json!([1]), json!([1, 1])),
+        vec![Deck::Full { load: BTreeSet::from([1u8]) }, Deck::Empty {}],
+    );
     let (exact, inexact) = (json!(16_777_216), json!(16_777_217));
     is_no::<Vec<Deck<f32>>>(decks(inexact.clone(), exact.clone()));
     becomes(decks(exact, inexact), vec![Deck::Full { load: 16_777_216f32 }, Deck::Empty {}]);
