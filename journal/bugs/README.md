@@ -155,7 +155,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
 | [132](132-overlapping-adds-copy-one-disk.md) | Of two `add`s at once in a local cluster, one fails though its nodes have joined | fixed |
 | [133](133-large-writes-excuse-a-slow-holder.md) | A slow role holder keeps its role while it writes large values | open |
-| [134](134-a-key-that-is-a-field-elsewhere.md) | Two keys of a flattened map can become one, if another variant has a field of that name | open |
+| [134](134-a-key-that-is-a-field-elsewhere.md) | One item of a list can hide what a change of type does to another | open |
 | [135](135-no-leader-reaches-everybody.md) | If no leader would reach everybody, a member that reaches a majority refuses | open |
 
 ## What the fixes cost the main job
