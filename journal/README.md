@@ -158,7 +158,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The bugs that it found](simulator-bugs.md) | Twenty-two, and the campaigns of seeds |
 | [The checker](checker.md) | Verifying every answer of a benchmark |
 | [Our audit](audit.md), [its runs](audit-runs.md), [changed tests](changed-tests.md) | The promises, checked on real processes |
-| [The list of promises](promises-list.md), [its checks](promise-checks.md) | All 92, frozen; and a verdict on each after the fixes |
+| [The list of promises](promises-list.md), [its checks](promise-checks.md), [the fine print](fine-print.md) | All 92, frozen; a verdict on each after the fixes; and what became of each exception |
 | [Sixteen bugs](sixteen-bugs.md), [a second reading](review-of-fixes.md) | What reading found, and why our checks had missed it |
 | [The bugs](bugs/README.md) | A hundred more that reading found, each with its cause, fix, test and cost |
 | [Suspicions](suspicions.md) | What that reading only suspected, and a verdict on each |

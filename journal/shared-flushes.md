@@ -68,7 +68,7 @@ The protocol's part ([traps 70 and 71](../docs/traps.md)):
 
 The driver's part (traps 72 and 73) rests on ext4, and on no standard. A direct write over blocks that are already written changes no metadata that a read needs. ext4 keeps no note of such a write, so it must flush the device's whole cache at every
 `fdatasync`, of whichever file. A node checks the file system, that direct writes really are direct (which Linux says from 6.1 on), and each file's extents. If anything is amiss it syncs by itself. XFS is left out, since a file there may be
-shared with a copy at any moment. Moving a running node's blocks with `e4defrag` is not guarded against.
+shared with a copy at any moment. A node [notices if `e4defrag` has moved its blocks](bugs/117-defragmented-file-loses-writes.md), and then syncs by itself too.
 
 A quarter of the random runs share a device in each rack. `every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members` cuts the power of [a disk that forgets](syncing.md#is-it-durable) under three real nodes.
 With the flush taken out it failed in three runs of three, keeping 111 to 322 of the 379 to 446 acknowledged transfers.

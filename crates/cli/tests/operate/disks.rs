@@ -1,6 +1,6 @@
 //! Disks that lose power, rot, or were written by another release.
 
-use crate::support::{Bank, Cluster, Flushes, VolatileDisks, eventually, expect, say_skipped};
+use crate::support::{Bank, Cluster, Flushes, VolatileDisks, eventually, expect, move_blocks, say_skipped};
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
 
@@ -77,9 +77,7 @@ fn every_acknowledged_write_was_flushed_by_a_member_with_no_role() {
     bank.close_and_audit(&cluster, 0);
 }
 
-#[test]
-fn every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members() {
-    let Some(mut disks) = VolatileDisks::new(1) else { return };
+fn three_nodes_on_one(disks: &VolatileDisks, shared_flushes: bool) -> Cluster {
     let cluster = Cluster::not_yet();
     fs::create_dir(cluster.dir()).unwrap();
     for node in ["node-0", "node-1", "node-2"] {
@@ -87,7 +85,14 @@ fn every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members() {
         symlink(disks.mount_point(0).join(node), cluster.dir().join(node)).unwrap();
     }
     cluster.run("cluster up --nodes 3");
-    cluster.adjust(|settings| settings.shared_flushes = Some(true));
+    cluster.adjust(|settings| settings.shared_flushes = Some(shared_flushes));
+    cluster
+}
+
+#[test]
+fn every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members() {
+    let Some(mut disks) = VolatileDisks::new(1) else { return };
+    let cluster = three_nodes_on_one(&disks, true);
     let mut bank = Bank::open(&cluster, 0..3);
     for _ in 0..3 {
         bank.wait_for_progress();
@@ -99,6 +104,41 @@ fn every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members() {
         power_cycle(&mut disks, &cluster);
     }
     bank.close_and_audit(&cluster, 0);
+}
+
+#[test]
+fn a_write_outlasts_a_power_cut_though_its_file_was_just_defragmented() {
+    defragment_and_cut_the_power(false);
+}
+
+#[test]
+fn so_does_one_that_a_hub_flushed_for_its_members() {
+    defragment_and_cut_the_power(true);
+}
+
+/// The hub's own copy is erased, as one of three may be.
+fn defragment_and_cut_the_power(shared_flushes: bool) {
+    let Some(mut disks) = VolatileDisks::new(1) else { return };
+    let cluster = three_nodes_on_one(&disks, shared_flushes);
+    let is_hub = |node: &serde_json::Value| node["roles"].as_array().unwrap().contains(&"hub".into());
+    for ship in ["Aurora", "Borealis", "Corona"] {
+        cluster.wait_until_healthy();
+        let hub = cluster.nodes().iter().position(is_hub).unwrap();
+        let files_of = |node| {
+            fs::read_dir(cluster.dir().join(format!("node-{node}"))).unwrap().map(|entry| entry.unwrap().path())
+        };
+        // A node's first writes to a file are synced in any case.
+        (0..20).for_each(|_| cluster.redis::<()>(hub as u16, "SET berth:1 nobody").unwrap());
+        let members_files = (0..3).filter(|node| *node != hub).flat_map(files_of);
+        members_files.filter(|path| path.to_string_lossy().contains("segment-")).for_each(|path| move_blocks(&path));
+        cluster.redis::<()>(hub as u16, &format!("SET berth:1 {ship}")).unwrap();
+        disks.cut_power();
+        cluster.run("cluster down");
+        disks.power_on().unwrap();
+        files_of(hub).for_each(|path| fs::remove_file(path).unwrap());
+        cluster.run("cluster up");
+        assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), ship);
+    }
 }
 
 /// Older kernels do not say whether a write bypasses their cache, so nodes share no flushes there.

@@ -29,7 +29,7 @@ pub struct Tuning {
     ///
     /// With 600 nodes on one machine, it took p99 from 152 to 101 ms (one run each). It is off below 100 nodes because
     /// durability then rests on how ext4 flushes, and no gain was measured there: 100 is a cautious guess. Turn it on
-    /// if fewer nodes queue for one ext4 disk, whose files nobody defragments. See `journal/shared-flushes.md`.
+    /// if fewer nodes queue for one ext4 disk. See `journal/shared-flushes.md`.
     pub shared_flushes: Option<bool>,
     /// Whether packets go round a link that stands still. They do by default, between machines.
     ///

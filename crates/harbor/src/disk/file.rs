@@ -1,5 +1,6 @@
 //! Operations on one file, done the plain and blocking way.
 
+use super::extents::{Extents, is_on_ext4};
 use super::{Device, Directory};
 use harbor_core::disk::{ALIGN, File, Op};
 use rustix::fs::OFlags;
@@ -19,8 +20,12 @@ pub(super) struct Handle {
     pub direct: bool,
     pub len: u64,
     pub unsynced: bool,
-    /// How many of its first bytes may be staged. The others must be synced, as must all until it is surveyed.
+    /// How many of its first bytes may be staged. The others must be synced, as must all until it has been synced.
     pub stageable: u64,
+    /// Its blocks can move, so no write is durable before [`Handle::settle`].
+    pub is_movable: bool,
+    /// Where its blocks are known to be, even after a power cut.
+    extents: Option<Extents>,
 }
 
 /// Opens the file if `handle` is `None`, and leaves it open unless it is removed.
@@ -40,21 +45,22 @@ pub(super) fn perform(
         }
         Op::Read { offset, len } => return open(directory, file, handle, exists)?.read(offset, len),
         Op::Write { offset, data, sync } => {
-            open(directory, file, handle, exists)?.write(offset, &data, sync)?
+            let handle = open(directory, file, handle, exists)?;
+            handle.write(offset, &data)?;
+            if sync {
+                handle.settle(device, true)?;
+            }
         }
         Op::Stage { offset, data } => {
             let handle = open(directory, file, handle, exists)?;
             let is_covered = handle.may_stage(offset, &data);
-            handle.write(offset, &data, !is_covered)?;
-            handle.unsynced = false;
-            if !is_covered {
-                handle.survey(device);
-            }
+            handle.write(offset, &data)?;
+            handle.settle(device, !is_covered)?;
         }
         Op::Allocate { len } => {
             let handle = open(directory, file, handle, exists)?;
             handle.allocate(len)?;
-            handle.survey(device);
+            handle.settle(device, true)?;
         }
         Op::Flush => device.ok_or(ErrorKind::Unsupported)?.flush()?,
     }
@@ -90,7 +96,8 @@ fn open<'a>(
     if !exists {
         directory.sync()?;
     }
-    Ok(handle.insert(Handle { len: file.metadata()?.len(), file, direct, unsynced: false, stageable: 0 }))
+    let (len, is_movable) = (file.metadata()?.len(), direct && is_on_ext4(&file));
+    Ok(handle.insert(Handle { file, direct, len, unsynced: false, stageable: 0, is_movable, extents: None }))
 }
 
 impl Handle {
@@ -98,10 +105,18 @@ impl Handle {
         !self.unsynced && offset + data.len() as u64 <= self.stageable
     }
 
-    /// Call it only when the file has just been synced.
-    fn survey(&mut self, device: Option<&Device>) {
-        self.stageable =
-            device.filter(|_| self.direct).map_or(0, |device| device.covers(&self.file).min(self.len));
+    /// Ends a write. If the file's blocks are not where they were, it is synced in full, whether or not `needs_sync`.
+    pub fn settle(&mut self, device: Option<&Device>, needs_sync: bool) -> io::Result<()> {
+        self.unsynced = false;
+        let extents = self.is_movable.then(|| Extents::of(&self.file));
+        if extents == self.extents {
+            return if needs_sync { self.file.sync_data() } else { Ok(()) };
+        }
+        self.file.sync_all()?;
+        let covered = extents.as_ref().filter(|_| device.is_some_and(|device| device.covers(&self.file)));
+        self.stageable = covered.map_or(0, Extents::written_bytes).min(self.len);
+        self.extents = extents;
+        Ok(())
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
@@ -119,12 +134,12 @@ impl Handle {
         Ok(buffer.into_vec(filled.min(len)))
     }
 
-    fn write(&mut self, offset: u64, data: &[u8], sync: bool) -> io::Result<()> {
+    fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
         let aligned = self.direct.then(|| Aligned::copy_of(data));
         self.file.write_all_at(aligned.as_deref().unwrap_or(data), offset)?;
         self.len = self.len.max(offset + data.len() as u64);
-        self.unsynced = !sync;
-        if sync { self.file.sync_data() } else { Ok(()) }
+        self.unsynced = true;
+        Ok(())
     }
 
     /// Real zeros: the first write to a block that was only reserved would have to sync metadata as well.
@@ -133,9 +148,8 @@ impl Handle {
         for offset in (self.len.next_multiple_of(ALIGN as u64)..len).step_by(ZEROS_AT_ONCE) {
             self.file.write_all_at(&zeros[..(len - offset).min(ZEROS_AT_ONCE as u64) as usize], offset)?;
         }
-        (self.len, self.unsynced) = (self.len.max(len), false);
-        self.file.set_len(self.len)?;
-        self.file.sync_data()
+        self.len = self.len.max(len);
+        self.file.set_len(self.len)
     }
 }
 

@@ -3,6 +3,7 @@
 mod aio;
 mod device;
 mod directory;
+mod extents;
 mod file;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,8 @@ pub(crate) struct Disk {
     /// Files that are open, or have work.
     files: FxHashMap<File, DiskQueue>,
     startable: Vec<File>,
+    /// Asynchronous writes that have ended, and wait for [`Handle::settle`].
+    unsettled: Vec<Batch>,
     pub done: Vec<(OpId, File, OpResult)>,
     pub syncs: u64,
     pub bytes_written: u64,
@@ -81,6 +84,7 @@ impl Disk {
             on_finished: Arc::new(on_finished),
             files: FxHashMap::default(),
             startable: Vec::new(),
+            unsettled: Vec::new(),
             done: Vec::new(),
             syncs: 0,
             bytes_written: 0,
@@ -119,6 +123,13 @@ impl Disk {
         if let Some(aio) = self.aio.take_if(|aio| !self.wants_aio && is_idle(aio)) {
             self.pool.run(|| drop(aio));
         }
+        for mut batch in self.unsettled.drain(..) {
+            let (device, on_finished) = (self.device.clone(), self.on_finished.clone());
+            brief(Box::new(move || {
+                let result = batch.handle.as_mut().map_or(Ok(()), |handle| handle.settle(device.as_deref(), false));
+                on_finished(Finished(batch, result.map(|()| Vec::new())));
+            }));
+        }
         while let Some(file) = self.startable.pop() {
             let queue = self.files.get_mut(&file).expect("it has work");
             let (ids, op) = queue.next_batch();
@@ -155,7 +166,13 @@ impl Disk {
 
     pub fn reap(&mut self) {
         if let Some(aio) = self.aio.clone() {
-            aio.reap(|batch, result| self.finish(Finished(batch, result)));
+            aio.reap(|batch, result| {
+                if result.is_ok() && batch.handle.as_ref().is_some_and(|handle| handle.is_movable) {
+                    self.unsettled.push(batch);
+                } else {
+                    self.finish(Finished(batch, result));
+                }
+            });
         }
     }
 

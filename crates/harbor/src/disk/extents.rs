@@ -1,0 +1,75 @@
+//! Where ext4 keeps a file's blocks.
+//!
+//! `e4defrag` moves them while the file is in use, and `fdatasync` does not make such a move durable. After a power cut
+//! the file would have its old blocks, without what was written since. So each write is followed by a look at them.
+
+use rustix::fs::fstatfs;
+use std::fs::File;
+use std::os::fd::AsRawFd;
+
+const FS_IOC_FIEMAP: u32 = 0xC020_660B;
+const FIEMAP_EXTENT_LAST: u32 = 1;
+const EXTENTS_AT_ONCE: usize = 16;
+
+#[derive(PartialEq)]
+pub(super) struct Extents(Vec<Extent>);
+
+/// The kernel's `struct fiemap`, and its `struct fiemap_extent`.
+#[repr(C)]
+struct Request {
+    start: u64,
+    len: u64,
+    flags: u32,
+    found: u32,
+    room: u32,
+    reserved: u32,
+    extents: [Extent; EXTENTS_AT_ONCE],
+}
+
+#[repr(C)]
+#[derive(Clone, Copy, PartialEq)]
+struct Extent {
+    offset: u64,
+    physical: u64,
+    len: u64,
+    reserved: [u64; 2],
+    flags: u32,
+    more_reserved: [u32; 3],
+}
+
+pub(super) fn is_on_ext4(file: &File) -> bool {
+    fstatfs(file).is_ok_and(|status| status.f_type == libc::EXT4_SUPER_MAGIC)
+}
+
+impl Extents {
+    /// Empty if the kernel will not tell.
+    pub fn of(file: &File) -> Extents {
+        let mut extents = Vec::<Extent>::new();
+        loop {
+            // SAFETY: it holds only integers.
+            let mut request: Request = unsafe { std::mem::zeroed() };
+            request.start = extents.last().map_or(0, |last| last.offset + last.len);
+            (request.len, request.room) = (u64::MAX - request.start, EXTENTS_AT_ONCE as u32);
+            // SAFETY: `request` outlives the call, and has the room that it claims.
+            if unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP as libc::Ioctl, &raw mut request) } < 0 {
+                return Extents(Vec::new());
+            }
+            extents.extend(&request.extents[..request.found as usize]);
+            if request.found < request.room {
+                return Extents(extents);
+            }
+        }
+    }
+
+    /// The offset of the first hole, or of the first block that is only reserved. A copied file may have either.
+    pub fn written_bytes(&self) -> u64 {
+        let mut end = 0;
+        for extent in &self.0 {
+            if extent.offset != end || extent.flags & !FIEMAP_EXTENT_LAST != 0 {
+                break;
+            }
+            end += extent.len;
+        }
+        end
+    }
+}
