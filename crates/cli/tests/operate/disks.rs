@@ -125,12 +125,16 @@ fn defragment_and_cut_the_power(shared_flushes: bool) {
         cluster.wait_until_healthy();
         let hub = cluster.nodes().iter().position(is_hub).unwrap();
         let files_of = |node| {
-            fs::read_dir(cluster.dir().join(format!("node-{node}"))).unwrap().map(|entry| entry.unwrap().path())
+            fs::read_dir(cluster.dir().join(format!("node-{node}")))
+                .unwrap()
+                .map(|entry| entry.unwrap().path())
         };
         // A node's first writes to a file are synced in any case.
         (0..20).for_each(|_| cluster.redis::<()>(hub as u16, "SET berth:1 nobody").unwrap());
         let members_files = (0..3).filter(|node| *node != hub).flat_map(files_of);
-        members_files.filter(|path| path.to_string_lossy().contains("segment-")).for_each(|path| move_blocks(&path));
+        members_files
+            .filter(|path| path.to_string_lossy().contains("segment-"))
+            .for_each(|path| move_blocks(&path));
         cluster.redis::<()>(hub as u16, &format!("SET berth:1 {ship}")).unwrap();
         disks.cut_power();
         cluster.run("cluster down");

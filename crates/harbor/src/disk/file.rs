@@ -25,7 +25,7 @@ pub(super) struct Handle {
     /// Its blocks can move, so no write is durable before [`Handle::settle`].
     pub is_movable: bool,
     /// Where its blocks are known to be, even after a power cut.
-    extents: Option<Extents>,
+    pub extents: Option<Extents>,
 }
 
 /// Opens the file if `handle` is `None`, and leaves it open unless it is removed.

@@ -126,7 +126,8 @@ impl Disk {
         for mut batch in self.unsettled.drain(..) {
             let (device, on_finished) = (self.device.clone(), self.on_finished.clone());
             brief(Box::new(move || {
-                let result = batch.handle.as_mut().map_or(Ok(()), |handle| handle.settle(device.as_deref(), false));
+                let result =
+                    batch.handle.as_mut().map_or(Ok(()), |handle| handle.settle(device.as_deref(), false));
                 on_finished(Finished(batch, result.map(|()| Vec::new())));
             }));
         }
