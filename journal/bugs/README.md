@@ -144,6 +144,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [114](114-sweeper-crawls-over-large-values.md) | Among large values the sweeper reads two keys a second | fixed |
 | [115](115-hub-drops-the-end-of-a-turn.md) | A hub drops the end of a turn while it holds its confirmation | fixed |
 | [116](116-guide-leaves-secrets-in-the-checkout.md) | The guide to deploying leaves a cluster's secrets where `git add` finds them | fixed |
+| [117](117-defragmented-file-loses-writes.md) | A power cut just after a log was defragmented loses acknowledged writes | fixed |
 | [118](118-waiters-take-every-thread.md) | Old waiters keep every thread from a newer transaction | fixed |
 | [119](119-storm-takes-every-place-at-a-hub.md) | A storm of undeclared bodies keeps everybody else out of its hub | fixed |
 | [120](120-visits-for-those-who-gave-up.md) | Live transactions wait behind the requests of those that have given up | fixed |
