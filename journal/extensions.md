@@ -39,10 +39,23 @@ Simulated draws of `--stability`. p99 in ms, after the disturbance. Draws 20163,
   A storm on a berth and 50 cranes ends in 0.3 s that way, between three sites. With a fetch in each turn it would take as long as the next section's.
 - **Nor does a turn that only reads.** Readers with reservations go side by side anyway. With extensions, those of draw 20204 kept their writers waiting for 3.8 s, for 1.0.
 - **Nor does a long walk.** Those who wait for a turn hold their other objects. With no limit, declared writers beside bodies of seven objects waited 1.3 s, for 0.43. With two they wait 0.49.
+- **A hub keeps a score too** (`admission/credit.rs`). Each member had to learn for itself that walks were long, and held a hot object in vain meanwhile: draw 20202, on 135 nodes, collapsed.
+  Now a turn that has had two extensions, and still ends with no record, puts its hub in debt. That hub then extends one turn in 32, until two have committed.
+  Its members ask seldom once it has refused them, so it also lets one try whenever none has for 32 times an extension's patience, which is 1.2 s by default.
 
 ## What it costs
 An object stays with one body while that fetches. 3,000 bodies on a berth, a crane and a ship of their own, from 48 nodes in three sites 4 ms apart, had 5,933 aborts and took 7.7 s.
 They now have 2,999, and take 14.5 s. So such bodies, whose keys do not depend on the values, have half the rate that they had on one hot key. Declare their keys.
 In one simulated run of `hot.toml`, of 7 s with 100,000 objects, the p99 of the declared stream went from 59 to 101 ms, and that of the chasers from 119 to 176. Other fixes came between the two builds.
 
+After one long walk, a cell goes without extensions for a few seconds, and each member that it refused meanwhile for 64 runs more.
+
 [The draws](stability.md#with-extensions) have the rest.
+
+## Review
+A second reader took each rule out in turn, and ran `crates/sim/tests/extensions.rs`. A test fails without extensions, without the hub's score, without the rules on readers and on formats, and if a turn outlives the one that fed it. Two things were mended:
+- The two scores multiplied, to one trial in 1,024 runs. One long walk left a cell of four with no extensions for some 1,500 runs. Hence the trial by time, and `but_a_cell_does_not_go_without_extensions_for_thousands_of_runs`.
+  To forgive the whole debt after that time was tried first, and 20202 collapsed again.
+- No story had a turn queued behind an extension as it joins. The code was right, and `whoever_queues_behind_an_extension_follows_the_turn_that_it_joins` now fails without it.
+
+The argument for safety was only read, and no fault was found. Of 700 fresh random runs with faults, 188 extended a turn, and all passed.

@@ -104,7 +104,8 @@ Of the other thirteen, six recover too slowly, and in seven the bystanders meet 
 
 **The count of failures hardly moves.** Of seeds 20000 to 20299, 24 failed on `055d650`, and 23 with extensions; other fixes came between the two. Many are near a limit, and come and go with any change.
 20163, 20228, 20297, 20134 and 20017 pass now. 20193 still fails, but with 213 ms for 1,089. 20220 and 20227 newly miss their limit by a little.
-20202 newly collapses: its undeclared bodies walk over 81 objects, and have 3.3 s, for 2.4. So did 20204, until readers were left out; it then passed, and we did not run the 300 again.
+20202 collapsed at first: its undeclared bodies walk over 81 objects, and had 3.3 s, for 2.5 with no extensions. Since [hubs keep a score](extensions.md#options) they have 2.6, and it passes.
+20204 collapsed too, until readers were left out. We did not run the 300 again after either change.
 Of 50 fresh draws with undeclared writers on up to 30 nodes, from seed 40000 on, 3 fail with extensions and 3 without.
 
 ## What one object can take

@@ -22,6 +22,7 @@ Beside it, `a_body_in_a_storm_loses_one_run_at_most_if_its_third_object_is_its_o
 
 **Review.** A second reader ran the first reproduction against the first rule alone. It still showed in 5 runs of 6, with 2,852 to 3,443 aborts, since a holder may lose to an older one.
 With the second it showed in none of 8, with 1,837 to 2,155. Those runs were of a test build, and the six of a release build.
+Extensions had [a review of their own](../extensions.md#review). A storm that comes just after a long walk gets few of them, and so loses runs as before.
 
 **Cost.** Nearly each body of a storm that has under 256 on every node still loses one run. Declared ones lose none. More bodies ask for reservations in a storm, and those skip their hub's admission queue.
 The storm with a third key takes 14.5 s between three sites, where it took 7.7. Extensions are two new messages in format 28.

@@ -107,6 +107,23 @@ fn a_long_walk_teaches_its_whole_cell() {
     assert!((1..=24).contains(&extended), "6 hubs of 24 members extended turns {extended} times");
 }
 
+/// Each member lets one run in 32 ask, and needs two that succeed.
+#[test]
+fn but_a_cell_does_not_go_without_extensions_for_thousands_of_runs() {
+    let mut story = Story::with(port());
+    beside_writers(&mut story, |n| walk(n, 6));
+    let mut extended_in = |round: usize| {
+        let before = story.reached(Rare::TurnExtended);
+        beside_writers(&mut story, |n| walk(96 * round + n, 2));
+        story.reached(Rare::TurnExtended) - before
+    };
+    let extended = Vec::from_iter((1..30).map(&mut extended_in));
+    assert!(
+        extended.last() > Some(&48),
+        "of 96 bodies in each round, so many had an extension: {extended:?}"
+    );
+}
+
 #[test]
 fn no_turn_is_extended_in_an_older_format() {
     for format in [Format::SHORT_CHECKPOINTS, Format::NEWEST] {
@@ -152,4 +169,28 @@ fn an_extended_turn_falls_with_the_one_that_fed_it() {
             u32::from(was_extended && story.reached(Rare::HandedOffTurnFallsWithOneBefore) > 0);
     }
     assert!(extended_and_fell > 0);
+}
+
+/// The crane is on its way from another site, when a neighbour queues for it behind the extension.
+#[test]
+fn whoever_queues_behind_an_extension_follows_the_turn_that_it_joins() {
+    let mut story = Story::with(cast::port());
+    let (hub, [walker, other]) = cast::cell(&story, 1);
+    story.commit(story.view().cells[5].hub, txn().add("crane", 0));
+    story.commit(hub, txn().add("berth", 0).add("twin", 0));
+    let walk = story.submit(walker, txn().add("berth", 1).discover().add("twin", 1).add("crane", 1));
+    // The second run waits for the first writer, and the last waits for it.
+    let write = || txn().add("berth", 10);
+    for (after_us, rival) in [(50, txn().read("berth").work(ms(3))), (50, write()), (1000, write())] {
+        story.run_for(Duration::from_micros(after_us));
+        story.submit(other, rival);
+    }
+    story.run_until("it finds the crane", |story| story.reached(Rare::BodyAsksForMoreObjects) == 2);
+    story.run_for(ms(1));
+    let lift = story.submit(other, txn().add("crane", 10));
+    assert_eq!(story.reached(Rare::TurnExtended), 0);
+    assert_eq!(story.expect_commit(walk).runs, 2);
+    assert_eq!(story.reached(Rare::TurnExtended), 1);
+    assert_eq!(story.expect_commit(lift).body.saw("crane"), 1);
+    story.expect("crane", 11);
 }

@@ -24,12 +24,12 @@ fn drawn_workloads_recover_and_spare_their_bystanders() {
     }
 }
 
-/// Which limit a draw misses may change with its fate, and each is bug 73. A wrong answer is not.
+/// A wrong answer is never excused, whatever limits are missed with it.
 #[track_caller]
 fn expect_stable(seed: u64) {
     let finding = examine(seed, |setup| setup);
     assert_eq!(finding.violation, None);
-    assert!(finding.breaches().is_empty(), "not stable:\n{finding}");
+    assert!(finding.breaches().is_empty(), "{:?}\n{finding}", finding.breaches());
 }
 
 /// They all begin at one object, which is half busy, and a stall leaves them a backlog. It stayed at 1.7 s while each
@@ -43,30 +43,30 @@ fn a_backlog_of_undeclared_bodies_does_not_keep_itself_up() {
 /// Bursts of undeclared bodies from one node. It was the hub, and after a stall another is.
 #[test]
 fn undeclared_bodies_drain_their_backlog() {
-    expect_failure(73, "not stable", || expect_stable(20124));
+    expect_failure(73, "not recovered", || expect_stable(20124));
 }
 
 /// They want the same 20 objects as a declared stream, between distant sites, and go one after another.
 #[test]
 fn undeclared_bodies_that_meet_head_on_keep_up() {
-    expect_failure(73, "not stable", || expect_stable(20112));
+    expect_failure(73, "collapsed", || expect_stable(20112));
 }
 
 /// Each holds some of 26 objects while it queues for the rest.
 #[test]
 fn long_bodies_on_several_of_a_few_objects_drain_their_backlog() {
-    expect_failure(73, "not stable", || expect_stable(20057));
+    expect_failure(73, "not recovered", || expect_stable(20057));
 }
 
 /// Each turn keeps its objects for a round trip between sites.
 #[test]
 fn one_hub_for_three_sites_keeps_up() {
-    expect_failure(73, "not stable", || expect_stable(20141));
+    expect_failure(73, "collapsed", || expect_stable(20141));
 }
 
 #[test]
 fn the_view_that_takes_a_node_back_spares_bystanders() {
-    expect_failure(73, "not stable", || expect_stable(20097));
+    expect_failure(73, "not isolated", || expect_stable(20097));
 }
 
 /// The audit's fifth finding, with its limit: 256 clients on five sites that are 150 ms apart. A fifth of the bodies

@@ -16,6 +16,12 @@ fn patience(timing: &Timing) -> Duration {
     timing.widest_rtt * 3 + timing.turn_deadline / 8
 }
 
+/// In debt, a hub lets a turn try so often at least. Members that it has refused ask seldom, so to count their
+/// requests alone would take thousands of runs.
+fn trial_interval(timing: &Timing) -> Duration {
+    patience(timing) * 32
+}
+
 impl Turns {
     /// Whether that grant stands, and may wait for `more` objects. In debt, a hub lets few turns begin to.
     pub fn may_extend(
@@ -26,9 +32,13 @@ impl Turns {
         more: usize,
     ) -> bool {
         let Some(turn) = self.granted(grant, member_index) else { return false };
-        Width::of(cx, turn.request.wants.len() + more) == Width::Narrow
-            && turn.slowness().is_zero()
-            && (turn.extensions > 0 || self.credit.allows_one())
+        let is_apt =
+            Width::of(cx, turn.request.wants.len() + more) == Width::Narrow && turn.slowness().is_zero();
+        let may = is_apt && (turn.extensions > 0 || self.credit.allows_one() || self.next_trial <= cx.now);
+        if may {
+            self.next_trial = cx.now + trial_interval(&cx.settings.timing);
+        }
+        may
     }
 
     /// A walk that outruns its extensions has held others up in vain. One such teaches the whole cell, whose members
