@@ -198,3 +198,13 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `the_oldest_part_of_a_large_sorted_set_can_be_trimmed`, `a_range_of_any_size_is_removed_from_a_sorted_set` | Unchanged, but the fix of bug 97 let a transaction hold what they remove | **Had become weaker:** both passed without the fix of bug 96. `so_can_more_than_a_transaction_may_read` does not |
 | `a_range_of_any_size_is_removed_from_a_sorted_set` | It also scans the copy, since it passed if `COPY` took the stale names along | Awaits a second reader. One more check, and no other change |
 | `nor_do_they_where_another_variant_has_a_field_of_that_name` | It was expected to fail (bug 134). A new test is, for what is left of that | Awaits a second reader. Only the mark went |
+| `a_hub_that_runs_large_transactions_keeps_its_role`, `a_leader_that_runs_large_transactions_keeps_its_roles` | Both are new since 86b2857. Their bodies read 25 MB in place of 5, since [5 MB cannot explain their lag](large-values.md#at-the-published-limits). A new test wants the handover at 5 | Awaits a second reader |
+| Random runs with `--collections` (bug 96) | After one action in four, a client also acts on a sorted set. So each seed is another run | Awaits a second reader. The list and the hash have as many actions as before |
+| Random runs: the majority commits | A transaction that a rival scheduler has put to sleep does not count as waiting, until it is due. In seed 1904 of `--stand-ins`, the last one slept for over 40 s under `backoff`, as that may | Awaits a second reader. The limit is the same, and no transaction sleeps so under `ring` |
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| The five expected failures of draws in `stability.rs` (bug 73) | Each excused one kind of missed limit, and with it a wrong answer in the same draw. 08506e97 refused the wrong answer, but excused any missed limit | **Was weaker** in that. Each names its own limit again, as before, and the wrong answer stays refused |
+| `waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up` | Its declared writers now lose no run (bug 72), and it asserts that. It also runs with revocable ones, for which its assertions are unchanged | Awaits a second reader |
+| Random runs with clients that keep coming | Large declared writers must run once too, until some run is dropped for want of memory (bug 72) | Awaits a second reader. Each seed draws what it did |
+| `large_writers_of_one_declared_object_do_not_cost_each_other_a_run`, `nor_do_they_where_another_variant_has_a_field_of_that_name` | They were expected to fail (bugs 72 and 134) | Awaits a second reader. Only the mark went |

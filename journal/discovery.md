@@ -166,7 +166,7 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
 
 A run is also dropped if its node has [no room for its values](bugs/45-runs-keep-their-values.md) between turns, which leads to the token like cause 3. And one that was [refused for memory](bugs/30-refusals-from-old-values.md) runs once more if there is room after all, as does one that was found too large by a hub whose session has ended.
 
-So a body that never strays, and is never held up, has 4 retries at most. On a healthy node, rivals alone can cause only the one for the budget. Any that comes to its sixth, whatever the cause, gives up everything, and queues for
+So a body that never strays, and is never held up, has 4 retries at most. On a healthy node, rivals alone can cause none. Any that comes to its sixth, whatever the cause, gives up everything, and queues for
 the token. The holder's requests are admitted at the root, and pin their objects on the way down. No vertex admits a writer
 of a pinned object, so nothing that the holder has read can change. Those who wait for it claim nothing, so it never waits for them. That run commits. The published bound of 8 leaves two to spare, and the simulator's random runs assert it.
 

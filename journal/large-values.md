@@ -42,9 +42,9 @@ A large record so waits for up to as many epochs as there are hubs. Small ones p
 | A member whose budget is spent | |
 |---|---|
 | Refuse, as we did | Breaks the fifth promise |
-| Wait with the turn | Its deadline runs out again and again. And a record that has a share may be queued behind it, which is a deadlock |
+| **Wait with the turn** | For a body that has [kept to its declared objects](bugs/72-declared-body-runs-again.md). Any other's deadline would run out again and again. Those with shares may be queued behind it, so it goes whenever none has a record out |
 | Send anyway | The hub holds it all, and every small record queues behind it |
-| **Give the objects back, and wait** | One retry at most. The priority token's holder never waits, since those with shares may wait for it |
+| **Give the objects back, and wait** | For the rest. One retry at most. The priority token's holder never waits, since those with shares may wait for it |
 
 ## Measured
 Five bursts of five 15 MB transactions a node, on cached keys; and nine nodes with clients that write 15 MB at a time for 20 s. Each ran twice, but for the last. No frame was over the limit, and no link broke.

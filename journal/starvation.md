@@ -18,7 +18,7 @@ A transaction's *age* counts from when it was submitted or last woken. The last 
 | The window of objects, if it is wide | Age | Narrow ones, and those that use the token | Narrow ones take no room. The others were in the window before | 1 |
 | A thread | Age | Runs that have begun. Other bodies, if it is a script and 24 have threads | Those have only so many steps. Each script that ends makes way for the oldest | 1 |
 | Its own thread, to go on | As they came | Nobody | It starts over after 5 s, and the token's holder has a thread to itself | |
-| The budget | As they came | Light records, and the token's holder | They take no room | 1 |
+| The budget | As they came; those who keep their objects and those who do not take turns, by bytes | Light records, the token's holder, and one that keeps its objects while no share's record is out | The first two take no room, and the last only what nobody could use | 1 |
 | **At its hub** | | | | |
 | A shard that is being rebuilt | | Urgent requests | The rebuild ends | |
 | An object's share | Age; the shares take turns | Guests | They are not counted against it | 1 |

@@ -13,17 +13,22 @@
 - A run that has no thread gives its objects up by itself, after 200 ms, then 1 s, then 5 s. It has not begun, so that is no retry, and [bug 41](41-no-thread-keeps-a-hot-key.md) stays fixed.
 - A `WATCH` turn asks for a short deadline (`Reads::Revocable`). Such a turn, or a strayed body's, hands nothing off once it has taken 100 ms. It may just have been revoked, and would take its followers' runs with it.
 
-**Rivals alone can still cost it a run in two cases,** and so the bug is open.
-- It writes over 4 KiB, and its node's [budget](../large-values.md) of 16 MiB is spent. It gives its objects back while it waits for room, and the rivals' own writes may be what has spent that.
-  This was not tried: let it wait with its turn, and pass the line whenever no record with a share is out, since those with shares may be queued behind it. It would then hold its rivals up for as long as the log takes.
-- Its key is that of a large collection. The parts cannot be declared, so the body discovers them. We know no fix but to [extend](../extensions.md) a first turn too.
+Rivals could also cost it a run if it wrote over 4 KiB, and its node's [budget](../large-values.md) of 16 MiB was spent: it gave its objects back while it waited for room. **That is mended.** It now waits with them (`admission/budget.rs`).
+Those who have the shares may be queued behind it, so it goes without room whenever none of them has a record out. It has a line of its own, which gets as many bytes as the other.
+
+**Rivals alone can still cost it a run if its key is that of a large collection, or of one that it makes large,** and so the bug is open. The parts cannot be declared, so the body lets go of its keys to fetch them. No fix is built, for these reasons:
+- To keep the keys meanwhile can deadlock. A rival that declares the key and a part, as Redis commands do, is first in that part's queue and waits for the key. So an [extension](../extensions.md) must be withdrawn just when there are rivals.
+- Reservations let an older holder in.
+- The priority token would do, if it were taken before the body is called. But all such bodies would then go one at a time in the whole cluster, on whatever collections, for up to 5 s each.
+  Every transaction that needs the token to keep its bound on retries would wait behind them. We think that the worse bug.
 
 These need more than a rival:
 
 | If | Because |
 |---|---|
 | A node pauses or fails, or a link stalls | Its rival must commit, or a paused holder would freeze it. The body has then read an old value |
-| Its node has over 64 MiB of writes waiting for the budget | Its run is dropped, with or without a rival |
+| Declared bodies on other keys of its node have over 64 MiB of writes waiting for the budget | Its run is dropped, with or without a rival |
+| It waits for the budget until its turn has lasted 12 s | Its node's log or link has all but stalled |
 | It has confirmed or called `block_on`, and a long body has its thread | [A run cannot change threads](../running-bodies.md#a-run-cannot-change-threads) |
 | It is kept from its core, or from its thread, until its turn, or a recall of its cached objects, has lasted 12 s | That is a pause too |
 | It declares only reads, and then writes or confirms | It began on a snapshot, which locks nothing. `lock_reads` avoids that |
@@ -34,7 +39,9 @@ These need more than a rival:
 [The random run](../starvation.md#the-random-run) checks it too. The first reproduction no longer shows.
 Nine old stories used a slow declared body to get a turn revoked: seven in `turns.rs`, and one each in `slow_links.rs` and `readers/roll_calls.rs`. That body is now `revocable()`, and nothing else in them has changed.
 So are the random runs' tardy bodies, and a third of their others.
-`large_writers_of_one_declared_object_do_not_cost_each_other_a_run` in `crates/sim/tests/large_values.rs` is expected to fail.
+`large_writers_of_one_declared_object_do_not_cost_each_other_a_run` in `crates/sim/tests/large_values.rs` and the five after it are for the budget. Four fail if the body gives its objects back.
+One fails if it waits for shares that are behind it, one if it ignores its deadline, and one if either line always goes first. The random run now checks large writers too, until a run is dropped.
+`a_body_that_declares_a_large_queue_is_not_run_again` in `crates/harbor/tests/library/collections.rs` is expected to fail.
 
 **Review.** Run. A second reader broke the fix twice. Both are mended, and each test failed first.
 - A body that waited for a GIL kept its *cached* objects for ever: it never meets its time limit, and no hub times a recall. It now loses them after 12 s, as it would a turn. See `a_body_that_is_kept_from_running_does_not_keep_cached_objects_for_ever` in `crates/harbor/tests/library/threads.rs`.
@@ -42,8 +49,9 @@ So are the random runs' tardy bodies, and a third of their others.
 
 The fix had also [blunted four old tests](../changed-tests.md#since-86b2857), which are mended. Twenty stuck bodies on one key kept a writer waiting for 101 s, and no deadline, snapshot, other key or view suffered.
 A node whose threads *stay* taken, by a stream of long bodies, still keeps a hot key for one wait after another. Behind 200 of its clients, with bodies of 4 s on 32 threads, a rival waited 24 s. With this fix switched off it waited 19 s.
-The large collection and the mixed cluster were only read.
+The mixed cluster was only read. The wait for the budget awaits a second reader.
 
-**Cost.** A declared body that is stuck keeps its keys for 5 s, where it lost them after 200 ms. One that is kept from running keeps them for 12 s. Several on one key do so one after another. No format has changed.
+**Cost.** A declared body that is stuck keeps its keys for 5 s, where it lost them after 200 ms. One that is kept from running keeps them for 12 s. Several on one key do so one after another.
+One that waits for the budget holds its rivals up meanwhile, and takes room in its member's window. Up to 128 MiB of writes may wait in a node's memory, where it was 64. No format has changed.
 
-**Known issue.** A body that keeps to its declared keys may still be run again because others want them: if one is a large collection, or if it writes over 4 KiB while its node has 16 MiB of such writes under way. Give no body an effect outside its transaction.
+**Known issue.** A body that keeps to its declared keys may still be run again because others want them: if one is a large collection, or it makes one large. Give no body an effect outside its transaction.

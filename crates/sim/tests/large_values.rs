@@ -3,8 +3,9 @@
 use harbor_core::MessageKind;
 use harbor_core::NodeId;
 use harbor_core::Rare;
+use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
-use harbor_sim::{DiskTrouble, Setup, Story, Txn, ms, txn};
+use harbor_sim::{DiskTrouble, Outcome, Setup, Story, Ticket, Txn, ms, txn};
 
 const WINDOW: usize = 64 << 10;
 
@@ -45,25 +46,107 @@ fn writes_beyond_a_members_budget_wait_and_only_a_few_stay_in_memory() {
 
 #[test]
 fn waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up() {
-    let mut story = Story::with(narrow());
-    let (_, member) = story.hub_and_member();
-    let tickets: Vec<_> =
-        (0..100).map(|_| story.submit(member, txn().add("chart", 1).padded_to(WINDOW / 2))).collect();
-    story.run_for(ms(20));
-    story.commit(member, txn().add("light", 1));
-    assert_eq!(story.outcome(tickets[99]), None);
-    assert_eq!(tickets.into_iter().map(|ticket| story.expect_commit(ticket).trace.retries).max(), Some(1));
-    story.expect("chart", 100);
+    for (writer, retries) in [(large_write("chart").revocable(), 1), (large_write("chart"), 0)] {
+        let mut story = Story::with(narrow());
+        let (_, member) = story.hub_and_member();
+        let tickets: Vec<_> = (0..100).map(|_| story.submit(member, writer.clone())).collect();
+        story.run_for(ms(20));
+        story.commit(member, txn().add("light", 1));
+        assert_eq!(story.outcome(tickets[99]), None);
+        assert_eq!(
+            tickets.into_iter().map(|ticket| story.expect_commit(ticket).trace.retries).max(),
+            Some(retries)
+        );
+        story.expect("chart", 100);
+    }
+}
+
+fn large_write(name: &str) -> Txn {
+    txn().add(name, 1).padded_to(WINDOW / 2)
 }
 
 #[test]
 fn large_writers_of_one_declared_object_do_not_cost_each_other_a_run() {
-    harbor_known_bugs::expect_failure(72, "run again", || {
+    let mut story = Story::with(narrow());
+    let (_, member) = story.hub_and_member();
+    let writers = (0..10).map(|_| (member, txn().add("chart", 1).padded_to(WINDOW / 2)));
+    assert_eq!(commit_all(&mut story, writers), 0, "a body was run again");
+}
+
+#[test]
+fn nor_do_they_from_all_nodes_at_once() {
+    let mut story = Story::with(narrow());
+    let nodes = story.nodes();
+    let writers = (0..270).map(|n| (nodes[n % 9], large_write(["chart", "log"][n % 2])));
+    assert_eq!(commit_all(&mut story, writers), 0, "a body was run again");
+    assert!(story.reached(Rare::RecordWaitsForBudget) > 0);
+    story.expect("chart", 135);
+}
+
+/// The revocable ones give the chart back, get their shares, and queue for it again.
+#[test]
+fn one_that_waits_with_its_objects_does_not_wait_for_shares_that_are_queued_behind_it() {
+    let mut story = Story::with(narrow());
+    let (_, member) = story.hub_and_member();
+    let (began, mut tickets) = (story.now(), Vec::new());
+    for _ in 0..20 {
+        tickets.push(story.submit(member, large_write("chart").work(ms(30))));
+        tickets.extend([(); 2].map(|()| story.submit(member, large_write("chart").revocable())));
+        story.run_for(ms(1));
+    }
+    let runs = Vec::from_iter(tickets.into_iter().map(|ticket| story.expect_commit(ticket).runs));
+    assert!(runs.iter().step_by(3).all(|&runs| runs == 1), "{runs:?}");
+    assert!(story.now() - began < ms(3000), "they took {:?}", story.now() - began);
+    story.expect("chart", 60);
+}
+
+/// The disks are slow, the budget is spent, and a writer of the chart waits for it.
+fn holding_the_chart(writer: Txn) -> (Story, Ticket) {
+    let mut story = Story::with(narrow());
+    let (_, member) = story.hub_and_member();
+    story.nodes().into_iter().for_each(|node| story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(400)))));
+    story.submit(member, txn().add("log", 1).padded_to(WINDOW));
+    story.run_for(ms(20));
+    let ticket = story.submit(member, writer);
+    story.run_until("it waits", |story| story.reached(Rare::RecordWaitsForBudget) > 0);
+    (story, ticket)
+}
+
+#[test]
+fn one_that_waits_with_its_objects_still_meets_its_deadline() {
+    let (mut story, ticket) = holding_the_chart(large_write("chart").deadline_in(ms(50)));
+    assert_eq!(story.wait_for(ticket).outcome, Outcome::Failed(Failure::DeadlineMissed));
+    story.expect("chart", 0);
+}
+
+#[test]
+fn one_that_waits_with_its_objects_freezes_nobody_if_its_node_pauses() {
+    let (mut story, ticket) = holding_the_chart(large_write("chart"));
+    let (hub, member) = story.hub_and_member();
+    story.pause(member);
+    story.commit(hub, txn().add("chart", 10));
+    story.resume(member);
+    assert_eq!(story.expect_commit(ticket).body.saw("chart"), 10);
+    story.expect("chart", 11);
+}
+
+#[test]
+fn those_who_wait_with_their_objects_and_those_who_wait_without_starve_neither() {
+    for is_declared in [false, true] {
         let mut story = Story::with(narrow());
         let (_, member) = story.hub_and_member();
-        let writers = (0..10).map(|_| (member, txn().add("chart", 1).padded_to(WINDOW / 2)));
-        assert_eq!(commit_all(&mut story, writers), 0, "a body was run again");
-    });
+        let write = |name: &str, is_declared| match is_declared {
+            true => large_write(name),
+            false => large_write(name).revocable(),
+        };
+        let crowd = (0..200).map(|n| write(&format!("chart {}", n % 5), !is_declared));
+        let crowd = Vec::from_iter(crowd.map(|txn| story.submit(member, txn)));
+        story.expect_commit(crowd[20]);
+        let ended = |story: &Story| crowd.iter().filter(|&&ticket| story.outcome(ticket).is_some()).count();
+        let before = ended(&story);
+        story.commit(member, write("log", is_declared));
+        assert!(ended(&story) - before < 20, "{} went first", ended(&story) - before);
+    }
 }
 
 /// The world checks the size of every frame, queue and epoch.

@@ -1,28 +1,39 @@
 //! A bound on the bytes that a member has written and that are not yet durable.
 //!
-//! Nobody knows what a body will write until it has run. If the budget is spent by then, the transaction gives its
-//! objects back and waits here, and asks for them again once it has a share. Those near the front keep their finished
-//! runs, which stand if nothing has changed. The rest drop theirs, so that memory is bounded too. Either way the wait
-//! costs one retry at most, because a transaction keeps its share until it ends.
+//! Nobody knows what a body will write until it has run. If the budget is spent by then, the transaction waits here for a
+//! share. A *holder*, whose body has kept to its declared objects, waits with them, so that no rival costs it its run. Any
+//! other is a *sleeper*: it gives its objects back, and asks for them again once it has a share. Those near the front keep
+//! their finished runs, which stand if nothing has changed. The rest drop theirs and sleep, so that memory is bounded too.
+//! Either way the wait costs one retry at most, because a transaction keeps its share until it ends.
 //!
-//! Invariant: whoever waits here holds nothing that others can wait for. So every share comes back.
+//! Invariant: a holder waits for nothing but the log. Those who have the shares may be queued behind it, so it goes
+//! without room if none of them has a record out.
 
 use crate::table::Map;
 use crate::types::client::TxnId;
 use crate::types::settings::Limits;
 use std::collections::VecDeque;
 
-/// How many windows of writes may wait in memory.
+/// How many windows of writes may wait in memory, in each line.
 const WAITING_WINDOWS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Budget {
     shares: Map<TxnId, usize>,
     spent: usize,
+    /// The two lines get as many bytes, so that a long one of sleepers keeps no objects held.
+    holders: Line,
+    sleepers: Line,
+    /// How many more the holders have had, while both lines have been in use.
+    holders_lead: isize,
+}
+
+#[derive(Default)]
+struct Line {
     /// Oldest first.
-    waiting: VecDeque<BudgetWaiter>,
+    waiters: VecDeque<BudgetWaiter>,
     /// The writes of those that have kept their runs.
-    held: usize,
+    kept: usize,
 }
 
 struct BudgetWaiter {
@@ -33,32 +44,61 @@ struct BudgetWaiter {
 
 pub(crate) enum BudgetVerdict {
     Go,
-    Wait { keeps_run: bool },
+    Hold,
+    Sleep { keeps_run: bool },
+}
+
+/// Whose wait is over.
+pub(crate) enum BudgetGrantee {
+    /// It may have lost its objects meanwhile, as by a fault.
+    Holder(TxnId),
+    Sleeper(TxnId),
 }
 
 impl Budget {
-    /// Takes a share for a record of this size, or else joins the queue.
-    pub fn ask(&mut self, limits: &Limits, txn: TxnId, bytes: usize) -> BudgetVerdict {
+    /// Takes a share for a record of this size, or else joins a line.
+    pub fn ask(&mut self, limits: &Limits, txn: TxnId, bytes: usize, may_hold: bool) -> BudgetVerdict {
         if bytes <= limits.light_bytes() {
             return BudgetVerdict::Go;
         }
-        if self.shares.contains_key(&txn) || self.waiting.is_empty() && self.has_room(limits) {
+        // A holder that has lost its objects is back with them.
+        if let Some(place) = self.holders.waiters.iter().position(|holder| holder.txn == txn) {
+            self.holders.remove(place);
+        }
+        let is_first = self.holders.is_empty() && self.sleepers.is_empty();
+        if self.shares.contains_key(&txn) || is_first && self.has_room(limits) {
             self.take(txn, bytes);
             return BudgetVerdict::Go;
         }
-        let keeps_run = self.held < WAITING_WINDOWS * limits.window_bytes;
-        self.held += if keeps_run { bytes } else { 0 };
-        self.waiting.push_back(BudgetWaiter { txn, bytes, keeps_run });
-        BudgetVerdict::Wait { keeps_run }
+        let line = if may_hold { &self.holders } else { &self.sleepers };
+        let keeps_run = line.kept < WAITING_WINDOWS * limits.window_bytes;
+        let waiter = BudgetWaiter { txn, bytes, keeps_run };
+        if may_hold && keeps_run {
+            self.holders.push(waiter);
+            return BudgetVerdict::Hold;
+        }
+        self.sleepers.push(waiter);
+        BudgetVerdict::Sleep { keeps_run }
     }
 
-    /// The next transaction whose wait is over.
-    pub fn next(&mut self, limits: &Limits) -> Option<TxnId> {
+    pub fn next(&mut self, limits: &Limits, has_record_out: impl Fn(TxnId) -> bool) -> Option<BudgetGrantee> {
+        if self.holders.is_empty() || self.sleepers.is_empty() {
+            self.holders_lead = 0;
+        }
         let has_room = self.has_room(limits);
-        let BudgetWaiter { txn, bytes, keeps_run } = self.waiting.pop_front_if(|_| has_room)?;
-        self.held -= if keeps_run { bytes } else { 0 };
+        if has_room && (self.holders.is_empty() || self.holders_lead > 0) {
+            let BudgetWaiter { txn, bytes, .. } = self.sleepers.remove(0)?;
+            self.holders_lead -= bytes as isize;
+            self.take(txn, bytes);
+            return Some(BudgetGrantee::Sleeper(txn));
+        }
+        if self.holders.is_empty() || !has_room && self.shares.keys().copied().any(has_record_out) {
+            return None;
+        }
+        let BudgetWaiter { txn, bytes, .. } = self.holders.remove(0)?;
+        self.holders_lead += if has_room { bytes as isize } else { 0 };
         self.take(txn, bytes);
-        Some(txn)
+        Some(BudgetGrantee::Holder(txn))
     }
 
     /// The transaction has ended.
@@ -75,5 +115,22 @@ impl Budget {
     /// Any room is room for one more, however large.
     fn has_room(&self, limits: &Limits) -> bool {
         self.spent < limits.window_bytes
+    }
+}
+
+impl Line {
+    fn is_empty(&self) -> bool {
+        self.waiters.is_empty()
+    }
+
+    fn push(&mut self, waiter: BudgetWaiter) {
+        self.kept += if waiter.keeps_run { waiter.bytes } else { 0 };
+        self.waiters.push_back(waiter);
+    }
+
+    fn remove(&mut self, place: usize) -> Option<BudgetWaiter> {
+        let waiter = self.waiters.remove(place)?;
+        self.kept -= if waiter.keeps_run { waiter.bytes } else { 0 };
+        Some(waiter)
     }
 }

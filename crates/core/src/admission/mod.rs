@@ -30,7 +30,7 @@ mod queue;
 mod shares;
 
 pub(crate) use asking::Asking;
-pub(crate) use budget::{Budget, BudgetVerdict};
+pub(crate) use budget::{Budget, BudgetGrantee, BudgetVerdict};
 pub(crate) use credit::{Credit, MOST_EXTENSIONS};
 pub(crate) use deadline_queue::TimeBounds;
 pub(crate) use kept::KeptValues;

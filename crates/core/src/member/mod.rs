@@ -40,7 +40,7 @@ mod timing;
 mod txn;
 mod waiting;
 
-use crate::admission::{Asking, Budget, KeptValues, Place, Places, TimeBounds};
+use crate::admission::{Asking, Budget, BudgetGrantee, KeptValues, Place, Places, TimeBounds};
 use crate::context::Context;
 use crate::table::{Map, Set};
 use crate::types::Rare;
@@ -295,12 +295,10 @@ impl LocalMember {
             self.sleepers.pop_first();
             self.wake(cx, id);
         }
-        while let Some(id) = self.budget.next(&cx.settings.limits) {
-            self.wake(cx, id);
-        }
         let alarm = if self.suspended.is_empty() { Time::NEVER } else { self.wake_those_due(cx) };
         let ping = self.heartbeat.tick(cx, !self.suspended.is_empty());
         let check_timeouts = self.check_timeouts(cx, node);
+        self.share_out_budget(cx);
         while let Some((id, bounds, place)) = self.places.next(cx) {
             self.open(cx, id, bounds, place);
         }
@@ -316,6 +314,18 @@ impl LocalMember {
         }
         self.scans.follow(cx, self.session.id().filter(|_| node.has_caught_up));
         wake
+    }
+
+    fn share_out_budget(&mut self, cx: &mut Context) {
+        while let Some(grantee) = self
+            .budget
+            .next(&cx.settings.limits, |id| self.txns.get(&id).is_some_and(|txn| txn.record.is_some()))
+        {
+            match grantee {
+                BudgetGrantee::Holder(id) if self.txns.contains_key(&id) => self.proceed(cx, id),
+                BudgetGrantee::Holder(id) | BudgetGrantee::Sleeper(id) => self.wake(cx, id),
+            }
+        }
     }
 
     fn wake(&mut self, cx: &mut Context, id: TxnId) {

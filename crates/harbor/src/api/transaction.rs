@@ -20,8 +20,8 @@ use std::time::{Duration, Instant};
 /// gets them all in one trip, and is not run again however many others want them: it has them for its whole time limit.
 ///
 /// Still, no body can count on running only once. It may be run again if a node pauses or fails, if it
-/// [confirms](Tx::confirm) or [waits](Tx::block_on) and then finds its thread taken, or if it writes over 4 KiB while its
-/// node has 16 MiB of such writes under way. The parts of a large [collection](crate::collections) cannot be declared.
+/// [confirms](Tx::confirm) or [waits](Tx::block_on) and then finds its thread taken, or if 64 MiB of its node's writes
+/// are waiting for the log. The parts of a large [collection](crate::collections) cannot be declared.
 ///
 /// ```
 /// # let dir = tempfile::tempdir().unwrap();

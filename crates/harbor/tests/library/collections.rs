@@ -267,3 +267,31 @@ fn what_handles_remember_puts_no_transaction_over_a_limit() {
     let lengths = node.atomically(move |tx| maps.iter().map(|map| map.len(tx)).sum::<Result<usize, _>>());
     assert_eq!(lengths.unwrap(), 0);
 }
+
+/// The rival is queued for the counter by the time that the body asks for the queue's end.
+#[test]
+fn a_body_that_declares_a_large_queue_is_not_run_again() {
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    let (queue, count) = (queue_of(node, "queue", 1000), harbor::Object::<u32>::new("count"));
+    let (runs, has_rival) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicBool::new(false)));
+    let body = node.transaction().writes(["queue", "count"]).run_async({
+        let (count, runs, has_rival) = (count.clone(), runs.clone(), has_rival.clone());
+        move |tx| {
+            runs.fetch_add(1, SeqCst);
+            let number = tx.get(&count)?.unwrap_or(0);
+            while !has_rival.load(SeqCst) {
+                thread::sleep(std::time::Duration::from_millis(1));
+            }
+            queue.push_back(tx, &number.to_string())
+        }
+    });
+    eventually(|| runs.load(SeqCst) > 0);
+    let rival = node.transaction().writes(["count"]).run_async(move |tx| tx.set(&count, &7));
+    has_rival.store(true, SeqCst);
+    rival.wait().unwrap();
+    body.wait().unwrap();
+    harbor_known_bugs::expect_failure(72, "run again", || {
+        assert_eq!(runs.load(SeqCst), 1, "it was run again")
+    });
+}

@@ -176,9 +176,9 @@ impl Crowd {
     }
 
     /// Whether nothing but a fault may cost it a run. The exceptions are those of `docs/promises.md`.
-    pub fn runs_once(&self, setup: &Setup) -> bool {
+    pub fn runs_once(&self, setup: &Setup, lacks_memory: bool) -> bool {
         let is_light = self.objects() * self.bytes <= setup.settings.limits.window_bytes / 4096;
-        self.habit == Habit::Plain && self.stops() == 1 && is_light
+        self.habit == Habit::Plain && self.stops() == 1 && (is_light || !lacks_memory)
     }
 
     fn objects(&self) -> usize {

@@ -14,7 +14,7 @@ use crate::{Ended, Outcome, Setup, Story, Ticket, Txn, World, ms, txn};
 use crowd::{CLOSING_TIME, Crowd};
 use fastrand::Rng;
 use harbor_core::client::{Failure, MAX_RETRIES};
-use harbor_core::{NodeId, Time};
+use harbor_core::{NodeId, Rare, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -201,7 +201,8 @@ impl Arrivals {
             outcome => panic!("a transaction was turned away: one of crowd {number} got {outcome:?}"),
         }
         check_retries(number, ended.most_runs_in_a_row.saturating_sub(1).max(ended.trace.retries.into()));
-        if ended.runs > 1 && crowd.runs_once(&self.setup) {
+        let lacks_memory = || self.story.reached(Rare::RunDroppedToSaveMemory) > 0;
+        if ended.runs > 1 && crowd.runs_once(&self.setup, lacks_memory()) {
             self.run_again = Some(number);
         }
         self.due.insert((ended.submitted_at + crowd.gap(), client));
