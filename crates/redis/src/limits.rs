@@ -82,5 +82,8 @@ pub const TURN_WAIT: Duration = Duration::from_millis(500);
 pub const TURN_WAIT_ASIDE: Duration = Duration::from_secs(2);
 /// Both together, in a loop's first turn if that is pinned. The hub takes any other first turn back after as long.
 pub const FIRST_TURN_WAIT: Duration = Duration::from_millis(200);
+/// A loop whose block is larger gets a pinned turn. Each is half of what an overfull collection may hold.
+pub const BULKY_BLOCK_ARGS: usize = 1024;
+pub const BULKY_BLOCK_BYTES: usize = 128 << 10;
 /// The keys that one connection watches.
 pub const WATCH_BYTES: usize = MIB;

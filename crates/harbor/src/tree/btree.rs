@@ -4,7 +4,7 @@ use super::garbage;
 use super::node::{Child, Node};
 use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
 use super::path::{Path, Shape, Step, Target};
-use super::root::{Holding, Root};
+use super::root::{Holding, Root, overfills_root};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
 use harbor_core::Format;
@@ -12,12 +12,9 @@ use harbor_core::client::{Failure, Mode};
 use std::ops::Range;
 
 /// The usual limits on a node. A write logs a whole leaf, and a read of everything needs them all in one transaction.
-const MAP_LEAF_BYTES: usize = 2 << 10;
+pub(super) const MAP_LEAF_BYTES: usize = 2 << 10;
 pub(super) const QUEUE_LEAF_BYTES: usize = 8 << 10;
 const INNER_BYTES: usize = 2 << 10;
-/// A map stays in its root for as long as a Redis hash stays in order, and for as long as one leaf would do.
-const SMALL_MAP_ENTRIES: usize = 128;
-const SMALL_MAP_BYTES: usize = 20 << 10;
 /// An inner node tells keys apart by so many bytes. Keys that share more [tie](is_tie), which only a ranked map allows.
 const SEPARATOR_BYTES: usize = 128 << 10;
 
@@ -207,8 +204,8 @@ impl Tree {
             let named = top.header.named;
             top = child.with_fences((&[], &[])).with(|header| (header.named, header.tally) = (named, tally));
         }
-        let is_few = top.len() <= SMALL_MAP_ENTRIES && top.size() <= SMALL_MAP_BYTES;
-        let is_small = (is_few || !top.is_overfull(MAP_LEAF_BYTES)) && self.root.can_hold(&top);
+        let is_small = !overfills_root(self.shape, &top) && self.root.can_hold(&top)
+            || self.root.puts_off_split(parts, &top);
         // The collector finds a sorted set's stale names by its id.
         let has_stale_names = tally != 0 && !self.root.is_small();
         if self.shape != Shape::Sequence && top.is_leaf() && is_small && !has_stale_names {

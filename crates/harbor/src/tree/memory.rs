@@ -20,6 +20,8 @@ pub struct MemoryParts {
     pub written: BTreeSet<PartId>,
     /// How often something had to be fetched.
     pub trips: usize,
+    /// See [`Parts::puts_off_splits`].
+    pub puts_off_splits: bool,
     drawn: u64,
 }
 
@@ -61,6 +63,10 @@ impl Parts for MemoryParts {
 
     fn may_store(&self, _format: Format) -> bool {
         true
+    }
+
+    fn puts_off_splits(&self) -> bool {
+        self.puts_off_splits
     }
 
     fn has_part_at_hand(&self, id: PartId) -> bool {

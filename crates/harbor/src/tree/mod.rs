@@ -38,4 +38,4 @@ pub use path::End;
 pub use queue::RawQueue;
 pub use range::Direction;
 pub(crate) use root::id_of;
-pub use root::{Root, copy, is_large};
+pub use root::{Root, copy, is_large, needs_parts};

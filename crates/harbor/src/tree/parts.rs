@@ -43,6 +43,11 @@ pub trait Parts {
         false
     }
 
+    /// Whether a small collection should stay in its root for now, though it is overfull, so as to need no trip.
+    fn puts_off_splits(&self) -> bool {
+        false
+    }
+
     /// Whether using it would need no trip.
     fn has_part_at_hand(&self, id: PartId) -> bool;
 

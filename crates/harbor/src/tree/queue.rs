@@ -185,8 +185,8 @@ impl RawQueue {
 
     fn set_end(&mut self, parts: &mut dyn Parts, end: End, node: Node) -> Result<()> {
         match (self.root().is_small(), node.is_overfull(QUEUE_LEAF_BYTES)) {
-            (true, false) => self.0.make_small(parts, node, 0),
-            (true, true) => self.make_large(parts, &node),
+            (true, true) if !self.root().puts_off_split(parts, &node) => self.make_large(parts, &node),
+            (true, _) => self.0.make_small(parts, node, 0),
             (false, true) => self.spill(parts, end, &node),
             (false, false) if node.len() == 0 => self.refill(parts, end, &node),
             (false, false) => self.0.store(parts, end as u64, node),

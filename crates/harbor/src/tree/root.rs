@@ -1,8 +1,10 @@
 //! What a collection's key holds.
 
+use super::btree::{MAP_LEAF_BYTES, QUEUE_LEAF_BYTES};
 use super::hints::Hints;
 use super::node::Node;
 use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
+use super::path::Shape;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::error::Result;
@@ -13,6 +15,12 @@ use std::sync::Arc;
 const LARGE: u8 = u8::MAX;
 /// It is padded to this, which is more than its deletion adds to the garbage list. So a full cluster allows that.
 const LARGE_ROOT_BYTES: usize = 96;
+/// A map stays in its root for as long as a Redis hash stays in order, and for as long as one leaf would do.
+const SMALL_MAP_ENTRIES: usize = 128;
+const SMALL_MAP_BYTES: usize = 20 << 10;
+/// A split is put off only so far, since each change copies the whole root.
+const OVERFULL_ENTRIES: usize = 2048;
+const OVERFULL_BYTES: usize = 256 << 10;
 /// Room for an envelope and the framing.
 const FRAMING: usize = 64;
 /// Room for an envelope, a header, two fences and the framing.
@@ -91,13 +99,34 @@ impl Root {
 
     /// Whether it can become small again. It cannot if it was moved to a longer key, beside which `node` has no room.
     pub(super) fn can_hold(&self, node: &Node) -> bool {
-        self.is_small() || node.len() == 0 || self.key_bytes + node.bytes.len() + FRAMING <= MAX_OBJECT_BYTES
+        self.is_small() || node.len() == 0 || self.has_room_for(node)
+    }
+
+    /// Whether it is to stay small, though `node` is overfull. A removal never splits it, for a full cluster would refuse that.
+    pub(super) fn puts_off_split(&self, parts: &dyn Parts, node: &Node) -> bool {
+        let Holding::Small(old) = &self.content else { return false };
+        let is_modest = node.len() <= OVERFULL_ENTRIES && node.size() <= OVERFULL_BYTES;
+        node.len() < old.len() && node.size() < old.size()
+            || parts.puts_off_splits() && is_modest && self.has_room_for(node)
+    }
+
+    fn has_room_for(&self, node: &Node) -> bool {
+        self.key_bytes + node.bytes.len() + FRAMING <= MAX_OBJECT_BYTES
     }
 
     /// Any entry may come to be the only one, and so to lie in the root.
     pub(super) fn check_room(&self, entry_bytes: usize) -> Result<()> {
         let fits = self.key_bytes + entry_bytes.max(64 << 10) + ENTRY_OVERHEAD <= MAX_OBJECT_BYTES;
         if fits { Ok(()) } else { Err(Failure::TooLarge.into()) }
+    }
+}
+
+/// Whether a collection of this shape is too large for its root, if this is all of it.
+pub(super) fn overfills_root(shape: Shape, node: &Node) -> bool {
+    let is_few = node.len() <= SMALL_MAP_ENTRIES && node.size() <= SMALL_MAP_BYTES;
+    match shape {
+        Shape::Sequence => node.is_overfull(QUEUE_LEAF_BYTES),
+        Shape::Plain | Shape::Ranked => !is_few && node.is_overfull(MAP_LEAF_BYTES),
     }
 }
 
@@ -121,6 +150,12 @@ pub(crate) fn id_of(kind: Kind, value: &[u8]) -> Option<u64> {
 /// [`copy`] can copy it.
 pub fn is_large(kind: Kind, value: &[u8]) -> bool {
     id_of(kind, value).is_some()
+}
+
+/// Whether this value is the root of a collection that has parts, or whose split has been [put off](Parts::puts_off_splits).
+pub fn needs_parts(kind: Kind, value: &Bytes) -> bool {
+    let is_overfull = |node| overfills_root(Shape::of(kind), &node);
+    is_large(kind, value) || kind.is_collection() && Node::parse(value.clone()).is_ok_and(is_overfull)
 }
 
 /// Copies all the parts of a large collection, and returns the copy's root. So it must fit in a transaction twice over.

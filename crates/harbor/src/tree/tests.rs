@@ -79,17 +79,18 @@ fn plain(entries: Vec<(Bytes, Bytes)>) -> Vec<(Vec<u8>, Vec<u8>)> {
 
 #[test]
 fn a_map_behaves_as_a_btree_map_does() {
-    for seed in 0..24 {
+    for seed in 0..32 {
         let (mut rng, mut world, mut model) = (Rng::with_seed(seed), World::default(), BTreeMap::new());
         let kind = [Kind::Map, Kind::SortedSet][seed as usize % 2];
         // Long prefixes make deep trees, and fences that are cut.
         let (prefix, usual) =
-            (vec![1; [0, 62, 400][seed as usize % 3]], [4, 100, 600, 3000][seed as usize / 6]);
+            (vec![1; [0, 62, 400][seed as usize % 3]], [4, 100, 600, 3000][seed as usize / 6 % 4]);
         let key =
             |rng: &mut Rng| [&prefix, &rng.u16(..3000).to_be_bytes()[..], &[0][..rng.usize(..2)]].concat();
         for step in 0..12_000 {
             let (node, grows) = (rng.usize(..4), step / 3000 % 2 == 0);
             let (mut a, b, value) = (key(&mut rng), key(&mut rng), item(&mut rng, usual));
+            world.parts.puts_off_splits = seed >= 24 && step % 6000 < 2000;
             world.with_map(kind, node, |map, parts| match rng.u8(..10) {
                 0..6 if grows || step % 16 == 0 => {
                     let old = map.insert(parts, &a, &value).unwrap();
@@ -151,13 +152,14 @@ fn a_map_behaves_as_a_btree_map_does() {
 
 #[test]
 fn a_queue_behaves_as_a_deque_does() {
-    for seed in 0..24 {
+    for seed in 0..32 {
         let (mut rng, mut world, mut model) = (Rng::with_seed(seed), World::default(), VecDeque::new());
         let (usual, burst) = ([4, 100, 600, 5000][seed as usize % 4], [2, 30, 200][seed as usize % 3]);
         for step in 0..2000 {
             let (node, end, grows) = (rng.usize(..4), End::BOTH[rng.usize(..2)], step / 500 % 2 == 0);
             let start = rng.usize(..=model.len());
             let range = start..model.len().min(start + rng.usize(..burst));
+            world.parts.puts_off_splits = seed >= 24 && step % 40 < 30;
             world.with_queue(node, |queue, parts| match rng.u8(..10) {
                 0..5 if grows || step % 4 == 0 => {
                     let items = Vec::from_iter((0..=rng.usize(..burst)).map(|_| item(&mut rng, usual)));
@@ -371,4 +373,31 @@ fn a_sorted_set_stays_large_until_its_stale_names_are_gone() {
         assert!(set.remove(parts, &by_name(&name(0))).unwrap().is_some() && set.is_small());
     });
     world.must_leave_nothing();
+}
+
+#[test]
+fn a_split_that_was_put_off_is_made_by_the_next_write_that_removes_nothing() {
+    for kind in [Kind::List, Kind::Map, Kind::SortedSet] {
+        let mut world = World::default();
+        let write = |world: &mut World, key: u8, adds: bool| match (kind, adds) {
+            (Kind::List, true) => {
+                world.with_queue(0, |queue, parts| queue.push(parts, End::Back, &[[0; 1000]]))
+            }
+            (Kind::List, false) => {
+                world.with_queue(0, |queue, parts| queue.pop(parts, End::Back, 1).map(drop))
+            }
+            (_, true) => {
+                world.with_map(kind, 0, |map, parts| map.insert(parts, &[key], &[0; 1000]).map(drop))
+            }
+            (_, false) => world.with_map(kind, 0, |map, parts| map.remove(parts, &[key]).map(drop)),
+        };
+        world.parts.puts_off_splits = true;
+        (0..100).for_each(|key| write(&mut world, key, true).unwrap());
+        world.parts.puts_off_splits = false;
+        write(&mut world, 0, false).unwrap();
+        assert!(world.parts.parts.is_empty() && needs_parts(kind, world.root.as_ref().unwrap()));
+        write(&mut world, 0, true).unwrap();
+        assert!(is_large(kind, world.root.as_ref().unwrap()));
+        world.must_leave_nothing();
+    }
 }

@@ -234,6 +234,11 @@ impl Handle {
     }
 
     /// `None` if all are down.
+    #[cfg(test)]
+    pub fn server(&self, index: usize) -> Rc<Server> {
+        self.servers.borrow()[index].clone()
+    }
+
     pub fn any_server(&self, rng: &mut Rng) -> Option<Rc<Server>> {
         rng.choice(self.servers.borrow().iter()).cloned()
     }

@@ -20,7 +20,11 @@ struct Client(Handle, Option<RedisConnection>);
 
 impl Client {
     async fn log_in(runtime: &Handle, user: &str) -> Client {
-        let server = runtime.any_server(&mut Rng::with_seed(0)).unwrap();
+        Client::log_in_at(runtime, 0, user).await
+    }
+
+    async fn log_in_at(runtime: &Handle, server: usize, user: &str) -> Client {
+        let server = runtime.server(server);
         let mut client = Client(runtime.clone(), Some(RedisConnection::new(server)));
         client.ask(&format!("AUTH {user} secret")).await;
         client
@@ -48,6 +52,8 @@ struct Loop {
     block: &'static str,
     /// Whether each attempt has a new connection.
     reconnects: bool,
+    /// Over how many nodes those go round.
+    nodes: usize,
     /// For how long it backs off after a failure.
     back_off_ms: u64,
     fields: usize,
@@ -62,6 +68,7 @@ const PLAIN: Loop = Loop {
     pause_ms: 0,
     block: "HINCRBY hot 0 1",
     reconnects: false,
+    nodes: 1,
     back_off_ms: 0,
     fields: 1,
     rival: "HINCRBY hot 0 1",
@@ -80,7 +87,8 @@ fn contend(seed: u64, each: Loop) -> (usize, Duration) {
 }
 
 fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
-    let Loop { user, before, think_ms, pause_ms, block, reconnects, back_off_ms, fields, rival } = each;
+    let Loop { user, before, think_ms, pause_ms, block, reconnects, nodes, back_off_ms, fields, rival } =
+        each;
     simulate(setup, ms(60_000), async move |handle| {
         let (mut client, mut writer) =
             (Client::log_in(&handle, user).await, Client::log_in(&handle, "writer").await);
@@ -101,7 +109,7 @@ fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
         while failures <= BOUND {
             let numbered = |commands: &str| commands.replace('#', &failures.to_string());
             if reconnects {
-                client = Client::log_in(&handle, user).await;
+                client = Client::log_in_at(&handle, failures % nodes, user).await;
             }
             for commands in before {
                 client.ask(&numbered(commands)).await;
@@ -135,7 +143,7 @@ fn simulate<T: 'static>(
     while !world.is_serving(NodeId(0)) {
         assert!(world.step_before(end), "it never serves");
     }
-    runtime.set_nodes(&world, &world.nodes(), 1);
+    runtime.set_nodes(&world, &world.nodes(), usize::MAX);
     let (outcome, handle) = (Rc::new(Cell::new(None)), runtime.handle());
     let verdict = outcome.clone();
     runtime.handle().spawn(async move { verdict.set(Some(clients(handle).await)) });
@@ -198,6 +206,18 @@ fn and_then_retry_on_another_connection() {
     expect_failure(70, "it lost", || {
         assert_bounded(BOUND, Loop { back_off_ms: 1100, reconnects: true, ..PLAIN })
     });
+}
+
+/// The first node still remembers the failure when the loop comes round to it.
+#[test]
+fn a_loop_may_retry_at_each_of_a_few_nodes_in_turn() {
+    assert_eq!(contend_in(Setup::new(3), Loop { reconnects: true, nodes: 3, ..PLAIN }).0, 3);
+}
+
+#[test]
+fn or_at_another_node_each_time() {
+    let (failures, _) = contend_in(Setup::new(9), Loop { reconnects: true, nodes: 9, ..PLAIN });
+    expect_failure(70, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
 }
 
 /// A turn waits for 500 ms at most. The rest is for the commits before and after it.
@@ -306,9 +326,83 @@ fn pinned_turns_that_wait_in_line_hold_up_no_other_command() {
 /// Each `_` stands for 5,000 bytes.
 #[test]
 fn and_if_its_own_block_makes_it_large() {
+    assert_bounded(1, Loop { block: "HSET hot a _ b _ c _ d _ e _ f _ g _ h _ i _ j _", ..PLAIN })
+}
+
+#[test]
+fn or_makes_another_collection_large_and_by_much() {
+    for (command, item) in
+        [("RPUSH log", " _"), ("HSET log", " N _"), ("SADD log", " N"), ("ZADD log", " N N")]
+    {
+        for count in if item.contains('_') { [10, 100] } else { [400, 3000] } {
+            let item = |n| item.replace('N', &format!("{n:020}"));
+            let adds = String::from_iter((0..count).map(|n| format!("; {command}{}", item(n))));
+            assert_bounded(1, Loop { block: format!("HINCRBY hot 0 1{adds}").leak(), ..PLAIN });
+        }
+    }
+}
+
+/// Two attempts with these blocks, beside a busy writer. Returns whether the second failed too.
+fn fails_twice(blocks: [String; 2]) -> bool {
+    simulate(Setup::new(1), ms(60_000), async |handle| {
+        let (mut client, mut rival) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        handle.spawn(async move {
+            loop {
+                rival.ask(PLAIN.rival).await;
+            }
+        });
+        let mut failures = Vec::new();
+        for block in blocks {
+            client.ask("WATCH hot").await;
+            handle.sleep(ms(PLAIN.think_ms)).await;
+            failures.push(client.ask(&format!("MULTI; {block}; EXEC")).await == Reply::Nil);
+        }
+        assert!(failures[0], "the writer never got in");
+        failures[1]
+    })
+}
+
+fn set_fields(count: usize) -> String {
+    Vec::from_iter((1..=count).map(|field| format!("HSET hot {field} _"))).join("; ")
+}
+
+#[test]
+fn a_loop_fails_once_if_only_its_second_block_makes_a_collection_large() {
+    assert!(!fails_twice([set_fields(1), set_fields(40)]));
+}
+
+#[test]
+fn also_if_that_block_is_far_larger() {
     expect_failure(131, "it lost", || {
-        assert_bounded(1, Loop { block: "HSET hot a _ b _ c _ d _ e _ f _ g _ h _ i _ j _", ..PLAIN })
+        assert!(!fails_twice([set_fields(1), set_fields(100)]), "it lost twice")
     });
+}
+
+/// Each would put the split off, and the list would outgrow any root.
+#[test]
+fn loops_that_keep_pushing_to_one_list_fail_once_each() {
+    let length = simulate(Setup::new(1), ms(60_000), async |handle| {
+        let (mut client, mut rival) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        handle.spawn(async move {
+            loop {
+                rival.ask(PLAIN.rival).await;
+            }
+        });
+        for _ in 0..80 {
+            for attempt in 0.. {
+                assert!(attempt < 2, "it lost twice");
+                client.ask("WATCH hot").await;
+                handle.sleep(ms(20)).await;
+                if client.ask("MULTI; RPUSH log _; EXEC").await != Reply::Nil {
+                    break;
+                }
+            }
+        }
+        client.ask("LLEN log").await
+    });
+    assert_eq!(length, Reply::Text("80".into()));
 }
 
 #[test]
