@@ -207,4 +207,6 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | The five expected failures of draws in `stability.rs` (bug 73) | Each excused one kind of missed limit, and with it a wrong answer in the same draw. 08506e97 refused the wrong answer, but excused any missed limit | **Was weaker** in that. Each names its own limit again, as before, and the wrong answer stays refused |
 | `waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up` | Its declared writers now lose no run (bug 72), and it asserts that. It also runs with revocable ones, for which its assertions are unchanged | Awaits a second reader |
 | Random runs with clients that keep coming | Large declared writers must run once too, until some run is dropped for want of memory (bug 72) | Awaits a second reader. Each seed draws what it did |
-| `large_writers_of_one_declared_object_do_not_cost_each_other_a_run`, `nor_do_they_where_another_variant_has_a_field_of_that_name` | They were expected to fail (bugs 72 and 134) | Awaits a second reader. Only the mark went |
+| `large_writers_of_one_declared_object_do_not_cost_each_other_a_run`, `and_if_its_own_block_makes_it_large` | They were expected to fail (bugs 72 and 131) | Awaits a second reader. Only the mark went |
+| The harness of the simulator's `watch_bound.rs` | Every node has a Redis server, and a loop may go round them (bug 70) | Awaits a second reader. The old loops use the node that they did |
+| `a_map_behaves_as_a_btree_map_does`, `a_queue_behaves_as_a_deque_does` | Eight more seeds put splits off (bug 131) | Awaits a second reader. The old seeds draw what they did |

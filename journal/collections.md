@@ -71,6 +71,7 @@ The other 44 s seem to go to filling the collections. On a busy machine, a `ZADD
 | Keys of a map | Any serde type; a trait of our own | **A trait, with tagged values.** Serde would sort an enum by its variants' names, or tie the form to one width of integer. Python needs to read keys without their type |
 
 **`WATCH`** needs no new rule. [A library write leaves no mark](envelope.md#marks), and a watcher gives one to a key that has none. A write within a large collection takes the root's mark away if it has one. So the root is written only after a `WATCH`.
+A turn that is not pinned would lose its keys by fetching new parts, so it [leaves a small collection overfull](bugs/131-watch-loop-that-makes-a-collection-large.md), for the next write to split.
 
 ## Foresight
 Before a Redis transaction is submitted, its node looks up the likely parts in its hints, and declares them. So `HGET` stays on a snapshot, and a pipeline of `HSET`s takes one turn. Microseconds of processor a command, on all five nodes, in three runs:

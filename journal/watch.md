@@ -105,7 +105,7 @@ A turn must let go of its keys to fetch anything else, such as a part of a large
 | Reservations from the first request | An older holder may still get in, so there is no "at most once" |
 | **The priority token from the first request** | Chosen: `Reads::Pinned`. The protocol does not change |
 
-The price is that such turns go one at a time in the whole cluster, and bodies that resort to the token queue with them. So a turn is pinned only if the failed attempt used a large collection or a script, or if a loop has failed
+The price is that such turns go one at a time in the whole cluster, and bodies that resort to the token queue with them. So a turn is pinned only if the failed attempt used a large collection, a script or [a very large block](bugs/131-watch-loop-that-makes-a-collection-large.md), or if a loop has failed
 in a turn and then needs a new one. The second is what bounds a loop that changes its connection: the library's count of retries stays with the old transaction.
 The hub never takes a pinned turn back in time, so the body itself ends a first one after 200 ms. Its commands' processor time counts too.
 

@@ -8,13 +8,19 @@
 
 **Cause.** The turn must let go of its keys to fetch the new parts. It is not [pinned](../watch.md#pinned-turns), since the collection is still small when it begins.
 
-**Tried.** Nothing is built. To pin every turn on any collection would do, but then all such loops would go one at a time in the whole cluster, to save a few retries.
-The fix to try: let a block in such a turn leave the collection in one object, and pin the next turn that finds it overfull.
+**Tried.** Such a turn now puts the split off, and leaves the collection in its root, up to 2,048 entries and 256 KiB (`Parts::puts_off_splits`). The next write outside such a turn splits it, unless it is a removal, which a full cluster must not refuse.
+A turn that finds a collection overfull is pinned, as for a large one. So is the turn of a loop whose failed block had over 1,024 arguments or 128 KiB. That mends the case above, and every loop whose blocks are about alike.
 
-**Test.** `and_if_its_own_block_makes_it_large` in `crates/sim/src/random/redis/watch_bound.rs` is expected to fail.
+What is left is a block that adds more than a root can take, where the failed one was small, or a command that gathers as much from many small collections. No limit on a root would end that, since a block may write more than an object holds.
+To pin every turn on any collection would do, but then all such loops would go one at a time in the whole cluster, to save a few retries.
+So would an [extension](../extensions.md) that is never passed up, for objects that are new. But it would skip every window on wide requests, which keep a node's polls short. Neither is built.
 
-**Review.** Only read. An [extension](../extensions.md) could fetch the new parts, but a member may pass one up, so it gives no bound. Nor does a guess from the size of the failed block, since the next may be larger.
+**Test.** In `crates/sim/src/random/redis/watch_bound.rs`, `and_if_its_own_block_makes_it_large` was expected to fail, and passes. `a_loop_fails_once_if_only_its_second_block_makes_a_collection_large` fails too if the split is not put off.
+`or_makes_another_collection_large_and_by_much` fails without the rule on large blocks, and `loops_that_keep_pushing_to_one_list_fail_once_each` without that on overfull collections. Eight new seeds of each model test in `crates/harbor/src/tree/tests.rs` put splits off.
+`also_if_that_block_is_far_larger` is expected to fail.
 
-**Cost.** None known.
+**Review.** Awaits a second reader. That a node of 86b2857 reads an overfull root, and splits it at its next write, was only read.
 
-**Known issue.** A `WATCH` loop whose block makes a small collection large may fail more than once, though it uses the same keys. It still ends within its bound of 8. Let it retry.
+**Cost.** Until it is split, each removal from an overfull collection moves and logs all of it. Loops with large blocks go one at a time in the whole cluster. No format has changed.
+
+**Known issue.** A `WATCH` loop may fail more than once, though it uses the same keys, if a block adds over 200 KiB or 1,000 items to a small collection, and the block that failed was far smaller. It still ends within its bound of 8. Let it retry.

@@ -21,6 +21,7 @@ And a retry on a new connection, after over a second or at another node, cannot 
 `such_a_write_is_applied_once_though_its_run_is_lost` fails if the receipt is ignored. A third of the random runs on strings now write before `MULTI`.
 `a_loop_may_write_before_its_multi_what_its_block_uses` in `crates/redis/tests/redis/watch_bound.rs` now passes, and the reproduction no longer shows.
 `a_client_may_think_for_longer_than_any_turn_lasts`, in the simulator, is expected to fail. So is `and_then_retry_on_another_connection`, whose control is `a_client_may_back_off_for_over_a_second`.
+`or_at_another_node_each_time` is expected to fail too. Its control is `a_loop_may_retry_at_each_of_a_few_nodes_in_turn`, which fails once at each of three nodes, and then has its turn.
 
 **Review.** The first fix let a turn grow to 4 s, and gave turns to read-only users like anybody else. Both were run against a writer. One slow client kept it out for 1.8 s at a time, and 20 read-only ones cut it to 60 writes, from 833.
 The longer turns are taken out, and read-only users' turns are rationed. The writer then waited 0.52 s at most, beside a client that thought for 450 ms.
