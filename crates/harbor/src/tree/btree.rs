@@ -1,7 +1,7 @@
 //! A B+ tree whose nodes are parts: finding a leaf, and changing it.
 
 use super::garbage;
-use super::node::{Child, Node};
+use super::node::{Child, INNER_BYTES, MAP_LEAF_BYTES, Node, QUEUE_LEAF_BYTES};
 use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
 use super::path::{Path, Shape, Step, Target};
 use super::root::{Holding, Root, overfills_root};
@@ -11,10 +11,6 @@ use harbor_core::Format;
 use harbor_core::client::{Failure, Mode};
 use std::ops::Range;
 
-/// The usual limits on a node. A write logs a whole leaf, and a read of everything needs them all in one transaction.
-pub(super) const MAP_LEAF_BYTES: usize = 2 << 10;
-pub(super) const QUEUE_LEAF_BYTES: usize = 8 << 10;
-const INNER_BYTES: usize = 2 << 10;
 /// An inner node tells keys apart by so many bytes. Keys that share more [tie](is_tie), which only a ranked map allows.
 const SEPARATOR_BYTES: usize = 128 << 10;
 

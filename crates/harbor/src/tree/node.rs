@@ -13,6 +13,10 @@ use crate::error::Result;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
+/// The usual limits on a node. A write logs a whole leaf, and a read of everything needs them all in one transaction.
+pub(super) const MAP_LEAF_BYTES: usize = 2 << 10;
+pub(super) const QUEUE_LEAF_BYTES: usize = 8 << 10;
+pub(super) const INNER_BYTES: usize = 2 << 10;
 /// Longer fences are cut to this.
 const FENCE_BYTES: usize = 64;
 /// A node may pass its usual size while it has this few entries, up to `LARGE_BYTES`. Otherwise each large item would

@@ -6,8 +6,8 @@
 //!
 //! One end does stay empty if all that is left is in the other, and has no room in the root.
 
-use super::btree::{QUEUE_LEAF_BYTES, Tree};
-use super::node::{LARGE_BYTES, Node, Pair};
+use super::btree::Tree;
+use super::node::{LARGE_BYTES, Node, Pair, QUEUE_LEAF_BYTES};
 use super::parts::{Parts, TOP};
 use super::path::{End, Shape, Target};
 use super::range::Query;

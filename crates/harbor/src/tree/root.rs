@@ -1,8 +1,7 @@
 //! What a collection's key holds.
 
-use super::btree::{MAP_LEAF_BYTES, QUEUE_LEAF_BYTES};
 use super::hints::Hints;
-use super::node::Node;
+use super::node::{MAP_LEAF_BYTES, Node, QUEUE_LEAF_BYTES};
 use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
 use super::path::Shape;
 use crate::encoding::bytes::Bytes;
