@@ -43,6 +43,7 @@ use replica::Replicas;
 use scan::Scans;
 use server::LogServer;
 use standby::Standby;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use writer::LogWriter;
 
@@ -132,6 +133,9 @@ impl Log {
         self.replicas.retain(cx, |shard, count, _| {
             count == shards.len() && (shards[shard].home == me || shards[shard].standby == Some(me))
         });
+        if let Some(span) = recovery_point.history.view_spans.last() {
+            self.replicas.go_live(span);
+        }
         if let Some(writer) = &mut roles.writer {
             writer.go_live(cx, &roles.view, &mut self.replicas, recovery_point);
         }
@@ -274,6 +278,12 @@ impl Log {
             object_bytes,
             trouble: self.roles.as_ref().and_then(LogRoles::trouble),
         }
+    }
+
+    pub fn table(&self, shard: usize) -> Option<(Epoch, BTreeMap<ObjectId, Value>)> {
+        let view = &self.roles.as_ref()?.view;
+        let replica = self.replicas.get(shard, view.shards.len())?;
+        replica.follows(ViewTag::of(view)).then(|| (replica.next_epoch(), replica.contents()))
     }
 
     pub fn holdings(&self) -> Holdings {

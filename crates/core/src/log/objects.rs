@@ -81,6 +81,10 @@ impl ShardObjects {
         upcoming(AHEAD).and_then(|object| self.get(object)).inspect(|entry| entry.value.prefetch());
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (ObjectId, &StoredObject)> {
+        self.parts.iter().flat_map(|part| part.iter())
+    }
+
     pub fn part(&self, part: usize) -> &ObjectMap<StoredObject> {
         &self.parts[part]
     }

@@ -111,6 +111,7 @@ impl Trial {
         self.found();
         for _ in 0..self.rng.scale(1..=8) {
             self.episode();
+            self.check_standbys();
             // Later faults would wake a waiter that these had left behind.
             if self.waiting.is_some() && self.rng.one_in(3) {
                 self.settle("an episode");
@@ -124,6 +125,7 @@ impl Trial {
             self.work_as_faults_stop();
         }
         self.settle("the faults stop");
+        self.check_standbys();
         self.world.set_give_up_after(self.settings.timing.give_up_after);
         if self.severity == Severity::Beyond {
             self.overstep();
@@ -290,6 +292,17 @@ impl Trial {
     }
 
     /// By when the cluster must have done what it has promised, now that the faults have stopped.
+    /// No client would see a wrong standby until its home failed.
+    fn check_standbys(&self) {
+        let Some(view) = self.world.view() else { return };
+        for (number, shard) in view.shards.iter().enumerate() {
+            let table_at = |id| self.world.node(id).filter(|node| node.view() == Some(view))?.table(number);
+            if let (Some(home), Some(standby)) = (table_at(shard.home), shard.standby.and_then(table_at)) {
+                assert!(home.0 != standby.0 || home.1 == standby.1, "the standby of shard {number} differs from its home");
+            }
+        }
+    }
+
     fn deadline(&self) -> Time {
         self.world.now() + Duration::from_secs(120).max(300 * self.settings.timing.suspect_after)
     }

@@ -64,3 +64,42 @@ fn a_home_keeps_no_endless_backlog_for_a_paused_standby() {
     let story = outlives(|story, _, standby| story.pause(standby), |story, standby| story.resume(standby));
     assert!(story.reached(Rare::StandbyBeganAgain) > 0, "it was sent every update");
 }
+
+/// The new view uses the numbers of epochs that reached no disk. The standby still has their updates.
+#[test]
+fn a_standby_that_misses_the_start_of_a_view_applies_no_epoch_that_its_recovery_dropped() {
+    for dropped in 1..=12 {
+        let mut story = Story::with(three_cells());
+        let view = story.view();
+        let shard = view.shards.iter().find(|shard| shard.home != view.root).unwrap();
+        let (home, standby) = (shard.home, shard.standby.expect("the shard has a standby"));
+        let [berth, crane] = ["berth", "crane"].map(|prefix| story.name_at(home, prefix));
+        story.commit(home, txn().set(&berth, 1));
+        story.run_for(ms(1000));
+
+        let links = view.cells.iter().flat_map(|cell| cell.members.iter().map(|&member| (cell.hub, member)));
+        let links = Vec::from_iter(links.filter(|(hub, member)| hub != member));
+        links.iter().for_each(|&(hub, member)| story.hold(hub, member, Lane::Data));
+        let tickets = Vec::from_iter((0..dropped).map(|_| {
+            story.run_for(ms(10));
+            story.submit(home, txn().add(&crane, 1))
+        }));
+        story.run_for(ms(10));
+        story.hold(home, standby, Lane::Data);
+        story.kill(view.root);
+        story.run_until("there is a new view", |story| story.view().id > view.id);
+        story.run_for(ms(20));
+        links.iter().for_each(|&(hub, member)| story.release(hub, member));
+        tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+        story.commit(home, txn().set(&berth, 2));
+        story.break_link(home, standby, Lane::Data);
+        story.run_for(ms(2000));
+
+        let view = story.view();
+        story.kill(home);
+        await_view_after(&mut story, view.id);
+        assert_eq!(story.home_of(&berth), standby);
+        story.expect(&berth, 2);
+        story.expect(&crane, dropped);
+    }
+}

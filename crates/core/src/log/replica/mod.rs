@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::table::Set;
 use crate::types::client::Objects;
 use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, Write};
-use crate::types::recovery_point::{History, ViewTag};
+use crate::types::recovery_point::{History, ViewSpan, ViewTag, before};
 use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -107,6 +107,15 @@ impl Replicas {
         }
     }
 
+    /// When the view of `span` goes live. It uses the numbers of the epochs from its first on afresh, so the updates
+    /// that earlier views left under those are dead.
+    pub fn go_live(&mut self, span: &ViewSpan) {
+        for replica in self.0.values_mut().filter(|replica| replica.source.0 != span.tag) {
+            replica.apply(before(span.first));
+            replica.pending.clear();
+        }
+    }
+
     pub fn tables_of(&self, history: &History) -> Vec<(usize, Epoch)> {
         let usable = self.0.iter().filter(|&(&(_, shards), replica)| {
             shards == history.shards && replica.is_complete() && replica.log_id == history.log_id
@@ -155,9 +164,24 @@ impl Replica {
         self.source = (tag, log_id);
     }
 
+    /// Whether it is complete, and takes the updates of that view.
+    pub fn follows(&self, tag: ViewTag) -> bool {
+        self.is_complete() && self.source.0 == tag
+    }
+
     /// The log id that the waiting updates belong to.
     pub fn next_log_id(&self) -> ViewTag {
         self.source.1
+    }
+
+    /// What it will hold once its waiting updates are applied.
+    pub fn contents(&self) -> BTreeMap<ObjectId, Value> {
+        let stored = self.objects.iter().map(|(object, entry)| (object, entry.value.clone()));
+        let writes = self.pending.iter().flat_map(|update| &update.writes);
+        let mut contents = BTreeMap::new();
+        contents.extend(stored.chain(writes.map(|write| (write.object, write.value.clone()))));
+        contents.retain(|_, value| !value.is_empty());
+        contents
     }
 
     pub fn pending(&self) -> impl Iterator<Item = (Epoch, &ShardUpdate)> {
