@@ -298,7 +298,10 @@ impl Trial {
         for (number, shard) in view.shards.iter().enumerate() {
             let table_at = |id| self.world.node(id).filter(|node| node.view() == Some(view))?.table(number);
             if let (Some(home), Some(standby)) = (table_at(shard.home), shard.standby.and_then(table_at)) {
-                assert!(home.0 != standby.0 || home.1 == standby.1, "the standby of shard {number} differs from its home");
+                assert!(
+                    home.0 != standby.0 || home.1 == standby.1,
+                    "the standby of shard {number} differs from its home"
+                );
             }
         }
     }
