@@ -183,7 +183,7 @@ fn nor_at_the_end_of_a_long_list_beside_a_long_text() {
     let mut spaces = vec![serde_json::json!({"type": "Tank", "Oil": 9}); 100];
     spaces.push(serde_json::json!({"type": "Hold", "Oil": 5, "Ore": 5}));
     let read = round_trip::<_, (String, Vec<Space>)>(("x".repeat(100_000), spaces));
-    expect_failure(134, "{Other: 5}", || assert_refused(read.map(|(_, mut spaces)| spaces.pop())));
+    assert_refused(read.map(|(_, mut spaces)| spaces.pop()));
 }
 
 #[test]

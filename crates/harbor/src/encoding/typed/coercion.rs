@@ -9,13 +9,18 @@
 
 use super::excerpts::Excerpts;
 use super::fingerprint::hash;
-use super::merging::{MOST_BYTES_READ, Rereading};
+use super::merging::{Rereading, members};
 use super::outline::{Form, Outline};
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+
+/// If all doubts can be settled within the whole value by reading about so much, they are. That is exact.
+const CHEAP_BYTES: usize = 1 << 20;
+/// The readings of all excerpts may come to about so many bytes.
+const MOST_EXCERPT_BYTES: usize = 32 << 20;
 
 /// `read` reads other data as the value's type.
 pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outline>) -> Checked<()> {
@@ -46,38 +51,49 @@ pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outl
             return Err(place.complaint());
         }
     }
-    if doubts.is_empty() {
+    if doubts.is_empty() || rereading.is_unchanged() {
         return Ok(());
     }
     let has_no_tuple = |place: &Position| place.lists.iter().all(|list| list.1 != Some(Form::Tuple));
     let loose = before.places.iter().filter(|(path, _)| again.places.get(path).is_some_and(has_no_tuple));
     let excerpts = Excerpts::new(&stored, loose.flat_map(|(_, place)| &place.lists).map(|list| list.0));
-    check_excerpts(doubts.into_iter().map(|(path, part)| (path, excerpts.of(part))), &again.loose, read)
-}
-
-/// Each at one path. Most changes of a type that leave doubts are sound, so those that there is no time for pass.
-fn check_excerpts(
-    excerpts: impl Iterator<Item = (u64, Value)>,
-    loose: &BTreeSet<u64>,
-    read: fn(&[u8]) -> Option<Outline>,
-) -> Checked<()> {
+    let is_cheap =
+        doubts.iter().map(|(_, part)| members(part).len()).sum::<usize>() * cbor.len() <= CHEAP_BYTES;
     let bytes_read = Cell::new(0);
-    let read = |cbor: &[u8]| {
+    let read_excerpt = |cbor: &[u8]| {
         bytes_read.set(bytes_read.get() + cbor.len());
         read(cbor)
     };
-    for (path, excerpt) in excerpts.take_while(|_| bytes_read.get() < MOST_BYTES_READ) {
-        let cbor = to_cbor(&excerpt)?;
-        let Some(outline) = read(&cbor) else { continue };
-        let mut again = Positions::of_value(&outline, loose.clone());
-        if let Some(place) = again.alike(&excerpt).places.get_mut(&path)
-            && let Some(other) = again.places.get_mut(&path)
-            && place.is_changed(other, &Rereading::new(&excerpt, cbor.len(), &outline, &read))
-        {
-            return Err(place.complaint());
+    for (path, part) in doubts {
+        let in_whole = || rereading.merges_within(part);
+        let in_excerpt = || {
+            let mut each = excerpts.of(part).take_while(|_| bytes_read.get() < MOST_EXCERPT_BYTES);
+            each.find_map(|excerpt| is_changed_at(path, &excerpt, &again.loose, &read_excerpt))
+        };
+        let is_changed =
+            if is_cheap { in_whole().or_else(in_excerpt) } else { in_excerpt().or_else(in_whole) };
+        // What stays in doubt counts as changed.
+        if is_changed != Some(false) {
+            return Err(before.places[&path].complaint());
         }
     }
     Ok(())
+}
+
+/// `None` if the type cannot read the excerpt.
+fn is_changed_at(
+    path: u64,
+    excerpt: &Value,
+    loose: &BTreeSet<u64>,
+    read: &dyn Fn(&[u8]) -> Option<Outline>,
+) -> Option<bool> {
+    let cbor = to_cbor(excerpt).ok()?;
+    let outline = read(&cbor)?;
+    let mut again = Positions::of_value(&outline, loose.clone());
+    let mut before = again.alike(excerpt);
+    let places = before.places.get_mut(&path).zip(again.places.get_mut(&path));
+    let rereading = Rereading::new(excerpt, cbor.len(), &outline, read);
+    Some(places.is_some_and(|(place, other)| place.is_changed(other, &rereading)))
 }
 
 #[derive(Default)]
@@ -227,13 +243,22 @@ impl<'a> Position<'a> {
             |place: &Position| place.keys.iter().map(|key| hash(to_cbor(key.0))).fold(0, u64::wrapping_add);
         let may_merge_keys = again.keys.iter().any(|key| key.1 == Some(Form::Key))
             && (is_unpaired || self.parts.len() > 1 && keys(self) != keys(again));
-        let may_merge_items = is_unpaired
-            && again.lists.iter().any(|list| matches!(list.1, Some(Form::Set | Form::Collection)));
-        let numbers = BTreeSet::from_iter(again.contents.iter().take_while(|_| is_unpaired).copied());
+        // As many items may have gained the field as have dropped it.
+        let items = |place: &Position| {
+            let of_list = |list| {
+                hash(members(list).into_iter().map(|item| hash(to_cbor(item))).fold(0, u64::wrapping_add))
+            };
+            place.lists.iter().map(|list| of_list(list.0)).fold(0, u64::wrapping_add)
+        };
+        let may_merge_items =
+            again.lists.iter().any(|list| matches!(list.1, Some(Form::Set | Form::Collection)))
+                && (is_unpaired || self.parts.len() > 1 && items(self) != items(again));
+        let floats = again.parts.iter().filter_map(|part| part.as_float()).map(Content::number);
+        let numbers = BTreeSet::from_iter(floats.take_while(|_| is_unpaired || self.parts.len() > 1));
         let is_doubtful = move |(part, content): &(&&Value, &Content)| match part {
             Value::Map(entries) => may_merge_keys && entries.len() > 1,
             Value::Array(items) => may_merge_items && items.len() > 1,
-            _ => is_unpaired && content.roundings().any(|rounded| numbers.contains(&rounded)),
+            _ => content.roundings().any(|rounded| numbers.contains(&rounded)),
         };
         self.parts.iter().zip(&self.contents).filter(is_doubtful).map(|(part, _)| *part)
     }

@@ -13,7 +13,7 @@ use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Further readings of one value may come to about so many bytes. What is in doubt after that counts as merged.
-pub const MOST_BYTES_READ: usize = 8 << 20;
+const MOST_BYTES_READ: usize = 8 << 20;
 
 pub struct Rereading<'a> {
     stored: &'a Value,
@@ -22,7 +22,6 @@ pub struct Rereading<'a> {
     read: &'a dyn Fn(&[u8]) -> Option<Outline>,
     /// How many more parts may be tried.
     tries: Cell<usize>,
-    /// Whether the value would store the same again, in some order.
     is_unchanged: OnceCell<bool>,
 }
 
@@ -112,14 +111,26 @@ impl<'a> Rereading<'a> {
         let lists = stored.iter().map(|list| items(list.0));
         let doubtful: Vec<_> =
             lists.filter(|items| longer.contains(&items.len()) && !are_distinct_numbers(items)).collect();
-        if doubtful.is_empty() || *self.is_unchanged.get_or_init(|| is_reordering(self.stored, self.outline))
-        {
+        if doubtful.is_empty() || self.is_unchanged() {
             return false;
         }
         !self.may_try(doubtful.len())
             || doubtful.into_iter().any(|items| {
                 self.absorbs(&[&items[0]]) && items.iter().any(|item| self.is_as_large(&[item], Edit::Remove))
             })
+    }
+
+    /// Whether this one map or list has a key or an item that is absorbed, and would not be missed. `None` if it is
+    /// neither, or has too many to try.
+    pub fn merges_within(&self, part: &Value) -> Option<bool> {
+        let members = members(part);
+        let is_lost = |member: &&Value| self.is_as_large(&[member], Edit::Remove) && self.absorbs(&[member]);
+        (!members.is_empty() && self.may_try(members.len())).then(|| members.iter().any(is_lost))
+    }
+
+    /// Whether the value would store the same again, in some order.
+    pub fn is_unchanged(&self) -> bool {
+        *self.is_unchanged.get_or_init(|| is_reordering(self.stored, self.outline))
     }
 
     fn may_try(&self, parts: usize) -> bool {
@@ -140,6 +151,11 @@ impl<'a> Rereading<'a> {
         let read = to_cbor(&edited(self.stored, &chosen, edit)).ok().and_then(|cbor| (self.read)(&cbor));
         read.is_some_and(|outline| size(&outline) == size(self.outline))
     }
+}
+
+/// The keys of a map, or the items of a list.
+pub fn members(part: &Value) -> Vec<&Value> {
+    part.as_map().into_iter().flatten().map(|(key, _)| key).chain(items(part)).collect()
 }
 
 fn items(list: &Value) -> &[Value] {

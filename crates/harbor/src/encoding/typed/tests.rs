@@ -288,6 +288,85 @@ fn nor_behind_a_field_that_another_variant_drops() {
 }
 
 #[test]
+fn nor_where_as_many_items_gain_a_field_as_drop_it() {
+    stored! {
+        #[serde(tag = "type")]
+        enum Deck { Full { load: BTreeSet<String> }, Empty {}, Usual { #[serde(default = "usual")] load: BTreeSet<String> } }
+    }
+    fn usual() -> BTreeSet<String> {
+        ["a", "b"].map(String::from).into()
+    }
+    let decks = |full, empty| json!([{"type": "Full", "load": full}, {"type": "Empty", "load": empty}, {"type": "Usual"}]);
+    is_no::<Vec<Deck>>(decks(json!(["a", "a"]), json!(["a"])));
+    let new = vec![Deck::Full { load: usual() }, Deck::Empty {}, Deck::Usual { load: usual() }];
+    becomes(decks(json!(["a", "b"]), json!(["a", "a"])), new);
+}
+
+stored! {
+    #[derive(Eq, PartialOrd, Ord)]
+    enum Bulk { Coal, #[serde(other)] Other }
+    #[serde(tag = "type")]
+    enum Space {
+        Hold { #[serde(flatten)] tons: BTreeMap<Bulk, u32> },
+        Tank { #[serde(alias = "Oil")] litres: u32 },
+    }
+    struct Gauge { #[serde(rename = "Ore")] ore: u32 }
+}
+
+/// So many tanks, and then a hold with these two cargoes.
+fn spaces(tanks: usize, [one, other]: [&str; 2]) -> Vec<serde_json::Value> {
+    [vec![json!({"type": "Tank", "Oil": 9}); tanks], vec![json!({"type": "Hold", one: 5, other: 5})]].concat()
+}
+
+fn sound_spaces(tanks: usize) -> Vec<Space> {
+    let hold = Space::Hold { tons: [(Bulk::Coal, 5), (Bulk::Other, 5)].into() };
+    [vec![Space::Tank { litres: 9 }; tanks], vec![hold]].concat()
+}
+
+const SOUND: [&str; 2] = ["Coal", "Oil"];
+const MERGING: [&str; 2] = ["Oil", "Ore"];
+
+#[test]
+fn nor_behind_a_long_list_or_map_that_comes_first() {
+    let (sound, new) = (spaces(2000, SOUND), sound_spaces(2000));
+    assert_eq!(change(&(sound.clone(), sound.clone())), Ok((new.clone(), new.clone())));
+    assert!(change::<(Vec<Space>, Vec<Space>)>(&(sound.clone(), spaces(2000, MERGING))).is_err());
+    let names = BTreeMap::from_iter((0..5000).map(|n| (n.to_string(), n)));
+    assert_eq!(change(&(names.clone(), sound)), Ok((names.clone(), new)));
+    assert!(change::<(BTreeMap<String, u32>, Vec<Space>)>(&(names, spaces(2000, MERGING))).is_err());
+}
+
+#[test]
+fn nor_where_the_type_refuses_an_item_by_itself() {
+    stored! {
+        #[serde(try_from = "Vec<Space>")]
+        struct Several(Vec<Space>);
+    }
+    impl TryFrom<Vec<Space>> for Several {
+        type Error = &'static str;
+        fn try_from(spaces: Vec<Space>) -> Result<Several, &'static str> {
+            if spaces.len() > 1 { Ok(Several(spaces)) } else { Err("too few") }
+        }
+    }
+    for tanks in [1, 200] {
+        assert!(change::<Several>(&spaces(tanks, MERGING)).is_err());
+        assert_eq!(change(&spaces(tanks, SOUND)), Ok(Several(sound_spaces(tanks))));
+    }
+    assert!(change::<Several>(&spaces(2000, MERGING)).is_err());
+}
+
+#[test]
+fn nor_where_it_reads_an_item_by_itself_as_another_variant() {
+    assert!(change::<Untagged<Vec<Gauge>, Vec<Space>>>(&spaces(1, MERGING)).is_err());
+}
+
+#[test]
+fn nor_where_it_does_so_in_a_long_list() {
+    let read = change::<Untagged<Vec<Gauge>, Vec<Space>>>(&spaces(2000, MERGING));
+    harbor_known_bugs::expect_failure(134, "merged", || assert!(read.is_err(), "two keys were merged"));
+}
+
+#[test]
 fn one_variant_may_drop_a_map_that_another_keeps() {
     stored! {
         #[serde(tag = "type")]
