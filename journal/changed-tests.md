@@ -210,3 +210,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `large_writers_of_one_declared_object_do_not_cost_each_other_a_run`, `and_if_its_own_block_makes_it_large` | They were expected to fail (bugs 72 and 131) | Awaits a second reader. Only the mark went |
 | The harness of the simulator's `watch_bound.rs` | Every node has a Redis server, and a loop may go round them (bug 70) | Awaits a second reader. The old loops use the node that they did |
 | `a_map_behaves_as_a_btree_map_does`, `a_queue_behaves_as_a_deque_does` | Eight more seeds put splits off (bug 131) | Awaits a second reader. The old seeds draw what they did |
+| `nor_at_the_end_of_a_long_list_beside_a_long_text` | It was expected to fail (bug 134) | Awaits a second reader. Only the mark went |

@@ -10,15 +10,18 @@ A set's duplicate, or such a key, could also hide behind another item's default.
 **Cause.** The check of a typed `get` judges all the items of a list together, since a set may reorder them.
 
 **Tried.** Each part that is in doubt is now judged again in an *excerpt*: the stored data, without the other items of the lists round it (`encoding/typed/excerpts.rs`). That mends all the cases above.
-But an excerpt keeps all that is outside those lists, so many of them can take long. After 8 MiB, the parts that are left pass.
-To refuse those would make a large value unreadable after a mere rename with `alias`, which is the worse bug. To cut the rest down too needs to know which fields the type can do without, and serde does not say.
+What is long outside those lists is cut short, unless the type then refuses it. In a small value, or where no excerpt can be read, each key or item is tried within the whole value instead, which is exact. What is still in doubt is refused.
+What is left is a large value whose excerpt the type reads as another variant of an untagged enum. To try each part within the whole would take too long there.
+The fix to try is to note in the outline which Rust type wrote each place, and to trust no excerpt that has another. That would still miss a value that has both variants at that place.
 
 **Test.** `nor_do_they_where_another_variant_has_a_field_of_that_name` in `crates/harbor/tests/library/values.rs`. `no_change_hides_behind_the_default_of_another_item` and `nor_behind_a_field_that_another_variant_drops` in `encoding/typed/tests.rs`. All three fail without the excerpts.
-`nor_at_the_end_of_a_long_list_beside_a_long_text`, beside the first, is expected to fail.
+`nor_at_the_end_of_a_long_list_beside_a_long_text`, beside the first, and the four after the last, failed with the first excerpts.
+`nor_where_it_does_so_in_a_long_list` in `encoding/typed/tests.rs` is expected to fail.
 
-**Review.** The excerpts have had no second reader. By reading, a part also passes if its excerpt cannot be read, as where a type demands a list of some length.
-And no doubt arises about a set or a number if as many items gain its field as drop it.
+**Review.** Run. A second reader found that the first excerpts let a change pass in four ways, and mended them: when 8 MiB had been read, as with two lists of 2,000; when the type demands a list of some length;
+when as many items gain a field as drop it; and when an untagged enum reads the excerpt otherwise, which is mended for small values only. That mending has had no reader of its own.
 
-**Cost.** After a change of type that leaves such doubts, a `get` reads about 8 MiB more at worst, until the value is written again. Not measured.
+**Cost.** After a change of type that leaves such doubts, a `get` may read tens of megabytes more, until the value is written again. Not measured.
+It fails with `Encoding`, though the value may be sound, if its excerpts come to over 32 MiB, or if it has some hundreds of such items and the type refuses their excerpts.
 
-**Known issue.** After a change of type, a typed `get` in Rust can merge two keys, drop a set's duplicate or round a number with no error, if another item of the same list hides that: by a default, by a field that it drops, or by a field named as the key. This takes a large value with many such items, or a rare type. Rewrite such values with a program that has both types.
+**Known issue.** After a change of type, a typed `get` in Rust can merge two keys, drop a set's duplicate or round a number with no error, if another item of the same list hides that. This takes an untagged enum round the list, an earlier variant of which could read the one item alone, and but for numbers a value of over a few kilobytes. Give such an enum a tag.
