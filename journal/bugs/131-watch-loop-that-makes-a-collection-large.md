@@ -15,7 +15,7 @@ What is left is a block that adds more than a root can take, where the failed on
 To pin every turn on any collection would do, but then all such loops would go one at a time in the whole cluster, to save a few retries.
 So would an [extension](../extensions.md) that is never passed up, for objects that are new. But it would skip every window on wide requests, which keep a node's polls short. Neither is built.
 
-**Test.** In `crates/sim/src/random/redis/watch_bound.rs`, `and_if_its_own_block_makes_it_large` was expected to fail, and passes. `a_loop_fails_once_if_only_its_second_block_makes_a_collection_large` fails too if the split is not put off.
+**Test.** In `crates/sim/src/random/redis/watch_bound.rs`, `and_if_its_own_block_makes_it_large` failed before, and passes. `a_loop_fails_once_if_only_its_second_block_makes_a_collection_large` fails too if the split is not put off.
 `or_makes_another_collection_large_and_by_much` fails without the rule on large blocks, and `loops_that_keep_pushing_to_one_list_fail_once_each` without that on overfull collections. Eight new seeds of each model test in `crates/harbor/src/tree/tests.rs` put splits off.
 `also_if_that_block_is_far_larger` is expected to fail.
 
