@@ -167,20 +167,53 @@ fn large_transactions_excuse_only_what_they_could_explain() {
     assert_eq!([false, true].map(|is_leader| keeps_its_roles(is_leader, 5)), [false; 2]);
 }
 
-#[test]
-fn a_slow_hub_hands_over_though_it_writes_a_few_megabytes_each_second() {
+/// Whether a hub keeps its roles for 8 s, while it writes 4 MB after each so many steps of 10 ms.
+fn writer_keeps_its_roles(steps: u32, fault: impl Fn(&mut Story, NodeId, u32)) -> bool {
     let mut story = Story::with(six_racks());
     let hub = story.view().cells[3].hub;
     story.run_for(ms(1000));
-    story.slow(hub, ms(40));
-    for _ in 0..8 {
-        let body = (0..5).fold(txn(), |body, number| body.set(&format!("chart {number}"), 1));
-        story.submit(hub, body.padded_to(800_000));
-        story.run_for(ms(1000));
+    for step in 0..800 {
+        fault(&mut story, hub, step);
+        if step % steps == 0 {
+            let body = (0..5).fold(txn(), |body, number| body.set(&format!("chart {number}"), 1));
+            story.submit(hub, body.padded_to(800_000));
+        }
+        story.run_for(ms(10));
+        if story.roles(hub).is_empty() {
+            return false;
+        }
     }
-    harbor_known_bugs::expect_failure(133, "keeps its roles", || {
-        assert!(story.roles(hub).is_empty(), "it keeps its roles")
-    });
+    true
+}
+
+fn seldom_runs(story: &mut Story, node: NodeId, step: u32) {
+    match step % 12 {
+        1 => story.pause(node),
+        0 => story.resume(node),
+        _ => {}
+    }
+}
+
+#[test]
+fn a_slow_hub_hands_over_though_it_writes_a_few_megabytes_each_second() {
+    assert!(!writer_keeps_its_roles(100, |story, hub, _| story.slow(hub, ms(40))), "it keeps its roles");
+}
+
+#[test]
+fn a_hub_with_slow_links_hands_over_though_it_writes_large_values_without_a_pause() {
+    assert!(!writer_keeps_its_roles(24, |story, hub, _| story.slow(hub, ms(40))));
+}
+
+#[test]
+fn a_hub_that_seldom_runs_is_judged_between_its_large_writes() {
+    assert!(!writer_keeps_its_roles(96, seldom_runs));
+}
+
+/// Long polls look just like this.
+#[test]
+fn a_hub_that_is_late_only_while_it_writes_large_values_keeps_its_roles() {
+    assert!(writer_keeps_its_roles(24, seldom_runs));
+    assert!(writer_keeps_its_roles(96, |story, hub, step| if step % 96 <= 36 { seldom_runs(story, hub, step) }));
 }
 
 #[test]

@@ -179,6 +179,11 @@ pub(crate) struct Load {
     pub work_us: u32,
 }
 
+impl Load {
+    /// As `work_us`: it moves large values or tables, and cannot say what that costs.
+    pub const IN_BULK: u32 = u32::MAX;
+}
+
 /// Between nodes without a leader and the bootstrap coordinator, which leads a cold start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ColdMessage {

@@ -242,11 +242,14 @@ impl FailureDetector {
         let Some(peer) = self.peers.get_mut(&node) else { return };
         (peer.round_trip, peer.sync) = (cx.now - sent, Duration::from_micros(load.sync_us.into()));
         // Whoever took over its work would be as late.
-        let work = Duration::from_micros(load.work_us.into());
+        let is_in_bulk = load.work_us == Load::IN_BULK;
+        let work = Duration::from_micros(if is_in_bulk { 0 } else { load.work_us.into() });
         let late = |took: Duration, usual| took.saturating_sub(usual + work.max(usual));
-        peer.lag.note(cx.now, late(peer.round_trip, self.usual_delay), cx.timeouts.lag_period);
+        let note = if is_in_bulk { Lag::note_in_bulk } else { Lag::note };
+        note(&mut peer.lag, cx.now, late(peer.round_trip, self.usual_delay), cx.timeouts.lag_period);
         // Good disks stall for a second, and no commit waits for any one.
-        peer.disk_lag.note(cx.now, late(peer.sync, self.usual_sync), 5 * cx.timeouts.lag_period);
+        let disk_late_by = if is_in_bulk { Duration::ZERO } else { late(peer.sync, self.usual_sync) };
+        peer.disk_lag.note(cx.now, disk_late_by, 5 * cx.timeouts.lag_period);
     }
 
     /// Marks those who have been silent for too long, and the leader if it lags.

@@ -7,6 +7,8 @@ use std::time::Duration;
 pub(super) const VERDICT: usize = 4;
 /// So many are enough to pass a node over, where that costs nothing.
 pub(super) const SUSPICION: usize = 2;
+/// Work makes a node late by turns. If so many answers in a row are as late, to within an eighth, its links are slow.
+const STEADY: u32 = 8;
 
 /// How late a node has been on average, in each of the last few periods in which it was heard.
 #[derive(Clone, Copy, Default)]
@@ -16,10 +18,42 @@ pub(super) struct Lag {
     began: Time,
     sum: Duration,
     count: u32,
+    heard: Time,
+    /// How long it has been since an answer counted.
+    excused_for: Duration,
+    /// A lateness, and how many answers in a row have had about that.
+    steady: (Duration, u32),
 }
 
 impl Lag {
     pub fn note(&mut self, now: Time, late_by: Duration, period: Duration) {
+        self.hear(now, late_by);
+        self.count(now, late_by, period);
+    }
+
+    /// For an answer during bulk work, which could explain any lateness but a steady one. An excused answer is no
+    /// sign of speed either: the period stands still, and if that lasts, what came before is forgotten.
+    pub fn note_in_bulk(&mut self, now: Time, late_by: Duration, period: Duration) {
+        let gap = self.hear(now, late_by);
+        if late_by.is_zero() || self.steady.1 >= STEADY {
+            return self.count(now, late_by, period);
+        }
+        (self.began, self.excused_for) = (self.began + gap, self.excused_for + gap);
+        if self.excused_for >= period * (VERDICT as u32 - 1) {
+            *self = Lag { began: now, heard: now, steady: self.steady, ..Lag::default() };
+        }
+    }
+
+    /// Returns the time since the last answer.
+    fn hear(&mut self, now: Time, late_by: Duration) -> Duration {
+        let (level, times) = self.steady;
+        let is_level = late_by.abs_diff(level) <= level / 8;
+        self.steady = if is_level { (level, times.saturating_add(1)) } else { (late_by, 1) };
+        now - std::mem::replace(&mut self.heard, now)
+    }
+
+    fn count(&mut self, now: Time, late_by: Duration, period: Duration) {
+        self.excused_for = Duration::ZERO;
         // It waited behind the answer that ended the last period.
         if now - self.began < period / 16 {
             return;
@@ -28,7 +62,7 @@ impl Lag {
         if now - self.began >= period {
             self.means.rotate_right(1);
             self.means[0] = self.sum / self.count;
-            *self = Lag { means: self.means, began: now, ..Lag::default() };
+            (self.began, self.sum, self.count) = (now, Duration::ZERO, 0);
         }
     }
 
