@@ -219,22 +219,6 @@ fn a_member_that_is_cut_from_the_leader_alone_gets_another() {
     }
 }
 
-/// Of four nodes, each reaches two others. So all are with a majority, and any leader misses one.
-#[test]
-fn a_member_that_is_cut_from_the_leader_serves_though_every_node_has_a_dead_link() {
-    harbor_known_bugs::expect_failure(135, "a member refuses", || {
-        let mut story = Story::new(4);
-        story.partition(&[NodeId(0)], &[NodeId(1)]);
-        story.partition(&[NodeId(2)], &[NodeId(3)]);
-        story.run_for(ms(20_000));
-        for node in story.nodes() {
-            let booking = story.submit(node, txn().add("berth", 1));
-            let outcome = story.wait_for(booking).outcome;
-            assert!(!matches!(outcome, Outcome::Failed(_)), "a member refuses: node {node}, {outcome:?}");
-        }
-    });
-}
-
 /// The order of succession is that of `views/leader/detector.rs`.
 #[test]
 fn a_leader_is_chosen_within_the_lease_though_the_first_in_line_have_crashed() {

@@ -9,6 +9,7 @@
 //! | [`health`] | how long each peer has been silent, and how slow its link is |
 //! | [`probes`] | which of the links that the view depends on are being watched |
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
+//! | [`relays`] | routes by way of a third node, between the leader and members whose links to it are dead |
 
 mod context;
 mod flow;
@@ -16,6 +17,7 @@ mod health;
 mod outbox;
 mod pace;
 mod probes;
+mod relays;
 mod reroutes;
 mod send_queue;
 
@@ -26,8 +28,8 @@ pub(crate) use outbox::Outbox;
 use crate::types::Rare;
 use crate::types::batch::{Batch, Reader};
 use crate::types::membership::Generation;
-use crate::types::messages::{ControlMessage, Message, MessagePart};
-use crate::types::packet::{Body, Packet, Reroute, RerouteKind};
+use crate::types::messages::{ControlMessage, Message, MessagePart, RelayedPacket};
+use crate::types::packet::{Body, Lane, Packet, Reroute, RerouteKind};
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{Incarnation, NodeId, Time};
@@ -119,6 +121,23 @@ impl Links {
         None
     }
 
+    /// Notes a packet that has come over the link itself, and by no route.
+    pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) {
+        if let Body::Control(message) = &packet.body {
+            cx.outbox.relays.hear_directly(from, message);
+        }
+    }
+
+    /// Passes it on, or returns the packet inside and its sender.
+    pub fn receive_relayed(
+        cx: &mut LinkContext,
+        hop: NodeId,
+        lane: Lane,
+        relayed: RelayedPacket,
+    ) -> Option<(NodeId, Packet)> {
+        Some((relayed.from, relays::receive(cx, hop, lane, relayed)?))
+    }
+
     /// Returns the long message, if this was its last part.
     pub fn receive_part(
         cx: &mut LinkContext,
@@ -146,6 +165,11 @@ impl Links {
 
     /// Sends what is due, and returns when it next needs a call.
     pub fn flush(&mut self, cx: &mut LinkContext) -> Time {
+        let wake = self.send_what_is_due(cx);
+        if relays::divert(cx) { cx.now + Duration::from_micros(1) } else { wake }
+    }
+
+    fn send_what_is_due(&mut self, cx: &mut LinkContext) -> Time {
         let rerouting = self.view.as_ref().and_then(|view| Some((view, reroutes::timeout(cx, view)?)));
         let mut sent = Vec::new();
         let wake = cx.outbox.flush(cx.now, cx.settings, cx.counters, cx.effects, |to, number, messages| {

@@ -60,6 +60,7 @@ rare_events! {
     ObjectWaitsForRoomOnLink: "hub: an object waits for room on its link",
     LinkWaitsForCredit: "link: a link waits for credit",
     MessageCameInParts: "link: a message came in parts",
+    PacketRelayed: "link: a packet is relayed around a dead link",
     PacketsRerouted: "link: packets are rerouted",
     CheckpointFinished: "log: a checkpoint finished",
     FetchTimedOut: "log: a fetch timed out",

@@ -11,6 +11,7 @@ use super::loading::Loading;
 use super::lookout;
 use super::prober::Prober;
 use super::requests::LeaderRequests;
+use super::stranded::Stranded;
 use crate::table::Map;
 use crate::types::membership::Member;
 use crate::types::messages::{
@@ -28,11 +29,14 @@ pub(super) struct Control {
     pub requests: LeaderRequests,
     follower: Follower,
     prober: Prober,
+    stranded: Stranded,
     /// With the term that it leads.
     leader: Option<(u64, Leader)>,
     /// If every link is slow, each leader finds that it lags. One that has stepped down for that will not do
     /// so again until this time.
     stays_until: Time,
+    /// The term in which it last stood because it seemed to reach more members than its leader.
+    heir_in_term: Option<u64>,
     /// Only while there is no leader.
     coordinator: Option<BootstrapCoordinator>,
     next_presence: Time,
@@ -53,13 +57,17 @@ pub(super) struct Control {
 
 impl Control {
     pub fn new(cx: &mut ControlContext, log: RaftLog, knows_of_a_cluster: bool) -> Control {
+        let mut stranded = Stranded::default();
+        stranded.note_in_step(cx);
         Control {
             joining: Joining::new(cx, log, knows_of_a_cluster),
             requests: LeaderRequests::default(),
             follower: Follower::default(),
             prober: Prober::default(),
+            stranded,
             leader: None,
             stays_until: Time(0),
+            heir_in_term: None,
             coordinator: None,
             next_presence: Time(0),
             verdict: None,
@@ -130,7 +138,11 @@ impl Control {
                 if heartbeat.leader.id == from && heartbeat.from.node() == from =>
             {
                 self.remember(&heartbeat.leader);
+                let at = heartbeat.at;
                 self.joining.hear_heartbeat(cx, &mut self.follower, heartbeat);
+                if self.joining.has_joined() && self.joining.log().end() >= at {
+                    self.stranded.note_in_step(cx);
+                }
                 self.follower.prepare_to_lead(cx, &self.joining.log().state);
             }
             ControlMessage::InstallSnapshot { from, to, term, log } => {
@@ -168,6 +180,7 @@ impl Control {
             ControlMessage::TakeOver { absentees_in } => {
                 if let Some(group) = self.joining.group().filter(|_| self.follower.leader == Some(from)) {
                     group.campaign(store, true);
+                    self.heir_in_term = absentees_in.map(|_| group.term());
                     if let Some(view) = absentees_in {
                         self.requests.complain(view, Complaint::Absentees);
                     }
@@ -183,11 +196,12 @@ impl Control {
         self.follow_raft(cx);
     }
 
-    /// The leader takes a node that it cannot reach for dead. Another leader might reach it.
+    /// The leader takes a node that it cannot reach for dead. Another leader might reach it, and this node does.
     fn report_if_stranded(&self, cx: &mut ControlContext, from: NodeId, message: &ControlMessage) {
         let is_leaderless = match message {
             ControlMessage::Raft(message, _) => message.kind == RaftKind::PreVote,
             ControlMessage::ColdStart(ColdMessage::Present(_) | ColdMessage::Census(_)) => true,
+            ControlMessage::Ping => true,
             _ => false,
         };
         if is_leaderless && self.leader.is_none() && self.state().format >= Format::FIXES {
@@ -357,7 +371,10 @@ impl Control {
                 self.stays_until = cx.now + 4 * cx.timeouts.calm;
             }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));
-            self.leader = group.map(|group| (group.term(), Leader::new(cx, group, ousted, self.stays_until)));
+            self.leader = group.map(|group| {
+                let is_heir = self.heir_in_term == Some(group.term());
+                (group.term(), Leader::new(cx, group, ousted, self.stays_until, is_heir))
+            });
             self.changed = true;
             if self.leader.is_some() || !self.follower.is_led(cx.now) {
                 self.follower.start_over(cx, 0);
@@ -409,6 +426,10 @@ impl Control {
         }
         wake = wake.min(self.requests.tick(cx, &self.joining.log().state, leader));
         wake = wake.min(self.prober.tick(cx));
+        match self.leader {
+            None if self.joining.knows_of_a_cluster => self.stranded.tick(cx, &self.joining.log().state),
+            _ => self.stranded.note_in_step(cx),
+        }
         // One whose disk hangs could confirm no cold start. So it keeps out, and counts as missing.
         if leader.is_some() || self.disk_hangs() {
             (self.coordinator, self.verdict) = (None, None);

@@ -8,6 +8,7 @@
 //! | `bootstrap` | The cold start, which founds a group when there is none |
 //! | `rosters` | What cluster files say of members that an old log lacks |
 //! | `follower`, `lookout`, `requests` | Watching the leader, replacing it, and asking things of it |
+//! | `stranded` | Getting word to a leader whose link to this node is dead |
 //! | `condition` | Whether this node can do its work, which it tells the leader |
 //! | `leader` | Watching everybody, and deciding when a view is over |
 //! | `loading` | Word that nodes are still loading their logs |
@@ -30,6 +31,7 @@ mod placement;
 mod prober;
 mod requests;
 mod rosters;
+mod stranded;
 #[cfg(test)]
 mod tests;
 

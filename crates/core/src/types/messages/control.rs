@@ -1,6 +1,7 @@
 //! What nodes say to each other on the control lane. Any of it may be lost, and is then said again.
 
 use super::consensus::{Position, RaftLog, RaftMessage, VoterId};
+use super::link::RelayedPacket;
 use crate::types::format::Format;
 use crate::types::ids::{Incarnation, NodeId, ViewId};
 use crate::types::membership::{Command, Generation, Member};
@@ -58,7 +59,7 @@ pub(crate) enum ControlMessage {
     /// The answer to a `Heartbeat` from a node with no voter id: please admit me under this one. It repeats
     /// that heartbeat's generation.
     JoinRequest(VoterId, Generation),
-    /// Are you still there?
+    /// Are you still there? A node that has lost the leader also sends it to followers, who tell the leader.
     Ping,
     /// Without its `members`, which are the view's.
     RecoveryPoint(ViewId, RecoveryPoint),
@@ -84,6 +85,10 @@ pub(crate) enum ControlMessage {
     StillAttached,
     /// To the leader: that node looks for a leader, and I hear it.
     IsStranded(NodeId),
+    Relayed(RelayedPacket),
+    /// Over a link that a route goes around: does it work again?
+    TestLink,
+    LinkWorks,
 }
 
 /// Whether a node can do its work.

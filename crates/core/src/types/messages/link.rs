@@ -1,5 +1,6 @@
 //! What the two ends of a link say about the link itself.
 
+use crate::types::ids::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -8,6 +9,16 @@ pub(crate) struct MessagePart {
     pub is_first: bool,
     pub is_last: bool,
     pub bytes: ByteBuf,
+}
+
+/// On its way around a dead link, by way of a third node. From `Format::FIXES` on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RelayedPacket {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// Its sender has chosen this route, and wants to be answered by it.
+    pub is_from_opener: bool,
+    pub packet: ByteBuf,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -39,6 +39,7 @@ messages! {
         Log(LogMessage),
         Probe(ProbeMessage),
         Part(MessagePart),
+        Relayed(RelayedPacket),
     }
 }
 
@@ -53,6 +54,7 @@ impl Message {
         match self {
             Message::Hub(message) => message.value_bytes(),
             Message::Member(message) => message.value_bytes(),
+            Message::Relayed(relayed) => relayed.packet.len(),
             _ => 0,
         }
     }

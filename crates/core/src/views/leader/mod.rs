@@ -41,13 +41,18 @@ pub(super) struct Leader {
     handovers: BTreeMap<NodeId, u32>,
     /// Until then it leads even if it lags.
     stays_until: Time,
+    /// It got the lead because it seemed to reach more members. Each probe has another sample, so in a live view it
+    /// does not pass the lead on for that reason.
+    is_heir: bool,
+    /// Nodes that it takes for dead, each with a follower that has just heard it.
+    stranded: BTreeMap<NodeId, NodeId>,
 }
 
 impl Leader {
     /// The `ousted` leader has been silent for a while already, which counts against it.
-    pub fn new(cx: &mut ControlContext, group: &Group, ousted: Option<NodeId>, stays_until: Time) -> Leader {
+    pub fn new(cx: &mut ControlContext, group: &Group, ousted: Option<NodeId>, stays_until: Time, is_heir: bool) -> Leader {
         cx.node.reached(Rare::Elected);
-        let mut leader = Leader { stays_until, ..Leader::default() };
+        let mut leader = Leader { stays_until, is_heir, ..Leader::default() };
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
             leader.link_broken(cx, group, ousted, Lane::Data);
@@ -108,7 +113,10 @@ impl Leader {
             }
             ControlMessage::HubIsSilent(view) => self.view_changer.hear_of_silent_hub(from, view),
             ControlMessage::IsStranded(node) if self.detector.peers.get(&node).is_some_and(Peer::is_down) => {
-                self.view_changer.hear_of_stranded_member(cx.now)
+                self.stranded.insert(node, from);
+                if !self.is_heir {
+                    self.view_changer.hear_of_stranded_member(cx.now);
+                }
             }
             ControlMessage::ProbeResult(nonce, reach) => {
                 self.news |= self.view_changer.connectivity.hear(from, nonce, reach)
@@ -220,9 +228,11 @@ impl Leader {
         let state = group.state();
         self.view_changer.probe(cx, state, &self.detector);
         let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
-        if let Some(successor) = self.successor(cx, group, must_go || disk_hangs || self.lags(cx)) {
+        let successor = self.successor(cx, group, must_go || disk_hangs || self.lags(cx));
+        if let Some(successor) = successor {
             self.hand_over(cx, group, successor);
         }
+        self.keep_routes(cx, group, successor.is_some());
         if has_sent_heartbeats {
             self.tell_of_hung_disks(cx, state);
         }
@@ -236,6 +246,23 @@ impl Leader {
         };
         self.next_decision = self.detector.next_heartbeat().min(soon);
         self.next_decision
+    }
+
+    /// A leader with better links costs less than routes do. So it opens none until it has looked for one.
+    fn keep_routes(&mut self, cx: &mut ControlContext, group: &Group, has_successor: bool) {
+        let (relays, connectivity) = (&mut cx.node.outbox.relays, &self.view_changer.connectivity);
+        let peers = &self.detector.peers;
+        let can_relay = |via: NodeId| peers.get(&via).is_some_and(Peer::is_up);
+        relays.close_through(|via| !can_relay(via));
+        let is_looking = connectivity.absentees_since.is_some() && !connectivity.shows_absentees();
+        let is_ignored = self.handovers.values().sum::<u32>() > 1;
+        if !self.is_heir && (is_looking || has_successor && !is_ignored) {
+            return;
+        }
+        let mut stranded = std::mem::take(&mut self.stranded);
+        stranded.retain(|node, via| peers.get(node).is_some_and(Peer::is_down) && can_relay(*via));
+        stranded.iter().for_each(|(&node, &via)| relays.open(cx.node.now, node, via));
+        self.detector.heartbeat(cx, group, |node, _| stranded.contains_key(&node));
     }
 
     /// A member that hears a leader takes it that a majority works, unless it is told this.

@@ -1,0 +1,39 @@
+//! A node that has lost the leader asks the other members about it. One that still hears the leader tells it so, and
+//! the leader then gives way to a node with better links, or opens a route by way of that member.
+
+use super::context::ControlContext;
+use crate::types::messages::{ClusterState, ControlMessage};
+use crate::types::{Format, Time};
+
+/// How many members are asked in each timeout. If this node is with a majority, over half of them hear it.
+const ASKED_AT_ONCE: usize = 4;
+/// Then it begins again with the same ones. Or a large cluster with no leader would open every link that it has.
+const ROUNDS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Stranded {
+    ask_at: Time,
+    round: usize,
+}
+
+impl Stranded {
+    /// It leads, or has all that its leader has applied. A node that the leader cannot hear soon falls behind.
+    pub fn note_in_step(&mut self, cx: &ControlContext) {
+        self.ask_at = cx.now + 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat);
+    }
+
+    pub fn tick(&mut self, cx: &mut ControlContext, state: &ClusterState) {
+        if cx.now < self.ask_at || state.format < Format::FIXES {
+            return;
+        }
+        self.ask_at = cx.now + cx.timeouts.timeout;
+        let members = state.members();
+        // Each round is spread evenly over the members, and so are all rounds together.
+        let stride = members.len().div_ceil(ASKED_AT_ONCE);
+        let first = usize::from(cx.node.me.0) + self.round * stride / ROUNDS;
+        for member in members.iter().skip(first % stride).step_by(stride) {
+            cx.send(member.id, ControlMessage::Ping);
+        }
+        self.round = (self.round + 1) % ROUNDS;
+    }
+}

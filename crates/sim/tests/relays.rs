@@ -1,0 +1,131 @@
+//! Every node has dead links, and yet each reaches a majority. So no leader reaches everybody, and nobody may refuse.
+
+use harbor_core::{NodeId, Rare};
+use harbor_sim::{Outcome, Setup, Story, ms, txn};
+use std::collections::BTreeSet;
+
+/// All nodes write in turn for 20 s, and none may refuse.
+#[track_caller]
+fn expect_all_serve(story: &mut Story, case: &str) {
+    let nodes = Vec::from_iter(story.nodes().into_iter().filter(|&node| story.is_up(node)));
+    let tickets = Vec::from_iter((0..400).map(|number| {
+        story.run_for(ms(50));
+        story.submit(nodes[number % nodes.len()], txn().add(&format!("berth {}", number % 7), 1))
+    }));
+    let ended = tickets.into_iter().map(|ticket| {
+        let ended = story.wait_for(ticket);
+        (ended.outcome != Outcome::Committed).then_some(ended.node)
+    });
+    let refusers = BTreeSet::from_iter(ended.flatten());
+    assert!(refusers.is_empty(), "{case}: {refusers:?} refuse\n{}", story.describe());
+}
+
+/// Each node loses its link to one neighbour.
+fn cut_in_pairs(story: &mut Story) {
+    story.nodes().chunks(2).for_each(|pair| _ = story.partition(&pair[..1], &pair[1..]));
+}
+
+/// Each node loses up to so many links.
+fn cut_at_random(story: &mut Story, most: usize, seed: u64) {
+    let (mut rng, mut nodes) = (fastrand::Rng::with_seed(seed), story.nodes());
+    for _ in 0..most {
+        rng.shuffle(&mut nodes);
+        nodes.chunks(2).for_each(|pair| _ = story.partition(&pair[..1], &pair[1..]));
+    }
+}
+
+fn relayed() -> Story {
+    let mut story = Story::new(6);
+    cut_in_pairs(&mut story);
+    expect_all_serve(&mut story, "at first");
+    story
+}
+
+/// The node whose link to the leader is dead.
+fn stranded(story: &Story) -> NodeId {
+    NodeId(story.leader().unwrap().0 ^ 1)
+}
+
+#[test]
+fn a_member_that_is_cut_from_the_leader_serves_though_every_node_has_a_dead_link() {
+    let mut story = Story::new(4);
+    cut_in_pairs(&mut story);
+    story.run_for(ms(20_000));
+    for node in story.nodes() {
+        story.commit(node, txn().add("berth", 1));
+    }
+}
+
+#[test]
+fn nobody_refuses_and_the_lead_comes_to_rest_whichever_links_are_dead() {
+    let mut bad = 0;
+    for (nodes, most) in [(4, 1), (5, 2), (6, 2), (9, 2), (9, 4), (24, 3), (24, 11), (80, 4), (80, 20)] {
+        for seed in 0..std::env::var("SEEDS").map_or(3, |s| s.parse().unwrap()) {
+            bad += std::panic::catch_unwind(|| {
+            let case = format!("CASE {nodes} nodes, {most} links each, seed {seed}");
+            let mut story = Story::with(Setup { thorough: nodes < 80, ..Setup::new(nodes).spread(3, 1) });
+            cut_at_random(&mut story, most, seed);
+            expect_all_serve(&mut story, &case);
+            let before = (story.leader(), story.view().id);
+            expect_all_serve(&mut story, &format!("{case} later"));
+            assert_eq!((story.leader(), story.view().id), before, "{case} moves");
+            }).is_err() as u32;
+        }
+    }
+    assert_eq!(bad, 0);
+}
+
+#[test]
+fn a_member_that_the_leader_cannot_hear_serves_too() {
+    let mut story = Story::new(6);
+    story.nodes().chunks(2).for_each(|pair| _ = story.partition_one_way(&pair[1..], &pair[..1]));
+    let leader = story.leader().unwrap();
+    assert_eq!(leader, NodeId(0));
+    let hub = story.view().root;
+    assert_ne!(hub, leader);
+    story.restart(hub);
+    expect_all_serve(&mut story, "one way");
+}
+
+#[test]
+fn a_route_outlasts_the_death_of_any_node() {
+    for victim in (0..6).map(NodeId) {
+        let mut story = relayed();
+        story.cut_power(victim);
+        expect_all_serve(&mut story, &format!("without node {victim}"));
+    }
+}
+
+#[test]
+fn a_node_catches_up_by_a_route() {
+    let mut story = relayed();
+    let node = stranded(&story);
+    story.wipe(node);
+    story.start(node);
+    expect_all_serve(&mut story, "on an empty disk");
+    assert!(story.is_caught_up(node));
+}
+
+/// The simulator checks the bounds on each frame and each queue.
+#[test]
+fn large_values_go_by_a_route() {
+    let mut story = relayed();
+    let (node, view) = (stranded(&story), story.view().id);
+    assert_eq!(Some(story.hub_of(node)), story.leader());
+    let tickets = Vec::from_iter((0..6).map(|chart| {
+        let body = (0..15).fold(txn(), |body, part| body.set(&format!("chart {chart} {part}"), 1));
+        story.submit(node, body.padded_to(1_000_000))
+    }));
+    tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    assert_eq!(story.view().id, view);
+}
+
+#[test]
+fn routes_close_when_the_links_are_back() {
+    let mut story = relayed();
+    story.heal();
+    expect_all_serve(&mut story, "while it heals");
+    let before = story.reached(Rare::PacketRelayed);
+    expect_all_serve(&mut story, "afterwards");
+    assert!(before > 0 && story.reached(Rare::PacketRelayed) == before);
+}
