@@ -163,18 +163,86 @@ fn a_newcomer_that_has_restarted_votes_if_the_leader_dies_while_it_joins() {
     }
 }
 
+fn after_a_power_cut(nodes: usize, wiped: u16, started: u16) -> Story {
+    let mut story = Story::new(nodes);
+    story.commit(NodeId(0), txn().set("berth", 7));
+    story.nodes().into_iter().for_each(|node| story.cut_power(node));
+    (0..wiped).for_each(|node| story.wipe(NodeId(node)));
+    (0..started).for_each(|node| story.start(NodeId(node)));
+    story
+}
+
 /// Of six, four sound members are a majority without it.
 #[test]
 fn an_empty_disk_has_no_vote_in_a_cold_start_that_can_do_without_it() {
-    harbor_known_bugs::expect_failure(90, "the empty disk leads", || {
-        let mut story = Story::new(6);
-        story.commit(NodeId(0), txn().set("berth", 7));
+    let mut story = after_a_power_cut(6, 1, 5);
+    story.run_until("there is a leader", |story| story.leader().is_some());
+    assert!(story.leader() != Some(NodeId(0)), "the empty disk leads");
+    story.expect("berth", 7);
+}
+
+#[test]
+fn a_cold_start_takes_the_votes_of_as_many_empty_disks_as_it_needs() {
+    for (nodes, wiped) in [(6, 2), (8, 3)] {
+        after_a_power_cut(nodes, wiped, nodes as u16 - 1).expect("berth", 7);
+    }
+}
+
+/// By then it has Raft's log, and looks like any other disk.
+#[test]
+fn a_node_that_was_behind_at_a_power_cut_has_no_vote_in_the_cold_start() {
+    for is_empty in [true, false] {
+        let mut story = Story::new(3);
+        story.command(NodeId(0), Command::StepDown);
+        story.run_until("another leads", |story| story.leader().is_some_and(|leader| leader != NodeId(0)));
+        put_behind(&mut story, NodeId(0), is_empty);
         story.nodes().into_iter().for_each(|node| story.cut_power(node));
-        story.wipe(NodeId(0));
-        (0..5).for_each(|node| story.start(NodeId(node)));
+        story.heal();
+        story.nodes().into_iter().for_each(|node| story.start(node));
         story.run_until("there is a leader", |story| story.leader().is_some());
-        assert!(story.leader() != Some(NodeId(0)), "the empty disk leads");
-    });
+        assert!(story.leader() != Some(NodeId(0)), "it leads");
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
+fn an_empty_disk_votes_once_the_others_have_failed_to_elect_a_leader() {
+    let mut story = after_a_power_cut(3, 1, 3);
+    story.partition(&[NodeId(1)], &[NodeId(2)]);
+    story.run_until("it serves", |story| story.is_serving(NodeId(0)));
+    story.expect("berth", 7);
+}
+
+/// The leader dies as the change ends. The hub stalls meanwhile, so the next leader is one of those who leave.
+#[test]
+fn a_removed_leader_hands_over_to_a_node_that_has_caught_up() {
+    for format in [Format::SHORT_CHECKPOINTS, Format::NEWEST] {
+        let mut removed_leaders = 0;
+        for delay in (0..6000).step_by(250) {
+            let mut story = Story::with(Setup::new(7).with(|settings| settings.newest_format = format));
+            let (leader, hub, idlers) = (story.leader().unwrap(), story.view().root, idlers(&story));
+            let (leaving, node) = (&idlers[..4], idlers[4]);
+            story.commit(hub, txn().set("berth", 7));
+            story.command(leader, Command::Remove(leaving.to_vec()));
+            story.run_until("the change begins", |story| story.view().members.len() == 3);
+            story.run_for(Duration::from_micros(delay));
+            story.kill(leader);
+            story.pause(hub);
+            story.wipe(node);
+            story.start(node);
+            story.happens_within(ms(3000), |story| story.leader().is_some());
+            story.run_for(ms(200));
+            let is_removed = |id| story.node(id).unwrap().status().views.removed.contains(&id);
+            let was_removed = story.leader().is_some_and(is_removed);
+            story.resume(hub);
+            // Late in the change, two of the three who stay are too many to lose.
+            if story.happens_within(ms(3000), |story| story.leader().is_some_and(|id| !leaving.contains(&id))) {
+                assert!(story.leader() == Some(hub), "it leads (format {format}, {delay} µs)");
+                removed_leaders += usize::from(was_removed);
+            }
+        }
+        assert!(removed_leaders > 0);
+    }
 }
 
 /// Node 0 coordinates, and would be the first to stand.

@@ -347,7 +347,10 @@ fn a_leader_gives_way_if_it_cannot_reach_members_that_a_recovery_needs() {
 
 /// The root comes back with an empty disk. It has a vote long before it is caught up.
 fn port_with_a_wiped_root(nodes: usize) -> (Story, NodeId) {
-    let mut story = port(nodes);
+    with_a_wiped_root(port(nodes))
+}
+
+fn with_a_wiped_root(mut story: Story) -> (Story, NodeId) {
     let root = story.view().root;
     (0..100).for_each(|n| _ = story.commit(root, txn().set(&format!("ship {n}"), 1).padded_to(100_000)));
     story.wipe(root);
@@ -360,16 +363,21 @@ fn port_with_a_wiped_root(nodes: usize) -> (Story, NodeId) {
 
 #[test]
 fn a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node() {
-    let (mut story, root) = port_with_a_wiped_root(7);
-    let leader = story.leader().unwrap();
-    let others = all_but(&story, &[leader, root]);
-    // The leader keeps a bare majority, in which one is not caught up. Only `between` can do better.
-    let (between, near, far) = (others[0], others[1], &others[2..]);
-    story.partition(&[leader, root, near], far);
-    story.partition(&[near], &[between, root]);
-    let Toll { refusers, .. } = toll(&mut story);
-    assert!(story.reached(Rare::RecoveryWaitsForAbsentees) > 0);
-    assert!(refusers.iter().all(|&node| node == near), "{refusers:?} refused");
+    for format in [Format::SHORT_CHECKPOINTS, Format::NEWEST] {
+        let setup = Setup::new(7).spread(3, 1).with(|settings| settings.newest_format = format);
+        let (mut story, root) = with_a_wiped_root(Story::with(setup));
+        let leader = story.leader().unwrap();
+        let others = all_but(&story, &[leader, root]);
+        // The leader keeps a bare majority, in which one is not caught up. Only `between` can do better.
+        let (between, near, far) = (others[0], others[1], &others[2..]);
+        story.partition(&[leader, root, near], far);
+        story.partition(&[near], &[between, root]);
+        let Toll { refusers, .. } = toll(&mut story);
+        // In the newer format, routes reach the absentees before the recovery misses them.
+        let has_routes = format == Format::NEWEST;
+        assert!(story.reached(if has_routes { Rare::PacketRelayed } else { Rare::RecoveryWaitsForAbsentees }) > 0);
+        assert!(refusers.iter().all(|&node| node == near && !has_routes), "{refusers:?} refused");
+    }
 }
 
 #[test]

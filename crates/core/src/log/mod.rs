@@ -105,6 +105,10 @@ impl Log {
         self.server.is_caught_up()
     }
 
+    pub fn lacks_epoch(&self) -> bool {
+        self.server.lacks_epoch()
+    }
+
     /// Whether, since the last call, the hub has answered this node's hello, or said that recovery is making
     /// progress. A recovery that waits, refuses or is stuck says nothing.
     pub fn take_word_from_hub(&mut self) -> bool {

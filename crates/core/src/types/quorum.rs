@@ -21,6 +21,11 @@ pub fn has_heard_enough(members: usize, missing: usize, doubtful: usize) -> bool
     missing + doubtful.min(largest_minority(members)) <= members / 2
 }
 
+/// How many of those that are known to be behind must vote in a cold start, beside the `others` who are there.
+pub fn early_votes(members: usize, others: usize) -> usize {
+    (members / 2 + 1).saturating_sub(others)
+}
+
 /// Whether the disks of all the `members` may hide that the `joiners` have joined them. The order was on a majority
 /// of those disks, which must then be a minority of the grown cluster.
 pub fn may_hide_growth(members: usize, joiners: usize) -> bool {

@@ -17,7 +17,7 @@ use super::rosters::{Rosters, checksum};
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ColdMessage, ControlMessage, Position, Presence, RaftLog, VoterId};
-use crate::types::quorum::{has_heard_enough, largest_minority};
+use crate::types::quorum::{early_votes, has_heard_enough, largest_minority};
 use crate::types::{Format, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -72,6 +72,10 @@ struct Attempt {
     deadline: Time,
     called: BTreeSet<NodeId>,
     pledges: BTreeMap<NodeId, Presence>,
+    /// Those that know that they have not caught up, beside the blank ones.
+    behind: BTreeSet<VoterId>,
+    /// Those with a vote were a majority, and have elected nobody. Links may be dead, so no vote is spare.
+    follows_failed_election: bool,
     confirmed: BTreeSet<NodeId>,
     forced: bool,
     written_off: Vec<NodeId>,
@@ -81,6 +85,19 @@ impl Attempt {
     fn group_number(&self, best: &Best) -> u64 {
         let promised = self.pledges.values().map(|presence| presence.promised);
         promised.fold(best.log.group_number, u64::max).saturating_add(1)
+    }
+
+    /// The members that are known to be behind, less as many as a majority needs.
+    fn spare_voters(&self, best: &Best) -> Vec<&Presence> {
+        if self.follows_failed_election || best.log.format() < Some(Format::FIXES) {
+            return Vec::new();
+        }
+        let members = best.log.state.members();
+        let here = members.iter().filter_map(|member| self.pledges.get(&member.id));
+        let (mut behind, others): (Vec<&Presence>, Vec<_>) =
+            here.partition(|presence| presence.blank || self.behind.contains(&presence.voter_id));
+        behind.sort_by_key(|presence| presence.blank);
+        behind.into_iter().skip(early_votes(members.len(), others.len())).collect()
     }
 }
 
@@ -156,6 +173,9 @@ impl BootstrapCoordinator {
             ColdMessage::Roster(roster) => {
                 self.rosters.insert(from, roster);
                 (self.news, self.next_census) = (true, Time(0));
+            }
+            ColdMessage::Behind(voter_id) if voter_id.node() == from => {
+                self.attempt.iter_mut().for_each(|attempt| _ = attempt.behind.insert(voter_id))
             }
             ColdMessage::Pledged { nonce, presence } => self.hear_pledge(cx, from, nonce, presence),
             ColdMessage::Confirmed(voter_id) => self.hear_confirmation(cx, from, voter_id),
@@ -283,8 +303,9 @@ impl BootstrapCoordinator {
         let alive = |voter_id: VoterId| {
             here.get(&voter_id.node()).is_some_and(|presence| presence.voter_id == voter_id)
         };
-        if !(awaits_one || state.voter_config.has_majority(alive)) || cx.now - since >= cx.timeouts.calm {
-            self.call_the_roll(cx, here.into_keys().collect(), written_off, forced);
+        let could_elect = state.voter_config.has_majority(alive);
+        if !(awaits_one || could_elect) || cx.now - since >= cx.timeouts.calm {
+            self.call_the_roll(cx, here.into_keys().collect(), written_off, forced, could_elect);
         }
     }
 
@@ -294,6 +315,7 @@ impl BootstrapCoordinator {
         called: BTreeSet<NodeId>,
         written_off: Vec<NodeId>,
         forced: bool,
+        follows_failed_election: bool,
     ) {
         let (nonce, coordinator) = (cx.node.rng.u64(..), cx.me());
         let generations = &self.best.as_ref().expect("a census has found a log").log.state.generations;
@@ -304,8 +326,8 @@ impl BootstrapCoordinator {
         // Two coordinators spoil each other's roll calls, and must not try again in step.
         let jitter = cx.timeouts.timeout * u32::from(nonce as u8) / 256;
         let deadline = cx.now + 3 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat + jitter;
-        let (pledges, confirmed) = Default::default();
-        self.attempt = Some(Attempt { nonce, deadline, called, pledges, confirmed, forced, written_off });
+        let (pledges, behind, confirmed) = Default::default();
+        self.attempt = Some(Attempt { nonce, deadline, called, pledges, behind, follows_failed_election, confirmed, forced, written_off });
     }
 
     fn abandon(&mut self, cx: &mut ControlContext) {
@@ -335,6 +357,9 @@ impl BootstrapCoordinator {
             || objection(best, &attempt.pledges, &attempt.written_off, attempt.forced).is_some()
         {
             return self.abandon(cx);
+        }
+        for spare in attempt.spare_voters(best) {
+            send(cx, spare.member.id, ColdMessage::Abstain(spare.voter_id));
         }
         let (group_number, enrol) = (attempt.group_number(best), best.log.group_number == 0);
         for (&node, presence) in &attempt.pledges {

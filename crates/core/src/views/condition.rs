@@ -12,6 +12,8 @@ pub(crate) struct LogCondition {
     pub is_loading: bool,
     /// It holds all that it may have acknowledged, so that a recovery can rely on its report.
     pub is_caught_up: bool,
+    /// It has found that it lacks some of that.
+    pub lacks_epoch: bool,
     /// When the write that is under way began.
     pub write_began: Option<Time>,
 }
@@ -30,6 +32,10 @@ impl SelfCheck {
             self.writing_since = log.write_began.map(|_| now);
         }
         std::mem::replace(&mut self.log, log) != log
+    }
+
+    pub fn lacks_epoch(&self) -> bool {
+        self.log.lacks_epoch
     }
 
     pub fn condition(&self, cx: &ControlContext, store: &RaftStore) -> Condition {

@@ -170,7 +170,9 @@ impl Control {
                 cx.send(from, ControlMessage::Reply { nonce, is_caught_up })
             }
             ControlMessage::Reply { nonce: lookout::NONCE, is_caught_up } => {
-                if is_caught_up {
+                if let Some((_, leader)) = &mut self.leader {
+                    leader.hear_reply(from, sender, is_caught_up);
+                } else if is_caught_up {
                     self.follower.lookout.note_sign(cx.now);
                 }
             }
@@ -317,6 +319,7 @@ impl Control {
                 self.remember(&coordinator);
                 self.joining.pledge(cx, store, nonce, &coordinator, generation);
             }
+            ColdMessage::Abstain(voter_id) => self.joining.hear_of_spare_vote(voter_id),
             ColdMessage::Confirm { voter_id, group_number, enrol } => {
                 self.joining.confirm(store, voter_id, group_number, enrol)
             }
@@ -403,6 +406,8 @@ impl Control {
 
     pub fn tick(&mut self, cx: &mut ControlContext, store: &mut RaftStore) -> Time {
         self.check_self(cx, store);
+        let is_behind = store.is_behind() || self.self_check.lacks_epoch();
+        store.set_behind(cx.now, is_behind && !self.joining.has_caught_up);
         self.pump(cx, store);
         let (retiring, condition) = (self.joining.retiring, self.joining.condition);
         let is_reluctant = retiring || self.disk_hangs();

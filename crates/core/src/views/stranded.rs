@@ -7,8 +7,9 @@ use crate::types::{Format, Time};
 
 /// How many members are asked in each timeout. If this node is with a majority, over half of them hear it.
 const ASKED_AT_ONCE: usize = 4;
-/// Then it begins again with the same ones. Or a large cluster with no leader would open every link that it has.
-const ROUNDS: usize = 4;
+/// A large cluster with no leader must not open every link that it has. So there the same few rounds repeat.
+const LARGE: usize = 64;
+const ROUNDS_IF_LARGE: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Stranded {
@@ -30,10 +31,11 @@ impl Stranded {
         let members = state.members();
         // Each round is spread evenly over the members, and so are all rounds together.
         let stride = members.len().div_ceil(ASKED_AT_ONCE);
-        let first = usize::from(cx.node.me.0) + self.round * stride / ROUNDS;
+        let rounds = if members.len() > LARGE { ROUNDS_IF_LARGE } else { stride };
+        let first = usize::from(cx.node.me.0) + self.round * stride / rounds;
         for member in members.iter().skip(first % stride).step_by(stride) {
             cx.send(member.id, ControlMessage::Ping);
         }
-        self.round = (self.round + 1) % ROUNDS;
+        self.round = (self.round + 1) % rounds;
     }
 }

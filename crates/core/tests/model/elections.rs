@@ -7,7 +7,7 @@ use harbor_core::quorum::{has_heard_enough, largest_minority};
 use stateright::{Model, Property};
 
 pub const NO_EARLY_VOTE: &str = "only a cold start takes the vote of a member that has not caught up";
-pub const NO_EMPTY_VOTE: &str = "an empty disk votes only in a cold start that lacks a member";
+pub const NO_EMPTY_VOTE: &str = "a member that is known to be behind votes only if a majority needs it";
 pub const ALL_SERVE: &str = "once every member runs, all catch up";
 pub const SOUND_MAJORITY_SERVES: &str = "beside a majority that has caught up, all who run catch up";
 pub const NO_LONGER_WAIT: &str = "whoever could recover with early votes can recover without them";
@@ -21,8 +21,8 @@ pub struct Elections {
     pub abstains: bool,
     /// But for those of a cold start, until its view is live.
     pub cold_start_votes: bool,
-    /// Less those with empty disks, if nobody is missing.
-    pub empty_abstains: bool,
+    /// Less those that are known to be behind, of whom this many keep theirs.
+    pub early_votes: fn(usize, usize) -> usize,
     /// What a member stores while it catches up counts toward a write quorum.
     pub copies_count: bool,
 }
@@ -33,9 +33,13 @@ pub enum Member {
     /// With no voter id.
     Restarted,
     Emptied,
+    /// Its disk says that it is behind. That may be out of date.
+    Marked,
     /// With one, but not caught up.
     Behind,
-    /// The same, and a cold start needs its vote.
+    /// The same, and it knows that it lacks something.
+    Lacking,
+    /// Either of those two, and a cold start needs its vote.
     Founding,
     FoundingEmpty,
     Sound,
@@ -80,7 +84,7 @@ impl Model for Elections {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend([Step::LoseLeader, Step::EndView]);
         for id in 0..self.members {
-            steps.extend([Member::Down, Member::Restarted].map(|next| Step::Become(id, next)));
+            steps.extend([Member::Down, Member::Restarted, Member::Marked].map(|next| Step::Become(id, next)));
             let has_room = state.count(&[Member::Emptied]) < largest_minority(self.members);
             steps.extend(has_room.then_some(Step::Become(id, Member::Emptied)));
         }
@@ -90,7 +94,6 @@ impl Model for Elections {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = *state;
         let mut change = |change: &dyn Fn(Member) -> Member| next.members = next.members.map(change);
-        let is_whole = self.missing(state) == 0;
         match step {
             Step::Become(id, member) => next.members[id] = member,
             Step::LoseLeader => next.is_led = false,
@@ -100,10 +103,18 @@ impl Model for Elections {
                 next.voted_early |= !self.is_majority(state.count(&EXCUSED));
             }
             Step::Readmit => {
-                change(&|member| if OUTSIDE.contains(&member) { Member::Behind } else { member })
+                change(&|member| match member {
+                    Member::Restarted => Member::Behind,
+                    Member::Emptied | Member::Marked => Member::Lacking,
+                    _ => member,
+                })
             }
             Step::Recover => {
-                change(&|member| if EXCUSED[1..].contains(&member) { Member::Behind } else { member });
+                change(&|member| match member {
+                    Member::Founding => Member::Behind,
+                    Member::FoundingEmpty => Member::Lacking,
+                    _ => member,
+                });
                 next.is_live = true;
             }
             Step::CatchUp(id) => next.members[id] = Member::Sound,
@@ -111,12 +122,14 @@ impl Model for Elections {
                 change(&|member| match member {
                     Member::Down | Member::Sound => member,
                     _ if !self.cold_start_votes => Member::Behind,
-                    Member::Emptied if is_whole && self.empty_abstains => Member::Behind,
-                    Member::Emptied => Member::FoundingEmpty,
-                    _ => Member::Founding,
+                    Member::Restarted | Member::Behind | Member::Founding => Member::Founding,
+                    _ => Member::Lacking,
                 });
+                let needed = (self.early_votes)(self.members, next.count(&EXCUSED));
+                let lacking = next.members.iter_mut().filter(|member| **member == Member::Lacking);
+                lacking.take(needed).for_each(|member| *member = Member::FoundingEmpty);
                 next.is_live = false;
-                next.empty_voted_needlessly |= is_whole && next.count(&[Member::FoundingEmpty]) > 0;
+                next.empty_voted_needlessly |= next.count(&[Member::FoundingEmpty]) > 0 && self.is_majority(next.count(&EXCUSED) - 1);
             }
         }
         next.is_led &= self.is_majority(next.count(&JOINED));
@@ -143,9 +156,8 @@ impl Model for Elections {
     }
 }
 
-const OUTSIDE: [Member; 2] = [Member::Restarted, Member::Emptied];
 const EXCUSED: [Member; 3] = [Member::Sound, Member::Founding, Member::FoundingEmpty];
-const JOINED: [Member; 4] = [Member::Sound, Member::Founding, Member::FoundingEmpty, Member::Behind];
+const JOINED: [Member; 5] = [Member::Sound, Member::Founding, Member::FoundingEmpty, Member::Behind, Member::Lacking];
 
 impl Elections {
     /// What the members do by themselves.
@@ -157,7 +169,7 @@ impl Elections {
         let may_recover = has_heard_enough(self.members, self.members - joined, joined - sound);
         let may_start = missing <= largest_minority(self.members)
             && has_heard_enough(self.members, missing, self.members);
-        let behind = state.members.iter().position(|&member| member == Member::Behind);
+        let behind = state.members.iter().position(|member| matches!(member, Member::Behind | Member::Lacking));
         steps.extend(behind.filter(|_| state.is_live && may_store).map(Step::CatchUp));
         steps.extend((!state.is_led && self.is_majority(voters)).then_some(Step::Elect));
         steps.extend(state.is_led.then_some(Step::Readmit));

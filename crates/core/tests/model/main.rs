@@ -8,7 +8,7 @@ mod growth;
 use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
 use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
 use growth::{Growth, ONE_CLUSTER, STARTS_WITHOUT_JOINER};
-use harbor_core::quorum::{has_heard_enough, largest_minority, may_hide_growth, write_quorum};
+use harbor_core::quorum::{early_votes, has_heard_enough, largest_minority, may_hide_growth, write_quorum};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const RULES: Rules = Rules {
@@ -176,7 +176,7 @@ const ELECTIONS: Elections = Elections {
     members: 3,
     abstains: true,
     cold_start_votes: true,
-    empty_abstains: true,
+    early_votes,
     copies_count: true,
 };
 
@@ -202,7 +202,8 @@ fn no_member_votes_before_it_has_caught_up_and_yet_the_cluster_mends() {
 fn each_rule_of_elections_is_needed_and_none_can_be_stricter() {
     for (property, elections) in [
         (NO_EARLY_VOTE, Elections { abstains: false, ..ELECTIONS }),
-        (NO_EMPTY_VOTE, Elections { empty_abstains: false, ..ELECTIONS }),
+        (NO_EMPTY_VOTE, Elections { early_votes: |members, others| early_votes(members, others) + 1, ..ELECTIONS }),
+        (ALL_SERVE, Elections { early_votes: |members, others| early_votes(members, others + 1), ..ELECTIONS }),
         (ALL_SERVE, Elections { cold_start_votes: false, ..ELECTIONS }),
         (ALL_SERVE, Elections { copies_count: false, ..ELECTIONS }),
     ] {

@@ -221,6 +221,10 @@ pub(crate) enum ColdMessage {
     /// Whom does your cluster file list? From [`Format::FIXES`] on.
     AskRoster,
     Roster(Roster),
+    /// Just before `Pledged`: I know that I have not caught up.
+    Behind(VoterId),
+    /// Just before `Confirm`: the others can do without your vote.
+    Abstain(VoterId),
 }
 
 /// The nodes of a cluster file, less those whose place the sender's log already shows.

@@ -30,6 +30,9 @@ pub(crate) struct RaftStore {
     sequence: u64,
     /// The greatest group number that this node has confirmed in a cold start. It is saved beside the log.
     pub promised: u64,
+    /// The disk was found empty, or lacking an epoch, and the node has not caught up since. It is saved as one more
+    /// byte, which older builds ignore. It only decides who is asked last to vote in a cold start.
+    is_behind: bool,
     next_file: u32,
     asked: u64,
     durable: u64,
@@ -48,7 +51,8 @@ struct RaftWrite {
 
 impl RaftStore {
     pub fn open(node_cx: &mut Context, files: &[(File, u64)]) -> RaftStore {
-        let mut store = RaftStore::default();
+        let is_behind = !files.iter().any(|(file, _)| matches!(file, File::Segment(_)));
+        let mut store = RaftStore { is_behind, ..RaftStore::default() };
         for &(file, len) in files {
             if let File::Views(number @ (0 | 1)) = file {
                 let read = Op::Read { offset: 0, len: len.min(LARGEST_FILE) as usize };
@@ -72,14 +76,25 @@ impl RaftStore {
         self.sequence == 0 && self.asked == 0
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.is_behind || self.is_blank()
+    }
+
+    pub fn set_behind(&mut self, now: Time, is_behind: bool) {
+        if std::mem::replace(&mut self.is_behind, is_behind) != is_behind && !self.is_blank() {
+            self.save_later(now);
+        }
+    }
+
     /// An error is for the operator: the files are sound, but not ours to use.
     pub fn disk_done(&mut self, me: NodeId, op: OpId, data: &[u8]) -> Result<(), String> {
         if let Some(writing) = self.writing.take_if(|writing| writing.op == op) {
             self.durable = writing.serves;
         } else if let Some(at) = self.reading.iter().position(|&(read, _)| read == op) {
             let (_, number) = self.reading.swap_remove(at);
-            if let Some((sequence, promised, log)) = decode(me, data)?.filter(|copy| copy.0 > self.sequence) {
-                self.promised = promised;
+            let copy = decode(me, data)?.filter(|copy| copy.0 > self.sequence);
+            if let Some((sequence, promised, log, is_behind)) = copy {
+                (self.promised, self.is_behind) = (promised, self.is_behind || is_behind);
                 (self.sequence, self.loaded, self.next_file) = (sequence, Some(log), 1 - number);
             }
         }
@@ -125,8 +140,8 @@ impl RaftStore {
         self.written_at = Some(now);
         self.stale_since = (!self.is_saved()).then_some(now);
         self.sequence += 1;
-        let write =
-            Op::Write { offset: 0, data: encode(node_cx.me, self.sequence, self.promised, log), sync: true };
+        let data = encode(node_cx.me, self.sequence, self.promised, log, self.is_behind);
+        let write = Op::Write { offset: 0, data, sync: true };
         let op = node_cx.disk(File::Views(self.next_file), write);
         self.next_file = 1 - self.next_file;
         self.writing = Some(RaftWrite { op, serves: self.asked, since: now });
@@ -134,9 +149,10 @@ impl RaftStore {
     }
 }
 
-fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog) -> Vec<u8> {
+fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog, is_behind: bool) -> Vec<u8> {
     let mut file =
         postcard::to_extend(&(me, sequence, promised, log), vec![0; HEADER]).expect("a log can be encoded");
+    file.extend(is_behind.then_some(1));
     let len = (file.len() - HEADER) as u32;
     file[..8].copy_from_slice(&MAGIC);
     file[12..16].copy_from_slice(&VERSION.to_le_bytes());
@@ -147,7 +163,7 @@ fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog) -> Vec<u8> {
 }
 
 /// `None` if the file is torn or damaged.
-fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog)>, String> {
+fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog, bool)>, String> {
     let Some((version, body)) = unwrap(file) else { return Ok(None) };
     if version != VERSION {
         return Err(format!(
@@ -155,7 +171,7 @@ fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog)>, String
              run the version of Harbor that wrote it"
         ));
     }
-    let Ok((owner, sequence, promised, log)) = postcard::from_bytes::<(NodeId, u64, u64, RaftLog)>(body)
+    let Ok(((owner, sequence, promised, log), rest)) = postcard::take_from_bytes::<(NodeId, u64, u64, RaftLog)>(body)
     else {
         return Ok(None);
     };
@@ -164,7 +180,7 @@ fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog)>, String
             "the data directory belongs to node {owner}, not to node {me}; check `data_dir`"
         ));
     }
-    Ok((log.is_valid() && sequence.max(promised) < LARGEST).then_some((sequence, promised, log)))
+    Ok((log.is_valid() && sequence.max(promised) < LARGEST).then_some((sequence, promised, log, rest == [1])))
 }
 
 fn unwrap(file: &[u8]) -> Option<(u32, &[u8])> {
@@ -180,7 +196,7 @@ mod tests {
 
     fn file() -> Vec<u8> {
         let member = Member { id: NodeId(3), site: 0, rack: 0, address: "here".into() };
-        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member], Default::default()))
+        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member], Default::default()), false)
     }
 
     #[test]

@@ -69,6 +69,8 @@ pub(super) struct Peer {
     /// As its last answer said, if that said so.
     pub newest_format: Option<Format>,
     pub condition: Option<Condition>,
+    /// As this process last said. In format 27 it says so only if it is called.
+    pub is_caught_up: Option<bool>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -138,6 +140,7 @@ impl Peer {
             identity: Some(identity),
             standing,
             answered: Some(now),
+            is_caught_up: self.is_caught_up.filter(|_| self.identity == Some(identity)),
             rank: self.rank,
             prefers_roles: self.prefers_roles,
             round_trip: self.round_trip,

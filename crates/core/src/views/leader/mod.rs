@@ -12,6 +12,7 @@ mod view_changer;
 
 use super::consensus::{ClusterEntry, Group, RaftStore, VoterChange, voters};
 use super::context::ControlContext;
+use super::lookout;
 use crate::types::Rare;
 use crate::types::membership::Command;
 use crate::types::messages::{Ack, ClusterState, Condition, ControlMessage, Order, VoterConfig, VoterId};
@@ -26,6 +27,8 @@ use std::time::Duration;
 use view_changer::ViewChanger;
 
 const ORDERS: usize = 1024;
+/// After so many handovers that came to nothing, it tries something else.
+const HANDOVERS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Leader {
@@ -113,7 +116,9 @@ impl Leader {
             }
             ControlMessage::HubIsSilent(view) => self.view_changer.hear_of_silent_hub(from, view),
             ControlMessage::IsStranded(node) if self.detector.peers.get(&node).is_some_and(Peer::is_down) => {
-                self.stranded.insert(node, from);
+                if cx.node.outbox.relays.via(from).is_none() {
+                    self.stranded.insert(node, from);
+                }
                 if !self.is_heir {
                     self.view_changer.hear_of_stranded_member(cx.now);
                 }
@@ -142,6 +147,7 @@ impl Leader {
         self.news |= peer.hear(cx.now, (sender, ack.voter_id), Standing::of(ack.admitted, ack.retiring));
         peer.prefers_roles = ack.prefers_roles;
         (peer.newest_format, peer.condition) = (Some(ack.newest_format), condition);
+        peer.is_caught_up = condition.map(|condition| condition == Condition::Sound).or(peer.is_caught_up);
         if let Some(sent) = ack.heartbeat_sent_us {
             self.detector.note_speed(cx, from, Time(sent), ack.load);
         }
@@ -151,6 +157,13 @@ impl Leader {
         }
         // In a small cluster the last answer to a poll is worth acting on at once.
         self.news |= self.view_changer.is_polling() && self.detector.peers.len() < 64;
+    }
+
+    pub fn hear_reply(&mut self, from: NodeId, sender: Incarnation, is_caught_up: bool) {
+        let is_known = |peer: &&mut Peer| peer.identity.is_some_and(|(process, _)| process == sender);
+        if let Some(peer) = self.detector.peers.get_mut(&from).filter(is_known) {
+            self.news |= peer.is_caught_up.replace(is_caught_up) != Some(is_caught_up);
+        }
     }
 
     pub fn hear_indirect_heartbeat(&mut self, cx: &mut ControlContext, from: NodeId) {
@@ -235,6 +248,7 @@ impl Leader {
         self.keep_routes(cx, group, successor.is_some());
         if has_sent_heartbeats {
             self.tell_of_hung_disks(cx, state);
+            self.ask_who_is_caught_up(cx, state);
         }
         if let Some(entry) = self.next_entry(cx, group) {
             group.propose(&entry);
@@ -250,12 +264,11 @@ impl Leader {
 
     /// A leader with better links costs less than routes do. So it opens none until it has looked for one.
     fn keep_routes(&mut self, cx: &mut ControlContext, group: &Group, has_successor: bool) {
-        let (relays, connectivity) = (&mut cx.node.outbox.relays, &self.view_changer.connectivity);
-        let peers = &self.detector.peers;
+        let is_looking = self.view_changer.may_find_better_leader(cx);
+        let (relays, peers) = (&mut cx.node.outbox.relays, &self.detector.peers);
         let can_relay = |via: NodeId| peers.get(&via).is_some_and(Peer::is_up);
         relays.close_through(|via| !can_relay(via));
-        let is_looking = connectivity.absentees_since.is_some() && !connectivity.shows_absentees();
-        let is_ignored = self.handovers.values().sum::<u32>() > 1;
+        let is_ignored = self.handovers.values().sum::<u32>() >= HANDOVERS;
         if !self.is_heir && (is_looking || has_successor && !is_ignored) {
             return;
         }
@@ -273,6 +286,15 @@ impl Leader {
         {
             for node in self.peers_where(|peer| !peer.is_down()) {
                 cx.send(node, ControlMessage::TooFewDisks);
+            }
+        }
+    }
+
+    /// A leader that has been removed must know. In format 27 no answer to a heartbeat says so.
+    fn ask_who_is_caught_up(&self, cx: &mut ControlContext, state: &ClusterState) {
+        if !state.is_member(cx.node.me) {
+            for node in self.peers_where(|peer| peer.is_up() && peer.condition.is_none()) {
+                cx.send(node, ControlMessage::Call(lookout::NONCE));
             }
         }
     }
@@ -302,12 +324,19 @@ impl Leader {
         if !gives_way && !misses_some {
             return None;
         }
+        let stays = |node: NodeId| state.is_member(node) && !state.leaving.contains(&node);
+        // Even a node that is behind takes over from a removed leader. So that asks one only if no other will do.
+        let may_do = |(node, peer): (&NodeId, &Peer)| {
+            let has_failed = self.handovers.get(node).is_some_and(|&times| times >= HANDOVERS);
+            stays(*node) && peer.is_up() && peer.is_caught_up != Some(false) && !has_failed
+        };
+        let wants_sound = !state.is_member(cx.node.me) && self.detector.peers.iter().any(may_do);
         let fit = |&(&node, peer): &(&NodeId, &Peer)| {
             let caught_up =
                 peer.identity.is_some_and(|(_, s)| state.voter_config.votes(s) && group.has_caught_up(s));
-            let stays = state.is_member(node) && !state.leaving.contains(&node);
+            let is_sound_enough = !wants_sound || peer.is_caught_up == Some(true);
             let is_better = gives_way || connectivity.placing(node) > connectivity.placing(cx.node.me);
-            node != cx.node.me && peer.is_up() && caught_up && stays && is_better
+            node != cx.node.me && peer.is_up() && caught_up && stays(node) && is_sound_enough && is_better
         };
         let (&successor, _) = self.detector.peers.iter().filter(fit).max_by_key(|&(&node, peer)| {
             let is_quick = self.detector.is_among_most(peer, cx.timeouts);

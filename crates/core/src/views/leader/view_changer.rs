@@ -100,6 +100,14 @@ impl ViewChanger {
         }
     }
 
+    /// Whether a probe for absentees is under way, or a young view's recovery may yet ask for one.
+    pub fn may_find_better_leader(&self, cx: &ControlContext) -> bool {
+        match self.connectivity.absentees_since {
+            Some(_) => !self.connectivity.shows_absentees(),
+            None => self.live_since.is_none() && cx.now - self.entered < 4 * cx.timeouts.timeout,
+        }
+    }
+
     /// The view, if its recovery waits for absentees.
     pub fn absentees_in(&self) -> Option<ViewId> {
         self.connectivity.absentees_since.map(|_| self.view)
