@@ -1,8 +1,9 @@
 //! Relaying packets around a dead link.
 //!
-//! Any two nodes that each reach a majority have a neighbour in common. So the leader can *open* a route to a member
-//! that only others hear, and all packets between the two, on both lanes, then go by way of a third. The member answers
-//! by the way that it was addressed. Data travels as a message on each of the two hops, and so within their credits.
+//! Any two nodes that each reach a majority have a neighbour in common. So the leader, or the coordinator of a cold
+//! start, can *open* a route to a member that only others hear. All packets between the two, on both lanes, then go by way
+//! of a third. The member answers by the way that it was addressed. Data travels as a message on each of the two hops,
+//! and so within their credits.
 //!
 //! Invariant: to the parts, a route is a link that may lose packets. The third node only passes them on, and they
 //! keep their numbers, so a gap is noticed as on any link. `journal/partial-partitions.md` has the reasons.

@@ -161,6 +161,12 @@ impl BootstrapCoordinator {
         Some(self.best.as_ref()?.log.state.members().get(1)?.id)
     }
 
+    /// Whether this node coordinates, cannot go on, and has not heard that one.
+    pub fn waits_for(&self, node: NodeId) -> bool {
+        let is_needed = self.best.as_ref().is_some_and(|best| best.needed.contains(&node));
+        self.verdict.is_some() && is_needed && !self.present.contains_key(&node)
+    }
+
     pub fn receive(&mut self, cx: &mut ControlContext, from: NodeId, message: ColdMessage) {
         match message {
             ColdMessage::Present(presence) => {

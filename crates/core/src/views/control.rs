@@ -155,6 +155,12 @@ impl Control {
                 }
             }
             ControlMessage::Hello => {}
+            ControlMessage::IsStranded(node) if self.leader.is_none() => {
+                if self.coordinator.as_ref().is_some_and(|coordinator| coordinator.waits_for(node)) {
+                    cx.node.outbox.relays.open(cx.node.now, node, from);
+                    cx.send(node, ControlMessage::ColdStart(ColdMessage::Census(cx.me())));
+                }
+            }
             ControlMessage::TooFewDisks if self.leader(cx.node.me, cx.now) == Some(from) => {
                 self.lacks_disks_until = cx.now + 2 * cx.timeouts.slow_heartbeat;
             }
@@ -198,17 +204,28 @@ impl Control {
         self.follow_raft(cx);
     }
 
-    /// The leader takes a node that it cannot reach for dead. Another leader might reach it, and this node does.
-    fn report_if_stranded(&self, cx: &mut ControlContext, from: NodeId, message: &ControlMessage) {
+    /// The leader takes a node that it cannot reach for dead, and so does a cold start. But this node reaches it.
+    fn report_if_stranded(&mut self, cx: &mut ControlContext, from: NodeId, message: &ControlMessage) {
+        let is_ping = matches!(message, ControlMessage::Ping) && from != cx.node.me;
         let is_leaderless = match message {
             ControlMessage::Raft(message, _) => message.kind == RaftKind::PreVote,
             ControlMessage::ColdStart(ColdMessage::Present(_) | ColdMessage::Census(_)) => true,
-            ControlMessage::Ping => true,
-            _ => false,
+            _ => is_ping,
         };
-        if is_leaderless && self.leader.is_none() && self.state().format >= Format::FIXES {
-            self.leader(cx.node.me, cx.now)
-                .inspect(|&leader| cx.send(leader, ControlMessage::IsStranded(from)));
+        if !is_leaderless || self.leader.is_some() || self.state().format < Format::FIXES {
+            return;
+        }
+        if let Some(leader) = self.leader(cx.node.me, cx.now) {
+            cx.send(leader, ControlMessage::IsStranded(from));
+        } else if is_ping {
+            self.stranded.hear_other();
+            let has_waited = self.follower.leaderless_for(cx.now) >= cx.timeouts.calm / 2;
+            let coordinator = self.coordinator.as_ref().filter(|_| has_waited && self.joining.log().format().is_some());
+            let me = cx.node.me;
+            let first_two = coordinator.into_iter().flat_map(|own| [own.rightful(), own.second()]).flatten();
+            for node in first_two.filter(|node| ![me, from].contains(node)) {
+                cx.send(node, ControlMessage::IsStranded(from));
+            }
         }
     }
 

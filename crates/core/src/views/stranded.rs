@@ -1,5 +1,6 @@
 //! A node that has lost the leader asks the other members about it. One that still hears the leader tells it so, and
 //! the leader then gives way to a node with better links, or opens a route by way of that member.
+//! If there has been no leader for a while, the coordinator of the cold start is told, and does the latter.
 
 use super::context::ControlContext;
 use crate::types::messages::{ClusterState, ControlMessage};
@@ -7,7 +8,8 @@ use crate::types::{Format, Time};
 
 /// How many members are asked in each timeout. If this node is with a majority, over half of them hear it.
 const ASKED_AT_ONCE: usize = 4;
-/// A large cluster with no leader must not open every link that it has. So there the same few rounds repeat.
+/// A large cluster with no leader must not open every link that it has. So there the same few rounds repeat,
+/// unless this node seems to be the only one that asks.
 const LARGE: usize = 64;
 const ROUNDS_IF_LARGE: usize = 4;
 
@@ -15,12 +17,18 @@ const ROUNDS_IF_LARGE: usize = 4;
 pub(super) struct Stranded {
     ask_at: Time,
     round: usize,
+    shift: usize,
+    has_company: bool,
 }
 
 impl Stranded {
     /// It leads, or has all that its leader has applied. A node that the leader cannot hear soon falls behind.
     pub fn note_in_step(&mut self, cx: &ControlContext) {
         self.ask_at = cx.now + 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat);
+    }
+
+    pub fn hear_other(&mut self) {
+        self.has_company = true;
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext, state: &ClusterState) {
@@ -32,10 +40,11 @@ impl Stranded {
         // Each round is spread evenly over the members, and so are all rounds together.
         let stride = members.len().div_ceil(ASKED_AT_ONCE);
         let rounds = if members.len() > LARGE { ROUNDS_IF_LARGE } else { stride };
-        let first = usize::from(cx.node.me.0) + self.round * stride / rounds;
+        let first = usize::from(cx.node.me.0) + self.shift + self.round * stride / rounds;
         for member in members.iter().skip(first % stride).step_by(stride) {
             cx.send(member.id, ControlMessage::Ping);
         }
         self.round = (self.round + 1) % rounds;
+        self.shift += usize::from(self.round == 0 && !std::mem::take(&mut self.has_company));
     }
 }

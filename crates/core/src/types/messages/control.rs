@@ -83,7 +83,7 @@ pub(crate) enum ControlMessage {
     PingHub,
     /// The answer. A member that is not attached gets none.
     StillAttached,
-    /// To the leader: that node looks for a leader, and I hear it.
+    /// To the leader, or to the coordinator of a cold start: that node looks for a leader, and I hear it.
     IsStranded(NodeId),
     Relayed(RelayedPacket),
     /// Over a link that a route goes around: does it work again?
