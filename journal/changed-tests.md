@@ -211,3 +211,6 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | The harness of the simulator's `watch_bound.rs` | Every node has a Redis server, and a loop may go round them (bug 70) | Awaits a second reader. The old loops use the node that they did |
 | `a_map_behaves_as_a_btree_map_does`, `a_queue_behaves_as_a_deque_does` | Eight more seeds put splits off (bug 131) | Awaits a second reader. The old seeds draw what they did |
 | `nor_at_the_end_of_a_long_list_beside_a_long_text` | It was expected to fail (bug 134) | Awaits a second reader. Only the mark went |
+| `a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node` (bug 135) | In format 28, routes reach the absentees before the recovery misses them. So the story runs in format 27 with its old assertions, and in 28, where now nobody at all may refuse | Awaits a second reader |
+| The expected failures of bugs 90, 133 and 135 | They are ordinary tests now. That of 135 has moved to `relays.rs`. That of 133 renews its fault every 10 ms, and ends at the handover | Awaits a second reader |
+| The model of elections (bug 90) | A member may be marked as behind, and the coordinator's count replaces `empty_abstains`. `NO_EMPTY_VOTE` now forbids every such vote that a majority does not need | Awaits a second reader |

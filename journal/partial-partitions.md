@@ -12,7 +12,7 @@ again, across the same cut. Each of those views also told a cut-off node that it
 | | Verdict |
 |---|---|
 | Guess faster | The 2.8 s is what lets a link queue behind a backlog. And an improving view would still be a guess |
-| Route all data round dead links, for good | [Reroutes](stalled-links.md) keep a tenth of a second of packets, and only between role holders. This would be a new transport. Not built |
+| Route all data round dead links, for good | [Reroutes](stalled-links.md) keep a tenth of a second of packets, and only between role holders. Built only for the leader's own links, as [routes](#routes) |
 | Everybody tests every link, all the time | 180,000 connections at 600 nodes |
 | Rehearse the drafted view, and draft again without what failed | With two halves, it tries the far side's nodes one by one. Not built |
 | Measure, and then solve for the largest set that can work together | Each member must then be matched to a hub that it reaches, and most members were never measured. Not built |
@@ -26,6 +26,17 @@ again, across the same cut. Each of those views also told a cut-off node that it
 - While links are dead, the probe is repeated every 4 s. So a view improves when the network has, and not before.
 - One that finds a member parted from its hub ends the view. While a recovery waits for absentees, a probe also [names the best leader](simulator-bugs.md#bug-21-leaders-that-kept-giving-way).
 - The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`fallback.rs`).
+
+## Routes
+All that rests on a leader that reaches everybody, and [there may be none](bugs/135-no-leader-reaches-everybody.md). But two nodes that each reach a majority have a neighbour in common. From format 28 on:
+- A node that has been out of step with the leader for a second or two pings four members in each timeout. One that hears the leader tells it so.
+- The leader first looks for a better one, since a link costs less than a route. If there is none, or it got the lead that way itself, it opens a route through that follower.
+- Every packet between the two then goes that way, probes included. So the rules above hold as they are, except that the relayed member gets no role.
+- To the parts, a route is a link that may lose packets. They keep their numbers, and data is within the credits of each hop as well as its own.
+- A route closes when it brings nothing for 1.6 s, when the node between is not up, or when a test shows that the link is back.
+- The coordinator of a cold start opens routes in the same way.
+
+Routes between any two nodes would keep the roles spread. We did not build them: each pair would have to find its own way, and one loss between role holders ends a view.
 
 ## Measured
 The simulator: 3 to 150 nodes, nine shapes of cut, 4 to 12 seeds each, reroutes on in half. All nodes write in turn for 30 s. The table has the worst run on 9 to 60 nodes: the
@@ -67,6 +78,6 @@ that had paused twice, the one pause of two halves took up to 7.5 s in the simul
 - **The one pause is 3.3 s,** of which 2.8 go to noticing, unless reroutes carry the link until TCP breaks it. A probe at the first doubt could save about a second,
   but would open thousands of connections whenever data queues. Not built.
 - If only the leader reaches everybody, it holds every role and all the data. That serves, but at one hub's speed, and a large cluster's data may not fit.
-- A member that has lost only the leader [gets another](bugs/125-member-cut-from-the-leader.md) if some node reaches more than that leader does. If none does, it [stays without](bugs/135-no-leader-reaches-everybody.md).
+- A member that has lost only the leader [gets another](bugs/125-member-cut-from-the-leader.md) if some node reaches more than that leader does. If none does, it gets a [route](#routes). In a cluster of over 64, finding one may outlast the lease if the two have few neighbours in common.
 - A plain member that cannot reach its hub asks for a probe only once a transaction of its own waits.
-- If the only node between two halves restarts, there is no majority until a cold start, and that needs [the coordinator to reach everybody](views.md#limits).
+- If the only node between two halves restarts, there is no majority until a cold start, and that needs [the coordinator to reach everybody](views.md#limits), if only by routes.

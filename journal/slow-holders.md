@@ -11,7 +11,7 @@ Every epoch waits for every hub. In `limp.toml` one hub's links turn 30 ms slowe
 - A node's *lag* is its round trip less twice the usual one, averaged over periods of 200 ms. Four periods in a row make a verdict. A stall spoils one, however long it is.
 - A role holder may lag by 20 ms and `widest_rtt_ms`, plus four times what most role holders do. So noise or load that they share raises the limit, up to the old 100 ms.
 - Each answer says how late [the node's own work](#busy-is-not-slow) may have made it: 20 µs for each message in its longest poll of the last 0.4 s, and 4 ms for each MiB that this poll handed to bodies of over 4 MiB. That much is not lag, and the leader excuses itself as much.
-  Any other node is excused without limit while it moves large values or tables, which is [too much](bugs/133-large-writes-excuse-a-slow-holder.md).
+  While any other node moves large values or tables, and for 0.4 s after, a late answer counts as none, and the period stands still. But [eight in a row that are equally late do count](bugs/133-large-writes-excuse-a-slow-holder.md).
 - No node is judged during a recovery, or for 0.8 s after.
 - A role may itself be the cause. So after the second handover in a row the next waits 4 s, and then 12, 28 and 60.
 - Each answer to a heartbeat says how long the node's disk takes. No commit waits for any one disk, but a view change waits for a role holder's, so that verdict can take its time.
@@ -71,5 +71,6 @@ the driver's table of open transactions was doubling, with every waiting submiss
 ## Still weak
 - The 20 µs is a constant, and fits today's processors. A run on 102 machines once had a view change that we did not trace.
 - A leader on the slow machine sees everybody else as late, and gives way only at 100 ms.
+- A node that never pauses in its bulk work is found slow only if it is steadily late.
 - A hub that is slow only on its data links, or only to some peers, is not noticed.
 - In a cluster with one or two hubs, a hub that its own load makes 25 ms late hands over, in vain, up to once a minute.

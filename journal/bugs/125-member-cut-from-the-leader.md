@@ -17,4 +17,4 @@ Only who leads changes, and not who may vote.
 The fix had broken a fourth old test, `one_node_that_cannot_hear_the_leader_does_not_depose_it`. 300 runs with stand-ins and the reproductions of bugs 74 to 97 found nothing new.
 A later reader switched the fix off, and saw the test itself fail.
 
-**Cost.** A new message, `IsStranded`, in format 28: the fix works only from that format on. While such a node is heard, the leader takes a probe every 4 s. If no node reaches more members than the leader, the lead stays, and that member still refuses (bug 135).
+**Cost.** A new message, `IsStranded`, in format 28: the fix works only from that format on. While such a node is heard, the leader takes a probe every 4 s. If no node reaches more members than the leader, the lead stays, and that member needs a route (bug 135).

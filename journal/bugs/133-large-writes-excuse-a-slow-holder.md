@@ -1,6 +1,6 @@
 # 133. A slow role holder keeps its role while it writes large values
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the fix of bug 97.
 
@@ -9,11 +9,15 @@
 **Cause.** A node that has put off bulk work, or whose link is busy, is [excused without limit](../slow-holders.md#the-rules) for 0.4 s (`context.rs::load`). A verdict takes four late periods in a row, so one such write a second spoils every verdict.
 By reading, 86b2857 has the same rule.
 
-**Tried.** Nothing yet. The excuse could be in proportion to the bytes, as it is for values that are handed to bodies. Or an excused answer could count as no answer, and not as a prompt one.
-Either may end views under a load of large values, and so needs [those runs](../large-values.md#at-the-published-limits) again.
+**Fix.** Bulk work still excuses a late answer, but that answer no longer counts as a prompt one: the period stands still (`views/leader/lag.rs`). So a node is judged by the time between its large writes.
+And it excuses no *steady* lateness. Work makes a node late by turns, so eight answers in a row that are equally late count, whatever the node is doing.
 
-**Test.** `a_slow_hub_hands_over_though_it_writes_a_few_megabytes_each_second` in `crates/sim/tests/slow_holders.rs` is expected to fail.
+**Test.** In `crates/sim/tests/slow_holders.rs`, three failed without the fix: `a_slow_hub_hands_over_though_it_writes_a_few_megabytes_each_second`, `a_hub_with_slow_links_hands_over_though_it_writes_large_values_without_a_pause`
+and `a_hub_that_seldom_runs_is_judged_between_its_large_writes`. `a_hub_that_is_late_only_while_it_writes_large_values_keeps_its_roles` guards the other side.
+On three real nodes with one hub, in a debug build at a load of over 100, no view ended while 24 clients wrote 15 MB at a time without a pause, nor at two lighter loads. A hub with 40 ms added to its links then handed over, while it wrote 4 MB three times a second.
+[The runs at the published limits](../large-values.md#at-the-published-limits) were not repeated.
 
-**Cost.** None known.
+**Review.** Left for a second reader.
 
-**Known issue.** A slow role holder may keep its role, and so slow every commit, for as long as it moves several megabytes at a time about once a second. Stop that node, and another takes over.
+**Cost.** No format changes. By reading, a role holder whose own traffic keeps a steady queue of over 20 ms on its link may now hand over in vain, up to once a minute.
+A node that is late only by turns, and never pauses in its bulk work, still keeps its role: it looks just like a sound one under that load. A slow disk is excused during bulk work as before.

@@ -1,6 +1,6 @@
 # 135. If no leader would reach everybody, a member that reaches a majority refuses
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the fix of bug 125.
 
@@ -10,12 +10,17 @@ On 80 nodes with many dead links, the lead also moved every 2 s, in one story of
 **Cause.** Views reach a node only from the leader. [The fix of bug 125](125-member-cut-from-the-leader.md) moves the lead to a node that reaches more, and here there is none.
 In a large cluster a probe calls only a sample. Most likely each leader then finds a node that seems to reach more.
 
-**Tried.** Nothing yet. Followers would have to relay Raft's messages, and roles would have to be assigned though no node reaches everybody. Neither is a small change.
+**Fix.** If a probe shows no better leader, the leader opens a *route* to the member, by way of a follower that hears both. All their packets, data too, then go that way (`link/relays.rs`).
+So the leader reaches everybody again, and may hold every role if nobody else can. A node that got the lead for its better links does not pass it on in a live view, which ends the flapping.
+There were three siblings. A stranded node was noticed only if it campaigned, or reached one of the first two members: it now asks other members (`views/stranded.rs`). It also does so if it hears the leader, but is not heard.
+And a cold start waited for ever if no coordinator reached everybody: that opens routes too. Who may vote or count has not changed. [The journal](../partial-partitions.md#routes) has the rules.
 
-**Test.** `a_member_that_is_cut_from_the_leader_serves_though_every_node_has_a_dead_link` in `crates/sim/tests/health.rs` is expected to fail.
+**Test.** `crates/sim/tests/relays.rs`. `a_member_that_is_cut_from_the_leader_serves_though_every_node_has_a_dead_link` was expected to fail. The others cut links at random on 4 to 80 nodes, kill each node in turn,
+and send large values, a catching up and a cold start over routes. One old test [has changed](../changed-tests.md).
+Four real nodes with two dead links all committed for 25 s, with a longest wait of 2.5 s, and then each wrote 15 MB at a time.
 
 **Review.** Left for a second reader.
 
-**Cost.** None known.
-
-**Known issue.** If every node has a dead link, a member that cannot reach the leader fails its transactions, though it reaches a majority. In format 27 that one dead link is enough. Mend the link, or send its clients to another node.
+**Cost.** New messages in format 28, and the fix works only from that format on. In format 27 one dead link to the leader is still enough for a member to refuse.
+A relayed member pays a second hop, and the node between carries its data. It gets no role. A node with no leader opens up to 16 more connections, or one to each member in a cluster of up to 64.
+In a larger cluster, a member that has very few neighbours in common with the leader may take longer than the lease to find one.

@@ -212,7 +212,7 @@ impl Control {
             ControlMessage::ColdStart(ColdMessage::Present(_) | ColdMessage::Census(_)) => true,
             _ => is_ping,
         };
-        if !is_leaderless || self.leader.is_some() || self.state().format < Format::FIXES {
+        if !is_leaderless || self.leader.is_some() || self.joining.log().format() < Some(Format::FIXES) {
             return;
         }
         if let Some(leader) = self.leader(cx.node.me, cx.now) {
@@ -220,7 +220,7 @@ impl Control {
         } else if is_ping {
             self.stranded.hear_other();
             let has_waited = self.follower.leaderless_for(cx.now) >= cx.timeouts.calm / 2;
-            let coordinator = self.coordinator.as_ref().filter(|_| has_waited && self.joining.log().format().is_some());
+            let coordinator = self.coordinator.as_ref().filter(|_| has_waited);
             let me = cx.node.me;
             let first_two = coordinator.into_iter().flat_map(|own| [own.rightful(), own.second()]).flatten();
             for node in first_two.filter(|node| ![me, from].contains(node)) {

@@ -165,7 +165,7 @@ impl Views {
     fn hint_to_leader(&mut self, node_cx: &mut Context, hint: ControlMessage) {
         self.act(node_cx, |control, cx, _| {
             let leader = control.leader(cx.node.me, cx.now);
-            if let Some(leader) = leader.filter(|_| control.state().format >= Format::FIXES) {
+            if let Some(leader) = leader.filter(|_| control.joining.log().format() >= Some(Format::FIXES)) {
                 cx.send(leader, hint);
             }
         });
