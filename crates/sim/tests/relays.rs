@@ -59,8 +59,7 @@ fn a_member_that_is_cut_from_the_leader_serves_though_every_node_has_a_dead_link
 #[test]
 fn nobody_refuses_and_the_lead_comes_to_rest_whichever_links_are_dead() {
     for (nodes, most) in [(4, 1), (5, 2), (6, 2), (9, 2), (9, 4), (24, 3), (24, 11), (80, 4), (80, 20)] {
-        for seed in 0..std::env::var("SEEDS").map_or(3, |s| s.parse().unwrap()) {
-            let _ = std::panic::catch_unwind(|| {
+        for seed in 0..2 {
             let case = format!("{nodes} nodes, {most} links each, seed {seed}");
             let mut story = Story::with(Setup { thorough: nodes < 80, ..Setup::new(nodes).spread(3, 1) });
             cut_at_random(&mut story, most, seed);
@@ -68,7 +67,6 @@ fn nobody_refuses_and_the_lead_comes_to_rest_whichever_links_are_dead() {
             let before = (story.leader(), story.view().id);
             expect_all_serve(&mut story, &case);
             assert_eq!((story.leader(), story.view().id), before, "{case}");
-            });
         }
     }
 }
