@@ -2,7 +2,7 @@
 
 use harbor_core::NodeId;
 use harbor_core::views::Command;
-use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
+use harbor_sim::{DiskTrouble, Setup, Story, ms, txn};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
