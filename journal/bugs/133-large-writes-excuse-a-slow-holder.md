@@ -15,7 +15,7 @@ And it excuses no *steady* lateness. Work makes a node late by turns, so eight a
 **Test.** In `crates/sim/tests/slow_holders.rs`, three failed without the fix: `a_slow_hub_hands_over_though_it_writes_a_few_megabytes_each_second`, `a_hub_with_slow_links_hands_over_though_it_writes_large_values_without_a_pause`
 and `a_hub_that_seldom_runs_is_judged_between_its_large_writes`. `a_hub_that_is_late_only_while_it_writes_large_values_keeps_its_roles` guards the other side.
 On three real nodes with one hub, in a debug build at a load of over 100, no view ended while 24 clients wrote 15 MB at a time without a pause, nor at two lighter loads. A hub with 40 ms added to its links then handed over, while it wrote 4 MB three times a second.
-[The runs at the published limits](../large-values.md#at-the-published-limits) were not repeated.
+None ended on nine nodes with seven hubs either, at three such loads. [The runs at the published limits](../large-values.md#at-the-published-limits) were not repeated.
 
 **Review.** Left for a second reader.
 

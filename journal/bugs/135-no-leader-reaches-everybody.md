@@ -16,7 +16,7 @@ There were three siblings. A stranded node was noticed only if it campaigned, or
 And a cold start waited for ever if no coordinator reached everybody: that opens routes too. Who may vote or count has not changed. [The journal](../partial-partitions.md#routes) has the rules.
 
 **Test.** `crates/sim/tests/relays.rs`. `a_member_that_is_cut_from_the_leader_serves_though_every_node_has_a_dead_link` was expected to fail. The others cut links at random on 4 to 80 nodes, kill each node in turn,
-and send large values, a catching up and a cold start over routes. One old test [has changed](../changed-tests.md).
+and send large values, a catching up and a cold start over routes. With no routes they fail, but for one that a handover mends. 225 draws of the random one passed. One old test [has changed](../changed-tests.md).
 Four real nodes with two dead links all committed for 25 s, with a longest wait of 2.5 s, and then each wrote 15 MB at a time.
 
 **Review.** Left for a second reader.
