@@ -236,7 +236,8 @@ fn a_removed_leader_hands_over_to_a_node_that_has_caught_up() {
             let was_removed = story.leader().is_some_and(is_removed);
             story.resume(hub);
             // Late in the change, two of the three who stay are too many to lose.
-            if story.happens_within(ms(3000), |story| story.leader().is_some_and(|id| !leaving.contains(&id))) {
+            if story.happens_within(ms(3000), |story| story.leader().is_some_and(|id| !leaving.contains(&id)))
+            {
                 assert!(story.leader() == Some(hub), "it leads (format {format}, {delay} µs)");
                 removed_leaders += usize::from(was_removed);
             }

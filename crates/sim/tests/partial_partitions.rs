@@ -375,7 +375,9 @@ fn a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another
         let Toll { refusers, .. } = toll(&mut story);
         // In the newer format, routes reach the absentees before the recovery misses them.
         let has_routes = format == Format::NEWEST;
-        assert!(story.reached(if has_routes { Rare::PacketRelayed } else { Rare::RecoveryWaitsForAbsentees }) > 0);
+        assert!(
+            story.reached(if has_routes { Rare::PacketRelayed } else { Rare::RecoveryWaitsForAbsentees }) > 0
+        );
         assert!(refusers.iter().all(|&node| node == near && !has_routes), "{refusers:?} refused");
     }
 }

@@ -213,7 +213,9 @@ fn a_hub_that_seldom_runs_is_judged_between_its_large_writes() {
 #[test]
 fn a_hub_that_is_late_only_while_it_writes_large_values_keeps_its_roles() {
     assert!(writer_keeps_its_roles(24, seldom_runs));
-    assert!(writer_keeps_its_roles(96, |story, hub, step| if step % 96 <= 36 { seldom_runs(story, hub, step) }));
+    assert!(writer_keeps_its_roles(96, |story, hub, step| if step % 96 <= 36 {
+        seldom_runs(story, hub, step)
+    }));
 }
 
 #[test]

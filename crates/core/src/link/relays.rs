@@ -65,7 +65,12 @@ impl Relays {
 }
 
 /// Passes it on, or returns the packet inside if that is for this node.
-pub(crate) fn receive(cx: &mut LinkContext, hop: NodeId, lane: Lane, relayed: RelayedPacket) -> Option<Packet> {
+pub(crate) fn receive(
+    cx: &mut LinkContext,
+    hop: NodeId,
+    lane: Lane,
+    relayed: RelayedPacket,
+) -> Option<Packet> {
     let (RelayedPacket { from, to, .. }, relays) = (&relayed, &mut cx.outbox.relays);
     if *to != cx.me {
         if *from == hop && relays.via(*to).is_none() {
@@ -121,7 +126,9 @@ fn send_on_route(cx: &mut LinkContext, to: NodeId, packet: &Packet) {
 
 fn send(cx: &mut LinkContext, hop: NodeId, lane: Lane, relayed: RelayedPacket) {
     match lane {
-        Lane::Control => cx.effects.push(Effect::Send(hop, cx.outbox.control(ControlMessage::Relayed(relayed)))),
+        Lane::Control => {
+            cx.effects.push(Effect::Send(hop, cx.outbox.control(ControlMessage::Relayed(relayed))))
+        }
         Lane::Data => cx.outbox.push(hop, relayed.into(), None),
     }
 }

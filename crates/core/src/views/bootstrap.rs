@@ -333,7 +333,17 @@ impl BootstrapCoordinator {
         let jitter = cx.timeouts.timeout * u32::from(nonce as u8) / 256;
         let deadline = cx.now + 3 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat + jitter;
         let (pledges, behind, confirmed) = Default::default();
-        self.attempt = Some(Attempt { nonce, deadline, called, pledges, behind, follows_failed_election, confirmed, forced, written_off });
+        self.attempt = Some(Attempt {
+            nonce,
+            deadline,
+            called,
+            pledges,
+            behind,
+            follows_failed_election,
+            confirmed,
+            forced,
+            written_off,
+        });
     }
 
     fn abandon(&mut self, cx: &mut ControlContext) {

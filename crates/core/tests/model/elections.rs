@@ -84,7 +84,8 @@ impl Model for Elections {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend([Step::LoseLeader, Step::EndView]);
         for id in 0..self.members {
-            steps.extend([Member::Down, Member::Restarted, Member::Marked].map(|next| Step::Become(id, next)));
+            steps
+                .extend([Member::Down, Member::Restarted, Member::Marked].map(|next| Step::Become(id, next)));
             let has_room = state.count(&[Member::Emptied]) < largest_minority(self.members);
             steps.extend(has_room.then_some(Step::Become(id, Member::Emptied)));
         }
@@ -102,13 +103,11 @@ impl Model for Elections {
                 next.is_led = true;
                 next.voted_early |= !self.is_majority(state.count(&EXCUSED));
             }
-            Step::Readmit => {
-                change(&|member| match member {
-                    Member::Restarted => Member::Behind,
-                    Member::Emptied | Member::Marked => Member::Lacking,
-                    _ => member,
-                })
-            }
+            Step::Readmit => change(&|member| match member {
+                Member::Restarted => Member::Behind,
+                Member::Emptied | Member::Marked => Member::Lacking,
+                _ => member,
+            }),
             Step::Recover => {
                 change(&|member| match member {
                     Member::Founding => Member::Behind,
@@ -129,7 +128,8 @@ impl Model for Elections {
                 let lacking = next.members.iter_mut().filter(|member| **member == Member::Lacking);
                 lacking.take(needed).for_each(|member| *member = Member::FoundingEmpty);
                 next.is_live = false;
-                next.empty_voted_needlessly |= next.count(&[Member::FoundingEmpty]) > 0 && self.is_majority(next.count(&EXCUSED) - 1);
+                next.empty_voted_needlessly |=
+                    next.count(&[Member::FoundingEmpty]) > 0 && self.is_majority(next.count(&EXCUSED) - 1);
             }
         }
         next.is_led &= self.is_majority(next.count(&JOINED));
@@ -157,7 +157,8 @@ impl Model for Elections {
 }
 
 const EXCUSED: [Member; 3] = [Member::Sound, Member::Founding, Member::FoundingEmpty];
-const JOINED: [Member; 5] = [Member::Sound, Member::Founding, Member::FoundingEmpty, Member::Behind, Member::Lacking];
+const JOINED: [Member; 5] =
+    [Member::Sound, Member::Founding, Member::FoundingEmpty, Member::Behind, Member::Lacking];
 
 impl Elections {
     /// What the members do by themselves.
@@ -169,7 +170,8 @@ impl Elections {
         let may_recover = has_heard_enough(self.members, self.members - joined, joined - sound);
         let may_start = missing <= largest_minority(self.members)
             && has_heard_enough(self.members, missing, self.members);
-        let behind = state.members.iter().position(|member| matches!(member, Member::Behind | Member::Lacking));
+        let behind =
+            state.members.iter().position(|member| matches!(member, Member::Behind | Member::Lacking));
         steps.extend(behind.filter(|_| state.is_live && may_store).map(Step::CatchUp));
         steps.extend((!state.is_led && self.is_majority(voters)).then_some(Step::Elect));
         steps.extend(state.is_led.then_some(Step::Readmit));

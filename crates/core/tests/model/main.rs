@@ -172,13 +172,8 @@ fn each_rule_of_founding_is_needed() {
     }
 }
 
-const ELECTIONS: Elections = Elections {
-    members: 3,
-    abstains: true,
-    cold_start_votes: true,
-    early_votes,
-    copies_count: true,
-};
+const ELECTIONS: Elections =
+    Elections { members: 3, abstains: true, cold_start_votes: true, early_votes, copies_count: true };
 
 #[test]
 fn no_member_votes_before_it_has_caught_up_and_yet_the_cluster_mends() {
@@ -202,8 +197,14 @@ fn no_member_votes_before_it_has_caught_up_and_yet_the_cluster_mends() {
 fn each_rule_of_elections_is_needed_and_none_can_be_stricter() {
     for (property, elections) in [
         (NO_EARLY_VOTE, Elections { abstains: false, ..ELECTIONS }),
-        (NO_EMPTY_VOTE, Elections { early_votes: |members, others| early_votes(members, others) + 1, ..ELECTIONS }),
-        (ALL_SERVE, Elections { early_votes: |members, others| early_votes(members, others + 1), ..ELECTIONS }),
+        (
+            NO_EMPTY_VOTE,
+            Elections { early_votes: |members, others| early_votes(members, others) + 1, ..ELECTIONS },
+        ),
+        (
+            ALL_SERVE,
+            Elections { early_votes: |members, others| early_votes(members, others + 1), ..ELECTIONS },
+        ),
         (ALL_SERVE, Elections { cold_start_votes: false, ..ELECTIONS }),
         (ALL_SERVE, Elections { copies_count: false, ..ELECTIONS }),
     ] {

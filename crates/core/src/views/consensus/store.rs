@@ -171,7 +171,8 @@ fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog, bool)>, 
              run the version of Harbor that wrote it"
         ));
     }
-    let Ok(((owner, sequence, promised, log), rest)) = postcard::take_from_bytes::<(NodeId, u64, u64, RaftLog)>(body)
+    let Ok(((owner, sequence, promised, log), rest)) =
+        postcard::take_from_bytes::<(NodeId, u64, u64, RaftLog)>(body)
     else {
         return Ok(None);
     };

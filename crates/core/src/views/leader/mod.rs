@@ -53,7 +53,13 @@ pub(super) struct Leader {
 
 impl Leader {
     /// The `ousted` leader has been silent for a while already, which counts against it.
-    pub fn new(cx: &mut ControlContext, group: &Group, ousted: Option<NodeId>, stays_until: Time, is_heir: bool) -> Leader {
+    pub fn new(
+        cx: &mut ControlContext,
+        group: &Group,
+        ousted: Option<NodeId>,
+        stays_until: Time,
+        is_heir: bool,
+    ) -> Leader {
         cx.node.reached(Rare::Elected);
         let mut leader = Leader { stays_until, is_heir, ..Leader::default() };
         leader.state_changed(cx, group);
