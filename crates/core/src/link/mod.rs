@@ -9,7 +9,7 @@
 //! | [`health`] | how long each peer has been silent, and how slow its link is |
 //! | [`probes`] | which of the links that the view depends on are being watched |
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
-//! | [`relays`] | routes by way of a third node, between the leader and members whose links to it are dead |
+//! | [`routes`], [`relays`] | the way through a third node, between the leader and members whose links to it are dead |
 
 mod context;
 mod flow;
@@ -19,6 +19,7 @@ mod pace;
 mod probes;
 mod relays;
 mod reroutes;
+mod routes;
 mod send_queue;
 
 pub(crate) use context::LinkContext;
@@ -124,7 +125,7 @@ impl Links {
     /// Notes a packet that has come over the link itself, and by no route.
     pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) {
         if let Body::Control(message) = &packet.body {
-            cx.outbox.relays.hear_directly(from, message);
+            cx.outbox.routes.hear_directly(from, message);
         }
     }
 

@@ -9,7 +9,7 @@
 use super::flow::Flow;
 use super::health::Health;
 use super::pace::Pace;
-use super::relays::Relays;
+use super::routes::Routes;
 use super::send_queue::SendQueue;
 use crate::table::Map;
 use crate::types::Rare;
@@ -58,7 +58,7 @@ pub(crate) struct Outbox {
     others_busy_at: Time,
     pub health: Health,
     pub pace: Pace,
-    pub relays: Relays,
+    pub routes: Routes,
 }
 
 impl Outbox {
@@ -81,7 +81,7 @@ impl Outbox {
             others_busy_at: Time(0),
             health: Health::default(),
             pace: Pace::default(),
-            relays: Relays::default(),
+            routes: Routes::default(),
         }
     }
 

@@ -9,71 +9,24 @@
 //! keep their numbers, so a gap is noticed as on any link. `journal/partial-partitions.md` has the reasons.
 
 use super::context::LinkContext;
+use super::routes::Route;
 use crate::types::messages::{ControlMessage, RelayedPacket};
 use crate::types::packet::{Body, Lane, Packet};
-use crate::types::{Effect, NodeId, Rare, Time, wire};
-use std::collections::BTreeMap;
+use crate::types::{Effect, NodeId, Rare, wire};
 
 /// A route is forgotten if it brings nothing for so many timeouts. Its opener tests the link as often.
 const PATIENCE: u32 = 4;
 
-#[derive(Default)]
-pub(crate) struct Relays {
-    routes: BTreeMap<NodeId, Route>,
-}
-
-struct Route {
-    via: NodeId,
-    heard: Time,
-    /// When to test the link itself, if this node opened the route.
-    test_at: Option<Time>,
-}
-
-impl Relays {
-    /// The node by way of which `peer` is reached, unless that is directly.
-    pub fn via(&self, peer: NodeId) -> Option<NodeId> {
-        self.routes.get(&peer).map(|route| route.via)
-    }
-
-    pub fn open(&mut self, now: Time, peer: NodeId, via: NodeId) {
-        self.insert(peer, Route { via, heard: now, test_at: Some(now) });
-    }
-
-    /// Each hop is a link, and never another route.
-    fn insert(&mut self, peer: NodeId, route: Route) {
-        if !self.routes.contains_key(&route.via) {
-            self.close_through(|via| via == peer);
-            self.routes.insert(peer, route);
-        }
-    }
-
-    pub fn close_through(&mut self, is_lost: impl Fn(NodeId) -> bool) {
-        self.routes.retain(|_, route| !is_lost(route.via));
-    }
-
-    /// Notes a message that came over the link itself. The opener needs proof that it works both ways.
-    pub(super) fn hear_directly(&mut self, peer: NodeId, message: &ControlMessage) {
-        let is_back = |route: &Route| match message {
-            ControlMessage::TestLink => false,
-            ControlMessage::LinkWorks => true,
-            _ => route.test_at.is_none(),
-        };
-        if self.routes.get(&peer).is_some_and(is_back) {
-            self.routes.remove(&peer);
-        }
-    }
-}
-
 /// Passes it on, or returns the packet inside if that is for this node.
-pub(crate) fn receive(
+pub(super) fn receive(
     cx: &mut LinkContext,
     hop: NodeId,
     lane: Lane,
     relayed: RelayedPacket,
 ) -> Option<Packet> {
-    let (RelayedPacket { from, to, .. }, relays) = (&relayed, &mut cx.outbox.relays);
+    let (RelayedPacket { from, to, .. }, routes) = (&relayed, &mut cx.outbox.routes);
     if *to != cx.me {
-        if *from == hop && relays.via(*to).is_none() {
+        if *from == hop && routes.via(*to).is_none() {
             send(cx, *to, lane, relayed);
         }
         return None;
@@ -82,9 +35,9 @@ pub(crate) fn receive(
     if [cx.me, hop].contains(from) || packet.lane() != lane || must_go_directly(&packet) {
         return None;
     }
-    match relays.routes.get_mut(from) {
+    match routes.by_peer.get_mut(from) {
         Some(route) if route.via == hop => route.heard = cx.now,
-        _ if relayed.is_from_opener => relays.insert(*from, Route { via: hop, heard: cx.now, test_at: None }),
+        _ if relayed.is_from_opener => routes.insert(*from, Route { via: hop, heard: cx.now, test_at: None }),
         _ => {}
     }
     Some(packet)
@@ -94,14 +47,14 @@ pub(crate) fn receive(
 /// joined a link's queue, and so needs another flush.
 pub(super) fn divert(cx: &mut LinkContext) -> bool {
     let (now, patience) = (cx.now, cx.settings.timing.suspect_after * PATIENCE);
-    cx.outbox.relays.routes.retain(|_, route| now - route.heard < patience);
-    if cx.outbox.relays.routes.is_empty() {
+    cx.outbox.routes.by_peer.retain(|_, route| now - route.heard < patience);
+    if cx.outbox.routes.by_peer.is_empty() {
         return false;
     }
     let mut has_queued = false;
     for effect in std::mem::take(cx.effects) {
         match effect {
-            Effect::Send(to, packet) if cx.outbox.relays.via(to).is_some() && !must_go_directly(&packet) => {
+            Effect::Send(to, packet) if cx.outbox.routes.via(to).is_some() && !must_go_directly(&packet) => {
                 has_queued |= packet.lane() == Lane::Data;
                 send_on_route(cx, to, &packet);
             }
@@ -112,7 +65,7 @@ pub(super) fn divert(cx: &mut LinkContext) -> bool {
 }
 
 fn send_on_route(cx: &mut LinkContext, to: NodeId, packet: &Packet) {
-    let route = cx.outbox.relays.routes.get_mut(&to).expect("the peer has a route");
+    let route = cx.outbox.routes.by_peer.get_mut(&to).expect("the peer has a route");
     let (via, is_from_opener) = (route.via, route.test_at.is_some());
     if let Some(test_at) = route.test_at.as_mut().filter(|at| cx.now >= **at) {
         *test_at = cx.now + cx.settings.timing.suspect_after * PATIENCE;

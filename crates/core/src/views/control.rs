@@ -157,7 +157,7 @@ impl Control {
             ControlMessage::Hello => {}
             ControlMessage::IsStranded(node) if self.leader.is_none() => {
                 if self.coordinator.as_ref().is_some_and(|coordinator| coordinator.waits_for(node)) {
-                    cx.node.outbox.relays.open(cx.node.now, node, from);
+                    cx.node.outbox.routes.open(cx.node.now, node, from);
                     cx.send(node, ControlMessage::ColdStart(ColdMessage::Census(cx.me())));
                 }
             }

@@ -122,7 +122,7 @@ impl Leader {
             }
             ControlMessage::HubIsSilent(view) => self.view_changer.hear_of_silent_hub(from, view),
             ControlMessage::IsStranded(node) if self.detector.peers.get(&node).is_some_and(Peer::is_down) => {
-                if cx.node.outbox.relays.via(from).is_none() {
+                if cx.node.outbox.routes.via(from).is_none() {
                     self.stranded.insert(node, from);
                 }
                 if !self.is_heir {
@@ -271,16 +271,16 @@ impl Leader {
     /// A leader with better links costs less than routes do. So it opens none until it has looked for one.
     fn keep_routes(&mut self, cx: &mut ControlContext, group: &Group, has_successor: bool) {
         let is_looking = self.view_changer.may_find_better_leader(cx);
-        let (relays, peers) = (&mut cx.node.outbox.relays, &self.detector.peers);
+        let (routes, peers) = (&mut cx.node.outbox.routes, &self.detector.peers);
         let can_relay = |via: NodeId| peers.get(&via).is_some_and(Peer::is_up);
-        relays.close_through(|via| !can_relay(via));
+        routes.close_through(|via| !can_relay(via));
         let is_ignored = self.handovers.values().sum::<u32>() >= HANDOVERS;
         if !self.is_heir && (is_looking || has_successor && !is_ignored) {
             return;
         }
         let mut stranded = std::mem::take(&mut self.stranded);
         stranded.retain(|node, via| peers.get(node).is_some_and(Peer::is_down) && can_relay(*via));
-        stranded.iter().for_each(|(&node, &via)| relays.open(cx.node.now, node, via));
+        stranded.iter().for_each(|(&node, &via)| routes.open(cx.node.now, node, via));
         self.detector.heartbeat(cx, group, |node, _| stranded.contains_key(&node));
     }
 

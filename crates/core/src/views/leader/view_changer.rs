@@ -409,7 +409,7 @@ impl ViewChanger {
             members.iter().filter_map(|member| Some((member, incarnation(member.id)?))).collect()
         };
         let up = answering(Standing::Admitted);
-        let is_direct = |node: NodeId| cx.node.outbox.relays.via(node).is_none();
+        let is_direct = |node: NodeId| cx.node.outbox.routes.via(node).is_none();
         let fit = |node: NodeId| node == cx.node.me || self.connectivity.allows(node) && is_direct(node);
         let mut allowed = up.clone();
         allowed.retain(|(member, _)| fit(member.id) && self.fallback.allows(member.id, cx.node.me));
