@@ -109,7 +109,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [87](87-even-cluster-waits.md) | An even cluster waits for its last node, though every file is up to date | fixed |
 | [88](88-wrong-cause-and-cure.md) | With one node dead and one restarted, of three, the cluster waits, and names the wrong cause and the wrong cure | open |
 | [89](89-restore-with-a-host-off.md) | A restore with a host switched off fails, and leaves clients shut out | fixed |
-| [90](90-emptied-node-votes-early.md) | An emptied node votes and answers before it has caught up | open |
+| [90](90-emptied-node-votes-early.md) | An emptied node votes and answers before it has caught up | fixed |
 | [91](91-scrub-misses-views-files.md) | The scrub skips the `views` files | fixed |
 | [92](92-expired-keys-stay-without-redis.md) | Nothing expired is reclaimed while the root has no Redis port | fixed |
 | [93](93-full-cluster-refuses-deletions.md) | A full cluster refuses deletions, and scripts that only read | fixed |
@@ -156,9 +156,9 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [130](130-watched-placeholder-expires.md) | An `EXEC` on a missing key fails after some minutes, though nobody wrote it | fixed |
 | [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
 | [132](132-overlapping-adds-copy-one-disk.md) | Of two `add`s at once in a local cluster, one fails though its nodes have joined | fixed |
-| [133](133-large-writes-excuse-a-slow-holder.md) | A slow role holder keeps its role while it writes large values | open |
+| [133](133-large-writes-excuse-a-slow-holder.md) | A slow role holder keeps its role while it writes large values | fixed |
 | [134](134-a-key-that-is-a-field-elsewhere.md) | One item of a list can hide what a change of type does to another | open |
-| [135](135-no-leader-reaches-everybody.md) | If no leader would reach everybody, a member that reaches a majority refuses | open |
+| [135](135-no-leader-reaches-everybody.md) | If no leader would reach everybody, a member that reaches a majority refuses | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
