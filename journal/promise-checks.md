@@ -381,3 +381,149 @@ A test build, with the fixes of bugs 49, 96, 97 and 132, and with [extensions](e
 - The runs that showed bug 132 (392836). It showed in none of 28 episodes. The run on 3 nodes kept every promise. That on 4 has no verdict: our own time limit ended it three quarters through.
 
 The check of limits was not run again, so these runs do not say that D37 and D66 to D68 now hold.
+
+## At a2ed5d7
+**63 promises held, and 29 are broken.** None of 22 histories, with over 1.1 million acknowledged transactions, had a wrong answer or a lost write.
+Staged cases had both: bug 101, and [bug 122](bugs/122-standby-applies-dead-epochs.md), which takes no lost disk. So random faults again missed the worst.
+
+All seeds were fresh. This was a release build with its wheel; the Rust members and the reproductions in Rust were test builds. The load was 25 to 133, on 32 cores. Nothing ran on over 60 nodes. **Fixes landed after it.**
+
+### The runs
+**`harbor-audit local`.** *Rude* is as at `9c169ae`. Up to 9 nodes, the library's clients took part.
+
+| Nodes, and further flags | Seeds | Acknowledged | Longest wait | Verdict |
+|---|---|--:|--:|---|
+| 3, 4, 5 and 5; rude; `--hard` | 596259, 160779, 852601, 147441 | 247,214 | 8.7 s | All kept |
+| 3; the same | 859601 | 40,752 | 16.1 s | **Failed** its 12 s |
+| 5, twice; the usual episodes, with queues, collectors, lockers and chasers | 319755, 923474 | 237,600 | 9.1 s | All kept |
+| 6, rude; 9, with `--large 1`; 10 and 11 episodes | 310613, 931024 | 105,649 | 9.6 s | All kept |
+| 15, with 300 clients and three crawls; 24; 60 | 702785, 948499, 129012 | 151,087 | 8.2 s | All kept |
+
+In the failed run, one script was late. It stood in the backlog of a `slow-start` of 42 s, which drained at 100 to 200 answers a second, with no change of view. We count it under bug 73.
+
+**Throwaway scripts.** In the *mixed* histories, Redis, Rust and Python clients share their keys, and a checker of our own looks for a cycle. Bad disks, crashes, wrong clocks, killed backups and killed changes of members overlap.
+
+| Check | Seeds | Verdict |
+|---|---|---|
+| 10 mixed histories on 3 to 7 nodes: 358,240 acknowledged, 592 faults | 707146, 812094, 513332, 818460, 509377, 653381, 737538, 234030, 787841, 651715 | Passed |
+| Rust members; Python members; scans; upgrades; one-way cuts; a token's ten minutes; power cuts; answers against Redis; limits; and most single promises | Each twice | Passed |
+| Overlapping, frozen and killed operators' commands | 923549, 554806; 112525 | Two passed. **One failed:** after Ctrl-C in `cluster add`, a local node had no pid file, and outlived `cluster down`. Aimed at, that *stray node* showed in 29 of 40 tries, and in none of 20 without Ctrl-C. It breaks the interface, and none of the 92 |
+| Bugs 25, 70, 71, 72, 101, 102, 131, 133 and 135, staged on real processes | Each twice | **Failed** each time |
+| Single promises of Python | Twice | **Failed** once: 1,032 runs for 20 items. The waiters' first runs had probably not ended when the count began: the totals were 18,945, and 18,742 in the run that passed |
+| A holder of 20,000 objects fails; 3,000 `WATCH` loops on one key | Twice | **Failed** once: one loop failed twice, as before |
+| Security | Twice | **Failed** the same 2 checks as before, which ask more than D72 promises |
+
+Eleven runs failed by our own mistakes, and were repeated once those were mended. Five lacked a Python dependency. In a mixed history (497360) a client's thread died, and left three appends unrecorded.
+A forged peer went round its proxy, as one more run showed. One run of the operators' commands looked a removed node up. Three comparisons of `WATCH` with Redis kept outstaying their turns, and then timed out in the wait that the manual describes.
+
+**The first reproductions.** All 101 scripts ran twice, and the 25 in Rust once. **Bugs 47 and 88 still showed.** That of 43 once ran out of time, [as it can](bugs/43-script-result-takes-threads.md).
+At first, twelve scripts lacked that dependency, and bug 39's lacked `found`, which counted as showing. With those they show nothing.
+
+**Cases that others of us found** at this commit, by reading. We ran each script once, as we did that of bug 122, and each showed.
+
+| | |
+|---|---|
+| (a) | One disk that takes 2 s a write blocks a cold start, and `write-off` does not help |
+| (b) | `write-off` and `force-start` send their order only to an evicted node, which ignores it |
+| (c) | A paused node carries out an old `restore --abort` against a later restore, and clients see part of it |
+| (d) | Prompt `WATCH` loops that write before `MULTI` fail up to 11 times. Others, with the same two keys each time, fail twice |
+| (e) | The scrub skips `identity.toml` |
+| (f) | A script that waits in mid-run judges and sets expiries by the time of its start |
+| (g) | A steady reader loses replies after `QUIT`; a script's error uses its token up; some of Lua differs from Redis's |
+| (h) | After a long trim, `COPY` of a sorted set of 3 MB runs out of time. A full cluster refuses `LREM` of a large item |
+
+### The verdicts
+| Id | Verdict | Evidence |
+|---|---|---|
+| B1 | **Broken** | Bugs 101, 122. Otherwise held in 22 histories, of which 10 end with f disks destroyed for good |
+| B2 | **Broken** | Bugs 101, 122. Otherwise held in the histories |
+| B3 | **Broken** | Bugs 101, 122. Otherwise held in the histories |
+| B4 | **Broken** | Bug 101. Otherwise held, under partitions, lost majorities and 19 one-way or single-link cuts |
+| B5 | **Broken** | Bugs 70, 73, 88, 135; cases (a), (b) and (d) |
+| B6 | **Broken** | Bug 71: 4,022 and 4,388 aborts with six undeclared keys. With three, 2,075; declared, none. 3,000 `WATCH` loops had 2,999 and 3,000 |
+| B7 | Held | 1.1, 1.6 and 1.7 hops a move on 9, 24 and 60 nodes. Not checked at 600 |
+| B8 | Held | 6 of 6, with 24,000 to 39,972 objects. All were taken within 1.0 s |
+| B9 | **Broken** | Bugs 101, 122; case (c) |
+| B10 | **Broken** | Bug 101; and 90, not seen here. Held in 6 episodes of old files or old disks |
+| D1 | **Broken** | Bug 122. Otherwise held, with disks wiped, rewound and corrupted |
+| D2 | **Broken**, not seen here | Bug 117. Held in 12 power cuts under load, which model no disk cache |
+| D3 | Held | 5 episodes of one minority after another |
+| D4 | Held | 2 episodes |
+| D5 | **Broken** | Bug 88; case (a). Held in every blackout of the histories |
+| D6 | **Broken** | Cases (a) and (b). Held in the blackouts |
+| D7 | Held | 2 episodes, and 6 single checks |
+| D8 | **Broken** | Case (e). Held for damaged logs, 6 of them under a running node that scrubs |
+| D9 | Held | Really full file systems, on one node and on all; and failed writes in the histories |
+| D10 | **Broken** | Bug 101. Otherwise held in the histories |
+| D11 | Held | 28 `add`s and `remove`s in the mixed histories, and over 100 rounds of overlapping commands. But see the stray node above |
+| D12 | Held | 4 losses of a home with its standby; 10 histories end on a bare majority |
+| D13 | Held | 2 checks |
+| D14 | Held | Foreign directories, and ones in use |
+| D15 | Held | 20 halts and 4 closes, two with the rest of the cluster gone |
+| D16 | **Broken** | Bug 122 leaves half an `MSET`. Otherwise held, also for 9,000 keys and 12 MB |
+| D17 | Held | Over 1,400 sums of a map, and twin keys in the mixed histories |
+| D18 | Held | The histories; a read beside a writer, and a writer beside readers of 3 s |
+| D19 | Held | 18,512 confirmed reads under 38 faults |
+| D20 | **Broken** | Bug 102 ended the process. Held in the histories |
+| D21 | Held | Over 90,000 refusals, aborts and blocks cut short |
+| D22 | Held | Over 30,000 requests in doubt, most of them from clients that hung up |
+| D23 | Held | The histories, with 2 lulls; listings on 2 cut-off nodes |
+| D24 | Held | Clocks that jumped by up to 2 days; a history with 60 ms to suspect a node, and turns of 5 ms |
+| D25 | Held | Scripts among 40,000 commands, against Redis |
+| D26 | Held | Pipelines in the mixed histories |
+| D27 | **Broken** | Cases (f) and (g). Held for 40,000 random commands, and 15,100 on large collections under faults |
+| D28 | Held | 587 `EXEC`s that had to fail, on large collections too; the lockers; 32 cases with wrong clocks |
+| D29 | Held | 4 cases |
+| D30 | Held | 27,000 tokens sent to two nodes or more; 6,050 replays over 590 s and 78 faults |
+| D31 | **Broken** | Case (g), if a script that raises an error is a refused command. Held for commands, blocks, bodies and pops |
+| D32 | **Broken** | Case (f). No key came back in 23,776 looks, with clocks 4 s apart. The library's `scan` only by bug 22's reproduction |
+| D33 | Held | 154 `KEYS`, and the library's `scan` in the mixed histories |
+| D34 | Held | 242 walks of `SCAN`, 1,628 of its kin, and the library's `scan` |
+| D35 | Held | 154 `KEYS`, and 1,191 snapshots |
+| D36 | Held | 16 flushes under faults, and 2 on a node that was cut off |
+| D37 | Held | Over 50,000 calls, and those 15,100 commands |
+| D38 | Held | 6 checks, four with a wrong clock |
+| D39 | Held | With wrong clocks, and through a backup |
+| D40 | Held | The mixed histories, and 6 checks |
+| D41 | **Broken** | Bugs 25 and 102 both showed. Bug 134 not checked |
+| D42 | Held | 58,516 calls under 38 faults, and the histories. One that hangs for good not checked |
+| D43 | Held | For bodies and callbacks |
+| D44 | **Broken** | Bug 72: a declared body on a large queue ran twice. The bound of 8 held: 4 at most |
+| D45 | Held | 1,500 clients, 20,000 transactions at once, and bug 52's reproduction |
+| D46 | **Broken** | Bug 135: one node of four answered `UNKNOWN`. No spared node refused in the histories |
+| D47 | Held | 8.0 to 8.1 s, in 10 requests |
+| D48 | Held | Over 6,000 missed, none early or applied. 4 that were timed were 0.11 s late at most |
+| D49 | **Broken** | Bugs 70, 131; case (d) |
+| D50 | Held | A writer waited 0.24 s. Keeping one's place not checked |
+| D51 | Held | A body and a script. The two milliseconds not checked |
+| D52 | **Broken** | Bug 133: the hub kept its role for all of 20 s. Otherwise 6 of 6, within 1.1 s |
+| D53 | Held | Pauses of 3.1 and 3.2 s, and roles spread again |
+| D54 | Held | 3 rolling restarts, and 2 upgrades |
+| D55 | Held | Over 50,000 pops |
+| D56 | Held | Those pops, and thousands whose clients hung up |
+| D57 | Held | Those pops, and 9,980 cancels, twice |
+| D58 | Held | Nodes that stop or are cut off, and the histories |
+| D59 | Held | 20 items ran 20 of 10,000 waiters; but see the failed run. Idle waiters added no message |
+| D60 | Held | 2 Python histories |
+| D61 | Held | 15 backups under load and faults were restored, and read in full |
+| D62 | Held | Those, each beside a killed one |
+| D63 | Held | 120 damaged files; over the limit; into a cluster with keys |
+| D64 | **Broken** | Case (c). Held in 5 episodes of restores |
+| D65 | Held | 2 runs beside the real `86b2857`, with 77 restarts and other faults |
+| D66 | Held | Every check of the limits, twice |
+| D67 | **Broken** | Case (h). Otherwise held, for items of 10 to 100 bytes |
+| D68 | **Broken** | Case (g). The other limits held |
+| D69 | **Broken** | Case (h). 23 other checks held |
+| D70 | Held | 20,000 at once |
+| D71 | Held | 924 writes by a viewer or a stranger |
+| D72 | Held | 4 checks |
+| D73 | Held | For clients; a peer that showed another node's certificate was refused |
+| D74 | Held | 17 requests |
+| D75 | Held | 10 scripts, and bug 44's reproduction |
+| D76 | Held | 2 checks, and the reproductions of 33, 51 and 54 |
+| D77 | Held | Faults, reserved keys and files' modes |
+| D78 | **Broken** | In case (a) it names the wrong cause. It took 1.2 s at most, in over 600 calls |
+| D79 | Held | On cut-off nodes, and the reproductions of 74 and 76 |
+| D80 | Held | A killed `bench`. A failed verification not checked |
+| D81 | Held | 2 Python histories, and the mixed ones. Bugs 71 and 72 show there too |
+| D82 | Held | `fork`, a cancel, `close` and Ctrl-C; the reproductions of 19, 32 and 50 |
