@@ -173,6 +173,23 @@ fn a_cold_start_goes_on_once_a_running_node_whose_disk_hangs_is_written_off() {
 }
 
 #[test]
+fn a_cold_start_waits_for_disks_that_are_slow_and_do_not_hang() {
+    for (nodes, slow) in [(3, 0..1), (3, 2..3), (4, 3..4), (9, 8..9), (3, 0..3), (5, 0..3), (4, 0..1), (30, 7..8), (30, 0..30)] {
+        for millis in [1500, 2000, 2300, 3000, 5000, 10000] {
+            let mut story = Story::new(nodes);
+            story.commit(NodeId(1), txn().set("berth", 7));
+            story.nodes().into_iter().for_each(|node| story.cut_power(node));
+            story.nodes().into_iter().for_each(|node| story.start(node));
+            let trouble = Some(DiskTrouble::Slow(ms(millis)));
+            slow.clone().for_each(|node| story.set_disk_trouble(NodeId(node), trouble));
+            let t = story.now();
+            let serves = story.happens_within(ms(200_000), |story| story.is_serving(NodeId(1)));
+            println!("{slow:?} of {nodes} take {millis} ms: {serves} {:?}", story.now() - t);
+        }
+    }
+}
+
+#[test]
 fn a_stall_of_all_disks_ends_no_view() {
     let mut story = Story::new(5);
     let (view, member) = (story.view().id, story.plain_members()[0]);

@@ -23,6 +23,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// How often the wait for confirmations may double. It then outlasts two writes that are too slow to count.
+const DOUBLINGS: u32 = 3;
+
 /// Every node without a leader has one, in case it turns out to be the coordinator.
 #[derive(Default)]
 pub(super) struct BootstrapCoordinator {
@@ -30,6 +33,8 @@ pub(super) struct BootstrapCoordinator {
     rosters: Rosters,
     best: Option<Best>,
     attempt: Option<Attempt>,
+    /// Attempts that have run out of time for want of a confirmation, which waits for a disk.
+    unconfirmed: u32,
     orders: Orders,
     /// Since when enough have been here, and since when the operator has wanted a forced start.
     complete_since: Option<Time>,
@@ -208,6 +213,7 @@ impl BootstrapCoordinator {
             if cx.now < attempt.deadline {
                 return attempt.deadline;
             }
+            self.unconfirmed += u32::from(attempt.pledges.len() == attempt.called.len());
             self.abandon(cx);
         }
         self.orders = orders;
@@ -350,6 +356,7 @@ impl BootstrapCoordinator {
         cx.node.reached(Rare::ColdStartAbandoned);
         *self = BootstrapCoordinator {
             best: self.best.take(),
+            unconfirmed: self.unconfirmed,
             forced_since: self.forced_since,
             ..BootstrapCoordinator::default()
         };
@@ -377,6 +384,7 @@ impl BootstrapCoordinator {
         for spare in attempt.spare_voters(best) {
             send(cx, spare.member.id, ColdMessage::Abstain(spare.voter_id));
         }
+        attempt.deadline = cx.now + (attempt.deadline - cx.now) * (1 << self.unconfirmed.min(DOUBLINGS));
         let (group_number, enrol) = (attempt.group_number(best), best.log.group_number == 0);
         for (&node, presence) in &attempt.pledges {
             send(cx, node, ColdMessage::Confirm { voter_id: presence.voter_id, group_number, enrol });
