@@ -4,6 +4,7 @@ use harbor_core::NodeId;
 use harbor_core::views::Command;
 use harbor_sim::{DiskTrouble, Setup, Story, ms, txn};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 const HUNG: Option<DiskTrouble> = Some(DiskTrouble::Slow(Duration::from_hours(1)));
@@ -172,20 +173,31 @@ fn a_cold_start_goes_on_once_a_running_node_whose_disk_hangs_is_written_off() {
     }
 }
 
+/// Cuts the power and starts all nodes. Each operation on the `slow` disks then takes so long.
+fn restarted_with_slow_disks(nodes: usize, slow: Range<u16>, each: Duration) -> Story {
+    let mut story = Story::new(nodes);
+    story.commit(NodeId(1), txn().set("berth", 7));
+    story.nodes().into_iter().for_each(|node| story.cut_power(node));
+    story.nodes().into_iter().for_each(|node| story.start(node));
+    slow.for_each(|node| story.set_disk_trouble(NodeId(node), Some(DiskTrouble::Slow(each))));
+    story
+}
+
 #[test]
 fn a_cold_start_waits_for_disks_that_are_slow_and_do_not_hang() {
-    for (nodes, slow) in [(3, 0..1), (3, 2..3), (4, 3..4), (9, 8..9), (3, 0..3), (5, 0..3), (4, 0..1), (30, 7..8), (30, 0..30)] {
-        for millis in [1500, 2000, 2300, 3000, 5000, 10000] {
-            let mut story = Story::new(nodes);
-            story.commit(NodeId(1), txn().set("berth", 7));
-            story.nodes().into_iter().for_each(|node| story.cut_power(node));
-            story.nodes().into_iter().for_each(|node| story.start(node));
-            let trouble = Some(DiskTrouble::Slow(ms(millis)));
-            slow.clone().for_each(|node| story.set_disk_trouble(NodeId(node), trouble));
-            let t = story.now();
-            let serves = story.happens_within(ms(200_000), |story| story.is_serving(NodeId(1)));
-            println!("{slow:?} of {nodes} take {millis} ms: {serves} {:?}", story.now() - t);
-        }
+    for (nodes, slow) in [(3, 0..1), (4, 3..4), (9, 8..9), (3, 0..3), (30, 0..30)] {
+        let mut story = restarted_with_slow_disks(nodes, slow.clone(), ms(2300));
+        assert!(story.happens_within(ms(40_000), |story| story.is_serving(NodeId(1))), "{slow:?} of {nodes}");
+        assert_eq!(story.read_on(NodeId(1), "berth"), 7);
+    }
+}
+
+#[test]
+fn an_even_cluster_starts_without_a_node_whose_disk_hangs_at_every_write() {
+    for (nodes, slow) in [(4, 0..1), (4, 3..4), (30, 7..8)] {
+        let mut story = restarted_with_slow_disks(nodes, slow.clone(), ms(3000));
+        assert!(story.happens_within(ms(20_000), |story| story.is_serving(NodeId(1))), "{slow:?} of {nodes}");
+        assert_eq!(story.read_on(NodeId(1), "berth"), 7);
     }
 }
 

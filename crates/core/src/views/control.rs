@@ -40,6 +40,8 @@ pub(super) struct Control {
     /// Only while there is no leader.
     coordinator: Option<BootstrapCoordinator>,
     next_presence: Time,
+    /// Its disk has hung in a cold start, and may again. Until then the others may start without it.
+    keeps_out_until: Time,
     /// What the bootstrap coordinator last said, and when.
     verdict: Option<(String, Time)>,
     /// Addresses that the log does not have: of former members, and of a leader that a newcomer has yet to
@@ -70,6 +72,7 @@ impl Control {
             heir_in_term: None,
             coordinator: None,
             next_presence: Time(0),
+            keeps_out_until: Time(0),
             verdict: None,
             strangers: Map::default(),
             changed: false,
@@ -110,6 +113,11 @@ impl Control {
 
     pub fn disk_hangs(&self) -> bool {
         self.joining.condition == Condition::DiskHangs
+    }
+
+    /// One whose disk hangs could confirm no cold start. So it keeps out, and counts as missing.
+    fn keeps_out(&self, now: Time) -> bool {
+        self.disk_hangs() || now < self.keeps_out_until
     }
 
     pub fn sound(&self) -> Vec<NodeId> {
@@ -315,7 +323,7 @@ impl Control {
         from: NodeId,
         message: ColdMessage,
     ) {
-        if self.leader(cx.node.me, cx.now).is_some() || self.disk_hangs() {
+        if self.leader(cx.node.me, cx.now).is_some() || self.keeps_out(cx.now) {
             if let ColdMessage::Present(presence) = &message
                 && presence.member.id == from
             {
@@ -452,8 +460,10 @@ impl Control {
             None if self.joining.knows_of_a_cluster => self.stranded.tick(cx, &self.joining.log().state),
             _ => self.stranded.note_in_step(cx),
         }
-        // One whose disk hangs could confirm no cold start. So it keeps out, and counts as missing.
-        if leader.is_some() || self.disk_hangs() {
+        if self.disk_hangs() && self.joining.has_pledged() {
+            self.keeps_out_until = cx.now + 2 * cx.timeouts.calm;
+        }
+        if leader.is_some() || self.keeps_out(cx.now) {
             (self.coordinator, self.verdict) = (None, None);
         } else {
             wake = wake.min(self.look_for_a_cold_start(cx, store));
@@ -502,7 +512,7 @@ impl Control {
             let waiting = || format!("waiting for the leader, node {leader}, to admit this node");
             return (!self.joining.admitted).then(waiting);
         }
-        if self.disk_hangs() {
+        if self.keeps_out(now) {
             return Some("this node hears no leader, and its disk does not answer".into());
         }
         let own = self.coordinator.as_ref().and_then(|coordinator| coordinator.verdict.as_ref());
