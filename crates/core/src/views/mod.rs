@@ -187,7 +187,7 @@ impl Views {
             Command::StepDown => control.retire(cx),
             command => {
                 let order = Order { command, after: control.state().last_order() };
-                control.requests.command(order, cx.now + 4 * cx.timeouts.calm);
+                control.requests.command(order, cx.node.now + 4 * cx.timeouts.calm);
             }
         });
     }

@@ -16,7 +16,8 @@ pub(super) struct LeaderRequests {
     view: ViewId,
     recovery_point: Option<RecoveryPoint>,
     complaints: Vec<Complaint>,
-    /// One at a time, so that they take effect in order. Each lapses if no leader takes it on.
+    /// One at a time, so that they take effect in order. Each lapses if no leader takes it on. That goes by the
+    /// driver's time, which a pause does not stop: the operator may have done something else since.
     commands: VecDeque<(Order, Time)>,
     command_sent: bool,
     sent_to: Option<NodeId>,
@@ -70,7 +71,7 @@ impl LeaderRequests {
     pub fn tick(&mut self, cx: &mut ControlContext, state: &ClusterState, leader: Option<NodeId>) -> Time {
         // This node's state may be behind, so a command is sent once even if it seems to ask for nothing.
         while let Some((order, lapses)) = self.commands.front()
-            && (cx.now >= *lapses
+            && (cx.node.now >= *lapses
                 || state.overrules(order)
                 || self.command_sent && state.heeds(&order.command))
         {

@@ -86,6 +86,20 @@ fn a_forced_minority_becomes_the_whole_cluster() {
 }
 
 #[test]
+fn an_order_to_force_a_start_lapses_while_its_node_is_paused() {
+    let mut cluster = Cluster::serving(5, 1, 1);
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.run(ms(3000));
+    cluster.command(4, Command::ForceStart);
+    cluster.pause(4, ms(60_000));
+    cluster.run(ms(80_000));
+    assert!(cluster.views.values().all(|view| !view.forced));
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.settle(ms(3000));
+    assert_eq!(cluster.view().members.len(), 5);
+}
+
+#[test]
 fn a_forced_majority_keeps_the_places_of_the_absent() {
     let mut cluster = Cluster::serving(5, 1, 1);
     (0..5).for_each(|node| cluster.kill(node));
