@@ -150,6 +150,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [120](120-visits-for-those-who-gave-up.md) | Live transactions wait behind the requests of those that have given up | fixed |
 | [121](121-blocked-submit-is-passed.md) | A blocked `submit` is passed for ever | fixed |
 | [122](122-standby-applies-dead-epochs.md) | A standby that misses the start of a view applies epochs that were thrown away, and acknowledged writes are lost | fixed |
+| [123](123-slow-disk-blocks-cold-start.md) | One slow disk keeps a cold start from ever ending | fixed |
 | [124](124-waiters-stall-in-a-stream.md) | Now and then, waiters fall far behind a steady stream | fixed |
 | [125](125-member-cut-from-the-leader.md) | One dead link to the leader, and a member refuses everything after the next view change | fixed |
 | [126](126-cut-off-hub-renews-a-lease.md) | A node that is cut off together with its hub holds its transactions for another lease | fixed |
