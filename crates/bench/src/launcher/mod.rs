@@ -142,7 +142,7 @@ impl LocalCluster {
         fs::create_dir_all(self.dir().join("logs"))?;
         fs::create_dir_all(self.dir().join("run"))?;
         for node in self.among_local(nodes).into_iter().filter(|&node| self.process(node).is_none()) {
-            let mut command = std::process::Command::new(std::env::current_exe()?);
+            let mut command = Process::command(std::env::current_exe()?);
             command
                 .arg("node")
                 .arg("--config")
@@ -153,7 +153,7 @@ impl LocalCluster {
             }
             let log = File::options().create(true).append(true).open(self.log_file(node))?;
             // In a group of its own, a node is out of the way of the terminal's Ctrl-C.
-            command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
+            command.stdout(Stdio::null()).stderr(log).process_group(0);
             Process::spawn(command, &self.pid_file(node))
                 .with_context(|| format!("cannot start node {node}"))?;
         }

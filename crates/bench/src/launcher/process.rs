@@ -10,7 +10,9 @@ use rustix::process::{
 };
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
+use std::ffi::OsStr;
+use std::io::Write;
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -21,11 +23,20 @@ pub struct Process {
 }
 
 impl Process {
+    /// For [`Process::spawn`]. A shell holds the program back until its pid file is written, so that a launcher which
+    /// is interrupted leaves no process that nobody can find.
+    pub fn command(program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", r#"read -r go && exec "$0" "$@" </dev/null"#]).arg(program).stdin(Stdio::piped());
+        command
+    }
+
     pub fn spawn(command: Command, pid_file: &Path) -> Result<()> {
-        let pid = spawn_from_lasting_thread(command).context("cannot start a process")?;
-        let identity = identity(pid).context("cannot read /proc; local clusters need Linux")?;
-        fs::write(pid_file, format!("{pid}\n{identity}\n"))
-            .with_context(|| format!("cannot write {}", pid_file.display()))
+        let mut child = spawn_from_lasting_thread(command).context("cannot start a process")?;
+        let identity = identity(child.id()).context("cannot read /proc; local clusters need Linux")?;
+        fs::write(pid_file, format!("{}\n{identity}\n", child.id()))
+            .with_context(|| format!("cannot write {}", pid_file.display()))?;
+        Ok(child.stdin.take().context("it is not from `Process::command`")?.write_all(b"\n")?)
     }
 
     /// `None` unless the process that the file names is still there, running or paused.
@@ -105,20 +116,20 @@ fn stat_field(pid: u32, field: usize) -> Option<String> {
 }
 
 /// To Linux, the parent that a child dies with is the *thread* that started it. This one never ends.
-fn spawn_from_lasting_thread(command: Command) -> io::Result<u32> {
-    type Job = (Command, mpsc::SyncSender<io::Result<u32>>);
+fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
+    type Job = (Command, mpsc::SyncSender<io::Result<Child>>);
     static SPAWNER: LazyLock<mpsc::SyncSender<Job>> = LazyLock::new(|| {
         let (sender, jobs) = mpsc::sync_channel::<Job>(0);
         thread::spawn(move || {
             for (mut command, reply) in jobs {
-                let _ = reply.send(command.spawn().map(|child| child.id()));
+                let _ = reply.send(command.spawn());
             }
         });
         sender
     });
-    let (reply, pid) = mpsc::sync_channel(1);
+    let (reply, child) = mpsc::sync_channel(1);
     SPAWNER.send((command, reply)).expect("the spawner never ends");
-    pid.recv().expect("the spawner answers every job")
+    child.recv().expect("the spawner answers every job")
 }
 
 #[cfg(test)]
@@ -128,7 +139,7 @@ mod tests {
     #[test]
     fn only_a_process_that_was_told_to_stop_stands_still() {
         let dir = tempfile::tempdir().unwrap();
-        let (pid_file, mut sleep) = (dir.path().join("sleep.pid"), Command::new("sleep"));
+        let (pid_file, mut sleep) = (dir.path().join("sleep.pid"), Process::command("sleep"));
         sleep.arg("60");
         Process::spawn(sleep, &pid_file).unwrap();
         let process = Process::find(&pid_file).expect("it has just started");
@@ -142,11 +153,22 @@ mod tests {
         assert!(!unasked && asked);
     }
 
+    /// As if the launcher were interrupted before it had written the file.
+    #[test]
+    fn a_program_runs_only_once_it_can_be_found() {
+        let dir = tempfile::tempdir().unwrap();
+        let (trace, mut touch) = (dir.path().join("trace"), Process::command("touch"));
+        touch.arg(&trace);
+        assert!(Process::spawn(touch, &dir.path().join("missing/touch.pid")).is_err());
+        thread::sleep(Duration::from_millis(500));
+        assert!(!trace.exists());
+    }
+
     #[test]
     fn a_recycled_pid_is_not_mistaken_for_the_node() {
         let dir = tempfile::tempdir().unwrap();
         let (real, stale) = (dir.path().join("real.pid"), dir.path().join("stale.pid"));
-        let mut sleep = Command::new("sleep");
+        let mut sleep = Process::command("sleep");
         sleep.arg("60");
         Process::spawn(sleep, &real).unwrap();
         let process = Process::find(&real).expect("it has just started");

@@ -176,6 +176,20 @@ fn rot(cluster: &Cluster, node: u16, text: &str) {
 }
 
 #[test]
+fn the_identity_of_every_node_may_rot_in_turn() {
+    let cluster = Cluster::up_with("--nodes 3", |settings| settings.scrub_every_s = Some(1.0));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    for node in 0..3 {
+        let path = cluster.dir().join(format!("node-{node}/identity.toml"));
+        fs::File::options().write(true).open(&path).unwrap().write_all_at(&[0; 16], 0).unwrap();
+        eventually(|| expect(!fs::read(&path).unwrap().contains(&0), || "it is still rotten".into()));
+    }
+    cluster.run("cluster down");
+    cluster.run("cluster up");
+    assert_eq!(cluster.redis::<String>(1, "GET berth:1").unwrap(), "Aurora");
+}
+
+#[test]
 fn rot_is_found_and_mended_before_it_reaches_the_last_copy() {
     let cluster = Cluster::up_with("--nodes 3", |settings| settings.scrub_every_s = Some(1.0));
     cluster.redis::<()>(0, "SET berth:1 Aurora-Borealis").unwrap();

@@ -165,6 +165,16 @@ impl Disk {
         }
     }
 
+    /// The scrub's share of work that the protocol knows nothing of.
+    pub fn refresh_identity(&mut self) {
+        let directory = self.directory.clone();
+        self.pool.run(move || {
+            if let Err(error) = directory.refresh_identity() {
+                tracing::warn!("cannot write the directory's identity afresh: {error}");
+            }
+        });
+    }
+
     pub fn reap(&mut self) {
         if let Some(aio) = self.aio.clone() {
             aio.reap(|batch, result| {

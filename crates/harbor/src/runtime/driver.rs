@@ -50,6 +50,8 @@ pub(crate) struct Driver {
     on_stop: Vec<oneshot::Sender<()>>,
     /// When the node wants its next `poll`. Every input makes that now.
     poll_at: Time,
+    scrub_every: Duration,
+    identity_written_at: Time,
     pacer: Pacer,
     cpu_load: CpuLoad,
     effects: Vec<Effect>,
@@ -74,7 +76,7 @@ impl Driver {
         procedures: &Arc<Procedures>,
         clock: Clock,
     ) -> Result<Driver> {
-        let (id, timing) = (settings.id, settings.timing.clone());
+        let (id, timing, scrub_every) = (settings.id, settings.timing.clone(), settings.scrub_every);
         let (format, files) = directory.claim(config, id)?;
         let [incarnation, seed] = [random_bytes(), random_bytes()].map(u64::from_le_bytes);
         let incarnation = Incarnation(incarnation);
@@ -120,6 +122,8 @@ impl Driver {
             state_log: StateLog::default(),
             on_stop: Vec::new(),
             poll_at: Time(0),
+            scrub_every,
+            identity_written_at: clock.now(),
             pacer: Pacer::new(&timing, config.settings.fixes_intervals()),
             cpu_load: CpuLoad::new(),
             effects: Vec::new(),
@@ -299,7 +303,13 @@ impl Driver {
     /// Hands what is queued to the kernel.
     pub(super) fn flush(&mut self) {
         let Ok(Resources { net, disk, .. }) = &mut self.resources else { return };
-        net.flush(self.clock.now());
+        let now = self.clock.now();
+        net.flush(now);
+        // The node wakes this often for its `views` files.
+        if now >= self.identity_written_at + self.scrub_every / 2 {
+            self.identity_written_at = now;
+            disk.refresh_identity();
+        }
         // Submitting a write seldom blocks, so a plain member does it on this thread, and saves waking another.
         disk.start(|task| self.workers.call_first(task));
     }

@@ -24,10 +24,12 @@ pub enum Reply {
     Double(String),
     /// Prose for people to read.
     Text(String),
-    /// From format 28 on, as is the next.
+    /// From format 28 on, as are the next two.
     BigNumber(Vec<u8>),
     /// Text, with three letters for its kind.
     Verbatim([u8; 3], Vec<u8>),
+    /// A script's status or error that is not UTF-8.
+    RawLine { is_error: bool, bytes: Vec<u8> },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +48,15 @@ impl Reply {
 
     pub fn bulk(bytes: impl AsRef<[u8]>) -> Reply {
         Reply::Bulk(bytes.as_ref().to_vec())
+    }
+
+    /// A status, or an error.
+    pub fn line(is_error: bool, bytes: Vec<u8>) -> Reply {
+        match String::from_utf8(bytes) {
+            Ok(text) if is_error => Reply::Error(text),
+            Ok(text) => Reply::Status(text.into()),
+            Err(error) => Reply::RawLine { is_error, bytes: error.into_bytes() },
+        }
     }
 
     pub fn bulk_or_nil(bytes: Option<impl AsRef<[u8]>>) -> Reply {
@@ -84,7 +95,7 @@ impl Reply {
             + match self {
                 Reply::Status(text) => text.len(),
                 Reply::Error(text) | Reply::Double(text) | Reply::Text(text) => text.len(),
-                Reply::Bulk(bytes) | Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes) => bytes.len(),
+                Reply::Bulk(bytes) | Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes) | Reply::RawLine { bytes, .. } => bytes.len(),
                 Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
                     items.iter().map(|item| item.measure(overhead)).sum()
                 }
@@ -96,6 +107,7 @@ impl Reply {
     pub fn downgrade(&mut self) {
         match self {
             Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes) => *self = Reply::Bulk(std::mem::take(bytes)),
+            Reply::RawLine { is_error, bytes } => *self = Reply::line(*is_error, String::from_utf8_lossy(bytes).as_bytes().into()),
             Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
                 items.iter_mut().for_each(Reply::downgrade)
             }
@@ -119,8 +131,9 @@ impl Reply {
             (Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items), _) => {
                 aggregate('*', items.len(), items)
             }
-            (Reply::Status(text), _) => write_line('+', text, out),
-            (Reply::Error(text), _) => write_line('-', text, out),
+            (Reply::Status(text), _) => write_line('+', text.as_bytes(), out),
+            (Reply::Error(text), _) => write_line('-', text.as_bytes(), out),
+            (Reply::RawLine { is_error, bytes }, _) => write_line(if *is_error { '-' } else { '+' }, bytes, out),
             (Reply::Integer(number), _) => write!(out, ":{number}\r\n"),
             (Reply::BigNumber(digits), Resp3) => out.write_all(&[b"(", &digits[..], b"\r\n"].concat()),
             (Reply::Verbatim(kind, text), Resp3) => {
@@ -133,9 +146,9 @@ impl Reply {
             (Reply::Nil | Reply::NilArray, Resp3) => out.write_all(b"_\r\n"),
             (Reply::Nil, Resp2) => out.write_all(b"$-1\r\n"),
             (Reply::NilArray, Resp2) => out.write_all(b"*-1\r\n"),
-            (Reply::Boolean(yes), Resp3) => write_line('#', if *yes { "t" } else { "f" }, out),
+            (Reply::Boolean(yes), Resp3) => write_line('#', if *yes { b"t" } else { b"f" }, out),
             (Reply::Boolean(yes), Resp2) => Reply::flag(*yes).write(protocol, out),
-            (Reply::Double(text), Resp3) => write_line(',', text, out),
+            (Reply::Double(text), Resp3) => write_line(',', text.as_bytes(), out),
             (Reply::Text(text), Resp3) => write!(out, "={}\r\ntxt:{text}\r\n", text.len() + 4),
             (Reply::Double(text) | Reply::Text(text), Resp2) => write_bulk(text.as_bytes(), out),
         }
@@ -143,11 +156,9 @@ impl Reply {
 }
 
 /// A line break inside would let whoever chose the text forge a further reply.
-fn write_line(kind: char, text: &str, out: &mut impl Write) -> io::Result<()> {
-    match text.contains(['\r', '\n']) {
-        true => write!(out, "{kind}{}\r\n", text.replace(['\r', '\n'], " ")),
-        false => write!(out, "{kind}{text}\r\n"),
-    }
+fn write_line(kind: char, bytes: &[u8], out: &mut impl Write) -> io::Result<()> {
+    let blanked = bytes.iter().map(|&byte| if b"\r\n".contains(&byte) { b' ' } else { byte });
+    out.write_all(&Vec::from_iter([kind as u8].into_iter().chain(blanked).chain(*b"\r\n")))
 }
 
 fn write_bulk(bytes: &[u8], out: &mut impl Write) -> io::Result<()> {

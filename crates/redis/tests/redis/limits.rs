@@ -212,3 +212,16 @@ fn one_command_removes_nine_thousand_scattered_members() {
     }
     assert_eq!(call(&mut client, "SREM set", members.into_iter().step_by(20)), ":9000");
 }
+
+#[test]
+fn a_client_that_reads_steadily_gets_every_reply_before_its_quit() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    client.call(&["SET", "manifest", &"x".repeat(1_000_000)]);
+    client.send(&["GET manifest\r\n".repeat(60), "QUIT\r\n".into()].concat().into_bytes());
+    for _ in 0..60 {
+        assert!(client.reply().len() > 1_000_000);
+        std::thread::sleep(std::time::Duration::from_millis(250));
+    }
+    assert_eq!(client.reply(), "+OK");
+}

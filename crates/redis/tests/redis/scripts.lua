@@ -63,3 +63,7 @@ local value = cmsgpack.unpack('\193')
 local value = cmsgpack.unpack_one('\1', 2)
 local value = cmsgpack.unpack_limit('\1', -1)
 local value = cmsgpack.unpack_limit('\1')
+return {xpcall(function() return redis.call('get', 'a', 'b') end, function(problem) return type(problem.err) end)}
+return {xpcall(function() error({err = 'x', code = 5}) end, function(problem) return problem.code end)}
+return {xpcall(function() return string.find() end, type)}
+return {redis.REPL_NONE, redis.REPL_AOF, redis.REPL_SLAVE, redis.REPL_REPLICA, redis.REPL_ALL}

@@ -53,6 +53,7 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         Sandbox::with(|sandbox| sandbox.run(&source, keys, arguments, &caller))
     });
     // A script that fails is remembered all the same.
+    keyspace.script_has_failed = outcome.is_err();
     Ok(settle(outcome)?)
 }
 

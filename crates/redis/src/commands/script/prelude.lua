@@ -13,8 +13,8 @@ local real_xpcall = xpcall
 -- time limit switched off, so ours runs after the stack has unwound.
 local function settle(handler, ok, ...)
   if ok then return true, ... end
-  local problem = caught((...))
-  if handler then return false, (handler(problem)) end
+  local problem, for_handler = caught((...))
+  if handler then return false, (handler(for_handler)) end
   return false, problem
 end
 function _G.pcall(...) return settle(nil, pcall(...)) end
@@ -114,6 +114,7 @@ function redis.log() end
 function redis.set_repl() end
 function redis.replicate_commands() return true end
 redis.REDIS_VERSION, redis.REDIS_VERSION_NUM = '7.0.15', 0x07000f
+redis.REPL_NONE, redis.REPL_AOF, redis.REPL_SLAVE, redis.REPL_REPLICA, redis.REPL_ALL = 0, 1, 2, 2, 3
 redis.LOG_DEBUG, redis.LOG_VERBOSE, redis.LOG_NOTICE, redis.LOG_WARNING = 0, 1, 2, 3
 
 local function each(iterate, list, visit)

@@ -305,11 +305,14 @@ impl<'a> Socket<'a> {
     }
 
     async fn send_all(&mut self) -> io::Result<()> {
-        let deadline = Instant::now() + limits::STALL_TIME;
+        let (mut deadline, mut owed) = (Instant::now() + limits::STALL_TIME, self.unsent.len());
         loop {
             self.send_some()?;
             if !self.owes() {
                 return Ok(());
+            }
+            if self.unsent.len() + limits::STALL_BYTES <= owed {
+                (deadline, owed) = (Instant::now() + limits::STALL_TIME, self.unsent.len());
             }
             timeout_at(deadline, self.wait(Interest::WRITABLE)).await??;
         }

@@ -1,0 +1,17 @@
+# 143. The scrub skips `identity.toml`
+
+**Status:** fixed
+
+**Found by.** A tester of the core.
+
+**How it showed.** That file was damaged on one node of three, and ten scrubs later on another. All looked healthy until a power cut, and then both refused their directories. It is what [bug 91](91-scrub-misses-views-files.md) left over.
+
+**Cause.** Only a start read the file, and only a new format wrote it.
+
+**Fix.** A node writes it afresh from memory twice in each period of the scrub, as it does its `views` files.
+
+**Test.** `the_identity_of_every_node_may_rot_in_turn` in `crates/cli/tests/operate/disks.rs`. Without the fix the damage stays.
+
+**Review.** Left for a tester.
+
+**Cost.** Two small writes a day on each node.
