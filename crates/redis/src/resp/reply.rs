@@ -29,7 +29,10 @@ pub enum Reply {
     /// Text, with three letters for its kind.
     Verbatim([u8; 3], Vec<u8>),
     /// A script's status or error that is not UTF-8.
-    RawLine { is_error: bool, bytes: Vec<u8> },
+    RawLine {
+        is_error: bool,
+        bytes: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,7 +98,10 @@ impl Reply {
             + match self {
                 Reply::Status(text) => text.len(),
                 Reply::Error(text) | Reply::Double(text) | Reply::Text(text) => text.len(),
-                Reply::Bulk(bytes) | Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes) | Reply::RawLine { bytes, .. } => bytes.len(),
+                Reply::Bulk(bytes)
+                | Reply::BigNumber(bytes)
+                | Reply::Verbatim(_, bytes)
+                | Reply::RawLine { bytes, .. } => bytes.len(),
                 Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
                     items.iter().map(|item| item.measure(overhead)).sum()
                 }
@@ -107,7 +113,9 @@ impl Reply {
     pub fn downgrade(&mut self) {
         match self {
             Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes) => *self = Reply::Bulk(std::mem::take(bytes)),
-            Reply::RawLine { is_error, bytes } => *self = Reply::line(*is_error, String::from_utf8_lossy(bytes).as_bytes().into()),
+            Reply::RawLine { is_error, bytes } => {
+                *self = Reply::line(*is_error, String::from_utf8_lossy(bytes).as_bytes().into())
+            }
             Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
                 items.iter_mut().for_each(Reply::downgrade)
             }
@@ -133,7 +141,9 @@ impl Reply {
             }
             (Reply::Status(text), _) => write_line('+', text.as_bytes(), out),
             (Reply::Error(text), _) => write_line('-', text.as_bytes(), out),
-            (Reply::RawLine { is_error, bytes }, _) => write_line(if *is_error { '-' } else { '+' }, bytes, out),
+            (Reply::RawLine { is_error, bytes }, _) => {
+                write_line(if *is_error { '-' } else { '+' }, bytes, out)
+            }
             (Reply::Integer(number), _) => write!(out, ":{number}\r\n"),
             (Reply::BigNumber(digits), Resp3) => out.write_all(&[b"(", &digits[..], b"\r\n"].concat()),
             (Reply::Verbatim(kind, text), Resp3) => {
