@@ -160,6 +160,11 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [133](133-large-writes-excuse-a-slow-holder.md) | A slow role holder keeps its role while it writes large values | fixed |
 | [134](134-a-key-that-is-a-field-elsewhere.md) | One item of a list can hide what a change of type does to another | open |
 | [135](135-no-leader-reaches-everybody.md) | If no leader would reach everybody, a member that reaches a majority refuses | fixed |
+| [140](140-quit-cuts-replies-short.md) | A client that reads steadily loses replies after `QUIT` | fixed |
+| [141](141-failed-script-uses-its-token.md) | A script that raises an error uses its token up | fixed |
+| [142](142-lua-differs-from-redis.md) | Scripts answer otherwise than Redis's, in three small ways | fixed |
+| [143](143-scrub-misses-the-identity.md) | The scrub skips `identity.toml` | fixed |
+| [144](144-node-without-a-pid-file.md) | Ctrl-C in `cluster add` leaves a node that `cluster down` cannot stop | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
