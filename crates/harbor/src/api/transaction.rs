@@ -280,7 +280,7 @@ impl<'a> Transaction<'a> {
                 }
                 tx.body_type = std::any::Any::type_id(&body);
                 let left = waits_until.map(|until| until.saturating_duration_since(Instant::now()));
-                let result = tx.with_patience(left, hidden + late, &body);
+                let result = tx.at_one_moment(|tx| tx.with_patience(left, hidden + late, &body));
                 tx.check_keys(most_objects + late)?;
                 if is_alerted() && read_marker(tx)?.is_some() {
                     return Err(Error::Restoring);

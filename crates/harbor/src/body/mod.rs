@@ -6,6 +6,7 @@ mod bookkeeping;
 mod habits;
 pub(crate) mod handle;
 pub(crate) mod interpreter_lock;
+pub(crate) mod moment;
 pub(crate) mod nesting;
 mod object;
 mod parts;

@@ -5,6 +5,7 @@
 
 use super::habits::Habit;
 use super::object::Object;
+use super::moment::Moment;
 use super::tx::{Intent, Tx};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::{Envelope, Kind};
@@ -139,12 +140,14 @@ impl Tx {
     }
 
     fn has_expired(&mut self, envelope: Envelope) -> bool {
-        let now = self.expiry.now.unwrap_or_else(|| self.unix_millis());
+        let mut moment = self.expiry.moment.unwrap_or_else(|| Moment::new(self, Duration::ZERO));
+        let (has_expired, now) = (moment.is_past(self, envelope.expires), moment.roughly(self));
+        self.expiry.moment = Some(moment);
         // A key's expiry is a change that nobody need write.
         if let Some(left) = envelope.expires.and_then(|at| u64::try_from(at.saturating_sub(now)).ok()) {
             self.wake_after(Duration::from_millis(left + 1));
         }
-        envelope.has_expired(*self.expiry.now.insert(now))
+        has_expired
     }
 
     /// For after a rollback: a body that fails may still tell its caller that a key was gone.

@@ -86,3 +86,28 @@ fn a_walk_never_lists_the_expired_value_of_a_key_that_is_written_anew() {
         |walk| Vec::from_iter(walk_while_written(walk, "yours").into_iter().map(|entry| entry.value));
     assert_eq!([scan, snapshot].map(values), [[b"yours"]; 2]);
 }
+
+#[test]
+fn a_lease_that_ended_before_a_write_is_gone_for_a_body_that_waited_for_that_write() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let (node, (tell, told)) = (&cluster.nodes[0], mpsc::channel());
+    let store_lease = |tx: &mut Tx| {
+        let expires = tx.unix_millis() + 300;
+        tx.set_stored("lease", Some((Envelope { expires: Some(expires), ..Envelope::default() }, b"mine")))?;
+        Ok(expires)
+    };
+    let expires = node.atomically(store_lease).unwrap();
+    let gate = Arc::new(RwLock::new(()));
+    let (closed, in_body) = (gate.write().unwrap(), gate.clone());
+    let reader = node.transaction().writes(["lease"]).run_async(move |tx| {
+        let has_lease = tx.get_raw("lease")?.is_some();
+        _ = tell.send(());
+        drop(in_body.read());
+        Ok((has_lease, tx.get_raw("later")?.is_some()))
+    });
+    told.recv().unwrap();
+    eventually(|| node.atomically(|tx| Ok(tx.unix_millis())).unwrap() > expires + 50);
+    node.atomically(|tx| tx.set_raw("later", "1")).unwrap();
+    drop(closed);
+    assert_eq!(reader.wait().unwrap(), (false, true));
+}

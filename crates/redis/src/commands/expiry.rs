@@ -35,7 +35,7 @@ pub fn invalid_time(args: &[Arg]) -> Error {
 
 /// A moment that has already come deletes the key.
 pub fn expire_at(keyspace: &mut Keyspace, key: &[u8], entry: Entry, moment: i64) -> Outcome<()> {
-    match moment <= keyspace.now {
+    match moment <= keyspace.now() {
         true => keyspace.delete(key).map(drop),
         false => keyspace.put(key, Entry { expires: Some(moment), ..entry }),
     }
@@ -53,7 +53,7 @@ pub fn expire(keyspace: &mut Keyspace, args: &[Arg], unit: Unit) -> Outcome {
     if gt && lt {
         return Err("ERR GT and LT options at the same time are not compatible".into());
     }
-    let moment = unit.moment(integer(&args[2])?, keyspace.now).ok_or_else(|| invalid_time(args))?;
+    let moment = unit.moment(integer(&args[2])?, keyspace.now()).ok_or_else(|| invalid_time(args))?;
     let allowed = |entry: &Entry| match entry.expires {
         Some(old) => !(nx || gt && moment <= old || lt && moment >= old),
         None => !(xx || gt),
@@ -68,7 +68,7 @@ pub fn ttl(keyspace: &mut Keyspace, args: &[Arg], unit: Unit) -> Outcome {
         None => -2,
         Some(None) => -1,
         Some(Some(moment)) => {
-            (moment - unit.origin(keyspace.now)).saturating_add(unit.millis() / 2) / unit.millis()
+            (moment - unit.origin(keyspace.now())).saturating_add(unit.millis() / 2) / unit.millis()
         }
     }))
 }

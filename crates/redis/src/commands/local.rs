@@ -4,7 +4,7 @@ use super::args::is;
 use super::filter::Glob;
 use crate::error::{Error, Outcome, SYNTAX, quoted};
 use crate::resp::{Arg, Reply};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 /// What clients ask about on connecting, in Redis's words.
 const SETTINGS: [(&str, &str); 8] = [
@@ -32,7 +32,13 @@ pub fn ping(args: &[Arg]) -> Outcome {
 }
 
 pub fn time(_: &[Arg]) -> Outcome {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    time_from(0)
+}
+
+/// The clock runs on within a transaction, but is never behind that one's time.
+pub fn time_from(unix_millis: i64) -> Outcome {
+    let earliest = Duration::from_millis(unix_millis.max(0) as u64);
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(earliest);
     Ok(Reply::bulks([now.as_secs().to_string(), now.subsec_micros().to_string()]))
 }
 

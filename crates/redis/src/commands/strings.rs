@@ -68,7 +68,7 @@ pub fn get(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 pub fn set(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let options = Some(SetOptions::parse(&args[3..])?).filter(|options| !options.persist).ok_or(SYNTAX)?;
     let expires =
-        options.expiry.map(|(unit, amount)| moment(unit, amount, keyspace.now, args)).transpose()?;
+        options.expiry.map(|(unit, amount)| moment(unit, amount, keyspace.now(), args)).transpose()?;
     let previous = options.get.then(|| get(keyspace, args)).transpose()?;
     let old = keyspace.get(&args[1])?;
     if options.only_if_exists.is_some_and(|wanted| wanted != old.is_some()) {
@@ -80,7 +80,7 @@ pub fn set(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 pub fn setex(keyspace: &mut Keyspace, args: &[Arg], unit: Unit) -> Outcome {
-    let expires = moment(unit, &args[2], keyspace.now, args)?;
+    let expires = moment(unit, &args[2], keyspace.now(), args)?;
     overwrite(keyspace, &args[1], &args[3], Some(expires)).map(|()| Reply::OK)
 }
 
@@ -102,7 +102,8 @@ pub fn getex(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let Some(entry) = keyspace.get_as(Kind::String, &args[1])? else { return Ok(Reply::Nil) };
     let reply = Reply::bulk(&*entry.data);
     if let Some((unit, amount)) = options.expiry {
-        expire_at(keyspace, &args[1], entry, moment(unit, amount, keyspace.now, args)?)?;
+        let expires = moment(unit, amount, keyspace.now(), args)?;
+        expire_at(keyspace, &args[1], entry, expires)?;
     } else if options.persist {
         persist(keyspace, args)?;
     }

@@ -47,10 +47,6 @@ impl Entry {
     pub fn envelope(&self) -> Envelope {
         Envelope { kind: self.kind, expires: self.expires, mark: self.mark.0 }
     }
-
-    pub fn has_expired(&self, now: i64) -> bool {
-        self.envelope().has_expired(now)
-    }
 }
 
 /// As `TYPE` says it.

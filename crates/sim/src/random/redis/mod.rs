@@ -13,6 +13,8 @@
 
 mod client;
 mod connection;
+#[cfg(test)]
+mod expiry;
 mod history;
 pub mod large;
 mod model;

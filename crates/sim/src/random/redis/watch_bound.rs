@@ -16,10 +16,10 @@ use std::time::Duration;
 
 const BOUND: usize = harbor::MAX_RETRIES as usize;
 
-struct Client(Handle, Option<RedisConnection>);
+pub(super) struct Client(Handle, Option<RedisConnection>);
 
 impl Client {
-    async fn log_in(runtime: &Handle, user: &str) -> Client {
+    pub async fn log_in(runtime: &Handle, user: &str) -> Client {
         Client::log_in_at(runtime, 0, user).await
     }
 
@@ -31,7 +31,7 @@ impl Client {
     }
 
     /// The reply to the last of these commands.
-    async fn ask(&mut self, commands: &str) -> Reply {
+    pub async fn ask(&mut self, commands: &str) -> Reply {
         let lines = Vec::from_iter(commands.split("; ").map(String::from));
         let (connection, mut replies) = self.1.take().unwrap().ask(&self.0, &lines, None).await.unwrap();
         assert!(!replies.iter().any(Reply::is_refusal), "{replies:?}");
@@ -129,7 +129,7 @@ fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
     })
 }
 
-fn simulate<T: 'static>(
+pub(super) fn simulate<T: 'static>(
     setup: Setup,
     within: Duration,
     clients: impl AsyncFnOnce(Handle) -> T + 'static,
@@ -157,7 +157,7 @@ fn simulate<T: 'static>(
     }
 }
 
-fn far_apart() -> Setup {
+pub(super) fn far_apart() -> Setup {
     let mut setup = Setup::new(3);
     (setup.network.rack_rtt, setup.settings.timing.widest_rtt) = (ms(40), ms(40));
     setup

@@ -1,0 +1,58 @@
+//! The time of a script that waits in mid-run.
+
+use super::connection::Reply;
+use super::watch_bound::{Client, far_apart, simulate};
+use crate::{Setup, ms};
+
+const USES_TIME: &str = "local old = redis.call('exists', KEYS[1]) redis.call('set', KEYS[2], 1, 'px', 100)";
+/// Too many steps for dry runs to find.
+const FOLLOWS_LINKS: &str = "local key = 'a' for step = 1, 7 do key = redis.call('get', key) end";
+
+/// A rival holds `held` for 150 ms, and then writes it. `old` expires meanwhile.
+fn assert_comes_after_the_rival(script: String) {
+    simulate(Setup::new(1), ms(60_000), async move |handle| {
+        let (mut client, mut rival) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        client.ask("MSET a b b c c d d e e f f g g held").await;
+        assert_eq!(rival.ask("WATCH held; SET held early; MULTI; PING; EXEC").await, Reply::Nil);
+        rival.ask("WATCH held").await;
+        client.ask("SET old 1 PX 50").await;
+        let clock = handle.clone();
+        handle.spawn(async move {
+            clock.sleep(ms(150)).await;
+            rival.ask("MULTI; SET held late; EXEC").await;
+        });
+        let reply = client.ask(&format!("EVAL \"{script} return {{held, old}}\" 2 old new")).await;
+        assert_eq!(reply, Reply::Array(vec![Reply::Text("late".into()), Reply::Text("0".into())]));
+        assert_eq!(client.ask("EXISTS new").await, Reply::Text("1".into()));
+    });
+}
+
+#[test]
+fn a_script_s_time_is_no_earlier_than_a_write_that_it_has_waited_for() {
+    assert_comes_after_the_rival(format!("local held = redis.call('get', 'held') {USES_TIME}"));
+}
+
+#[test]
+fn even_if_it_had_used_the_time_before() {
+    assert_comes_after_the_rival(format!("{USES_TIME} local held = redis.call('get', 'held')"));
+    assert_comes_after_the_rival(format!("{USES_TIME} {FOLLOWS_LINKS} local held = redis.call('get', key)"));
+}
+
+/// Each pass has another time, and so must wait for other keys.
+#[test]
+fn a_script_that_names_its_keys_by_the_time_ends_and_is_applied_once() {
+    const SCRIPT: &str = "redis.call('set', KEYS[1], 1, 'px', 100000) \
+        local key = redis.call('pexpiretime', KEYS[1]) \
+        for step = 1, 8 do key = key .. redis.call('incr', key) end \
+        return redis.call('incr', KEYS[2])";
+    simulate(far_apart(), ms(60_000), async |handle| {
+        let mut client = Client::log_in(&handle, "writer").await;
+        for count in 1..=3 {
+            let reply = client.ask(&format!("EVAL \"{SCRIPT}\" 2 lease count")).await;
+            assert_eq!(reply, Reply::Text(count.to_string()));
+            let Reply::Text(left) = client.ask("PTTL lease").await else { panic!("it is a number") };
+            assert!(left.parse::<u32>().unwrap() <= 100_000, "it ended before its time had come");
+        }
+    });
+}
