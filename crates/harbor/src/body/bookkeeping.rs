@@ -1,8 +1,8 @@
 //! What the memory limit lets pass. A full cluster could otherwise refuse to expire a key, or to remove an item.
 //!
-//! Names and values are *data*. Expiries, marks, framing and a collection's tallies are *bookkeeping*, which the data
-//! bounds. That holds only if bookkeeping that goes makes no room for data. So a placeholder is data as it is made, and
-//! bookkeeping from then on.
+//! Names and values are *data*. Expiries, marks, framing, a collection's tallies and the garbage list are *bookkeeping*,
+//! which the data bounds. That holds only if bookkeeping that goes makes no room for data. So a placeholder is data as it
+//! is made, and bookkeeping from then on.
 
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys;
@@ -18,13 +18,28 @@ pub(super) fn bookkeeping<'a>(changes: impl Iterator<Item = (&'a Value, &'a Valu
             for (key, envelope, place) in keys::entries(bucket).flatten() {
                 let value = &bucket[place];
                 let is_data = (envelope.kind != Kind::Placeholder || old.is_empty())
-                    && !PartId::of(key).is_some_and(|part| part.is_tally(value));
+                    && !PartId::of(key).is_some_and(|part| part.is_tally(value) || part.lists_garbage());
                 let bytes = if is_data { key.name.len() + value.len() } else { 0 };
                 *(if key.hidden { &mut hidden_data } else { &mut plain_data }) += sign * bytes as isize;
             }
         }
     }
     let rest = growth - plain_data - hidden_data;
-    // The library's own records may take its place, as when a deletion lists a collection as garbage.
+    // The library's own records may take its place.
     if plain_data > 0 { rest } else { rest.max(0) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::envelope::Envelope;
+    use crate::tree::garbage::LIST;
+
+    /// A trim may free only one entry of an inner node, and list a whole subtree.
+    #[test]
+    fn all_of_the_garbage_list_passes() {
+        let none = Value::default();
+        let list = keys::replace(&none, LIST.key(), Some((Envelope::default(), &[1; 24]))).unwrap();
+        assert_eq!(bookkeeping([(&none, &list)].into_iter()), list.len() as isize);
+    }
 }

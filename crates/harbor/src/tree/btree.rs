@@ -162,8 +162,9 @@ impl Tree {
             let (mut old, mut first) = (leaf, ranks.start - path.before);
             let mut doomed = old.len().saturating_sub(first).min(ranks.len());
             let mut removed = doomed;
-            // Climb for as long as all of a node would go.
-            while let Some(step) = path.steps.pop_if(|_| first == 0 && doomed == old.len()) {
+            // Climb for as long as all of a node would go. But a last leaf is freed at once, to make room for what replaces it.
+            let goes_on = doomed < ranks.len();
+            while let Some(step) = path.steps.pop_if(|_| goes_on && first == 0 && doomed == old.len()) {
                 let mut numbers = Vec::new();
                 removed = 0;
                 for (_, child) in step.node.children().skip(step.at) {

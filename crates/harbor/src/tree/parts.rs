@@ -74,6 +74,11 @@ impl PartId {
         (1..=TALLIES).contains(&self.number()) && bytes.len() <= TALLY_BYTES
     }
 
+    /// Whether it is the garbage list, or a page of that.
+    pub(crate) fn lists_garbage(self) -> bool {
+        self.collection() == 0
+    }
+
     /// No other hidden key has this length.
     pub(crate) fn of(key: Key) -> Option<PartId> {
         key.name.try_into().ok().filter(|_| key.hidden).map(PartId)

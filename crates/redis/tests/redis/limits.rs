@@ -29,6 +29,19 @@ fn a_full_cluster_refuses_nothing_that_adds_no_data() {
     assert!(client.call(&["EVAL", "return redis.call('SET', KEYS[1], 1)", "1", "new"]).starts_with("-OOM"));
 }
 
+/// Each item is alone in its leaf.
+#[test]
+fn a_full_cluster_lets_large_items_be_removed_or_shrunk() {
+    let item = |number: usize| format!("{number:020000}");
+    let (_cluster, mut client) = full_cluster(|client| {
+        assert_eq!(call(client, "RPUSH jobs", (0..30).map(item)), ":30");
+    });
+    assert_eq!(call(&mut client, "LREM jobs 1", [item(15)]), ":1");
+    assert_eq!(call(&mut client, "LSET jobs 10", ["x".repeat(1000)]), "+OK");
+    assert!(call(&mut client, "LSET jobs 20", ["x".repeat(30_000)]).starts_with("-OOM"));
+    client.converse("LLEN jobs -> :29");
+}
+
 fn full_cluster(set_up: impl FnOnce(&mut Client)) -> (Cluster, Client) {
     let cluster = Cluster::start_with(1, |config, _| config.settings.memory_limit_mb = Some(2));
     let mut client = cluster.client(0);
