@@ -10,6 +10,7 @@
 use super::map::RawMap;
 use super::node::Node;
 use super::parts::{PartId, Parts, TOP};
+use super::path::Target;
 use super::root::{Root, large_root};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
@@ -21,6 +22,8 @@ use std::ops::Range;
 pub const BY_SCORE: &[u8] = b"a";
 /// These have the score for their value.
 pub const BY_NAME: &[u8] = b"b";
+/// A set is filled by so much at a time, since a split goes over the whole node for each piece.
+const FILL_BYTES: usize = 16 << 10;
 
 /// The key of a member's entry by name. As in a hash, it begins with a hash of the name.
 pub fn by_name(member: &[u8]) -> Vec<u8> {
@@ -69,6 +72,31 @@ impl RawMap {
             *score = self.get_in_mode(parts, &key, mode)?.and(*score);
         }
         Ok(())
+    }
+
+    /// Gives an empty set these members, each name once, with its score. It writes whole leaves, and not an entry at a time.
+    pub fn fill<'a>(&mut self, parts: &mut dyn Parts, members: impl Iterator<Item = (&'a [u8], u64)>) -> Result<()> {
+        assert!(self.is_empty(), "only an empty set is filled");
+        let entries = members.flat_map(|(name, score)| {
+            [(by_score(score, name), None), (by_name(name), Some(score.to_be_bytes()))]
+        });
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_unstable();
+        let mut rest = entries.iter().map(|(key, score)| (&key[..], score.as_ref().map_or(&[][..], |score| score)));
+        loop {
+            let (mut some, mut bytes) = (Vec::new(), 0);
+            while bytes < FILL_BYTES
+                && let Some((key, value)) = rest.next()
+            {
+                self.root().check_room(key.len() + value.len())?;
+                bytes += key.len() + value.len();
+                some.push((key, value));
+            }
+            let Some(&(first, _)) = some.first() else { return Ok(()) };
+            let (path, last) = self.0.find(parts, Target::Key(first), Mode::Write)?;
+            let longer = last.splice(last.len()..last.len(), some);
+            self.0.replace(parts, path, last, longer)?;
+        }
     }
 
     /// Removes the members of these ranks from a large set, however many they are.

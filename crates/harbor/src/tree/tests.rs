@@ -401,3 +401,26 @@ fn a_split_that_was_put_off_is_made_by_the_next_write_that_removes_nothing() {
         world.must_leave_nothing();
     }
 }
+
+#[test]
+fn a_set_that_is_filled_at_once_has_what_inserts_would_give() {
+    // The last names tie in the inner nodes.
+    for (count, prefix) in [(0, 0), (1, 0), (60, 0), (30_000, 0), (500, 3000), (40, 20_000), (20, 200_000)] {
+        let (mut rng, mut world, mut model) = (Rng::with_seed(count), World::default(), BTreeMap::new());
+        let name = |number: u64| [&vec![1; prefix][..], &number.to_le_bytes()].concat();
+        let members = Vec::from_iter((0..count).map(|number| (name(number), rng.u64(..5))));
+        for (name, score) in &members {
+            model.insert(sorted::by_score(*score, name), Vec::new());
+            model.insert(sorted::by_name(name), score.to_be_bytes().to_vec());
+        }
+        world.with_map(Kind::SortedSet, 0, |set, parts| {
+            set.fill(parts, members.iter().map(|(name, score)| (&name[..], *score))).unwrap();
+            assert!(plain(set.slice(parts, 0..model.len()).unwrap()) == Vec::from_iter(model.clone()));
+            for (rank, key) in model.keys().enumerate() {
+                assert_eq!(set.rank(parts, key).unwrap(), rank);
+            }
+            model.keys().for_each(|key| assert!(set.remove(parts, key).unwrap().is_some()));
+        });
+        world.must_leave_nothing();
+    }
+}

@@ -143,6 +143,18 @@ fn a_range_of_any_size_is_removed_from_a_sorted_set() {
 }
 
 #[test]
+fn a_sorted_set_of_many_members_is_copied_after_a_long_trim() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    for some in Vec::from_iter(0..480_000).chunks(4000) {
+        let words = some.iter().flat_map(|number: &usize| [number.to_string(), format!("{number:07}")]);
+        assert_eq!(call(&mut client, "ZADD window", words), ":4000");
+    }
+    client.converse("ZREMRANGEBYRANK window 0 999 -> :1000 \n COPY window copy -> :1");
+    client.converse("ZRANGESTORE copy window 0 -1 -> :479000 \n ZRANK copy 0001007 -> :7");
+}
+
+#[test]
 fn a_script_and_a_token_leave_room_for_ten_thousand_keys() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);

@@ -34,12 +34,13 @@ impl<'a> SortedSet<'a> {
         Ok(SortedSet { key, len, has_stale_names, map, has_changed: false })
     }
 
-    /// Replaces whatever the key holds.
+    /// Replaces whatever the key holds. No member may come twice.
     pub fn store(keyspace: &mut Keyspace, key: &[u8], members: &[Scored]) -> Outcome<()> {
         keyspace.delete(key)?;
+        members.iter().try_for_each(|(member, _)| check_item_size(key, member.len()))?;
         let mut set = SortedSet::open(keyspace, key)?;
-        members.iter().try_for_each(|(member, score)| set.insert(keyspace, member, *score))?;
-        set.save(keyspace)
+        set.map.fill(keyspace, members.iter().map(|(member, score)| (&member[..], to_ordered(*score))))?;
+        SortedSet { has_changed: !members.is_empty(), ..set }.save(keyspace)
     }
 
     /// Of many members, with one trip for each level of the tree.
