@@ -52,6 +52,11 @@ impl KeySet {
         keys.chain(self.parts.iter().map(|&(part, mode)| (Declared::Part(part), mode)))
     }
 
+    /// Whether it has all of those, each in that mode at least.
+    pub fn covers(&self, other: &KeySet) -> bool {
+        other.iter().all(|(key, mode)| self.keys.get(key).is_some_and(|&own| own >= mode))
+    }
+
     pub fn overlaps(&self, other: &KeySet) -> bool {
         self.keys.keys().any(|key| other.contains(key))
     }

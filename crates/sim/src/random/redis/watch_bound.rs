@@ -486,3 +486,61 @@ fn a_missing_key_may_be_watched_for_longer_than_its_placeholder_s_lease() {
     });
     assert_ne!(reply, Reply::Nil);
 }
+
+/// 24 prompt clients at three nodes run loops on 8 keys. `A` stands for a loop's key, and `B` for another, which is drawn
+/// for each attempt or for each loop. Returns the most failures of one loop, and the longest wait for one attempt.
+fn crowd(seed: u64, attempt: &'static [&'static str], varies: bool) -> (usize, Duration) {
+    simulate(Setup::new(3).seed(seed), ms(600_000), async move |handle| {
+        let (worst, running) = (Rc::new(Cell::new((0, Duration::ZERO))), Rc::new(Cell::new(24)));
+        for number in 0..running.get() {
+            let mut client = Client::log_in_at(&handle, number % 3, "writer").await;
+            let (worst, running, clock) = (worst.clone(), running.clone(), handle.clone());
+            let mut rng = Rng::with_seed(100 * seed + number as u64);
+            handle.spawn(async move {
+                for _ in 0..20 {
+                    let (own, mut step) = (rng.u8(..8), rng.u8(1..8));
+                    for failures in 0..=BOUND + 1 {
+                        let (began, mut reply) = (clock.now(), Reply::Nil);
+                        for commands in attempt {
+                            let other = (own + step) % 8;
+                            let commands = commands.replace(" A", &format!(" k{own}"));
+                            reply = client.ask(&commands.replace(" B", &format!(" k{other}"))).await;
+                        }
+                        worst.update(|(most, longest)| (most.max(failures), longest.max(clock.now() - began)));
+                        if reply != Reply::Nil {
+                            break;
+                        }
+                        step = if varies { rng.u8(1..8) } else { step };
+                    }
+                }
+                running.update(|count| count - 1);
+            });
+        }
+        while running.get() > 0 {
+            handle.sleep(ms(100)).await;
+        }
+        worst.get()
+    })
+}
+
+fn assert_crowd_is_bounded(attempt: &'static [&'static str]) {
+    for seed in 0..3 {
+        for (varies, bound) in [(false, 1), (true, BOUND)] {
+            let (failures, longest) = crowd(seed, attempt, varies);
+            assert!((1..=bound).contains(&failures), "a loop lost {failures} times in {attempt:?}");
+            assert!(longest < ms(2000), "an attempt took {longest:?}");
+        }
+    }
+}
+
+#[test]
+fn loops_that_write_each_other_s_keys_before_multi_do_not_block_each_other() {
+    assert_crowd_is_bounded(&["WATCH A", "GET A", "INCR B", "MULTI; SET A 0; EXEC"]);
+    assert_crowd_is_bounded(&["INCR B", "WATCH A", "MULTI; SET A 0; EXEC"]);
+}
+
+#[test]
+fn a_loop_fails_once_though_its_first_turn_is_on_another_loop_s_keys() {
+    assert_crowd_is_bounded(&["WATCH A", "GET A", "MULTI; SET A 0; INCR B; EXEC"]);
+    assert_crowd_is_bounded(&["WATCH A", "GET B", "MULTI; SET A 0; INCR B; EXEC"]);
+}
