@@ -143,13 +143,15 @@ fn a_range_of_any_size_is_removed_from_a_sorted_set() {
 }
 
 #[test]
-fn a_sorted_set_of_many_members_is_copied_after_a_long_trim() {
+fn a_sorted_set_of_many_members_is_stored_and_copied_after_a_long_trim() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
-    for some in Vec::from_iter(0..480_000).chunks(4000) {
-        let words = some.iter().flat_map(|number: &usize| [number.to_string(), format!("{number:07}")]);
-        assert_eq!(call(&mut client, "ZADD window", words), ":4000");
+    for piece in 0..120 {
+        let numbers = piece * 4000..(piece + 1) * 4000;
+        let words = numbers.flat_map(|number: usize| [number.to_string(), format!("{number:07}")]);
+        assert_eq!(call(&mut client, &format!("ZADD {piece}"), words), ":4000");
     }
+    assert_eq!(call(&mut client, "ZUNIONSTORE window 120", (0..120).map(|piece| piece.to_string())), ":480000");
     client.converse("ZREMRANGEBYRANK window 0 999 -> :1000 \n COPY window copy -> :1");
     client.converse("ZRANGESTORE copy window 0 -1 -> :479000 \n ZRANK copy 0001007 -> :7");
 }
