@@ -32,7 +32,7 @@ it, somebody else gets in, and the next attempt starts from nothing. So the tran
 When the library runs the body again, the new run fails the pending `EXEC` and *stays* for the next attempt.
 The loop thereby climbs the library's own ladder to the priority token, and inherits its bound: one optimistic
 attempt and seven retries. With 15 connections the tests saw at most 1 failure for a plain loop, and exactly 8
-for that one. So it is bounded but slow, and a script does it far better.
+for that one. So it was bounded but slow. It now goes [straight to the token](#keys-that-a-turn-lacks), and only a slow client climbs the ladder.
 
 Clients with a pool may retry on another connection. So a node also remembers, for a second, the keys on which
 an `EXEC` failed. That is why there is well under one retry a commit: most first attempts queue at once.
@@ -123,6 +123,12 @@ More loops end, since those that wait in line leave their keys to the rest. But 
 Such a write must commit before its reply. That used to end the turn. To keep its key out of the turn does not do either: the write may then queue behind somebody who waits for the turn.
 So it commits by `Tx::commit_retaining`. But if the run is then lost, the next must know whether the write was applied. The same record therefore gives a new mark to a placeholder of the connection's own, a *receipt*.
 The placeholder is committed beforehand, so that "not applied" is a mark too, and not an absence that a wrong clock could bring about. If it has neither mark, the client gets `UNKNOWN`.
+
+### Keys that a turn lacks
+A command on other keys used to run beside the turn, so as not to cost it its keys. That is to hold and wait, and [two loops deadlocked](bugs/138-watch-loops-block-each-other.md). Now the turn discovers them, which may fail the attempt.
+
+A turn that has failed for want of a key is given up, and the next is pinned. To keep it [gave no "at most once"](bugs/139-watch-loop-keeps-a-borrowed-turn.md): a run keeps only what it has read itself, and in the mode in which that was fetched.
+So a prompt loop with a new key in each attempt fails twice, where it failed 8 times.
 
 ### An `EXEC` that is sent again
 `TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.
