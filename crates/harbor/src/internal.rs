@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 
 pub use crate::api::retention::{Retention, Stamp};
 pub use crate::body::handle::RunHandle;
-pub use crate::body::moment::Moment;
 pub use crate::body::interpreter_lock::{keep_interpreter_lock, locate_interpreter_lock};
+pub use crate::body::moment::Moment;
 pub use crate::encoding::keys::REDIS_RECEIPTS;
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;

@@ -4,8 +4,8 @@
 //! once that is committed, no node with a slower clock shows the key again.
 
 use super::habits::Habit;
-use super::object::Object;
 use super::moment::Moment;
+use super::object::Object;
 use super::tx::{Intent, Tx};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::{Envelope, Kind};

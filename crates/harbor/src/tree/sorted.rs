@@ -75,14 +75,19 @@ impl RawMap {
     }
 
     /// Gives an empty set these members, each name once, with its score. It writes whole leaves, and not an entry at a time.
-    pub fn fill<'a>(&mut self, parts: &mut dyn Parts, members: impl Iterator<Item = (&'a [u8], u64)>) -> Result<()> {
+    pub fn fill<'a>(
+        &mut self,
+        parts: &mut dyn Parts,
+        members: impl Iterator<Item = (&'a [u8], u64)>,
+    ) -> Result<()> {
         assert!(self.is_empty(), "only an empty set is filled");
         let entries = members.flat_map(|(name, score)| {
             [(by_score(score, name), None), (by_name(name), Some(score.to_be_bytes()))]
         });
         let mut entries = Vec::from_iter(entries);
         entries.sort_unstable();
-        let mut rest = entries.iter().map(|(key, score)| (&key[..], score.as_ref().map_or(&[][..], |score| score)));
+        let mut rest =
+            entries.iter().map(|(key, score)| (&key[..], score.as_ref().map_or(&[][..], |score| score)));
         loop {
             let (mut some, mut bytes) = (Vec::new(), 0);
             while bytes < FILL_BYTES

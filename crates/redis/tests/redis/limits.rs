@@ -151,7 +151,10 @@ fn a_sorted_set_of_many_members_is_stored_and_copied_after_a_long_trim() {
         let words = numbers.flat_map(|number: usize| [number.to_string(), format!("{number:07}")]);
         assert_eq!(call(&mut client, &format!("ZADD {piece}"), words), ":4000");
     }
-    assert_eq!(call(&mut client, "ZUNIONSTORE window 120", (0..120).map(|piece| piece.to_string())), ":480000");
+    assert_eq!(
+        call(&mut client, "ZUNIONSTORE window 120", (0..120).map(|piece| piece.to_string())),
+        ":480000"
+    );
     client.converse("ZREMRANGEBYRANK window 0 999 -> :1000 \n COPY window copy -> :1");
     client.converse("ZRANGESTORE copy window 0 -1 -> :479000 \n ZRANK copy 0001007 -> :7");
 }

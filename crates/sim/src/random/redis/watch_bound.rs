@@ -506,7 +506,8 @@ fn crowd(seed: u64, attempt: &'static [&'static str], varies: bool) -> (usize, D
                             let commands = commands.replace(" A", &format!(" k{own}"));
                             reply = client.ask(&commands.replace(" B", &format!(" k{other}"))).await;
                         }
-                        worst.update(|(most, longest)| (most.max(failures), longest.max(clock.now() - began)));
+                        worst
+                            .update(|(most, longest)| (most.max(failures), longest.max(clock.now() - began)));
                         if reply != Reply::Nil {
                             break;
                         }
