@@ -154,12 +154,17 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [124](124-waiters-stall-in-a-stream.md) | Now and then, waiters fall far behind a steady stream | fixed |
 | [125](125-member-cut-from-the-leader.md) | One dead link to the leader, and a member refuses everything after the next view change | fixed |
 | [126](126-cut-off-hub-renews-a-lease.md) | A node that is cut off together with its hub holds its transactions for another lease | fixed |
+| [129](129-time-of-a-transaction-that-waits.md) | A transaction that waits in mid-run keeps the time of its start | fixed |
 | [130](130-watched-placeholder-expires.md) | An `EXEC` on a missing key fails after some minutes, though nobody wrote it | fixed |
 | [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
 | [132](132-overlapping-adds-copy-one-disk.md) | Of two `add`s at once in a local cluster, one fails though its nodes have joined | fixed |
 | [133](133-large-writes-excuse-a-slow-holder.md) | A slow role holder keeps its role while it writes large values | fixed |
 | [134](134-a-key-that-is-a-field-elsewhere.md) | One item of a list can hide what a change of type does to another | open |
 | [135](135-no-leader-reaches-everybody.md) | If no leader would reach everybody, a member that reaches a majority refuses | fixed |
+| [136](136-full-cluster-refuses-lrem.md) | A full cluster refuses `LREM` of a large item | fixed |
+| [137](137-copy-after-a-trim.md) | After a long trim, `COPY` of a sorted set runs past the time limit | fixed |
+| [138](138-watch-loops-block-each-other.md) | `WATCH` loops that write before `MULTI` block each other | fixed |
+| [139](139-watch-loop-keeps-a-borrowed-turn.md) | A `WATCH` loop with the same two keys in each attempt fails twice | fixed |
 | [140](140-quit-cuts-replies-short.md) | A client that reads steadily loses replies after `QUIT` | fixed |
 | [141](141-failed-script-uses-its-token.md) | A script that raises an error uses its token up | fixed |
 | [142](142-lua-differs-from-redis.md) | Scripts answer otherwise than Redis's, in three small ways | fixed |
