@@ -4,13 +4,12 @@
 //! the transaction has seen, though an object that is discovered may have been written after the run began. So it moves
 //! on after each trip, as far as no answer so far would show. If that is not far enough, the work is done again.
 
-use super::tx::Tx;
 use std::time::Duration;
 
 /// It may be behind by so many milliseconds, as the clocks of two nodes may be apart.
 const SLACK: i64 = 10;
 
-/// A time in Unix milliseconds, and how far it may still move.
+/// A time in Unix milliseconds, and how far it may still move. Its methods are told when the run's last discovery ended.
 #[derive(Clone, Copy)]
 pub struct Moment {
     now: i64,
@@ -20,26 +19,26 @@ pub struct Moment {
 
 impl Moment {
     /// So far ahead of the wall clock. The run must not end before that time has come.
-    pub fn new(tx: &Tx, lead: Duration) -> Moment {
-        Moment { now: tx.unix_millis().saturating_add(lead.as_millis() as i64), holds_until: i64::MAX }
+    pub fn new(clock: i64, lead: Duration) -> Moment {
+        Moment { now: clock.saturating_add(lead.as_millis() as i64), holds_until: i64::MAX }
     }
 
     /// For a time that no answer rests on.
-    pub fn roughly(&self, tx: &Tx) -> i64 {
-        self.now.max(tx.discovered_at.min(self.holds_until))
+    pub fn roughly(&self, discovered_at: i64) -> i64 {
+        self.now.max(discovered_at.min(self.holds_until))
     }
 
     /// From now on it cannot move.
-    pub fn exactly(&mut self, tx: &Tx) -> i64 {
-        self.now = self.roughly(tx);
+    pub fn exactly(&mut self, discovered_at: i64) -> i64 {
+        self.now = self.roughly(discovered_at);
         self.holds_until = self.now;
         self.now
     }
 
     /// Whether a key with this expiry is gone. If not, the moment cannot move past that.
-    pub fn is_past(&mut self, tx: &Tx, expires: Option<i64>) -> bool {
+    pub fn is_past(&mut self, discovered_at: i64, expires: Option<i64>) -> bool {
         let Some(expires) = expires else { return false };
-        self.now = self.roughly(tx);
+        self.now = self.roughly(discovered_at);
         if self.now <= expires {
             self.holds_until = self.holds_until.min(expires);
         }
@@ -47,26 +46,12 @@ impl Moment {
     }
 
     /// Whether the run may have seen a write that was made after it.
-    pub fn is_behind(&self, tx: &Tx) -> bool {
-        self.roughly(tx).saturating_add(SLACK) < tx.discovered_at
+    pub fn is_behind(&self, discovered_at: i64) -> bool {
+        self.roughly(discovered_at).saturating_add(SLACK) < discovered_at
     }
 
     /// Lets it move again, for work that need not be atomic with what went before.
     pub fn release(&mut self) {
         self.holds_until = i64::MAX;
-    }
-}
-
-impl Tx {
-    /// Runs a whole body, and again if a key that it had read expired while it waited for another.
-    pub(crate) fn at_one_moment<T>(&mut self, body: impl Fn(&mut Tx) -> T) -> T {
-        loop {
-            let result = body(self);
-            if self.is_abandoned() || !self.expiry.moment.is_some_and(|moment| moment.is_behind(self)) {
-                return result;
-            }
-            self.expiry.moment = None;
-            self.rollback();
-        }
     }
 }

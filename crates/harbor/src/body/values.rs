@@ -140,14 +140,26 @@ impl Tx {
     }
 
     fn has_expired(&mut self, envelope: Envelope) -> bool {
-        let mut moment = self.expiry.moment.unwrap_or_else(|| Moment::new(self, Duration::ZERO));
-        let (has_expired, now) = (moment.is_past(self, envelope.expires), moment.roughly(self));
+        let mut moment = self.expiry.moment.unwrap_or_else(|| Moment::new(self.unix_millis(), Duration::ZERO));
+        let (has_expired, now) = (moment.is_past(self.discovered_at, envelope.expires), moment.roughly(self.discovered_at));
         self.expiry.moment = Some(moment);
         // A key's expiry is a change that nobody need write.
         if let Some(left) = envelope.expires.and_then(|at| u64::try_from(at.saturating_sub(now)).ok()) {
             self.wake_after(Duration::from_millis(left + 1));
         }
         has_expired
+    }
+
+    /// Runs a whole body, and again if a key that it had read expired while it waited for another.
+    pub(crate) fn at_one_moment<T>(&mut self, body: impl Fn(&mut Tx) -> T) -> T {
+        loop {
+            let result = body(self);
+            if self.is_abandoned() || !self.expiry.moment.is_some_and(|moment| moment.is_behind(self.discovered_at)) {
+                return result;
+            }
+            self.expiry.moment = None;
+            self.rollback();
+        }
     }
 
     /// For after a rollback: a body that fails may still tell its caller that a key was gone.
