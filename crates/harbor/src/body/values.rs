@@ -140,8 +140,10 @@ impl Tx {
     }
 
     fn has_expired(&mut self, envelope: Envelope) -> bool {
-        let mut moment = self.expiry.moment.unwrap_or_else(|| Moment::new(self.unix_millis(), Duration::ZERO));
-        let (has_expired, now) = (moment.is_past(self.discovered_at, envelope.expires), moment.roughly(self.discovered_at));
+        let mut moment =
+            self.expiry.moment.unwrap_or_else(|| Moment::new(self.unix_millis(), Duration::ZERO));
+        let (has_expired, now) =
+            (moment.is_past(self.discovered_at, envelope.expires), moment.roughly(self.discovered_at));
         self.expiry.moment = Some(moment);
         // A key's expiry is a change that nobody need write.
         if let Some(left) = envelope.expires.and_then(|at| u64::try_from(at.saturating_sub(now)).ok()) {
@@ -154,7 +156,9 @@ impl Tx {
     pub(crate) fn at_one_moment<T>(&mut self, body: impl Fn(&mut Tx) -> T) -> T {
         loop {
             let result = body(self);
-            if self.is_abandoned() || !self.expiry.moment.is_some_and(|moment| moment.is_behind(self.discovered_at)) {
+            if self.is_abandoned()
+                || !self.expiry.moment.is_some_and(|moment| moment.is_behind(self.discovered_at))
+            {
                 return result;
             }
             self.expiry.moment = None;
