@@ -279,6 +279,18 @@ fn runs_that_find_no_thread_do_not_keep_large_values() {
     assert!(story.reached(Rare::BodyWithNoThreadGivesUpObjects) > 30);
 }
 
+/// Such a body gives its objects back as it begins. The simulator weighs the node.
+#[test]
+fn optimistic_runs_do_not_keep_large_values_without_bound() {
+    let mut story = Story::with(narrow().with(|settings| settings.scheduler = harbor_core::settings::Scheduler::Naive));
+    let (hub, member) = story.hub_and_member();
+    story.commit(hub, add_to_all("chart", 4).padded_to(WINDOW / 4));
+    let charts = (0..4).fold(txn(), |txn, number| txn.read(&format!("chart/{number}")));
+    let body = |number| charts.clone().add(&format!("tide/{number}"), 1).work(ms(500));
+    let bodies = Vec::from_iter((0..30).map(|number| story.submit(member, body(number))));
+    bodies.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+}
+
 fn discover_after_large_values(setup: Setup) {
     let mut story = Story::with(setup);
     let (hub, member) = story.hub_and_member();

@@ -30,7 +30,8 @@ impl Space {
     /// segments, and for what is written during a checkpoint.
     pub fn check(&self, world: &World<impl Body>) {
         let budget = 12 * (self.data_bytes + self.segment_bytes) + (256 << 10);
-        for id in world.nodes() {
+        // A node that is down cannot trim what it was writing.
+        for id in world.nodes().into_iter().filter(|&id| world.node(id).is_some()) {
             let (bytes, data) = (world.disk_bytes(id), self.data_bytes);
             assert!(
                 bytes <= budget,
