@@ -214,4 +214,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node` (bug 135) | In format 28, routes reach the absentees before the recovery misses them. So the story runs in format 27 with its old assertions, and in 28, where now nobody at all may refuse | Awaits a second reader |
 | The expected failures of bugs 90, 133 and 135 | They are ordinary tests now. That of 135 has moved to `relays.rs`. That of 133 renews its fault every 10 ms, and ends at the handover | Awaits a second reader |
 | The model of elections (bug 90) | A member may be marked as behind, and the coordinator's count replaces `empty_abstains`. `NO_EMPTY_VOTE` now forbids every such vote that a majority does not need | Awaits a second reader |
-| Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again | Awaits a second reader |
+| Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again. And a log that is over it may first go on shrinking at the designed pace, but not stand still: in seed 7001095 it had been trimmed 0.1 s before, and its free segments were being removed. No run that passed before is changed | Awaits a second reader |

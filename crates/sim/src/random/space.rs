@@ -6,7 +6,7 @@ use super::dice::Dice;
 use crate::world::{Body, World};
 use crate::{DiskTrouble, Setup, Story, ms, txn};
 use fastrand::Rng;
-use harbor_core::Settings;
+use harbor_core::{NodeId, Settings};
 
 pub(super) struct Space {
     segment_bytes: u64,
@@ -26,18 +26,23 @@ impl Space {
         self.data_bytes = self.data_bytes.max(homes.map(|home| home.status().log.object_bytes).sum());
     }
 
-    /// Trimming begins at three times the data and two segments, and gets epochs of its own at twice that. The rest is for spare
-    /// segments, and for what is written during a checkpoint.
     pub fn check(&self, world: &World<impl Body>) {
-        let budget = 12 * (self.data_bytes + self.segment_bytes) + (256 << 10);
-        // A node that is down cannot trim what it was writing.
-        for id in world.nodes().into_iter().filter(|&id| world.node(id).is_some()) {
-            let (bytes, data) = (world.disk_bytes(id), self.data_bytes);
-            assert!(
-                bytes <= budget,
-                "the log is over its budget: node {id} has {bytes} bytes, for {data} of data"
-            );
+        if let Some((id, bytes)) = self.over_budget(world).next() {
+            panic!("the log is over its budget: node {id} has {bytes} bytes, for {} of data", self.data_bytes);
         }
+    }
+
+    /// The bytes of all logs that are over it.
+    pub fn excess(&self, world: &World<impl Body>) -> u64 {
+        self.over_budget(world).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Trimming begins at three times the data and two segments, and gets epochs of its own at twice that. The rest is for spare
+    /// segments, and for what is written during a checkpoint. A node that is down cannot trim.
+    fn over_budget(&self, world: &World<impl Body>) -> impl Iterator<Item = (NodeId, u64)> {
+        let budget = 12 * (self.data_bytes + self.segment_bytes) + (256 << 10);
+        let running = world.nodes().into_iter().filter(|&id| world.node(id).is_some());
+        running.map(|id| (id, world.disk_bytes(id))).filter(move |&(_, bytes)| bytes > budget)
     }
 }
 

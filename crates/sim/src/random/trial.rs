@@ -288,10 +288,16 @@ impl Trial {
             open = still_open;
         }
         redundancy::check(&self.world);
+        // Free segments are removed one at a time, with a pause.
+        let pages = self.settings.limits.segment_bytes / harbor_core::disk::ALIGN as u64;
+        let (pause, mut excess) = (self.settings.timing.epoch_interval * 4 * pages as u32 + ms(50), u64::MAX);
+        while (1..excess).contains(&self.space.excess(&self.world)) {
+            excess = self.space.excess(&self.world);
+            self.run_for(pause);
+        }
         self.space.check(&self.world);
     }
 
-    /// By when the cluster must have done what it has promised, now that the faults have stopped.
     /// No client would see a wrong standby until its home failed.
     fn check_standbys(&self) {
         let Some(view) = self.world.view() else { return };
@@ -306,6 +312,7 @@ impl Trial {
         }
     }
 
+    /// By when the cluster must have done what it has promised, now that the faults have stopped.
     fn deadline(&self) -> Time {
         self.world.now() + Duration::from_secs(120).max(300 * self.settings.timing.suspect_after)
     }
