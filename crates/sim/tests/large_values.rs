@@ -282,7 +282,8 @@ fn runs_that_find_no_thread_do_not_keep_large_values() {
 /// Such a body gives its objects back as it begins. The simulator weighs the node.
 #[test]
 fn optimistic_runs_do_not_keep_large_values_without_bound() {
-    let mut story = Story::with(narrow().with(|settings| settings.scheduler = harbor_core::settings::Scheduler::Naive));
+    let mut story =
+        Story::with(narrow().with(|settings| settings.scheduler = harbor_core::settings::Scheduler::Naive));
     let (hub, member) = story.hub_and_member();
     story.commit(hub, add_to_all("chart", 4).padded_to(WINDOW / 4));
     let charts = (0..4).fold(txn(), |txn, number| txn.read(&format!("chart/{number}")));

@@ -28,7 +28,10 @@ impl Space {
 
     pub fn check(&self, world: &World<impl Body>) {
         if let Some((id, bytes)) = self.over_budget(world).next() {
-            panic!("the log is over its budget: node {id} has {bytes} bytes, for {} of data", self.data_bytes);
+            panic!(
+                "the log is over its budget: node {id} has {bytes} bytes, for {} of data",
+                self.data_bytes
+            );
         }
     }
 
