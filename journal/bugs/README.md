@@ -170,6 +170,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [142](142-lua-differs-from-redis.md) | Scripts answer otherwise than Redis's, in three small ways | fixed |
 | [143](143-scrub-misses-the-identity.md) | The scrub skips `identity.toml` | fixed |
 | [144](144-node-without-a-pid-file.md) | Ctrl-C in `cluster add` leaves a node that `cluster down` cannot stop | fixed |
+| [146](146-optimistic-runs-keep-their-values.md) | Under a rival scheduler, runs keep all that they read, without bound | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
