@@ -2,6 +2,7 @@
 
 use crate::api::scan::Listing;
 use crate::api::{Harbor, Snapshot};
+use crate::backup::order::RestoreOrder;
 use crate::backup::{Contents, Restore, attempt, restore, save};
 use crate::config::NodeConfig;
 use crate::error::Result;
@@ -92,6 +93,6 @@ impl<'a> Admin<'a> {
     /// Gives up an unfinished restore, and returns whether there was one. Clients then see part of the backup: each key
     /// is whole, and either as it was or as the backup has it. This walks over all keys.
     pub fn abort_restore(self) -> Result<bool> {
-        attempt::abort(self.0)
+        attempt::abort(self.0, RestoreOrder::new(None))
     }
 }

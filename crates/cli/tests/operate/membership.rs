@@ -1,6 +1,7 @@
 //! Changing who the members are.
 
 use crate::support::{Bank, Cluster, eventually};
+use harbor::NodeId;
 
 fn ids(cluster: &Cluster) -> Vec<u64> {
     cluster.nodes().iter().map(|node| node["id"].as_u64().unwrap()).collect()
@@ -85,6 +86,22 @@ fn a_cold_start_goes_on_without_a_minority_that_is_written_off() {
 
     (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
     cluster.wait_until_healthy();
+}
+
+#[test]
+fn an_order_to_start_is_not_left_with_a_node_that_is_no_member() {
+    for order in ["write-off --node 0", "force-start --accept-data-loss"] {
+        let cluster = Cluster::up("--nodes 4");
+        cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+        // Its disk and the file still call it a member.
+        cluster.run("cluster fault kill nodes:3-4");
+        harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap().end_membership(&[NodeId(3)]).unwrap();
+        cluster.run("cluster down");
+        (1..4).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+
+        cluster.run(&format!("cluster {order}"));
+        assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
+    }
 }
 
 #[test]

@@ -187,6 +187,10 @@ pub struct ViewStatus {
     /// Nodes that have been removed. Their ids are never used again.
     #[serde(default)]
     pub removed: Vec<NodeId>,
+    /// It has no leader, and could not coordinate a cold start: it is no member in the best log that it knows, or
+    /// keeps out for its disk's sake. An order to start is lost on it.
+    #[serde(default)]
+    pub cannot_coordinate: bool,
     /// In plain words, why this node has no live view, and what to do about it.
     pub trouble: Option<String>,
 }

@@ -172,6 +172,11 @@ impl BootstrapCoordinator {
         self.verdict.is_some() && is_needed && !self.present.contains_key(&node)
     }
 
+    /// Whether that node is no member, as far as this one knows. It then has no mandate, whatever its orders.
+    pub fn leaves_out(&self, node: NodeId) -> bool {
+        self.best.as_ref().is_some_and(|best| !best.log.state.is_member(node))
+    }
+
     pub fn receive(&mut self, cx: &mut ControlContext, from: NodeId, message: ColdMessage) {
         match message {
             ColdMessage::Present(presence) => {

@@ -120,6 +120,11 @@ impl Control {
         self.disk_hangs() || now < self.keeps_out_until
     }
 
+    pub fn cannot_coordinate(&self, me: NodeId, now: Time) -> bool {
+        let is_left_out = self.coordinator.as_ref().is_some_and(|coordinator| coordinator.leaves_out(me));
+        self.leader(me, now).is_none() && (is_left_out || self.keeps_out(now))
+    }
+
     pub fn sound(&self) -> Vec<NodeId> {
         self.leader.as_ref().map_or(Vec::new(), |(_, leader)| leader.sound())
     }

@@ -325,6 +325,7 @@ impl Views {
             retiring: self.control.joining.retiring,
             joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
             removed: self.control.state().seen_off().collect(),
+            cannot_coordinate: self.control.cannot_coordinate(self.me, now),
             trouble: self.control.trouble(self.me, now).or_else(|| (!live).then(changing)),
         }
     }

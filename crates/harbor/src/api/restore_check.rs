@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// Its value begins with the id of the backup that is being restored.
 pub(crate) const MARKER: Key = Key { name: b"unfinished restore", hidden: true };
+/// See [`RestoreOrder`](crate::backup::order::RestoreOrder). It belongs to the cluster, and to no backup.
+pub(crate) const LAST_ORDER: Key = Key { name: b"last restore order", hidden: true };
 
 pub(crate) struct RestoreCheck {
     /// How often a new check has been required since the node started.

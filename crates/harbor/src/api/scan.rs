@@ -2,7 +2,7 @@
 
 use super::batches::in_batches;
 use super::handle::Harbor;
-use super::restore_check::MARKER;
+use super::restore_check::{LAST_ORDER, MARKER};
 use crate::body::nesting;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{self, Key};
@@ -86,7 +86,7 @@ impl Listing {
         match self {
             Listing::Values => !key.hidden && is_value,
             Listing::Stored => !key.hidden,
-            Listing::Backup => is_value && key != SIGHTINGS,
+            Listing::Backup => is_value && key != SIGHTINGS && key != LAST_ORDER,
             Listing::Everything => true,
         }
     }

@@ -8,8 +8,9 @@
 
 use super::file::Contents;
 use super::marker::{Marker, Phase};
+use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
-use crate::api::restore_check::MARKER;
+use crate::api::restore_check::{LAST_ORDER, MARKER};
 use crate::api::scan::Listing;
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
@@ -79,8 +80,9 @@ pub(crate) fn unfinished(harbor: &Harbor) -> Result<Option<u64>> {
 }
 
 /// Lets clients in to what an unfinished restore has written. Returns whether there was one.
-pub(crate) fn abort(harbor: &Harbor) -> Result<bool> {
-    let stopped = Marker::transaction(harbor, Mode::Write).run(|tx| {
+pub(crate) fn abort(harbor: &Harbor, order: RestoreOrder) -> Result<bool> {
+    let stopped = Marker::transaction(harbor, Mode::Write).run(move |tx| {
+        order.take(tx)?;
         let Some(marker) = Marker::read(tx)? else { return Ok(None) };
         marker.end_loading(tx)?;
         match marker.phase {
@@ -105,21 +107,25 @@ pub(crate) fn take_roots(entries: &mut Vec<Entry>) -> Vec<Entry> {
 }
 
 impl Attempt {
-    /// Shuts all clients out. An unfinished attempt at the same backup goes on. With a `token`, a late copy of the
-    /// call begins nothing.
+    /// Shuts all clients out. An unfinished attempt at the same backup goes on.
     pub fn begin(
         harbor: &Harbor,
         backup: u64,
         overwrite: bool,
-        token: Option<u64>,
+        order: RestoreOrder,
     ) -> Result<Result<Attempt, Obstacle>> {
         if let Some(obstacle) = cannot_announce(harbor)? {
             return Ok(Err(obstacle));
         }
         let claim = move |tx: &mut Tx| {
-            let phase = match Marker::read(tx)? {
-                None => Phase::Closing,
-                Some(other) if other.backup != backup && !overwrite => return Ok(None),
+            let found = Marker::read(tx)?;
+            if found.is_some_and(|other| other.backup != backup && !overwrite) {
+                return Ok(None);
+            }
+            let is_new = order.take(tx)?;
+            let phase = match found {
+                None if is_new => Phase::Closing,
+                None => return Err(Error::RestoreEnded),
                 Some(same) if same.backup == backup && same.phase != Phase::Aborting => {
                     return Ok(Some(same.salt));
                 }
@@ -128,11 +134,7 @@ impl Attempt {
             };
             Marker { backup, salt: tx.random().max(1), phase }.write(tx).map(|marker| Some(marker.salt))
         };
-        let transaction = Marker::transaction(harbor, Mode::Write);
-        let salt = match token {
-            Some(token) => transaction.token(format!("restore {token:x} begins")).run(claim),
-            None => transaction.run(claim),
-        };
+        let salt = Marker::transaction(harbor, Mode::Write).run(claim);
         let Some(salt) = salt? else { return Ok(Err(Obstacle::AnotherRestore)) };
         announce(harbor)?;
         // Once this has committed, the views before the announcement are over.
@@ -156,6 +158,8 @@ impl Attempt {
     /// It fails once the attempt is over, so that a late repeat cannot undo a client's write.
     pub fn write(self, harbor: &Harbor, mut entries: Vec<Entry>) -> Result<()> {
         let Attempt(salt) = self;
+        // A node of an older release puts it into its backups.
+        entries.retain(|entry| entry.as_key() != LAST_ORDER);
         for entry in &mut entries {
             if let Some((part, value)) =
                 garbage::salted(entry.as_key(), entry.envelope.kind, &entry.value, salt)

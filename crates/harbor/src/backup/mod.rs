@@ -21,6 +21,7 @@ mod draft;
 mod file;
 mod format;
 mod marker;
+pub(crate) mod order;
 mod orphans;
 pub(crate) mod restore;
 pub(crate) mod save;

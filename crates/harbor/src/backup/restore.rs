@@ -2,6 +2,7 @@
 
 use super::attempt::{self, Attempt, Obstacle, take_roots};
 use super::file::{Contents, Reader, verify};
+use super::order::RestoreOrder;
 use crate::api::{Entry, Harbor};
 use crate::error::{Error, Result};
 use parking_lot::Mutex;
@@ -62,7 +63,9 @@ impl<'a> Restore<'a> {
     fn begin_attempt(&self, overwrite: bool) -> Result<()> {
         let mut attempt = self.attempt.lock();
         if attempt.is_none() {
-            *attempt = Some(Attempt::begin(self.harbor, self.id, overwrite, None)?.map_err(refusal)?);
+            *attempt = Some(
+                Attempt::begin(self.harbor, self.id, overwrite, RestoreOrder::new(None))?.map_err(refusal)?,
+            );
         }
         Ok(())
     }

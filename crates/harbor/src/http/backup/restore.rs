@@ -2,9 +2,9 @@
 
 use super::{RETRY_PAUSE, TIMEOUT};
 use crate::backup::attempt::{self, Attempt, take_roots};
+use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
 use crate::backup::{Contents, Obstacle, Reader};
-use crate::config::random_bytes;
 use crate::http::Client;
 use crate::{Entry, Error, Harbor};
 use anyhow::{Context, Result, bail};
@@ -24,23 +24,17 @@ const UNFINISHED: &str = "the restore is unfinished, and the cluster refuses cli
 /// Each may be repeated, so any failure is met by trying again.
 #[derive(Serialize, Deserialize)]
 enum RestoreStep {
-    // The first four are those of releases before format 28, which name no attempt.
-    Begin {
-        overwrite: bool,
-        contents: Contents,
-    },
+    // The first five are those of releases before format 28, which name no attempt.
+    Begin { overwrite: bool, contents: Contents },
     Expect,
     Write(Vec<Entry>),
     Finish,
-    /// Ends whichever restore is unfinished.
     Abort,
-    BeginAttempt {
-        overwrite: bool,
-        contents: Contents,
-        token: u64,
-    },
+    BeginAttempt { overwrite: bool, contents: Contents, order: RestoreOrder },
     WriteIn(Attempt, Vec<Entry>),
     FinishAttempt(Attempt),
+    AskLastOrder,
+    AbortAttempt(RestoreOrder),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +45,7 @@ enum StepOutcome {
     Begun(Attempt),
     /// By another command. No repeat can change that.
     Ended,
+    LastOrder(u64),
 }
 
 /// Loads a file of which [`verify`](crate::backup::verify) returned `contents`. `progress` is told of bytes as those count them.
@@ -61,9 +56,9 @@ pub async fn restore(
     overwrite: bool,
     progress: impl Fn(u64),
 ) -> Result<()> {
-    let begin = RestoreStep::BeginAttempt { overwrite, contents, token: u64::from_le_bytes(random_bytes()) };
-    let doubt = "no key was written, but `harbor status` says whether the cluster now refuses clients. \
-                 A restore needs nodes of this release";
+    let order = new_order(client).await.context("nothing was written")?;
+    let begin = RestoreStep::BeginAttempt { overwrite, contents, order };
+    let doubt = "no key was written, but `harbor status` says whether the cluster now refuses clients";
     match take_anywhere(client, contents.id, begin).await.context(doubt)? {
         StepOutcome::Refused(obstacle @ Obstacle::MemoryLimit { .. }) => {
             bail!("nothing was written: {obstacle}. Raise the limit, or add nodes")
@@ -76,19 +71,25 @@ pub async fn restore(
             Err(error) if matches!(error.downcast_ref(), Some(Error::RestoreEnded)) => Err(error),
             loaded => loaded.context(UNFINISHED),
         },
-        StepOutcome::Taken | StepOutcome::NothingToAbort | StepOutcome::Ended => {
-            Err(Error::RestoreEnded.into())
-        }
+        _ => Err(Error::RestoreEnded.into()),
     }
 }
 
 /// Lets clients in to a half-restored cluster. Returns whether it was one.
 pub async fn abort_restore(client: &Client) -> Result<bool> {
-    match take_anywhere(client, 0, RestoreStep::Abort).await? {
+    match take_anywhere(client, 0, RestoreStep::AbortAttempt(new_order(client).await?)).await? {
         StepOutcome::Ended => {
-            bail!("another restore has begun meanwhile, and the cluster still refuses clients")
+            bail!("another command has begun or aborted a restore meanwhile; see `harbor status`")
         }
         outcome => Ok(matches!(outcome, StepOutcome::Taken)),
+    }
+}
+
+async fn new_order(client: &Client) -> Result<RestoreOrder> {
+    let answer = take_anywhere(client, 0, RestoreStep::AskLastOrder).await;
+    match answer.context("this needs a node of this release that serves")? {
+        StepOutcome::LastOrder(last) => Ok(RestoreOrder::new(Some(last))),
+        _ => bail!("the node has answered another question"),
     }
 }
 
@@ -113,7 +114,7 @@ async fn load(client: &Client, file: &Path, id: u64, attempt: Attempt, progress:
 }
 
 async fn take_anywhere(client: &Client, id: u64, step: RestoreStep) -> Result<StepOutcome> {
-    let may_walk = matches!(step, RestoreStep::BeginAttempt { .. } | RestoreStep::Abort);
+    let may_walk = matches!(step, RestoreStep::BeginAttempt { .. } | RestoreStep::AbortAttempt(_));
     let (request, mut start, mut patience) = (encode(id, step), Instant::now(), TIMEOUT / 3);
     loop {
         let asked = Instant::now();
@@ -146,22 +147,91 @@ pub(crate) fn take_step(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
 
 fn take_here(harbor: &Harbor, id: u64, step: RestoreStep) -> crate::Result<StepOutcome> {
     match step {
-        RestoreStep::BeginAttempt { overwrite, contents, token } => {
+        RestoreStep::AskLastOrder => return RestoreOrder::last(harbor).map(StepOutcome::LastOrder),
+        RestoreStep::BeginAttempt { overwrite, contents, order } => {
             let begun = match attempt::obstacle(harbor, contents, overwrite)? {
                 Some(obstacle) => Err(obstacle),
-                None => Attempt::begin(harbor, id, overwrite, Some(token))?,
+                None => Attempt::begin(harbor, id, overwrite, order)?,
             };
             return Ok(begun.map_or_else(StepOutcome::Refused, StepOutcome::Begun));
         }
         RestoreStep::WriteIn(attempt, entries) => attempt.write(harbor, entries)?,
         RestoreStep::FinishAttempt(attempt) => attempt.finish(harbor, true)?,
-        RestoreStep::Abort if attempt::abort(harbor)? => {}
-        RestoreStep::Abort => return Ok(StepOutcome::NothingToAbort),
+        RestoreStep::AbortAttempt(order) if attempt::abort(harbor, order)? => {}
+        RestoreStep::AbortAttempt(_) => return Ok(StepOutcome::NothingToAbort),
         // An older command has begun a restore through an older node.
         RestoreStep::Expect => harbor.node().restore_check.require(),
-        RestoreStep::Begin { .. } | RestoreStep::Write(_) | RestoreStep::Finish => {
+        RestoreStep::Begin { .. } | RestoreStep::Write(_) | RestoreStep::Finish | RestoreStep::Abort => {
             return Err(Error::Backup("this node needs the `harbor restore` of its own release".into()));
         }
     }
     Ok(StepOutcome::Taken)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Format;
+
+    const CONTENTS: Contents = Contents { format: Format::NEWEST, keys: 0, bytes: 0, id: 7 };
+
+    fn take(node: &Harbor, request: &[u8]) -> StepOutcome {
+        postcard::from_bytes(&take_step(node, request).unwrap()).unwrap()
+    }
+
+    /// What a command sends that is run now.
+    fn request(node: &Harbor, step: fn(RestoreOrder) -> RestoreStep) -> Bytes {
+        let StepOutcome::LastOrder(last) = take(node, &encode(0, RestoreStep::AskLastOrder)) else {
+            panic!()
+        };
+        encode(CONTENTS.id, step(RestoreOrder::new(Some(last))))
+    }
+
+    fn begin(order: RestoreOrder) -> RestoreStep {
+        RestoreStep::BeginAttempt { overwrite: true, contents: CONTENTS, order }
+    }
+
+    fn begun(node: &Harbor, request: &[u8]) -> Attempt {
+        let StepOutcome::Begun(attempt) = take(node, request) else { panic!("it has not begun") };
+        attempt
+    }
+
+    fn finish(node: &Harbor, attempt: Attempt) {
+        let outcome = take(node, &encode(CONTENTS.id, RestoreStep::FinishAttempt(attempt)));
+        assert!(matches!(outcome, StepOutcome::Taken));
+    }
+
+    #[test]
+    fn a_late_abort_ends_no_restore_that_was_begun_or_resumed_after_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = &Harbor::open(dir.path()).unwrap();
+        for a_copy_came_in_time in [true, false] {
+            begun(node, &request(node, begin));
+            let abort = request(node, RestoreStep::AbortAttempt);
+            if a_copy_came_in_time {
+                assert!(matches!(take(node, &abort), StepOutcome::Taken));
+            }
+            let attempt = begun(node, &request(node, begin));
+            assert!(matches!(take(node, &abort), StepOutcome::Ended));
+            finish(node, attempt);
+        }
+    }
+
+    #[test]
+    fn a_late_beginning_shuts_nobody_out_after_a_restore_or_an_abort() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = &Harbor::open(dir.path()).unwrap();
+        let meanwhile: [&dyn Fn(&[u8]); 4] = [
+            &|copy| finish(node, [copy, copy].map(|copy| begun(node, copy))[0]),
+            &|_| finish(node, begun(node, &request(node, begin))),
+            &|_| _ = take(node, &request(node, RestoreStep::AbortAttempt)),
+            &|_| _ = node.admin().abort_restore().unwrap(),
+        ];
+        for meanwhile in meanwhile {
+            let late = request(node, begin);
+            meanwhile(&late);
+            assert!(matches!(take(node, &late), StepOutcome::Ended));
+            assert_eq!(node.admin().unfinished_restore().unwrap(), None);
+        }
+    }
 }

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
@@ -49,6 +49,7 @@ struct OpenConnection {
 struct AuthState {
     access: Access,
     challenge: Option<String>,
+    challenged_at: Instant,
 }
 
 impl Endpoint {
@@ -88,7 +89,11 @@ impl Endpoint {
             if open.len() == room {
                 open.remove(to_evict(&open)).task.abort();
             }
-            let auth = Arc::new(Mutex::new(AuthState { access: Access::Stranger, challenge: None }));
+            let auth = Arc::new(Mutex::new(AuthState {
+                access: Access::Stranger,
+                challenge: None,
+                challenged_at: Instant::now(),
+            }));
             open.push(OpenConnection {
                 task: tokio::spawn(endpoint.clone().serve_connection(stream, auth.clone())),
                 auth,
@@ -122,7 +127,7 @@ impl Endpoint {
             .timer(TokioTimer::new())
             .header_read_timeout(TIMEOUT)
             .max_buf_size(64 << 10)
-            // A node that was paused must still act on what it was told meanwhile, though the client has gone.
+            // A node that was paused must still run the hooks that were called meanwhile, though the client has gone.
             .half_close(true)
             .serve_connection(TokioIo::new(stream), service)
             .await?;
@@ -138,5 +143,42 @@ fn to_evict(open: &[OpenConnection]) -> usize {
         readers[0]
     } else {
         (0..open.len()).min_by_key(|&at| access[at]).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::http::access::{CHALLENGE_PATH, signature_for, token_for};
+    use std::io::{Read, Write};
+
+    #[test]
+    fn a_request_that_the_node_reads_long_after_its_challenge_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let harbor = Harbor::open(dir.path()).unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (config, node) = (harbor.config().clone(), harbor.id());
+        let operator = move || {
+            let token = token_for(&config, node);
+            write!(stream, "GET {CHALLENGE_PATH} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+            let (mut head, mut challenge) = (Vec::new(), [0; 32]);
+            while !head.ends_with(b"\r\n\r\n") {
+                assert_eq!((&stream).take(1).read_to_end(&mut head).unwrap(), 1);
+            }
+            stream.read_exact(&mut challenge).unwrap();
+            let (path, body) = ("/api/command", b"\"ForceStart\"");
+            let signature = signature_for(&config, node, str::from_utf8(&challenge).unwrap(), path, body);
+            let head = format!("Authorization: {signature}\r\nContent-Length: {}", body.len());
+            write!(stream, "POST {path} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n").unwrap();
+            std::thread::sleep(TIMEOUT + Duration::from_millis(100));
+            stream.write_all(body).unwrap();
+            std::io::read_to_string(stream).unwrap()
+        };
+        let answer = crate::http::runtime().unwrap().block_on(async {
+            tokio::spawn(Endpoint::new(harbor, None).unwrap().serve(listener));
+            tokio::task::spawn_blocking(operator).await.unwrap()
+        });
+        assert!(answer.contains("too long on its way"), "{answer}");
     }
 }

@@ -1,6 +1,6 @@
 //! Everything that the HTTP port serves, and to whom.
 
-use super::{AuthState, Endpoint, page};
+use super::{AuthState, Endpoint, TIMEOUT, page};
 use crate::Harbor;
 use crate::http::access::{Access, CHALLENGE_PATH, HOOKS_PATH, digest_of, new_challenge};
 use crate::http::monitor::{NodeReport, Slow};
@@ -17,8 +17,11 @@ use hyper::{Method, Request, StatusCode};
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::convert::Infallible;
+use std::time::{Duration, Instant};
 
 const MAX_BODY_BYTES: usize = 64 << 20;
+/// A large request gets so much longer to arrive.
+const TIME_PER_BYTE: Duration = Duration::from_micros(100);
 const TEXT: &str = "text/plain; charset=utf-8";
 const BINARY: &str = "application/octet-stream";
 
@@ -26,16 +29,18 @@ type Response = hyper::Response<BoxBody<Bytes, Infallible>>;
 
 impl Endpoint {
     pub(super) async fn answer(&self, request: Request<Incoming>, auth: &Mutex<AuthState>) -> Response {
-        let access = auth.lock().access;
+        let AuthState { access, challenged_at, .. } = *auth.lock();
         let answer = match (request.method(), request.uri().path(), access) {
             (&Method::GET, "/health", _) => self.health().await,
             (&Method::GET, "/ready", _) => self.readiness().await,
             (_, _, Access::Stranger) => Ok(unauthorized()),
             (&Method::GET, CHALLENGE_PATH, _) => {
-                Ok(reply(TEXT, auth.lock().challenge.insert(new_challenge()).clone()))
+                let mut auth = auth.lock();
+                auth.challenged_at = Instant::now();
+                Ok(reply(TEXT, auth.challenge.insert(new_challenge()).clone()))
             }
             (&Method::GET, path, _) => self.look(path, request.uri().query().unwrap_or("")).await,
-            (&Method::POST, _, Access::Operator(digest)) => self.act(request, digest).await,
+            (&Method::POST, _, Access::Operator(digest)) => self.act(request, digest, challenged_at).await,
             (&Method::POST, path, Access::TokenHolder) if path.starts_with(HOOKS_PATH) => {
                 self.call_hook(request).await
             }
@@ -101,10 +106,18 @@ impl Endpoint {
         }
     }
 
-    async fn act(&self, request: Request<Incoming>, signed_digest: [u8; 32]) -> Result<Response> {
+    async fn act(
+        &self,
+        request: Request<Incoming>,
+        signed_digest: [u8; 32],
+        challenged_at: Instant,
+    ) -> Result<Response> {
         let (head, body) = request.into_parts();
         let body = read(body).await?;
         ensure!(digest_of(&body) == signed_digest, "the request was changed on its way");
+        // This node may have been paused, and the operator have done something else since.
+        let is_fresh = challenged_at.elapsed() < TIMEOUT + TIME_PER_BYTE * body.len() as u32;
+        ensure!(is_fresh, "the request was too long on its way");
         match head.uri.path() {
             "/api/command" => {
                 let command: Command = serde_json::from_slice(&body)?;
