@@ -221,7 +221,8 @@ mod tests {
     fn a_late_beginning_shuts_nobody_out_after_a_restore_or_an_abort() {
         let dir = tempfile::tempdir().unwrap();
         let node = &Harbor::open(dir.path()).unwrap();
-        let meanwhile: [&dyn Fn(&[u8]); 4] = [
+        type Meanwhile<'a> = &'a dyn Fn(&[u8]);
+        let meanwhile: [Meanwhile; 4] = [
             &|copy| finish(node, [copy, copy].map(|copy| begun(node, copy))[0]),
             &|_| finish(node, begun(node, &request(node, begin))),
             &|_| _ = take(node, &request(node, RestoreStep::AbortAttempt)),
