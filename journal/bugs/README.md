@@ -154,6 +154,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [124](124-waiters-stall-in-a-stream.md) | Now and then, waiters fall far behind a steady stream | fixed |
 | [125](125-member-cut-from-the-leader.md) | One dead link to the leader, and a member refuses everything after the next view change | fixed |
 | [126](126-cut-off-hub-renews-a-lease.md) | A node that is cut off together with its hub holds its transactions for another lease | fixed |
+| [127](127-late-step-of-a-restore.md) | A paused node carries out an old step of a restore | fixed |
+| [128](128-late-command.md) | A paused node forces a start long after it was told to | fixed |
 | [129](129-time-of-a-transaction-that-waits.md) | A transaction that waits in mid-run keeps the time of its start | fixed |
 | [130](130-watched-placeholder-expires.md) | An `EXEC` on a missing key fails after some minutes, though nobody wrote it | fixed |
 | [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
@@ -170,6 +172,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [142](142-lua-differs-from-redis.md) | Scripts answer otherwise than Redis's, in three small ways | fixed |
 | [143](143-scrub-misses-the-identity.md) | The scrub skips `identity.toml` | fixed |
 | [144](144-node-without-a-pid-file.md) | Ctrl-C in `cluster add` leaves a node that `cluster down` cannot stop | fixed |
+| [145](145-order-to-a-node-that-ignores-it.md) | `write-off` and `force-start` give their order to a node that ignores it | fixed |
 | [146](146-optimistic-runs-keep-their-values.md) | Under a rival scheduler, runs keep all that they read, without bound | fixed |
 
 ## What the fixes cost the main job
