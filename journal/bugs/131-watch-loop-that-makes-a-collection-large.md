@@ -8,7 +8,7 @@
 
 **Cause.** The turn must let go of its keys to fetch the new parts. It is not [pinned](../watch.md#pinned-turns), since the collection is still small when it begins.
 
-**Tried.** Such a turn now puts the split off, and leaves the collection in its root, up to 2,048 entries and 256 KiB (`Parts::puts_off_splits`). The next write outside such a turn splits it, unless it is a removal, which a full cluster must not refuse.
+**Tried.** Such a turn now puts the split off, and leaves the collection in its root, up to 2,048 entries and 256 KiB (`Parts::puts_off_splits`). The next write outside such a turn splits it, unless it adds nothing, which a full cluster must not refuse.
 A turn that finds a collection overfull is pinned, as for a large one. So is the turn of a loop whose failed block had over 1,024 arguments or 128 KiB. That mends the case above, and every loop whose blocks are about alike.
 
 What is left is a block that adds more than a root can take, where the failed one was small, or a command that gathers as much from many small collections. No limit on a root would end that, since a block may write more than an object holds.
@@ -19,8 +19,9 @@ So would an [extension](../extensions.md) that is never passed up, for objects t
 `or_makes_another_collection_large_and_by_much` fails without the rule on large blocks, and `loops_that_keep_pushing_to_one_list_fail_once_each` without that on overfull collections. Eight new seeds of each model test in `crates/harbor/src/tree/tests.rs` put splits off.
 `also_if_that_block_is_far_larger` is expected to fail.
 
-**Review.** Awaits a second reader. That a node of 86b2857 reads an overfull root, and splits it at its next write, was only read.
+**Review.** A tester found that a full cluster refused `HSET`, `ZINCRBY` and `LSET` on an overfull collection though they added nothing, since only removals put the split off.
+That is mended: `a_split_that_was_put_off_is_made_by_the_next_write_that_adds_something` failed first, and the tester's script passes. That a node of 86b2857 reads an overfull root, and splits it at its next write, was only read.
 
-**Cost.** Until it is split, each removal from an overfull collection moves and logs all of it. Loops with large blocks go one at a time in the whole cluster. No format has changed.
+**Cost.** Until it is split, each write to an overfull collection moves and logs all of it. Loops with large blocks go one at a time in the whole cluster. No format has changed.
 
 **Known issue.** A `WATCH` loop may fail more than once, though it uses the same keys, if a block adds over 200 KiB or 1,000 items to a small collection, and the block that failed was far smaller. It still ends within its bound of 8. Let it retry.

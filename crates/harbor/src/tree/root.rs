@@ -33,6 +33,8 @@ pub struct Root {
     pub(super) hints: Option<Arc<Hints>>,
     /// The length of the collection's key, which shares an object with a small collection.
     key_bytes: usize,
+    /// The entries and the bytes that it had when it was opened, if it was small.
+    at_first: (usize, usize),
     changed: bool,
 }
 
@@ -55,7 +57,8 @@ impl Root {
                 }
             },
         };
-        let root = Root { content, kind, hints, key_bytes: key.len(), changed: false };
+        let at_first = if let Holding::Small(node) = &content { (node.len(), node.size()) } else { (0, 0) };
+        let root = Root { content, kind, hints, at_first, key_bytes: key.len(), changed: false };
         root.hints.iter().for_each(|hints| hints.learn_root(key, root.id().map(|id| (id, kind))));
         Ok(root)
     }
@@ -101,12 +104,11 @@ impl Root {
         self.is_small() || node.len() == 0 || self.has_room_for(node)
     }
 
-    /// Whether it is to stay small, though `node` is overfull. A removal never splits it, for a full cluster would refuse that.
+    /// Whether it is to stay small, though `node` is overfull. Only growth splits it, for a full cluster refuses a split.
     pub(super) fn puts_off_split(&self, parts: &dyn Parts, node: &Node) -> bool {
-        let Holding::Small(old) = &self.content else { return false };
         let is_modest = node.len() <= OVERFULL_ENTRIES && node.size() <= OVERFULL_BYTES;
-        node.len() < old.len() && node.size() < old.size()
-            || parts.puts_off_splits() && is_modest && self.has_room_for(node)
+        let has_grown = node.len() > self.at_first.0 || node.size() > self.at_first.1;
+        self.is_small() && (!has_grown || parts.puts_off_splits() && is_modest && self.has_room_for(node))
     }
 
     fn has_room_for(&self, node: &Node) -> bool {

@@ -376,7 +376,7 @@ fn a_sorted_set_stays_large_until_its_stale_names_are_gone() {
 }
 
 #[test]
-fn a_split_that_was_put_off_is_made_by_the_next_write_that_removes_nothing() {
+fn a_split_that_was_put_off_is_made_by_the_next_write_that_adds_something() {
     for kind in [Kind::List, Kind::Map, Kind::SortedSet] {
         let mut world = World::default();
         let write = |world: &mut World, key: u8, adds: bool| match (kind, adds) {
@@ -395,6 +395,10 @@ fn a_split_that_was_put_off_is_made_by_the_next_write_that_removes_nothing() {
         (0..100).for_each(|key| write(&mut world, key, true).unwrap());
         world.parts.puts_off_splits = false;
         write(&mut world, 0, false).unwrap();
+        if kind != Kind::List {
+            write(&mut world, 1, true).unwrap();
+            world.with_map(kind, 0, |map, parts| map.remove(parts, &[2]).and(map.insert(parts, &[200], &[0; 1000]))).unwrap();
+        }
         assert!(world.parts.parts.is_empty() && needs_parts(kind, world.root.as_ref().unwrap()));
         write(&mut world, 0, true).unwrap();
         assert!(is_large(kind, world.root.as_ref().unwrap()));
