@@ -9,10 +9,15 @@ The cluster came back without that write, and with no complaint. The documents w
 
 **Cause.** ext4 commits such a move with its journal, up to 5 s later. Neither a flush of the device nor `fdatasync` hastens that. So after the cut the file had its old blocks, and the write lay in the new ones.
 
-**Fix.** After each direct write on ext4, a node asks where the file's blocks are (`disk/extents.rs`). If they are not where they were at its last `fsync`, it makes another before the write counts.
+**Fix.** After each write that must be durable, on ext4 or an overlay, a node asks where the file's blocks are (`disk/extents.rs`). If they are not where they were at its last `fsync`, it touches the file, and makes another before the write counts.
 
 **Test.** `a_write_outlasts_a_power_cut_though_its_file_was_just_defragmented` and `so_does_one_that_a_hub_flushed_for_its_members` in `crates/cli/tests/operate/disks.rs`. Without the fix, both read the older value.
 
-**Review.** Left for a tester.
+**Review.** A tester ran 76 power cuts under load with about 470 moves, and the real `e4defrag` under several mount options. The first fix still lost writes in three ways. All are mended, and the tester's scripts pass.
+- `fsync` commits nothing if the move came after the write, and changed no inode. So the file is touched first.
+- It left out overlays, as in a container with no volume. See `and_one_in_a_container`, which failed first.
+- It left out the `views` files. `any_file_whose_blocks_have_moved_has_its_inode_changed_before_it_is_synced` in `crates/harbor/src/disk/tests.rs` checks this and the first, though with no power cut.
 
-**Cost.** One more system call for each write to the log, and on a plain member one more turn of its loop. No format changes.
+A program that moves a file away and back to the very same blocks, between two writes, would still pass unseen. `e4defrag` does not, since it moves a file only into fewer pieces. Btrfs and XFS held, but no tool could be made to move a file on XFS.
+
+**Cost.** One more system call for each write to the log, and on a plain member one more turn of its loop. A write that makes a file grow is synced twice. No format changes.

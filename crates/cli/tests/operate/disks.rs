@@ -116,6 +116,32 @@ fn so_does_one_that_a_hub_flushed_for_its_members() {
     defragment_and_cut_the_power(true);
 }
 
+#[test]
+fn and_one_in_a_container() {
+    let Some(mut disks) = VolatileDisks::new(1) else { return };
+    let [lower, upper, work, merged] = ["lower", "upper", "work", "merged"].map(|name| disks.mount_point(0).join(name));
+    [&lower, &upper, &work, &merged].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
+    let layers = format!("lowerdir={},upperdir={},workdir={}", lower.display(), upper.display(), work.display());
+    let mount = || {
+        let mut mount = std::process::Command::new("mount");
+        assert!(mount.args(["-t", "overlay", "overlay", "-o", &layers]).arg(&merged).status().unwrap().success());
+    };
+    mount();
+    let cluster = Cluster::not_yet();
+    fs::create_dir(cluster.dir()).unwrap();
+    symlink(&merged, cluster.dir().join("node-0")).unwrap();
+    cluster.run("cluster up --nodes 1");
+    (0..20).for_each(|_| cluster.redis::<()>(0, "SET berth:1 nobody").unwrap());
+    move_blocks(&upper.join("segment-0"));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    disks.cut_power();
+    cluster.run("cluster down");
+    disks.power_on().unwrap();
+    mount();
+    cluster.run("cluster up");
+    assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Aurora");
+}
+
 /// The hub's own copy is erased, as one of three may be.
 fn defragment_and_cut_the_power(shared_flushes: bool) {
     let Some(mut disks) = VolatileDisks::new(1) else { return };

@@ -1,6 +1,6 @@
 //! Operations on one file, done the plain and blocking way.
 
-use super::extents::{Extents, is_on_ext4};
+use super::extents::{Extents, may_move, sync_extents};
 use super::{Device, Directory};
 use harbor_core::disk::{ALIGN, File, Op};
 use rustix::fs::OFlags;
@@ -96,7 +96,7 @@ fn open<'a>(
     if !exists {
         directory.sync()?;
     }
-    let (len, is_movable) = (file.metadata()?.len(), direct && is_on_ext4(&file));
+    let (len, is_movable) = (file.metadata()?.len(), may_move(&file));
     Ok(handle.insert(Handle { file, direct, len, unsynced: false, stageable: 0, is_movable, extents: None }))
 }
 
@@ -108,12 +108,15 @@ impl Handle {
     /// Ends a write. If the file's blocks are not where they were, it is synced in full, whether or not `needs_sync`.
     pub fn settle(&mut self, device: Option<&Device>, needs_sync: bool) -> io::Result<()> {
         self.unsynced = false;
+        if needs_sync {
+            self.file.sync_data()?;
+        }
         let extents = self.is_movable.then(|| Extents::of(&self.file));
         if extents == self.extents {
-            return if needs_sync { self.file.sync_data() } else { Ok(()) };
+            return Ok(());
         }
-        self.file.sync_all()?;
-        let covered = extents.as_ref().filter(|_| device.is_some_and(|device| device.covers(&self.file)));
+        sync_extents(&self.file)?;
+        let covered = extents.as_ref().filter(|_| self.direct && device.is_some_and(|device| device.covers(&self.file)));
         self.stageable = covered.map_or(0, Extents::written_bytes).min(self.len);
         self.extents = extents;
         Ok(())

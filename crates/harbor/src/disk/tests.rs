@@ -107,6 +107,27 @@ fn trap_73_a_write_that_changes_metadata_is_synced_and_not_staged() {
     }
 }
 
+/// Only then does `fsync` commit a move that came after the write.
+#[test]
+fn any_file_whose_blocks_have_moved_has_its_inode_changed_before_it_is_synced() {
+    let dir = tempfile::tempdir().unwrap();
+    let directory = Directory::lock(dir.path()).unwrap();
+    if !extents::is_on_ext4(&std::fs::File::open(dir.path()).unwrap()) {
+        return eprintln!("skipped: it needs ext4");
+    }
+    for file in [File::Segment(0), File::Views(0)] {
+        let mut handle = None;
+        let write = |offset, sync| Op::Write { offset, data: vec![1; ALIGN], sync };
+        file::perform(&directory, None, file, &mut handle, write(0, true)).unwrap();
+        // A further extent looks like a move.
+        file::perform(&directory, None, file, &mut handle, write(1 << 20, false)).unwrap();
+        let handle = handle.as_mut().unwrap();
+        handle.file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        handle.settle(None, true).unwrap();
+        assert!(handle.file.metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH, "{file:?}");
+    }
+}
+
 #[test]
 fn a_failed_write_is_reported_with_its_file() {
     let dir = tempfile::tempdir().unwrap();
