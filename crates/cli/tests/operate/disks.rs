@@ -119,12 +119,16 @@ fn so_does_one_that_a_hub_flushed_for_its_members() {
 #[test]
 fn and_one_in_a_container() {
     let Some(mut disks) = VolatileDisks::new(1) else { return };
-    let [lower, upper, work, merged] = ["lower", "upper", "work", "merged"].map(|name| disks.mount_point(0).join(name));
+    let [lower, upper, work, merged] =
+        ["lower", "upper", "work", "merged"].map(|name| disks.mount_point(0).join(name));
     [&lower, &upper, &work, &merged].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());
-    let layers = format!("lowerdir={},upperdir={},workdir={}", lower.display(), upper.display(), work.display());
+    let layers =
+        format!("lowerdir={},upperdir={},workdir={}", lower.display(), upper.display(), work.display());
     let mount = || {
         let mut mount = std::process::Command::new("mount");
-        assert!(mount.args(["-t", "overlay", "overlay", "-o", &layers]).arg(&merged).status().unwrap().success());
+        assert!(
+            mount.args(["-t", "overlay", "overlay", "-o", &layers]).arg(&merged).status().unwrap().success()
+        );
     };
     mount();
     let cluster = Cluster::not_yet();

@@ -4,8 +4,8 @@
 //! the file would have its old blocks, without what was written since. So each write is followed by a look at them.
 
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW, fstatfs, futimens};
-use std::io;
 use std::fs::File;
+use std::io;
 use std::os::fd::AsRawFd;
 
 const FS_IOC_FIEMAP: u32 = 0xC020_660B;
@@ -44,7 +44,8 @@ pub(super) fn is_on_ext4(file: &File) -> bool {
 
 /// An overlay, as in a container, may lie on ext4.
 pub(super) fn may_move(file: &File) -> bool {
-    fstatfs(file).is_ok_and(|status| [libc::EXT4_SUPER_MAGIC, libc::OVERLAYFS_SUPER_MAGIC].contains(&status.f_type))
+    fstatfs(file)
+        .is_ok_and(|status| [libc::EXT4_SUPER_MAGIC, libc::OVERLAYFS_SUPER_MAGIC].contains(&status.f_type))
 }
 
 /// Makes every move so far durable. `fsync` commits the journal only as far as the inode's last change, and a move

@@ -116,7 +116,9 @@ impl Handle {
             return Ok(());
         }
         sync_extents(&self.file)?;
-        let covered = extents.as_ref().filter(|_| self.direct && device.is_some_and(|device| device.covers(&self.file)));
+        let covered = extents
+            .as_ref()
+            .filter(|_| self.direct && device.is_some_and(|device| device.covers(&self.file)));
         self.stageable = covered.map_or(0, Extents::written_bytes).min(self.len);
         self.extents = extents;
         Ok(())

@@ -397,7 +397,11 @@ fn a_split_that_was_put_off_is_made_by_the_next_write_that_adds_something() {
         write(&mut world, 0, false).unwrap();
         if kind != Kind::List {
             write(&mut world, 1, true).unwrap();
-            world.with_map(kind, 0, |map, parts| map.remove(parts, &[2]).and(map.insert(parts, &[200], &[0; 1000]))).unwrap();
+            world
+                .with_map(kind, 0, |map, parts| {
+                    map.remove(parts, &[2]).and(map.insert(parts, &[200], &[0; 1000]))
+                })
+                .unwrap();
         }
         assert!(world.parts.parts.is_empty() && needs_parts(kind, world.root.as_ref().unwrap()));
         write(&mut world, 0, true).unwrap();
