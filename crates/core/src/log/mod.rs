@@ -75,7 +75,7 @@ impl Log {
     }
 
     /// Seals older views and starts recovery, which ends in [`Log::take_recovery_point`] on one node.
-    pub fn enter(&mut self, cx: &mut Context, view: &Arc<View>) {
+    pub fn enter(&mut self, cx: &mut Context, view: &Arc<View>, disk_is_new: bool) {
         if let Some(progress) = self.roles.take().and_then(|old| old.writer?.fanout.progress()) {
             self.server.note(progress);
         }
@@ -85,7 +85,7 @@ impl Log {
             .map(|recovery_point| (recovery_point.history.tag(), recovery_point.progress().durable))
             .unwrap_or_default();
         self.replicas.settle(cx, live, durable);
-        self.server.enter(cx, view);
+        self.server.enter(cx, view, disk_is_new);
         let cell = view.cell_of_hub(cx.me);
         self.roles = Some(LogRoles {
             view: view.clone(),

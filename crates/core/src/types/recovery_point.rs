@@ -92,6 +92,11 @@ impl RecoveryPoint {
             && view_spans.iter().all(|view_span| (1..=members).contains(&view_span.k))
     }
 
+    /// Whether that node is a member, and has reported in this log id.
+    pub(crate) fn has_heard(&self, node: NodeId) -> bool {
+        Member::find(&self.members, node).is_some() && !self.history.unheard.contains(&node)
+    }
+
     pub(crate) fn progress(&self) -> Progress {
         let History { log_id, log_start, .. } = self.history;
         Progress { view: self.history.tag().view, log_id, durable: before(self.first_epoch), log_start }

@@ -278,6 +278,11 @@ impl Views {
         self.control.joining.has_caught_up
     }
 
+    /// Whether this is the first disk that the node has had as a member, and it has yet to catch up.
+    pub fn disk_is_new(&self) -> bool {
+        self.store.is_new()
+    }
+
     pub fn disk_hangs(&self) -> bool {
         self.control.disk_hangs()
     }

@@ -1,6 +1,7 @@
 //! Views that begin with something missing.
 
 use crate::*;
+use harbor_core::Lane;
 use harbor_core::MessageKind;
 use harbor_core::Rare;
 use harbor_core::client::Failure;
@@ -216,6 +217,76 @@ fn a_member_that_died_while_joining_is_not_counted_as_a_lost_disk() {
     story.wipe(NodeId(1));
     start_all(&mut story);
     expect_filled(&mut story, 40);
+}
+
+/// Keeps back all that the node says to a hub, or lets it through again.
+fn mute(story: &mut Story, node: NodeId, is_mute: bool) {
+    for other in story.nodes().into_iter().filter(|&other| other != node) {
+        if is_mute { story.hold(node, other, Lane::Data) } else { story.release(node, other) }
+    }
+}
+
+/// Adds members, until they serve. No hub hears from the last one, which is returned.
+fn grow_by_a_mute_member(story: &mut Story, more: u16) -> NodeId {
+    let members = story.nodes().len() + usize::from(more);
+    add(story, more);
+    let late = NodeId(members as u16 - 1);
+    mute(story, late, true);
+    story.run_until("the change is done", |story| {
+        story.view().members.len() == members && story.serves_newest(story.view().root)
+    });
+    let view = story.view();
+    story.update_configs(&view.members);
+    late
+}
+
+#[test]
+fn a_new_member_that_no_hub_has_greeted_is_not_counted_as_a_lost_disk() {
+    for restarts in 0..3 {
+        let mut story = Story::new(3);
+        fill(&mut story, NodeId(0), 40);
+        let late = grow_by_a_mute_member(&mut story, 1);
+        story.run_for(ms(20));
+        for _ in 0..restarts {
+            story.restart(late);
+            story.run_until("it is in the view", |story| story.node(late).unwrap().view().is_some());
+        }
+        (0..3).for_each(|node| story.cut_power(NodeId(node)));
+        story.wipe(NodeId(0));
+        (0..3).for_each(|node| story.start(NodeId(node)));
+        let view = story.view().id;
+        story.run_until("there is a new view", |story| story.view().id > view);
+        mute(&mut story, late, false);
+        expect_filled(&mut story, 40);
+    }
+}
+
+#[test]
+fn a_member_that_never_reported_counts_as_a_lost_disk_though_it_is_started_twice() {
+    let mut story = Story::new(3);
+    let late = grow_by_a_mute_member(&mut story, 2);
+    mute(&mut story, late, false);
+    story.settle();
+    let (view, (hub, others)) = (story.view(), hub_and_others(&story));
+    let (spared, doomed) = (&others[..2], [hub, others[2]]);
+    spared.iter().take(5 - view.write_quorum()).for_each(|&id| story.hold_from(hub, id, MessageKind::Store));
+    story.commit(hub, txn().set("berth", 1).padded_to(3000));
+
+    // It gets Raft's log again, but its disk is not marked.
+    story.wipe(late);
+    story.start(late);
+    mute(&mut story, late, true);
+    story.run_until("it is in the view", |story| story.node(late).unwrap().view().is_some());
+    assert_eq!(story.view().id, view.id);
+    cut_all_power(&mut story);
+    doomed.into_iter().for_each(|node| story.wipe(node));
+    spared.iter().for_each(|&id| story.break_link(hub, id, Lane::Data));
+    story.heal();
+    start_all(&mut story);
+    if story.happens_within(ms(10_000), |story| story.is_serving(hub)) {
+        story.expect("berth", 1);
+    }
+    assert!(trouble(&story).contains("3 of 5 members have lost their disks"), "{}", story.describe());
 }
 
 #[test]

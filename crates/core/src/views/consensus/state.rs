@@ -1,7 +1,7 @@
 //! What the nodes agree on, and the entries that change it. An entry that makes no sense changes nothing.
 
 use super::voters::VoterChange;
-use crate::types::membership::{Command, Member};
+use crate::types::membership::{Command, Generation, Member};
 use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Placement, View};
@@ -66,6 +66,12 @@ impl ClusterState {
         [self.members(), self.view_members(), &self.joining]
             .iter()
             .any(|list| Member::find(list, node).is_some())
+    }
+
+    /// Whether no process of that node, before its newest, can have stored an epoch that counts.
+    pub fn is_new(&self, node: NodeId) -> bool {
+        let is_placed = self.is_member(node) || Member::find(self.view_members(), node).is_some();
+        self.generations.newest(node) <= Generation(1) || !is_placed
     }
 
     /// Once true, it stays so: such an id is never added again. Even an old log is therefore right about it.

@@ -30,9 +30,7 @@ pub(crate) struct RaftStore {
     sequence: u64,
     /// The greatest group number that this node has confirmed in a cold start. It is saved beside the log.
     pub promised: u64,
-    /// The disk was found empty, or lacking an epoch, and the node has not caught up since. It is saved as one more
-    /// byte, which older builds ignore. It only decides who is asked last to vote in a cold start.
-    is_behind: bool,
+    standing: Standing,
     next_file: u32,
     asked: u64,
     durable: u64,
@@ -43,6 +41,18 @@ pub(crate) struct RaftStore {
     written_at: Option<Time>,
 }
 
+/// What is known of the fragments on this disk. It is saved as one more byte, which older builds ignore.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    #[default]
+    Sound = 0,
+    /// The disk was found empty, or lacking an epoch, and the node has not caught up since. It is asked last to vote in a
+    /// cold start.
+    Behind = 1,
+    /// The same, but no disk before this one can have acknowledged an epoch that counts.
+    New = 2,
+}
+
 struct RaftWrite {
     op: OpId,
     serves: u64,
@@ -51,8 +61,9 @@ struct RaftWrite {
 
 impl RaftStore {
     pub fn open(node_cx: &mut Context, files: &[(File, u64)]) -> RaftStore {
-        let is_behind = !files.iter().any(|(file, _)| matches!(file, File::Segment(_)));
-        let mut store = RaftStore { is_behind, ..RaftStore::default() };
+        let has_fragments = files.iter().any(|(file, _)| matches!(file, File::Segment(_)));
+        let standing = if has_fragments { Standing::Sound } else { Standing::Behind };
+        let mut store = RaftStore { standing, ..RaftStore::default() };
         for &(file, len) in files {
             if let File::Views(number @ (0 | 1)) = file {
                 let read = Op::Read { offset: 0, len: len.min(LARGEST_FILE) as usize };
@@ -77,11 +88,16 @@ impl RaftStore {
     }
 
     pub fn is_behind(&self) -> bool {
-        self.is_behind || self.is_blank()
+        self.standing != Standing::Sound || self.is_blank()
+    }
+
+    pub fn is_new(&self) -> bool {
+        self.standing == Standing::New
     }
 
     pub fn set_behind(&mut self, now: Time, is_behind: bool) {
-        if std::mem::replace(&mut self.is_behind, is_behind) != is_behind && !self.is_blank() {
+        let standing = if is_behind { self.standing.max(Standing::Behind) } else { Standing::Sound };
+        if std::mem::replace(&mut self.standing, standing) != standing && !self.is_blank() {
             self.save_later(now);
         }
     }
@@ -93,8 +109,8 @@ impl RaftStore {
         } else if let Some(at) = self.reading.iter().position(|&(read, _)| read == op) {
             let (_, number) = self.reading.swap_remove(at);
             let copy = decode(me, data)?.filter(|copy| copy.0 > self.sequence);
-            if let Some((sequence, promised, log, is_behind)) = copy {
-                (self.promised, self.is_behind) = (promised, self.is_behind || is_behind);
+            if let Some((sequence, promised, log, standing)) = copy {
+                (self.promised, self.standing) = (promised, self.standing.max(standing));
                 (self.sequence, self.loaded, self.next_file) = (sequence, Some(log), 1 - number);
             }
         }
@@ -139,8 +155,11 @@ impl RaftStore {
         }
         self.written_at = Some(now);
         self.stale_since = (!self.is_saved()).then_some(now);
+        if self.sequence == 0 && log.state.is_new(node_cx.me) {
+            self.standing = Standing::New;
+        }
         self.sequence += 1;
-        let data = encode(node_cx.me, self.sequence, self.promised, log, self.is_behind);
+        let data = encode(node_cx.me, self.sequence, self.promised, log, self.standing);
         let write = Op::Write { offset: 0, data, sync: true };
         let op = node_cx.disk(File::Views(self.next_file), write);
         self.next_file = 1 - self.next_file;
@@ -149,10 +168,10 @@ impl RaftStore {
     }
 }
 
-fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog, is_behind: bool) -> Vec<u8> {
+fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog, standing: Standing) -> Vec<u8> {
     let mut file =
         postcard::to_extend(&(me, sequence, promised, log), vec![0; HEADER]).expect("a log can be encoded");
-    file.extend(is_behind.then_some(1));
+    file.extend((standing != Standing::Sound).then_some(standing as u8));
     let len = (file.len() - HEADER) as u32;
     file[..8].copy_from_slice(&MAGIC);
     file[12..16].copy_from_slice(&VERSION.to_le_bytes());
@@ -163,7 +182,7 @@ fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog, is_behind: bo
 }
 
 /// `None` if the file is torn or damaged.
-fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog, bool)>, String> {
+fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog, Standing)>, String> {
     let Some((version, body)) = unwrap(file) else { return Ok(None) };
     if version != VERSION {
         return Err(format!(
@@ -181,7 +200,12 @@ fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog, bool)>, 
             "the data directory belongs to node {owner}, not to node {me}; check `data_dir`"
         ));
     }
-    Ok((log.is_valid() && sequence.max(promised) < LARGEST).then_some((sequence, promised, log, rest == [1])))
+    let standing = match rest {
+        [1] => Standing::Behind,
+        [2] => Standing::New,
+        _ => Standing::Sound,
+    };
+    Ok((log.is_valid() && sequence.max(promised) < LARGEST).then_some((sequence, promised, log, standing)))
 }
 
 fn unwrap(file: &[u8]) -> Option<(u32, &[u8])> {
@@ -197,7 +221,7 @@ mod tests {
 
     fn file() -> Vec<u8> {
         let member = Member { id: NodeId(3), site: 0, rack: 0, address: "here".into() };
-        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member], Default::default()), false)
+        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member], Default::default()), Standing::Sound)
     }
 
     #[test]
