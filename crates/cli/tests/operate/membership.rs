@@ -2,6 +2,7 @@
 
 use crate::support::{Bank, Cluster, eventually};
 use harbor::NodeId;
+use harbor_admin::monitor::ClusterPoll;
 
 fn ids(cluster: &Cluster) -> Vec<u64> {
     cluster.nodes().iter().map(|node| node["id"].as_u64().unwrap()).collect()
@@ -102,6 +103,51 @@ fn an_order_to_start_is_not_left_with_a_node_that_is_no_member() {
         cluster.run(&format!("cluster {order}"));
         assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
     }
+}
+
+#[test]
+fn a_node_is_a_member_until_its_removal_has_ended() {
+    let cluster = Cluster::up("--nodes 3");
+    let admin = harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap();
+    let poll = || {
+        eventually(|| {
+            let poll = admin.block_on(ClusterPoll::take(admin.client()));
+            poll.view_is_live(&poll.status(admin.config()).nodes).then_some(poll).ok_or("no view serves")
+        })
+    };
+    let describe = |poll: &ClusterPoll| {
+        let status = poll.status(admin.config());
+        (status.nodes.iter().filter(|node| node.member).count(), status.diagnosis.to_string())
+    };
+    let before = poll();
+    admin.end_membership(&[NodeId(1)]).unwrap();
+    let mut after = poll();
+    let (members, said) = describe(&after);
+    assert!(members == 2 && said.contains("evicted or removed: node 1"), "{said}");
+
+    // As when the view has been entered, and has no recovery point.
+    let mut view = after.view.clone().unwrap();
+    view.previous.as_mut().unwrap().members = before.view.unwrap().members;
+    let (members, said) = describe(&ClusterPoll { view: Some(view), ..before });
+    assert!(members == 3 && said.contains("does not serve yet: node 1") && !said.contains("evicted"), "{said}");
+
+    // As when it has one, but node 1 is still among Raft's voters. A cold start would wait for it.
+    after.reports.values_mut().for_each(|report| report.status.views.live = false);
+    let (members, said) = describe(&after);
+    assert!(members == 2 && said.contains("does not serve yet: node 1") && !said.contains("evicted"), "{said}");
+    cluster.run("cluster write-off --node 1");
+}
+
+#[test]
+fn a_forced_start_says_whom_it_has_removed() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.run("cluster down");
+    cluster.run("cluster start --node 0");
+    let said = cluster.run("cluster force-start --accept-data-loss");
+    assert!(said.contains("has removed nodes 1") && !said.contains("start them again"), "{said}");
+    cluster.run("cluster remove --node 1,2");
+    cluster.run("cluster add --nodes 2");
+    assert_eq!(ids(&cluster), [0, 3, 4]);
 }
 
 #[test]

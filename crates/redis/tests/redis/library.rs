@@ -78,6 +78,22 @@ fn a_body_that_fails_still_deletes_the_expired_key_that_it_met() {
 }
 
 #[test]
+fn a_body_that_fails_deletes_an_expired_key_that_it_had_written_again() {
+    let cluster = Cluster::start(1);
+    let renew = |tx: &mut harbor::Tx| {
+        if tx.get_raw("session")?.is_some() {
+            return Ok(());
+        }
+        tx.set_raw("session", "y")?;
+        tx.rollback_to(tx.savepoint());
+        Err(Error::abort("it had expired"))
+    };
+    cluster.client(0).ask("SET session x PX 50");
+    eventually("it expires", || cluster.nodes[0].atomically(renew).is_err());
+    assert_eq!(cluster.objects(), 0);
+}
+
+#[test]
 fn no_key_expires_in_the_middle_of_a_run() {
     let cluster = Cluster::start(1);
     cluster.client(0).ask("SET lease x PX 150");
