@@ -55,6 +55,7 @@ An empty disk is marked with the point at which it was found empty, before it ma
 newer than the log's start, or a needed epoch has fewer than k fragments, the root refuses and says so. A rewound disk bears no
 mark, so beyond the promise this is a best effort. A forced start skips the epochs that cannot be rebuilt. Each is lost
 whole, but later transactions may have read from it.
+A node's first disk has lost nothing, so its mark is the log's very beginning. Raft's log [tells which disk is the first](bugs/147-emptied-twice-started-node.md).
 
 ## Measurements
 These are of the first version. [The stall at a view change](stalls.md) and [many machines](many-machines.md) have later ones.

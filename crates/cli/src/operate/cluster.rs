@@ -115,10 +115,16 @@ pub fn run(args: ClusterArgs) -> Result<()> {
             Ok(())
         }
         Action::ForceStart { dir, accept_data_loss } => {
-            open(&dir)?.force_start(accept_data_loss)?;
-            println!(
-                "The cluster serves. Wipe the missing nodes before you start them again, or remove them."
-            );
+            match open(&dir)?.force_start(accept_data_loss)? {
+                removed if removed.is_empty() => println!(
+                    "The cluster serves. Wipe the missing nodes before you start them again, or remove them."
+                ),
+                removed => println!(
+                    "The cluster serves, and has removed {}. Erase their disks, and take them out of the file with \
+                     `harbor cluster remove`. Their machines can come back as new nodes, by `harbor cluster add`.",
+                    words::nodes(removed)
+                ),
+            }
             Ok(())
         }
     }

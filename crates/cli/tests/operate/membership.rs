@@ -129,12 +129,18 @@ fn a_node_is_a_member_until_its_removal_has_ended() {
     let mut view = after.view.clone().unwrap();
     view.previous.as_mut().unwrap().members = before.view.unwrap().members;
     let (members, said) = describe(&ClusterPoll { view: Some(view), ..before });
-    assert!(members == 3 && said.contains("does not serve yet: node 1") && !said.contains("evicted"), "{said}");
+    assert!(
+        members == 3 && said.contains("does not serve yet: node 1") && !said.contains("evicted"),
+        "{said}"
+    );
 
     // As when it has one, but node 1 is still among Raft's voters. A cold start would wait for it.
     after.reports.values_mut().for_each(|report| report.status.views.live = false);
     let (members, said) = describe(&after);
-    assert!(members == 2 && said.contains("does not serve yet: node 1") && !said.contains("evicted"), "{said}");
+    assert!(
+        members == 2 && said.contains("does not serve yet: node 1") && !said.contains("evicted"),
+        "{said}"
+    );
     cluster.run("cluster write-off --node 1");
 }
 

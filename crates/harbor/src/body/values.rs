@@ -168,9 +168,12 @@ impl Tx {
 
     /// For after a rollback: a body that fails may still tell its caller that a key was gone.
     pub(super) fn delete_expired_again(&mut self) {
-        for key in std::mem::take(&mut self.expiry.met) {
+        let met = std::mem::take(&mut self.expiry.met);
+        for key in &met {
             // It fails only if the run is abandoned.
-            let _ = self.value(Key::plain(&key), Intent::Known(Mode::Write));
+            let _ = self.value(Key::plain(key), Intent::Known(Mode::Write));
         }
+        // Even one that has been written since: the next rollback may undo that.
+        self.expiry.met = met;
     }
 }

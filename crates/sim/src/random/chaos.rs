@@ -212,7 +212,7 @@ impl Chaos {
                 let failing = &self.impaired(world) | &self.emptied;
                 let newcomers = self.membership.grow(world, &mut self.rng, &failing);
                 self.touched.extend(&newcomers);
-                // Until it is caught up, nobody can tell a newcomer's empty disk from a wiped one.
+                // More cautious than need be: Harbor tells a newcomer's empty disk from a wiped one.
                 self.emptied.extend(newcomers);
             }
             Kind::Shrink => {

@@ -247,22 +247,31 @@ fn quoted_troubles(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> V
 /// Where the cluster file and the membership disagree.
 fn file_mismatches(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) -> Vec<Problem> {
     let is_member = |id| nodes.binary_search_by_key(&id, |node| node.id).is_ok_and(|at| nodes[at].member);
-    let outside =
-        |joiner| config.nodes.iter().filter(move |node| node.joiner == joiner && !is_member(node.id));
+    let waiting = config.nodes.iter().filter(|node| node.joiner && !is_member(node.id));
     let unlisted = nodes.iter().filter(|node| node.data_dir.is_none()).map(|node| node.id).collect();
     let unfinished = config.nodes.iter().filter(|node| node.joiner && is_member(node.id));
+    let is_in_view = |id| poll.view.as_ref().is_some_and(|view| view.cell_of(id).is_some());
+    let left_out =
+        config.nodes.iter().filter(|node| !node.joiner && !is_in_view(node.id)).map(|node| node.id);
     let groups: [(Vec<NodeId>, &str, &str); 4] = [
         (
             unfinished.map(|node| node.id).collect(),
             "Members that this cluster file still calls joiners",
             "Finish with `harbor cluster add`, or copy the newest file here.",
         ),
-        (outside(true).map(|node| node.id).collect(), "Waiting to join", "Finish with `harbor cluster add`."),
-        (
-            outside(false).map(|node| node.id).collect(),
-            "In the cluster file, but evicted or removed",
-            "`harbor cluster remove` takes a node out of the file.",
-        ),
+        (waiting.map(|node| node.id).collect(), "Waiting to join", "Finish with `harbor cluster add`."),
+        match poll.view_has_opened() {
+            true => (
+                left_out.collect(),
+                "In the cluster file, but evicted or removed",
+                "`harbor cluster remove` takes a node out of the file.",
+            ),
+            false => (
+                left_out.collect(),
+                "Left out of the newest view, which does not serve yet",
+                "Until it does, erase nothing: their disks may hold the only copy of the data.",
+            ),
+        },
         (unlisted, "Missing from this cluster file", "Copy the newest file here."),
     ];
     let found = groups.into_iter().filter(|(ids, ..)| poll.view.is_some() && !ids.is_empty());

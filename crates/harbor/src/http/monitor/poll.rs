@@ -5,6 +5,7 @@ use crate::http::Client;
 use crate::internal::View;
 use crate::{Config, Format, NodeId};
 use futures_util::future::select_ok;
+use harbor_core::views::Member;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -134,9 +135,26 @@ impl ClusterPoll {
         self.reports.values().filter(move |report| Some(report.status.views.view) == newest)
     }
 
+    /// Whether `view` has opened. Until then the cluster may need nodes that it leaves out.
+    pub(super) fn view_has_opened(&self) -> bool {
+        let id = self.view.as_ref().map(|view| view.id);
+        self.reports.values().any(|report| Some(report.status.views.view) == id && report.status.views.live)
+    }
+
+    /// Those of `view`, and those that it has yet to remove: it may fail, and they may have the only copy of the data.
+    fn members_during(&self, view: &View) -> Vec<Member> {
+        let removed =
+            BTreeSet::from_iter(self.reports.values().flat_map(|report| &report.status.views.removed));
+        let previous = view.previous.iter().filter(|_| !self.view_has_opened());
+        let leaving = previous
+            .flat_map(|previous| &previous.members)
+            .filter(|member| view.cell_of(member.id).is_none() && !removed.contains(&member.id));
+        view.members.iter().chain(leaving).cloned().collect()
+    }
+
     fn list_nodes(&self, config: &Config) -> BTreeMap<NodeId, NodeStatus> {
         let members = match &self.view {
-            Some(view) => view.members.clone(),
+            Some(view) => self.members_during(view),
             None => config.nodes.iter().filter(|node| !node.joiner).map(|node| node.member()).collect(),
         };
         let leader = self.leader().and_then(|leader| self.reports.get(&leader));

@@ -1,0 +1,17 @@
+# 150. `force-start` says to restart nodes that it has removed
+
+**Status:** fixed
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** After a forced start with one node of three, the command said to wipe the others and start them again. They had been removed, and an id is never used again.
+
+**Cause.** Fewer than a majority can serve only by becoming the whole cluster. The command had one message for both cases.
+
+**Fix.** It names the nodes that have been removed, and says to `remove` them from the file and `add` their machines. So does the runbook.
+
+**Test.** `a_forced_start_says_whom_it_has_removed` in `crates/cli/tests/operate/membership.rs`, which also follows the advice. It fails without the fix.
+
+**Review.** Left for a tester.
+
+**Cost.** None.
