@@ -8,7 +8,7 @@
 
 **Cause.** Fewer than a majority can serve only by becoming the whole cluster. The command had one message for both cases.
 
-**Fix.** It names the nodes that have been removed, and says to `remove` them from the file and `add` their machines. So does the runbook.
+**Fix.** It names the nodes that have been removed, and says to `remove` them from the file and `add` their machines. So does the runbook, and so does `write-off`, of a node that was leaving anyway.
 
 **Test.** `a_forced_start_says_whom_it_has_removed` in `crates/cli/tests/operate/membership.rs`, which also follows the advice. It fails without the fix.
 

@@ -6,6 +6,8 @@ mod membership;
 pub mod ports;
 mod upgrade;
 
+pub use membership::Absentees;
+
 use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport};
 use crate::{Client, words};
 use anyhow::{Result, bail, ensure};

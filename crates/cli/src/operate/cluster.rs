@@ -3,7 +3,7 @@
 use super::{Cluster, Dir, open};
 use anyhow::Result;
 use harbor::NodeId;
-use harbor_admin::cluster::CONFIG_FILE;
+use harbor_admin::cluster::{Absentees, CONFIG_FILE};
 use harbor_admin::words;
 
 #[derive(clap::Args)]
@@ -110,23 +110,29 @@ pub fn run(args: ClusterArgs) -> Result<()> {
             Ok(())
         }
         Action::WriteOff { dir, node } => {
-            open(&dir)?.write_off(&Vec::from_iter(node.into_iter().map(NodeId)))?;
-            println!("The cluster serves. Start the missing nodes again, on any disk, or remove them.");
+            let absentees = open(&dir)?.write_off(&Vec::from_iter(node.into_iter().map(NodeId)))?;
+            announce_start(absentees, "Start the missing nodes again, on any disk, or remove them");
             Ok(())
         }
         Action::ForceStart { dir, accept_data_loss } => {
-            match open(&dir)?.force_start(accept_data_loss)? {
-                removed if removed.is_empty() => println!(
-                    "The cluster serves. Wipe the missing nodes before you start them again, or remove them."
-                ),
-                removed => println!(
-                    "The cluster serves, and has removed {}. Erase their disks, and take them out of the file with \
-                     `harbor cluster remove`. Their machines can come back as new nodes, by `harbor cluster add`.",
-                    words::nodes(removed)
-                ),
-            }
+            let absentees = open(&dir)?.force_start(accept_data_loss)?;
+            announce_start(absentees, "Wipe the missing nodes before you start them again, or remove them");
             Ok(())
         }
+    }
+}
+
+fn announce_start(Absentees { members, removed }: Absentees, advice: &str) {
+    println!("The cluster serves.");
+    if !members.is_empty() {
+        println!("{advice}: {}.", words::nodes(members));
+    }
+    if !removed.is_empty() {
+        println!(
+            "It has removed {}. Erase their disks, and take them out of the file with `harbor cluster remove`. \
+             Their machines can come back as new nodes, by `harbor cluster add`.",
+            words::nodes(removed)
+        );
     }
 }
 

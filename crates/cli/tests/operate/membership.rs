@@ -141,7 +141,7 @@ fn a_node_is_a_member_until_its_removal_has_ended() {
         members == 2 && said.contains("does not serve yet: node 1") && !said.contains("evicted"),
         "{said}"
     );
-    cluster.run("cluster write-off --node 1");
+    assert!(cluster.run("cluster write-off --node 1").contains("has removed node 1"));
 }
 
 #[test]
