@@ -42,7 +42,7 @@ pub(crate) struct RaftStore {
 }
 
 /// What is known of the fragments on this disk. It is saved as one more byte, which older builds ignore.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     #[default]
     Sound = 0,
