@@ -30,7 +30,7 @@ pub(crate) struct RaftStore {
     sequence: u64,
     /// The greatest group number that this node has confirmed in a cold start. It is saved beside the log.
     pub promised: u64,
-    standing: Standing,
+    standing: DiskStanding,
     next_file: u32,
     asked: u64,
     durable: u64,
@@ -43,7 +43,7 @@ pub(crate) struct RaftStore {
 
 /// What is known of the fragments on this disk. It is saved as one more byte, which older builds ignore.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
+enum DiskStanding {
     #[default]
     Sound = 0,
     /// The disk was found empty, or lacking an epoch, and the node has not caught up since. It is asked last to vote in a
@@ -62,7 +62,7 @@ struct RaftWrite {
 impl RaftStore {
     pub fn open(node_cx: &mut Context, files: &[(File, u64)]) -> RaftStore {
         let has_fragments = files.iter().any(|(file, _)| matches!(file, File::Segment(_)));
-        let standing = if has_fragments { Standing::Sound } else { Standing::Behind };
+        let standing = if has_fragments { DiskStanding::Sound } else { DiskStanding::Behind };
         let mut store = RaftStore { standing, ..RaftStore::default() };
         for &(file, len) in files {
             if let File::Views(number @ (0 | 1)) = file {
@@ -88,15 +88,15 @@ impl RaftStore {
     }
 
     pub fn is_behind(&self) -> bool {
-        self.standing != Standing::Sound || self.is_blank()
+        self.standing != DiskStanding::Sound || self.is_blank()
     }
 
     pub fn is_new(&self) -> bool {
-        self.standing == Standing::New
+        self.standing == DiskStanding::New
     }
 
     pub fn set_behind(&mut self, now: Time, is_behind: bool) {
-        let standing = if is_behind { self.standing.max(Standing::Behind) } else { Standing::Sound };
+        let standing = if is_behind { self.standing.max(DiskStanding::Behind) } else { DiskStanding::Sound };
         if std::mem::replace(&mut self.standing, standing) != standing && !self.is_blank() {
             self.save_later(now);
         }
@@ -156,7 +156,7 @@ impl RaftStore {
         self.written_at = Some(now);
         self.stale_since = (!self.is_saved()).then_some(now);
         if self.sequence == 0 && log.state.is_new(node_cx.me) {
-            self.standing = Standing::New;
+            self.standing = DiskStanding::New;
         }
         self.sequence += 1;
         let data = encode(node_cx.me, self.sequence, self.promised, log, self.standing);
@@ -168,10 +168,10 @@ impl RaftStore {
     }
 }
 
-fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog, standing: Standing) -> Vec<u8> {
+fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog, standing: DiskStanding) -> Vec<u8> {
     let mut file =
         postcard::to_extend(&(me, sequence, promised, log), vec![0; HEADER]).expect("a log can be encoded");
-    file.extend((standing != Standing::Sound).then_some(standing as u8));
+    file.extend((standing != DiskStanding::Sound).then_some(standing as u8));
     let len = (file.len() - HEADER) as u32;
     file[..8].copy_from_slice(&MAGIC);
     file[12..16].copy_from_slice(&VERSION.to_le_bytes());
@@ -182,7 +182,7 @@ fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog, standing: Sta
 }
 
 /// `None` if the file is torn or damaged.
-fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog, Standing)>, String> {
+fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog, DiskStanding)>, String> {
     let Some((version, body)) = unwrap(file) else { return Ok(None) };
     if version != VERSION {
         return Err(format!(
@@ -201,9 +201,9 @@ fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog, Standing
         ));
     }
     let standing = match rest {
-        [1] => Standing::Behind,
-        [2] => Standing::New,
-        _ => Standing::Sound,
+        [1] => DiskStanding::Behind,
+        [2] => DiskStanding::New,
+        _ => DiskStanding::Sound,
     };
     Ok((log.is_valid() && sequence.max(promised) < LARGEST).then_some((sequence, promised, log, standing)))
 }
@@ -221,7 +221,7 @@ mod tests {
 
     fn file() -> Vec<u8> {
         let member = Member { id: NodeId(3), site: 0, rack: 0, address: "here".into() };
-        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member], Default::default()), Standing::Sound)
+        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member], Default::default()), DiskStanding::Sound)
     }
 
     #[test]
