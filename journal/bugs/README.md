@@ -174,6 +174,11 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [144](144-node-without-a-pid-file.md) | Ctrl-C in `cluster add` leaves a node that `cluster down` cannot stop | fixed |
 | [145](145-order-to-a-node-that-ignores-it.md) | `write-off` and `force-start` give their order to a node that ignores it | fixed |
 | [146](146-optimistic-runs-keep-their-values.md) | Under a rival scheduler, runs keep all that they read, without bound | fixed |
+| [147](147-emptied-twice-started-node.md) | An emptied node that is started twice does not count as a lost disk | fixed |
+| [148](148-new-member-counts-as-lost.md) | A new member counts as a lost disk | fixed |
+| [149](149-leaving-nodes-taken-for-gone.md) | During a `remove`, the tools take the leaving nodes for gone | fixed |
+| [150](150-forced-start-advises-a-restart.md) | `force-start` says to restart nodes that it has removed | fixed |
+| [151](151-second-rollback-keeps-expired-key.md) | A second rollback keeps an expired key | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
