@@ -12,6 +12,7 @@ The excuse for a member that dies while joining held only after a restart. The r
 **Fix.** That of [bug 147](147-emptied-twice-started-node.md): a node's first disk has lost nothing, however late it is marked.
 
 **Test.** `a_new_member_that_no_hub_has_greeted_is_not_counted_as_a_lost_disk` in `crates/sim/tests/log/recovery.rs`. Without the fix the cluster refuses in the same words. The tester's run cannot be replayed.
+With the fix, 82 more of its random changes passed. So did 1,500 fresh seeds of a simulator that was changed, for that trial only, not to count newcomers as emptied.
 
 **Review.** Left for a tester.
 
