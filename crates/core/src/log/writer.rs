@@ -221,10 +221,11 @@ impl LogWriter {
                 if self.applied < self.applicable() {
                     self.apply(cx, view, replicas);
                 }
+                let log_bytes = store.log_bytes().max(self.fanout.ledger.held_bytes);
                 self.bloated = self
                     .fanout
                     .table_bytes()
-                    .is_some_and(|bytes| checkpoint::is_bloated(cx, view, store, bytes));
+                    .is_some_and(|bytes| checkpoint::is_bloated(cx, view, log_bytes, bytes));
             }
         }
         self.loader.iter_mut().for_each(|loader| loader.decoder.tick(cx, view));

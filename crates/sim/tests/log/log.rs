@@ -193,3 +193,14 @@ fn a_home_with_a_slow_disk_keeps_the_logs_of_the_others_short() {
     assert_eq!(story.view().shards[0].home, hub);
     assert!(largest <= 8 * (256 << 10), "one counter takes {largest} bytes");
 }
+
+#[test]
+fn and_trims_them_after_a_burst_though_nothing_more_is_written() {
+    let mut story = Story::with(small_log(Setup::new(3)));
+    let (hub, member) = story.hub_and_member();
+    story.set_disk_trouble(hub, Some(harbor_sim::DiskTrouble::Slow(harbor_sim::ms(300))));
+    (0..120).for_each(|_| _ = story.commit(member, txn().add("berth", 1)));
+    story.set_disk_trouble(hub, None);
+    story.run_for(harbor_sim::ms(5000));
+    assert!(story.disk_bytes(member) <= 400 << 10, "one counter takes {} bytes", story.disk_bytes(member));
+}

@@ -11,6 +11,8 @@ pub(in crate::log) struct Ledger {
     /// The epochs of this view that are not trimmed yet, each with what it takes on a disk.
     epochs: VecDeque<(Epoch, u64)>,
     bytes: u64,
+    /// What that was at the last epoch. A member hears of a trim only with the next.
+    pub held_bytes: u64,
     /// The length of all blocks of all hubs since the view went live, before coding.
     pub logged: u64,
 }
@@ -20,6 +22,7 @@ impl Ledger {
         let on_disk = fragment_bytes.max(1).next_multiple_of(ALIGN as u64);
         self.epochs.push_back((epoch, on_disk));
         self.bytes += on_disk;
+        self.held_bytes = self.bytes;
         self.logged += block_bytes;
     }
 

@@ -207,8 +207,8 @@ fn budget(cx: &Context, view: &View, table_bytes: u64) -> f64 {
 
 /// Whether the log is so far over its budget, as after a mass deletion, that trimming is worth epochs of its
 /// own. A log that has just been trimmed is far below this, so an idle cluster does come to rest.
-pub(in crate::log) fn is_bloated(cx: &Context, view: &View, store: &FragmentStore, table_bytes: u64) -> bool {
-    store.log_bytes() as f64 > 2.0 * budget(cx, view, table_bytes) + (32 * ALIGN) as f64
+pub(in crate::log) fn is_bloated(cx: &Context, view: &View, log_bytes: u64, table_bytes: u64) -> bool {
+    log_bytes as f64 > 2.0 * budget(cx, view, table_bytes) + (32 * ALIGN) as f64
 }
 
 /// What a shard of this size logs in an epoch when nothing else waits.

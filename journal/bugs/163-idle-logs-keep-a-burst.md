@@ -1,0 +1,17 @@
+# 163. Beside a home with a slow disk, the others' logs keep a burst until the next write
+
+**Status:** fixed
+
+**Found by.** A random run: seed 11100260 of `--long-partitions`, at d0c39a4.
+
+**How it showed.** After a burst of small epochs, three members of five kept 377 kB of log for 568 bytes of data, for as long as the cluster was idle.
+
+**Cause.** An idle hub makes epochs only to trim a log that is far over its budget, and it judged that by its own disk. [The fix of bug 94](94-slow-home-bloats-other-logs.md) had mended the same measure for a busy hub only.
+
+**Fix.** It also counts what it has sent, as of its last epoch, since a member hears of a trim only with the next (`Ledger::held_bytes`).
+
+**Test.** `and_trims_them_after_a_burst_though_nothing_more_is_written` in `crates/sim/tests/log/log.rs` fails without the fix. The seed now passes.
+
+**Review.** Left for a second reader.
+
+**Cost.** A few empty epochs after such a burst.
