@@ -179,6 +179,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [149](149-leaving-nodes-taken-for-gone.md) | During a `remove`, the tools take the leaving nodes for gone | fixed |
 | [150](150-forced-start-advises-a-restart.md) | `force-start` says to restart nodes that it has removed | fixed |
 | [151](151-second-rollback-keeps-expired-key.md) | A second rollback keeps an expired key | fixed |
+| [163](163-idle-logs-keep-a-burst.md) | Beside a home with a slow disk, the others' logs keep a burst until the next write | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
