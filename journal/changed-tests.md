@@ -215,3 +215,5 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | The expected failures of bugs 90, 133 and 135 | They are ordinary tests now. That of 135 has moved to `relays.rs`. That of 133 renews its fault every 10 ms, and ends at the handover | Awaits a second reader |
 | The model of elections (bug 90) | A member may be marked as behind, and the coordinator's count replaces `empty_abstains`. `NO_EMPTY_VOTE` now forbids every such vote that a majority does not need | Awaits a second reader |
 | Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again. And a log that is over it may first go on shrinking at the designed pace, but not stand still: in seed 7001095 it had been trimmed 0.1 s before, and its free segments were being removed. No run that passed before is changed | Awaits a second reader |
+| `nor_where_it_does_so_in_a_long_list` | It was expected to fail (bug 134). A new test is, for what is left of that | Awaits a second reader |
+| `an_outline_is_what_would_be_stored` | The three keys that name a variant now have the form `Variant`, and not `Name` (bug 162) | Awaits a second reader |

@@ -33,8 +33,8 @@ So we check for ourselves, and chose the crate that stores the most, in a standa
   An untagged enum tells serde no variant, so the hash takes that from the value itself, where the reader has learned its type (`variants.rs`).
 - **`get`** compares the stored bytes with those that the value would store. If they differ, it compares them field by field.
   Fields may come and go, but one that both have must hold the same. A strict deserializer of our own would be cheaper, but cannot see into serde's buffer.
-  Where counting cannot tell whether two keys or items became one, it repeats one in the data, and reads that too (`merging.rs`).
-  Where one item of a list could hide another's change, it reads the data without the other items (`excerpts.rs`).
+  Each stored item is compared with the one that it became, which in a set must first be found (`pairing.rs`).
+  Where a stored key is gone, it repeats or renames the key in the data and reads that too, to tell a skipped field from an `alias` or a merged key (`rereading.rs`).
 
 So both need `Serialize` and `Deserialize`. One call on a `Tx`, in ns, before and after; the middle of three runs, of which the worst took up to 1.8 times as long:
 
@@ -56,9 +56,9 @@ A tuple, an array or a set of `u8` is no string, and is stored as CBOR.
 
 ## What is not caught
 - Serde skips a stored field that the type lacks. Renaming an optional field with no `alias` therefore reads `None`.
-- Under an `alias`, only the rounding of numbers is noticed. `#[serde(skip)]` fields look the same to both checks.
+- `#[serde(skip)]` fields look the same to both checks.
   So do untagged variants that hold the same type, if the enum is directly in an option or a box, or in serde's buffer ([bug 25](bugs/25-typed-values.md)).
 - Keys of plain text, or integers, that a type's own code drops or merges look like fields that it lacks.
-- Within an untagged enum, one item of a list can still hide a change to another ([bug 134](bugs/134-a-key-that-is-a-field-elsewhere.md)).
+- A field that is read and not written can still hide that a key of the same name has merged, in another map ([bug 134](bugs/134-a-key-that-is-a-field-elsewhere.md)).
 - As in Redis, the text "7" is also the integer 7, and the byte 55.
 - A type that holds nothing but itself, such as `struct N(Option<Box<N>>)`, recurses without end if it reads from serde's buffer ([bug 102](bugs/102-endless-type-in-serdes-buffer.md)).

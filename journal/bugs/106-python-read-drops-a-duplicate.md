@@ -11,7 +11,7 @@
 **Fix.** It now walks the stored data, the value and its type together (`python/harbor/_compare.py`), and judges each place by itself. A set's items are read once more, as a list, to have them in their stored order.
 That also mends two siblings. Two keys of a dict, such as "1.0" and "1.00", became one `Decimal`. And a field's default could make a sound read fail.
 Rust's `get` had both faults too: a duplicate hid behind a tuple struct with a default, and two keys of a map became one `#[serde(other)]`. Its check now learns from the value which lists are tuples, and which keys are no field's (`encoding/typed/outline.rs`).
-Where counting leaves a doubt, it changes the data and reads it again, to see whether a map or a set has absorbed a part (`merging.rs`).
+Where counting leaves a doubt, it changes the data and reads it again, to see whether a map or a set has absorbed a part. The fix of [bug 161](161-an-added-field-makes-a-value-unreadable.md) has since replaced that counting.
 
 **Test.** `test_a_set_drops_no_duplicate_beside_a_tuple_that_grows` in `python/tests/test_values.py`. `test_a_read_is_refused_exactly_if_it_would_lose_something` in `python/tests/test_shapes.py` draws 2,000 types and
 20,000 values, and knows for each whether it loses anything. Both fail without the fix, the second at each of its four depths.
@@ -30,5 +30,4 @@ A third reader saw the tests in both languages fail without the fix, read the me
 **Cost.** A typed `get` always walks what it read, and reads the items of a set twice. It no longer writes the value out again. Not measured.
 The fields of a class with a `__post_init__` are read twice too, so that of a class within it runs twice.
 In Rust, a value that would be stored otherwise than it was is walked a few times more.
-After a change of type, each doubtful key or list costs two or more readings, and `get` fails with `Encoding` if the doubts times the value's size exceed 8 MiB.
-That takes a map whose keys are neither text nor integers and that has lost some, or an enum with a set in one variant and a longer tuple in another, at the same place.
+What it costs after a change of type is now as in bug 161.

@@ -1,26 +1,24 @@
 //! Noticing that a value was changed to fit the type that read it.
 //!
 //! Serde rounds a number to fit an `f32`, and fills a struct from a list by position. Within a tagged, untagged or
-//! flattened type it does so where no format can stop it. So we compare what was stored with what the value that
-//! was read would store. Fields may come and go, but **a place that both have must hold the same in both**.
+//! flattened type it does so where no format can stop it. So we walk what was stored beside what the value that
+//! was read would store. Fields may come and go, but **a part that both have must hold the same in both**.
 //!
-//! A *place* is a path of field names, and of positions in tuples. All the items of any other list share one, because
-//! a set may reorder them. What that leaves in doubt is for [`merging`](super::merging) and [`excerpts`](super::excerpts).
+//! Entries are paired by their keys, and items by their order, or else by [`pairing`](super::pairing). A stored key
+//! that the value lacks may have been skipped, renamed or merged with another: [`rereading`](super::rereading) tells which.
 
-use super::excerpts::Excerpts;
-use super::fingerprint::hash;
-use super::merging::{Rereading, members};
-use super::outline::{Form, Outline};
+use super::outline::{Form, Forms, Outline};
+use super::pairing::{Content, line_up};
+use super::reordering::is_reordering;
+use super::rereading::{Entry, Leftovers, Rereading};
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
-use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-/// If all doubts can be settled within the whole value by reading about so much, they are. That is exact.
-const CHEAP_BYTES: usize = 1 << 20;
-/// The readings of all excerpts may come to about so many bytes.
-const MOST_EXCERPT_BYTES: usize = 32 << 20;
+/// The search for the partners of items ends after so many comparisons, and so many more for each stored byte.
+const COMPARISONS: usize = 1 << 20;
+const COMPARISONS_PER_BYTE: usize = 16;
 
 /// `read` reads other data as the value's type.
 pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outline>) -> Checked<()> {
@@ -28,247 +26,172 @@ pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outl
         return Ok(());
     }
     let (stored, outline) = (from_cbor(cbor)?, Outline::of(value)?);
-    let rereading = Rereading::new(&stored, cbor.len(), &outline, &read);
-    let mut again = Positions::of_value(&outline, BTreeSet::new());
-    let mut before = again.alike(&stored);
-    let new_places = again.places.iter().filter(|(path, _)| !before.places.contains_key(path));
-    let new: BTreeSet<Content> = new_places.flat_map(|(_, place)| place.contents.iter().copied()).collect();
-    let mut doubts = Vec::new();
-    for (&path, place) in &mut before.places {
-        let changed = match again.places.get_mut(&path) {
-            Some(other) => {
-                doubts.extend(place.doubtful_parts(other).map(|part| (path, part)));
-                place.is_changed(other, &rereading)
-            }
-            // The field was dropped, or is now read under another name.
-            None => place
-                .contents
-                .iter()
-                .flat_map(|content| content.roundings())
-                .any(|found| new.contains(&found)),
-        };
-        if changed {
-            return Err(place.complaint());
-        }
-    }
-    if doubts.is_empty() || rereading.is_unchanged() {
+    let forms = outline.forms_by_part();
+    if is_reordering(&stored, &outline.tree, &forms) {
         return Ok(());
     }
-    let has_no_tuple = |place: &Position| place.lists.iter().all(|list| list.1 != Some(Form::Tuple));
-    let loose = before.places.iter().filter(|(path, _)| again.places.get(path).is_some_and(has_no_tuple));
-    let excerpts = Excerpts::new(&stored, loose.flat_map(|(_, place)| &place.lists).map(|list| list.0));
-    let is_cheap =
-        doubts.iter().map(|(_, part)| members(part).len()).sum::<usize>() * cbor.len() <= CHEAP_BYTES;
-    let bytes_read = Cell::new(0);
-    let read_excerpt = |cbor: &[u8]| {
-        bytes_read.set(bytes_read.get() + cbor.len());
-        read(cbor)
-    };
-    for (path, part) in doubts {
-        let in_whole = || rereading.merges_within(part);
-        let in_excerpt = || {
-            let mut each = excerpts.of(part).take_while(|_| bytes_read.get() < MOST_EXCERPT_BYTES);
-            each.find_map(|excerpt| is_changed_at(path, &excerpt, &again.loose, &read_excerpt))
-        };
-        let is_changed =
-            if is_cheap { in_whole().or_else(in_excerpt) } else { in_excerpt().or_else(in_whole) };
-        // What stays in doubt counts as changed.
-        if is_changed != Some(false) {
-            return Err(before.places[&path].complaint());
+    let rereading = Rereading::new(&stored, cbor.len(), &outline, read);
+    let mut walk =
+        Walk { forms, aliases: Vec::new(), absorbed: Vec::new(), comparisons_left: 0, doubts: Vec::new() };
+    // What becomes of a key bears on which items are partners, so it begins again whenever it has learned more.
+    loop {
+        let known = walk.aliases.len() + walk.absorbed.len();
+        walk.comparisons_left = COMPARISONS + COMPARISONS_PER_BYTE * cbor.len();
+        let verdict = walk.compare(&stored, &outline.tree).and_then(|()| walk.settle(&rereading));
+        if let Err(Changed(field)) = verdict {
+            let what = field.map_or("it".to_owned(), |field| format!("`{field}`"));
+            return Err(format!("{what} would be changed to fit the type"));
+        }
+        if walk.aliases.len() + walk.absorbed.len() == known {
+            return Ok(());
         }
     }
-    Ok(())
 }
 
-/// `None` if the type cannot read the excerpt.
-fn is_changed_at(
-    path: u64,
-    excerpt: &Value,
-    loose: &BTreeSet<u64>,
-    read: &dyn Fn(&[u8]) -> Option<Outline>,
-) -> Option<bool> {
-    let cbor = to_cbor(excerpt).ok()?;
-    let outline = read(&cbor)?;
-    let mut again = Positions::of_value(&outline, loose.clone());
-    let mut before = again.alike(excerpt);
-    let places = before.places.get_mut(&path).zip(again.places.get_mut(&path));
-    let rereading = Rereading::new(excerpt, cbor.len(), &outline, read);
-    Some(places.is_some_and(|(place, other)| place.is_changed(other, &rereading)))
+/// With the name of the nearest field.
+struct Changed<'a>(Option<&'a str>);
+
+type Verdict<'a> = Result<(), Changed<'a>>;
+
+struct Walk<'a> {
+    forms: Forms,
+    /// Each old name, and its new one.
+    aliases: Vec<(&'a Value, &'a Value)>,
+    /// Keys that a map is known to read as others.
+    absorbed: Vec<&'a Value>,
+    comparisons_left: usize,
+    doubts: Vec<Leftovers<'a>>,
 }
 
-#[derive(Default)]
-struct Positions<'a> {
-    /// By the hash of the path.
-    places: BTreeMap<u64, Position<'a>>,
-    /// The paths at which the value has a list that is no tuple.
-    loose: BTreeSet<u64>,
-    /// Of the lists and keys that are yet to be added. Stored data has none.
-    forms: Option<std::slice::Iter<'a, Form>>,
-}
-
-#[derive(Default)]
-struct Position<'a> {
-    /// The last name on its path.
-    field: Option<&'a str>,
-    parts: Vec<&'a Value>,
-    /// Of each of those, until they are sorted.
-    contents: Vec<Content>,
-    lists: Vec<(&'a Value, Option<Form>)>,
-    /// Of all the maps here.
-    keys: Vec<(&'a Value, Option<Form>)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Content {
-    Null,
-    Bool(bool),
-    /// Also a float with no fraction.
-    Integer(i128),
-    Float {
-        bits: u64,
-    },
-    /// Serde changes a string only when told to, as by an `alias`.
-    String,
-    List {
-        length: usize,
-    },
-    Map,
-    /// A very large integer, or something of another program's.
-    Tag(u64),
-}
-
-impl Content {
-    fn number(float: f64) -> Content {
-        match float.fract() == 0.0 && float.abs() < 1e38 {
-            true => Content::Integer(float as i128),
-            false => Content::Float { bits: if float.is_nan() { f64::NAN } else { float }.to_bits() },
+impl<'a> Walk<'a> {
+    fn compare(&mut self, stored: &'a Value, again: &'a Value) -> Verdict<'a> {
+        self.comparisons_left = self.comparisons_left.checked_sub(1).ok_or(Changed(None))?;
+        match (stored, again) {
+            _ if Content::of(stored) != Content::of(again) => Err(Changed(None)),
+            (Value::Tag(_, stored), Value::Tag(_, again)) => self.compare(stored, again),
+            (Value::Map(old), Value::Map(new)) => self.compare_maps(stored, old, new),
+            (Value::Array(old), Value::Array(new)) => {
+                let in_order =
+                    |walk: &mut Self| old.iter().zip(new).try_for_each(|(a, b)| walk.compare(a, b));
+                let in_any_order = |walk: &mut Self| {
+                    let alone = |items: &'a [Value]| items.iter().map(|item| [item]).collect();
+                    walk.compare_in_any_order(alone(old), alone(new))
+                };
+                match self.forms.of_list(again) {
+                    Form::Tuple => in_order(self),
+                    // The type's own code may have sorted it.
+                    Form::List => self.attempt(in_order).or_else(|why| in_any_order(self).map_err(|_| why)),
+                    _ => in_any_order(self),
+                }
+            }
+            _ => Ok(()),
         }
     }
 
-    /// What a number would become as an `f32` or an `f64`, where that is not itself.
-    fn roundings(self) -> impl Iterator<Item = Content> {
-        let floats = match self {
-            Content::Integer(integer) => Some([integer as f64, (integer as f32).into()]),
-            Content::Float { bits } => Some([f64::from_bits(bits), (f64::from_bits(bits) as f32).into()]),
-            _ => None,
-        };
-        floats.into_iter().flatten().map(Content::number).filter(move |rounded| *rounded != self)
+    /// One that fails leaves no doubts behind.
+    fn attempt(&mut self, compare: impl FnOnce(&mut Self) -> Verdict<'a>) -> Verdict<'a> {
+        let known = self.doubts.len();
+        compare(self).inspect_err(|_| self.doubts.truncate(known))
     }
-}
 
-impl<'a> Positions<'a> {
-    /// A path may turn out to be loose after a tuple has been found there. Then it begins again.
-    fn of_value(Outline { tree, forms }: &'a Outline, mut loose: BTreeSet<u64>) -> Positions<'a> {
-        loop {
-            let known = loose.len();
-            let mut positions = Positions { loose, forms: Some(forms.iter()), ..Positions::default() };
-            positions.add(0, None, tree);
-            if positions.loose.len() == known {
-                return positions;
+    /// Of items, or of keys with their values. Each must have a partner of its own.
+    fn compare_in_any_order<const N: usize>(
+        &mut self,
+        stored: Vec<[&'a Value; N]>,
+        again: Vec<[&'a Value; N]>,
+    ) -> Verdict<'a> {
+        for (stored, mut again) in line_up(stored, again).ok_or(Changed(None))? {
+            for old in stored.into_iter().rev() {
+                let partner = again.iter().rposition(|new| {
+                    self.attempt(|walk| old.iter().zip(new).try_for_each(|(a, b)| walk.compare(a, b))).is_ok()
+                });
+                again.remove(partner.ok_or(Changed(None))?);
             }
-            loose = positions.loose;
         }
+        Ok(())
     }
 
-    /// Of stored data, with the same paths.
-    fn alike<'b>(&self, stored: &'b Value) -> Positions<'b> {
-        let mut positions = Positions { loose: self.loose.clone(), ..Positions::default() };
-        positions.add(0, None, stored);
-        positions
+    fn compare_values(&mut self, stored: &'a Entry, again: &'a Entry) -> Verdict<'a> {
+        self.compare(&stored.1, &again.1).map_err(|Changed(field)| Changed(field.or(stored.0.as_text())))
     }
 
-    fn next_form(&mut self) -> Option<Form> {
-        self.forms.as_mut()?.next().copied()
+    fn compare_entries(&mut self, stored: &[&'a Entry], again: &[&'a Entry]) -> Verdict<'a> {
+        let both = |entries: &[&'a Entry]| entries.iter().map(|(key, value)| [key, value]).collect();
+        self.compare_in_any_order(both(stored), both(again))
     }
 
-    fn place(&mut self, path: u64, field: Option<&'a str>) -> &mut Position<'a> {
-        self.places.entry(path).or_insert_with(|| Position { field, ..Position::default() })
-    }
-
-    fn add(&mut self, path: u64, field: Option<&'a str>, value: &'a Value) {
-        let content = match value {
-            Value::Bool(bool) => Content::Bool(*bool),
-            Value::Integer(integer) => Content::Integer((*integer).into()),
-            Value::Float(float) => Content::number(*float),
-            Value::Text(_) | Value::Bytes(_) => Content::String,
-            Value::Tag(tag, tagged) => {
-                self.add(hash((path, "tagged")), field, tagged);
-                Content::Tag(*tag)
+    fn compare_maps(&mut self, map: &'a Value, stored: &'a [Entry], again: &'a [Entry]) -> Verdict<'a> {
+        if let ([old], [new]) = (stored, again)
+            && self.forms.of_key(&new.0) == Form::Variant
+        {
+            return self.compare(&old.0, &new.0).and_then(|()| self.compare_values(old, new));
+        }
+        let same = stored.iter().zip(again).take_while(|(old, new)| old.0 == new.0).count();
+        stored.iter().zip(again).take(same).try_for_each(|(old, new)| self.compare_values(old, new))?;
+        let mut new = BTreeMap::from_iter(again[same..].iter().map(|entry| (to_cbor(&entry.0), entry)));
+        let (mut unmatched, mut lost, mut renamed) = (Vec::new(), Vec::new(), Vec::new());
+        for entry in &stored[same..] {
+            match new.remove(&to_cbor(&entry.0)) {
+                Some(partner) => self.compare_values(entry, partner)?,
+                None => unmatched.push(entry),
             }
-            Value::Array(items) => {
-                let form = self.next_form();
-                if form.is_some_and(|form| form != Form::Tuple) {
-                    self.loose.insert(path);
-                }
-                self.place(path, field).lists.push((value, form));
-                let is_rigid = !self.loose.contains(&path);
-                for (position, item) in items.iter().enumerate() {
-                    self.add(hash((path, "item", is_rigid.then_some(position))), field, item);
-                }
-                Content::List { length: items.len() }
+        }
+        for entry in unmatched {
+            let mut aliases = self.aliases.iter().filter(|alias| *alias.0 == entry.0);
+            match aliases.find_map(|alias| new.remove(&to_cbor(alias.1))) {
+                Some(partner) => renamed.push((entry, partner)),
+                None => lost.push(entry),
             }
-            Value::Map(entries) => {
-                for (key, value) in entries {
-                    let form = self.next_form();
-                    self.place(path, field).keys.push((key, form));
-                    self.add(hash((path, "key")), field, key);
-                    self.add(hash((path, "value", key.as_text())), key.as_text().or(field), value);
-                }
-                Content::Map
+        }
+        renamed.iter().try_for_each(|(old, new)| self.compare_values(old, new))?;
+        // Bytes may be read as text, and a float as an integer. Then even a name may stand for two keys.
+        let is_loose = lost.iter().any(|entry| entry.0.is_bytes() || entry.0.is_float());
+        let is_name = |entry: &Entry| self.forms.of_key(&entry.0) != Form::Key && !is_loose;
+        let may_merge = !again.iter().all(is_name);
+        let (new_names, new_keys): (Vec<_>, Vec<_>) = new.into_values().partition(|entry| is_name(entry));
+        let is_settled = lost.is_empty()
+            || !may_merge && new_names.is_empty() && renamed.is_empty()
+            || lost.len() == new_keys.len()
+                && self.attempt(|walk| walk.compare_entries(&lost, &new_keys)).is_ok();
+        if !is_settled {
+            if may_merge && lost.iter().all(|entry| self.absorbed.contains(&&entry.0)) {
+                return Err(Changed(lost[0].0.as_text()));
             }
-            _ => Content::Null,
-        };
-        let place = self.place(path, field);
-        place.parts.push(value);
-        place.contents.push(content);
-    }
-}
-
-impl<'a> Position<'a> {
-    fn is_changed(&mut self, again: &mut Position, rereading: &Rereading) -> bool {
-        !self.agrees_with(again)
-            || rereading.merges_keys(&self.keys, &again.keys)
-            || rereading.merges_items(&self.lists, &again.lists)
+            self.doubts.push(Leftovers { map, renamed, lost, new_names, new_keys, may_merge });
+        }
+        Ok(())
     }
 
-    fn complaint(&self) -> String {
-        let what = self.field.map_or("it".to_owned(), |field| format!("`{field}`"));
-        format!("{what} would be changed to fit the type")
-    }
-
-    /// Those whose change another item could hide: by a default, by a field that it drops, or by one of the same name.
-    fn doubtful_parts(&self, again: &Position) -> impl Iterator<Item = &'a Value> {
-        let is_unpaired = self.parts.len() != again.parts.len();
-        let keys =
-            |place: &Position| place.keys.iter().map(|key| hash(to_cbor(key.0))).fold(0, u64::wrapping_add);
-        let may_merge_keys = again.keys.iter().any(|key| key.1 == Some(Form::Key))
-            && (is_unpaired || self.parts.len() > 1 && keys(self) != keys(again));
-        // As many items may have gained the field as have dropped it.
-        let items = |place: &Position| {
-            let of_list = |list| {
-                hash(members(list).into_iter().map(|item| hash(to_cbor(item))).fold(0, u64::wrapping_add))
-            };
-            place.lists.iter().map(|list| of_list(list.0)).fold(0, u64::wrapping_add)
-        };
-        let may_merge_items =
-            again.lists.iter().any(|list| matches!(list.1, Some(Form::Set | Form::Collection)))
-                && (is_unpaired || self.parts.len() > 1 && items(self) != items(again));
-        let floats = again.parts.iter().filter_map(|part| part.as_float()).map(Content::number);
-        let numbers = BTreeSet::from_iter(floats.take_while(|_| is_unpaired || self.parts.len() > 1));
-        let is_doubtful = move |(part, content): &(&&Value, &Content)| match part {
-            Value::Map(entries) => may_merge_keys && entries.len() > 1,
-            Value::Array(items) => may_merge_items && items.len() > 1,
-            _ => content.roundings().any(|rounded| numbers.contains(&rounded)),
-        };
-        self.parts.iter().zip(&self.contents).filter(is_doubtful).map(|(part, _)| *part)
-    }
-
-    /// One may have fewer contents than the other, where some items of a list leave a field out.
-    fn agrees_with(&mut self, other: &mut Position) -> bool {
-        let mut both = [&mut self.contents, &mut other.contents];
-        both.iter_mut().for_each(|contents| contents.sort_unstable());
-        both.sort_by_key(|contents| contents.len());
-        let mut longer = both[1].iter();
-        both[0].iter().all(|content| longer.any(|other| other == content))
+    /// Stops early if it learns what bears on the walk. What lies under a new key may raise further doubts.
+    fn settle(&mut self, rereading: &Rereading) -> Verdict<'a> {
+        while !self.doubts.is_empty() {
+            let doubts = std::mem::take(&mut self.doubts);
+            let in_doubt = |key: &'a Value| Changed(key.as_text());
+            let aliases = rereading.aliases(&doubts).map_err(in_doubt)?;
+            if !aliases.is_empty() {
+                self.aliases.extend(aliases);
+                break;
+            }
+            let absorbed = rereading.absorbed(&doubts).map_err(in_doubt)?;
+            for mut doubt in doubts.into_iter().filter(|doubt| doubt.may_merge) {
+                let mut keys = doubt.lost.clone();
+                keys.retain(|entry| absorbed.contains(&std::ptr::from_ref(*entry)));
+                if let Some((key, _)) = keys.first() {
+                    if self.compare_entries(&keys, &doubt.new_keys).is_err() {
+                        // The map may lie in an item that was given the wrong partner.
+                        let mut keys = keys.iter().map(|entry| &entry.0);
+                        self.absorbed
+                            .push(keys.find(|key| !self.absorbed.contains(key)).ok_or(in_doubt(key))?);
+                        self.doubts.clear();
+                        return Ok(());
+                    }
+                } else if !doubt.new_keys.is_empty() {
+                    // It is a struct that is written as a map, or a map that refuses a key twice.
+                    doubt.new_names.append(&mut doubt.new_keys);
+                    self.doubts.push(Leftovers { may_merge: false, ..doubt });
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -6,13 +6,13 @@
 //! - [`decode`] writes its value out again, and refuses one that was changed to fit the type ([`coercion`]).
 
 mod coercion;
-mod excerpts;
 mod fingerprint;
 mod floats;
-mod merging;
 mod outline;
+mod pairing;
 mod reader;
 mod reordering;
+mod rereading;
 mod runaway;
 mod string;
 #[cfg(test)]

@@ -7,6 +7,8 @@ use ciborium::Value;
 use ciborium::value::Error;
 use serde::ser::{self, Serialize};
 use std::any::type_name;
+use std::collections::BTreeMap;
+use std::ptr::from_ref;
 
 /// The name of the enum that the CBOR library writes as a tag.
 const CBOR_TAG: &str = "@@TAG@@";
@@ -28,6 +30,8 @@ pub enum Form {
     Collection,
     /// A key that is plain text or an integer, as a field's is. It is read as it was stored.
     Name,
+    /// The one key of the map that holds an enum's variant.
+    Variant,
     /// A key of any other type.
     Key,
 }
@@ -37,6 +41,45 @@ impl Outline {
         let mut forms = Vec::new();
         let tree = value.serialize(Writer(&mut forms)).map_err(|Error::Custom(problem)| problem)?;
         Ok(Outline { tree, forms })
+    }
+
+    pub fn forms_by_part(&self) -> Forms {
+        let mut found = Forms::default();
+        found.add(&self.tree, &mut self.forms.iter().copied());
+        found
+    }
+}
+
+/// Those of one outline, by the addresses of its parts.
+#[derive(Default)]
+pub struct Forms {
+    lists: BTreeMap<*const Value, Form>,
+    keys: BTreeMap<*const Value, Form>,
+}
+
+impl Forms {
+    pub fn of_list(&self, list: &Value) -> Form {
+        self.lists.get(&from_ref(list)).copied().unwrap_or(Form::Collection)
+    }
+
+    pub fn of_key(&self, key: &Value) -> Form {
+        self.keys.get(&from_ref(key)).copied().unwrap_or(Form::Key)
+    }
+
+    fn add(&mut self, part: &Value, forms: &mut impl Iterator<Item = Form>) {
+        match part {
+            Value::Tag(_, tagged) => self.add(tagged, forms),
+            Value::Array(items) => {
+                self.lists.extend(forms.next().map(|form| (from_ref(part), form)));
+                items.iter().for_each(|item| self.add(item, forms));
+            }
+            Value::Map(entries) => entries.iter().for_each(|(key, value)| {
+                self.keys.extend(forms.next().map(|form| (from_ref(key), form)));
+                self.add(key, forms);
+                self.add(value, forms);
+            }),
+            _ => {}
+        }
     }
 }
 
@@ -82,7 +125,7 @@ impl<'a> Writer<'a> {
         form: Option<Form>,
     ) -> Written<Container<'a>> {
         if !matches!(variant, Some((CBOR_TAG, _))) {
-            self.0.extend(variant.map(|_| Form::Name).into_iter().chain(form));
+            self.0.extend(variant.map(|_| Form::Variant).into_iter().chain(form));
         }
         Ok(Container { forms: self.0, is_map: form.is_none(), variant, parts: Vec::new() })
     }
@@ -181,7 +224,7 @@ impl<'a> ser::Serializer for Writer<'a> {
         if name == CBOR_TAG {
             return value.serialize(self);
         }
-        self.0.push(Form::Name);
+        self.0.push(Form::Variant);
         Ok(Value::Map(vec![(variant.into(), value.serialize(self)?)]))
     }
 

@@ -1,24 +1,16 @@
 //! Whether a value would store the very data that it was read from, but for the order of its sets and maps.
 
 use super::fingerprint::fingerprint;
-use super::outline::{Form, Outline, parts};
+use super::outline::{Form, Forms};
 use super::variants::Probes;
 use ciborium::Value;
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ptr::from_ref;
+use std::collections::BTreeMap;
 
-pub fn is_reordering(stored: &Value, again: &Outline) -> bool {
-    let lists = parts(&again.tree).into_iter().filter(|part| part.is_array());
-    let forms = again.forms.iter().filter(|form| !matches!(form, Form::Name | Form::Key));
-    let tuples = lists.zip(forms).filter(|(_, form)| **form == Form::Tuple).map(|(tuple, _)| from_ref(tuple));
-    is_same(stored, &again.tree, &tuples.collect())
-}
-
-fn is_same(stored: &Value, again: &Value, tuples: &BTreeSet<*const Value>) -> bool {
-    let is_same = |stored: &Value, again: &Value| is_same(stored, again, tuples);
+pub fn is_reordering(stored: &Value, again: &Value, forms: &Forms) -> bool {
+    let is_same = |stored: &Value, again: &Value| is_reordering(stored, again, forms);
     match (stored, again) {
-        (Value::Array(old), Value::Array(new)) if tuples.contains(&from_ref(again)) => {
+        (Value::Array(old), Value::Array(new)) if forms.of_list(again) == Form::Tuple => {
             old.len() == new.len() && old.iter().zip(new).all(|(old, new)| is_same(old, new))
         }
         (Value::Array(old), Value::Array(new)) => pair_up(old, new, is_same),

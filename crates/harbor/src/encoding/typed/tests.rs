@@ -183,7 +183,7 @@ fn an_outline_is_what_would_be_stored() {
     let Outline { tree, forms } = Outline::of(&value).unwrap();
     assert_eq!(Ok(tree), from_cbor(&to_cbor(&value).unwrap()));
     use outline::Form::*;
-    let of_cargo = [List, Name, Tuple, Name, Name, Set, Name, Key, Key, Key];
+    let of_cargo = [List, Variant, Tuple, Variant, Name, Set, Variant, Key, Key, Key];
     assert_eq!(forms, [&[Tuple][..], &of_cargo, &[Tuple], &[Name; 5]].concat());
 }
 
@@ -211,6 +211,22 @@ fn a_struct_that_is_written_by_hand_as_a_map_gains_and_loses_fields() {
     }
     check::<true>();
     check::<false>();
+}
+
+#[test]
+fn nothing_is_changed_under_its_alias_either() {
+    #[derive(Clone, Debug, PartialEq, Deserialize)]
+    struct ByHand {
+        #[serde(alias = "old")]
+        new: BTreeSet<u8>,
+    }
+    impl Serialize for ByHand {
+        fn serialize<S: serde::Serializer>(&self, writer: S) -> Result<S::Ok, S::Error> {
+            writer.collect_map([(json!("new"), &self.new)])
+        }
+    }
+    is_no::<ByHand>(json!({"old": [1, 1]}));
+    becomes(json!({"old": [1], "dropped": [1, 1]}), ByHand { new: [1].into() });
 }
 
 #[test]
@@ -362,8 +378,130 @@ fn nor_where_it_reads_an_item_by_itself_as_another_variant() {
 
 #[test]
 fn nor_where_it_does_so_in_a_long_list() {
-    let read = change::<Untagged<Vec<Gauge>, Vec<Space>>>(&spaces(2000, MERGING));
+    assert!(change::<Untagged<Vec<Gauge>, Vec<Space>>>(&spaces(2000, MERGING)).is_err());
+}
+
+#[test]
+fn nor_in_a_flattened_option_among_many_fields() {
+    stored! { struct Wide { #[serde(flatten)] cargo: Option<Cargo> } }
+    stored! { struct Cargo { id: u8, spaces: Vec<Space> } }
+    let wide = |spaces| {
+        let mut fields = BTreeMap::from_iter((0..40).map(|n| (n.to_string(), json!(n))));
+        fields.extend([("id".into(), json!(1)), ("spaces".into(), json!(spaces))]);
+        change::<Wide>(&fields)
+    };
+    assert!(wide(spaces(2000, MERGING)).is_err(), "two keys were merged");
+    assert_eq!(
+        wide(spaces(2000, SOUND)),
+        Ok(Wide { cargo: Some(Cargo { id: 1, spaces: sound_spaces(2000) }) })
+    );
+}
+
+#[test]
+fn nor_among_the_items_of_a_set() {
+    stored! {
+        #[derive(Eq, PartialOrd, Ord)]
+        #[serde(tag = "type")]
+        enum Deck { Empty {}, Full { load: BTreeSet<u8> } }
+    }
+    let decks = |full, empty| json!([{"type": "Full", "load": full}, {"type": "Empty", "load": empty}]);
+    is_no::<BTreeSet<Deck>>(decks(json!([1, 1]), json!([1])));
+    becomes(
+        decks(json!([1]), json!([1, 1])),
+        BTreeSet::from([Deck::Empty {}, Deck::Full { load: [1].into() }]),
+    );
+}
+
+#[test]
+fn nor_behind_a_field_that_is_read_and_not_written() {
+    stored! {
+        #[serde(tag = "type")]
+        enum Deck {
+            Hold { #[serde(flatten)] tons: BTreeMap<Bulk, u32> },
+            Tank {
+                #[serde(rename = "Oil", skip_serializing_if = "Option::is_none")] litres: Option<u32>,
+                #[serde(flatten)] tons: BTreeMap<Bulk, u32>,
+            },
+        }
+    }
+    let decks = json!([{"type": "Hold", "Oil": 5, "Ore": 5}, {"type": "Tank", "Oil": null, "Coal": 1}]);
+    let read = change::<Vec<Deck>>(&decks);
     harbor_known_bugs::expect_failure(134, "merged", || assert!(read.is_err(), "two keys were merged"));
+}
+
+#[test]
+fn nothing_is_changed_under_an_alias() {
+    stored! {
+        struct New<T> { #[serde(alias = "field")] new: T, #[serde(default)] added: BTreeMap<String, u8> }
+        enum Variant<T> { #[serde(alias = "field")] New(T) }
+        struct Two<A, B> { #[serde(alias = "a")] one: A, #[serde(alias = "b")] two: B }
+        #[derive(Eq, PartialOrd, Ord)]
+        enum Key { #[serde(alias = "field")] New }
+    }
+    fn check<T: Stored + Clone>(bad: serde_json::Value, sound: serde_json::Value, new: T) {
+        let renamed = New { new: new.clone(), added: BTreeMap::new() };
+        is_no::<New<T>>(json!({"field": bad}));
+        is_no::<New<T>>(json!({"field": bad, "dropped": sound}));
+        is_no::<Variant<T>>(json!({"field": bad}));
+        is_no::<BTreeMap<Key, T>>(json!({"field": bad}));
+        is_no::<New<New<T>>>(json!({"field": {"field": bad}}));
+        is_no::<Two<Field<T>, Seat>>(json!({"a": {"field": bad}, "b": {"row": 7, "price": 199}}));
+        is_no::<Vec<New<T>>>(json!([{"new": sound}, {"field": sound}, {"field": bad}]));
+        becomes(json!({"field": sound, "dropped": bad}), renamed.clone());
+        becomes(json!({"field": sound}), Variant::New(new.clone()));
+        becomes(json!({"field": sound}), BTreeMap::from([(Key::New, new.clone())]));
+        becomes(json!({"a": sound, "b": {"field": sound}}), Two { one: new, two: renamed });
+    }
+    check(json!([1, 1, 2]), json!([2, 1]), BTreeSet::from([1u16, 2]));
+    let tons = BTreeMap::from([(Bulk::Coal, 5u8), (Bulk::Other, 7)]);
+    check(json!({"Oil": 5, "Ore": 7}), json!({"Coal": 5, "Ore": 7}), tons);
+    // A new name with no alias is another field, whatever the old one held.
+    stored! { struct Other { #[serde(default)] new: BTreeSet<u8> } }
+    becomes(json!({"field": [1, 1, 2]}), Other { new: BTreeSet::new() });
+    let items = json!([{"field": 1, "dropped": 2}, {"dropped": 3}]);
+    becomes(items, [Some(1u8), None].map(|new| New { new, added: BTreeMap::new() }));
+}
+
+/// Work is counted in the items that are read, since time would depend on the machine.
+#[test]
+fn the_usual_changes_of_type_are_read_at_any_size_with_few_readings() {
+    thread_local!(static READ: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+    fn counted<'a, D: serde::Deserializer<'a>>(reader: D) -> Result<u32, D::Error> {
+        READ.set(READ.get() + 1);
+        u32::deserialize(reader)
+    }
+    stored! {
+        #[derive(Eq, PartialOrd, Ord, Hash)]
+        struct Grown { #[serde(deserialize_with = "counted")] id: u32, note: Option<u8> }
+        #[derive(Eq, Hash)]
+        struct Renamed { #[serde(alias = "id", deserialize_with = "counted")] number: u32, #[serde(default)] deck: u32 }
+        struct Series { #[serde(deserialize_with = "counted")] id: u32, times: Vec<f64>, closed: Option<u32> }
+    }
+    #[track_caller]
+    fn check<T: Stored>(old: impl Stored, items: usize, readings: usize) {
+        READ.set(0);
+        assert_eq!(change::<T>(&old).err(), None);
+        assert!(READ.get() <= items * readings, "{} items were read", READ.get());
+    }
+    type Open<T> = Flattened<BTreeMap<String, T>>;
+    let open = |count, value: &dyn Fn(u32) -> serde_json::Value| Flattened {
+        id: 1,
+        rest: BTreeMap::from_iter((0..count).map(|n| (n.to_string(), value(n)))),
+    };
+    let times = Vec::from_iter((0..100).map(|n| 1.8e9 + f64::from(n)));
+    check::<Open<Series>>(open(40, &|id| json!({"id": id, "times": times})), 40, 1);
+    let pair = |id| json!([{"id": 2 * id}, {"id": 2 * id + 1}]);
+    check::<Open<Vec<BTreeSet<Grown>>>>(open(500, &|id| json!([pair(id), pair(id + 1)])), 2000, 1);
+    let many = Vec::from_iter((0..10_000).map(|id| json!({"id": id, "dropped": id % 3})));
+    check::<HashSet<Grown>>(many.clone(), 10_000, 2);
+    check::<HashSet<Renamed>>(many, 10_000, 10);
+    stored! {
+        #[derive(Eq, Hash)]
+        struct Cell { #[serde(alias = "x")] bay: u8, #[serde(alias = "y")] row: u8, tier: Option<u8> }
+    }
+    check::<HashSet<Cell>>(Vec::from_iter((0..10_000).map(|n| json!({"x": n / 100, "y": n % 100}))), 0, 0);
+    let keyed = (0..10_000).map(|id| (BTreeMap::from([("id".to_owned(), id)]), id % 3));
+    check::<HashMap<Grown, u8>>(BTreeMap::from_iter(keyed), 10_000, 1);
 }
 
 #[test]

@@ -1,0 +1,129 @@
+//! Finding each stored item of a set again in the value, which has another order and may have other fields.
+//!
+//! An item is known by its *marks*: the numbers, strings and keys within it. Only those marks count that the items
+//! have as often before as after, which leaves out what a default has added or the type has dropped.
+
+use super::fingerprint::hash;
+use ciborium::Value;
+use std::collections::BTreeMap;
+
+/// What must be the same in two parts, apart from what lies within them.
+#[derive(PartialEq, Hash)]
+pub enum Content {
+    Null,
+    Bool(bool),
+    /// Also a float with no fraction.
+    Integer(i128),
+    Float {
+        bits: u64,
+    },
+    /// Serde changes a string only when told to, as by an `alias`.
+    String,
+    List {
+        length: usize,
+    },
+    Map,
+    /// A very large integer, or something of another program's.
+    Tag(u64),
+}
+
+impl Content {
+    pub fn of(part: &Value) -> Content {
+        match *part {
+            Value::Bool(bool) => Content::Bool(bool),
+            Value::Integer(integer) => Content::Integer(integer.into()),
+            Value::Float(float) if float.fract() == 0.0 && float.abs() < 1e38 => {
+                Content::Integer(float as i128)
+            }
+            Value::Float(float) => {
+                Content::Float { bits: if float.is_nan() { f64::NAN } else { float }.to_bits() }
+            }
+            Value::Text(_) | Value::Bytes(_) => Content::String,
+            Value::Array(ref items) => Content::List { length: items.len() },
+            Value::Map(_) => Content::Map,
+            Value::Tag(tag, _) => Content::Tag(tag),
+            _ => Content::Null,
+        }
+    }
+}
+
+/// Stored items, and as many of the value's. Likely partners have the same index.
+type Group<T> = (Vec<T>, Vec<T>);
+
+/// Groups the items by their fields' strings, since those tell one variant from another. `None` if the groups do not tally.
+pub fn line_up<'a, const N: usize>(
+    stored: Vec<[&'a Value; N]>,
+    again: Vec<[&'a Value; N]>,
+) -> Option<Vec<Group<[&'a Value; N]>>> {
+    let marked = |item: [&'a Value; N]| {
+        let mut marks = Marks::default();
+        item.iter().enumerate().for_each(|(index, part)| marks.add(part, [None; 2], hash(index)));
+        (marks, item)
+    };
+    let both = [stored, again].map(|items| Vec::from_iter(items.into_iter().map(marked)));
+    let mut surplus = BTreeMap::<u64, isize>::new();
+    for (items, sign) in both.iter().zip([1, -1]) {
+        for mark in items
+            .iter()
+            .flat_map(|(marks, _)| [&marks.strings, &marks.named, &marks.bare, &marks.placed])
+            .flatten()
+        {
+            *surplus.entry(*mark).or_default() += sign;
+        }
+    }
+    let sum =
+        |marks: &[u64]| marks.iter().copied().filter(|mark| surplus[mark] == 0).fold(0, u64::wrapping_add);
+    let mut groups = BTreeMap::<u64, [Vec<_>; 2]>::new();
+    for (side, mut items) in both.into_iter().enumerate() {
+        items.sort_by_cached_key(|(marks, _)| (sum(&marks.named), sum(&marks.bare), sum(&marks.placed)));
+        for (marks, item) in items {
+            groups.entry(sum(&marks.strings)).or_default()[side].push(item);
+        }
+    }
+    groups
+        .into_values()
+        .map(|[stored, again]| (stored.len() == again.len()).then_some((stored, again)))
+        .collect()
+}
+
+/// The most telling kind first.
+#[derive(Default)]
+struct Marks {
+    /// Each with the name of its field.
+    strings: Vec<u64>,
+    /// All else, likewise, and the names themselves.
+    named: Vec<u64>,
+    /// Without the name, which an `alias` may change.
+    bare: Vec<u64>,
+    /// With the position, which a set within the item may change.
+    placed: Vec<u64>,
+}
+
+impl Marks {
+    /// `names` are the last two on the way to the part, and `position` is a hash of the indexes.
+    fn add(&mut self, part: &Value, names: [Option<&str>; 2], position: u64) {
+        let [outer, field] = names;
+        match part {
+            Value::Tag(_, tagged) => self.add(tagged, names, position),
+            Value::Array(items) => items
+                .iter()
+                .enumerate()
+                .for_each(|(index, item)| self.add(item, names, hash((position, index)))),
+            Value::Map(entries) => entries.iter().for_each(|(key, value)| {
+                match key.as_text() {
+                    Some(name) => self.named.push(hash(("key", name))),
+                    None => self.add(key, names, position),
+                }
+                self.add(value, key.as_text().map_or(names, |name| [field, Some(name)]), position);
+            }),
+            _ => {
+                let string = part.as_text().map(str::as_bytes).or(part.as_bytes().map(Vec::as_slice));
+                let leaf = hash((Content::of(part), string));
+                let kind = if string.is_some() { &mut self.strings } else { &mut self.named };
+                kind.push(hash((leaf, field)));
+                self.bare.extend([leaf, hash((leaf, "within", outer))]);
+                self.placed.extend([hash((leaf, position)), hash((leaf, position, field))]);
+            }
+        }
+    }
+}

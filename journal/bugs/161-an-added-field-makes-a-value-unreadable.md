@@ -1,0 +1,25 @@
+# 161. Adding an `Option` field makes a sound value unreadable
+
+**Status:** fixed
+
+**Found by.** A tester of the fixes for typed values.
+
+**How it showed.** A struct gained an `Option`. Then 40 series of 100 Unix times (37 kB) failed with `Encoding`, and 500 berths with sets of ships ran past the body's time limit. Smaller values took 100 times as long.
+It came with the first fix of [bug 134](134-a-key-that-is-a-field-elsewhere.md), and was in no release.
+
+**Cause.** The check of a typed `get` judged all the items of a list together, and then read an excerpt of the data for each part that this left in doubt.
+Nearly every such time was in doubt, and every set whose items had gained a field. An excerpt could be nearly the whole value.
+
+**Fix.** The excerpts are gone, and so is the judging of items together. The check walks the stored data beside the value, and compares each item with the one that it became (`encoding/typed/coercion.rs`).
+The items of a set are first lined up by what they hold (`pairing.rs`). A value that has only gained fields is read once.
+
+**Test.** `the_usual_changes_of_type_are_read_at_any_size_with_few_readings` in `encoding/typed/tests.rs` counts readings, and fails without the fix. The tester's programs pass.
+
+**Review.** None yet.
+
+**Cost.** In a release build on a loaded machine, the 37 kB take about 1 ms, the berths 20 ms, and 20,000 ships with sets (680 kB) 0.4 to 1 s. That lasts until the value is written again.
+A struct that both loses and gains a field costs one more reading, and each `alias` some more ([bug 162](162-a-change-under-an-alias.md)).
+A `get` fails with `Encoding`, though the value may be sound, in these cases, which were reasoned and not run:
+- It takes over 256 readings, and over 8 MiB of them.
+- A set has thousands of items that differ only in how the same numbers are spread over renamed fields.
+- One item of a set drops a string, and another gains the same string by default, in a field of the same name.
