@@ -14,6 +14,7 @@ Nearly every such time was in doubt, and every set whose items had gained a fiel
 The items of a set are first lined up by what they hold (`pairing.rs`). A value that has only gained fields is read once.
 
 **Test.** `the_usual_changes_of_type_are_read_at_any_size_with_few_readings` in `encoding/typed/tests.rs` counts readings, and fails without the fix. The tester's programs pass.
+So did 1,500 random sets of nested enums, maps and sets, of up to 5,000 items, read by types with added, dropped and renamed fields (run once, by hand).
 
 **Review.** None yet.
 
@@ -22,4 +23,5 @@ A struct that both loses and gains a field costs one more reading, and each `ali
 A `get` fails with `Encoding`, though the value may be sound, in these cases, which were reasoned and not run:
 - It takes over 256 readings, and over 8 MiB of them.
 - A set has thousands of items that differ only in how the same numbers are spread over renamed fields.
+- Two items of a set differ only under renamed fields or keys, and the first partner that fits one was the other's only one.
 - One item of a set drops a string, and another gains the same string by default, in a field of the same name.
