@@ -18,7 +18,7 @@ So did 1,500 random sets of nested enums, maps and sets, of up to 5,000 items, r
 
 **Review.** None yet.
 
-**Cost.** In a release build on a loaded machine, the 37 kB take about 1 ms, the berths 20 ms, and 20,000 ships with sets (680 kB) 0.4 to 1 s. That lasts until the value is written again.
+**Cost.** In a release build on a loaded machine, the 37 kB take about 1 ms, the berths 20 ms, and 20,000 ships with sets (680 kB) 0.3 to 1 s. That lasts until the value is written again.
 A struct that both loses and gains a field costs one more reading, and each `alias` some more ([bug 162](162-a-change-under-an-alias.md)).
 A `get` fails with `Encoding`, though the value may be sound, in these cases, which were reasoned and not run:
 - It takes over 256 readings, and over 8 MiB of them.
