@@ -10,7 +10,7 @@
 use super::outline::{Form, Forms, Outline};
 use super::pairing::{Content, line_up};
 use super::reordering::is_reordering;
-use super::rereading::{Entry, Leftovers, Rereading};
+use super::rereading::{Leftovers, MapEntry, Rereading};
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
@@ -111,16 +111,16 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
-    fn compare_values(&mut self, stored: &'a Entry, again: &'a Entry) -> Verdict<'a> {
+    fn compare_values(&mut self, stored: &'a MapEntry, again: &'a MapEntry) -> Verdict<'a> {
         self.compare(&stored.1, &again.1).map_err(|Changed(field)| Changed(field.or(stored.0.as_text())))
     }
 
-    fn compare_entries(&mut self, stored: &[&'a Entry], again: &[&'a Entry]) -> Verdict<'a> {
-        let both = |entries: &[&'a Entry]| entries.iter().map(|(key, value)| [key, value]).collect();
+    fn compare_entries(&mut self, stored: &[&'a MapEntry], again: &[&'a MapEntry]) -> Verdict<'a> {
+        let both = |entries: &[&'a MapEntry]| entries.iter().map(|(key, value)| [key, value]).collect();
         self.compare_in_any_order(both(stored), both(again))
     }
 
-    fn compare_maps(&mut self, map: &'a Value, stored: &'a [Entry], again: &'a [Entry]) -> Verdict<'a> {
+    fn compare_maps(&mut self, map: &'a Value, stored: &'a [MapEntry], again: &'a [MapEntry]) -> Verdict<'a> {
         if let ([old], [new]) = (stored, again)
             && self.forms.of_key(&new.0) == Form::Variant
         {
@@ -146,7 +146,7 @@ impl<'a> Walk<'a> {
         renamed.iter().try_for_each(|(old, new)| self.compare_values(old, new))?;
         // Bytes may be read as text, and a float as an integer. Then even a name may stand for two keys.
         let is_loose = lost.iter().any(|entry| entry.0.is_bytes() || entry.0.is_float());
-        let is_name = |entry: &Entry| self.forms.of_key(&entry.0) != Form::Key && !is_loose;
+        let is_name = |entry: &MapEntry| self.forms.of_key(&entry.0) != Form::Key && !is_loose;
         let may_merge = !again.iter().all(is_name);
         let (new_names, new_keys): (Vec<_>, Vec<_>) = new.into_values().partition(|entry| is_name(entry));
         let is_settled = lost.is_empty()

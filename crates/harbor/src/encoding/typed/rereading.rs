@@ -16,17 +16,17 @@ use std::ptr::from_ref;
 const MOST_READINGS: usize = 256;
 const MOST_BYTES_READ: usize = 8 << 20;
 
-pub type Entry = (Value, Value);
+pub type MapEntry = (Value, Value);
 
 /// The entries of one map that have no partner with the same key.
 pub struct Leftovers<'a> {
     /// As it was stored.
     pub map: &'a Value,
     /// By aliases that are known.
-    pub renamed: Vec<(&'a Entry, &'a Entry)>,
-    pub lost: Vec<&'a Entry>,
-    pub new_names: Vec<&'a Entry>,
-    pub new_keys: Vec<&'a Entry>,
+    pub renamed: Vec<(&'a MapEntry, &'a MapEntry)>,
+    pub lost: Vec<&'a MapEntry>,
+    pub new_names: Vec<&'a MapEntry>,
+    pub new_keys: Vec<&'a MapEntry>,
     /// Whether the value has a key there that is no name.
     pub may_merge: bool,
 }
@@ -42,12 +42,12 @@ pub struct Rereading<'a> {
 /// To one stored map.
 #[derive(Default)]
 struct Edit<'a> {
-    remove: Vec<*const Entry>,
+    remove: Vec<*const MapEntry>,
     append: Vec<(&'a Value, &'a Value)>,
 }
 
 /// An entry, and the index of its map among the doubts.
-type Place<'a> = (usize, &'a Entry);
+type Occurrence<'a> = (usize, &'a MapEntry);
 
 /// The errors of its methods are a key that stays in doubt.
 impl<'a> Rereading<'a> {
@@ -68,11 +68,11 @@ impl<'a> Rereading<'a> {
     /// Each lost key that was read under a new name, and that name.
     pub fn aliases<'b>(&self, doubts: &[Leftovers<'b>]) -> Result<Vec<(&'b Value, &'b Value)>, &'b Value> {
         // Renames an old entry, or else adds the new one.
-        let put = |index: usize, old: Option<&'b Entry>, new: &'b Entry| {
+        let put = |index: usize, old: Option<&'b MapEntry>, new: &'b MapEntry| {
             (doubts[index].map, old, (&new.0, &old.unwrap_or(new).1))
         };
         let are_defaults =
-            |news: &[Place<'b>]| self.reads_with(news.iter().map(|&(at, new)| put(at, None, new)));
+            |news: &[Occurrence<'b>]| self.reads_with(news.iter().map(|&(at, new)| put(at, None, new)));
         let names = by_key(doubts.iter().enumerate().flat_map(|(at, doubt)| places(at, &doubt.new_names)));
         // The same name may be an alias in one struct, and not in another.
         let known = doubts
@@ -104,7 +104,7 @@ impl<'a> Rereading<'a> {
     }
 
     /// Those lost entries that a map has read.
-    pub fn absorbed<'b>(&self, doubts: &[Leftovers<'b>]) -> Result<BTreeSet<*const Entry>, &'b Value> {
+    pub fn absorbed<'b>(&self, doubts: &[Leftovers<'b>]) -> Result<BTreeSet<*const MapEntry>, &'b Value> {
         // Hardly a type can read this.
         let spoiled = Value::Map(vec![(Value::Null, Value::Null)]);
         let of_maps = doubts.iter().enumerate().filter(|(_, doubt)| doubt.may_merge);
@@ -127,7 +127,7 @@ impl<'a> Rereading<'a> {
     /// Sizes are compared, and not values, since a field's default may differ from one reading to the next.
     fn reads_with<'b>(
         &self,
-        changes: impl Iterator<Item = (&'b Value, Option<&'b Entry>, (&'b Value, &'b Value))>,
+        changes: impl Iterator<Item = (&'b Value, Option<&'b MapEntry>, (&'b Value, &'b Value))>,
     ) -> Result<bool, &'b Value> {
         let mut edits = BTreeMap::<_, Edit>::new();
         for (map, remove, (key, value)) in changes {
@@ -150,11 +150,11 @@ impl<'a> Rereading<'a> {
     }
 }
 
-fn places<'a>(index: usize, entries: &[&'a Entry]) -> impl Iterator<Item = Place<'a>> {
+fn places<'a>(index: usize, entries: &[&'a MapEntry]) -> impl Iterator<Item = Occurrence<'a>> {
     entries.iter().map(move |entry| (index, *entry))
 }
 
-fn by_key<'a>(places: impl Iterator<Item = Place<'a>>) -> Vec<Vec<Place<'a>>> {
+fn by_key<'a>(places: impl Iterator<Item = Occurrence<'a>>) -> Vec<Vec<Occurrence<'a>>> {
     let mut keys = BTreeMap::<_, Vec<_>>::new();
     places.for_each(|place| keys.entry(to_cbor(&place.1.0)).or_default().push(place));
     keys.into_values().collect()
