@@ -284,6 +284,63 @@ fn a_storm_of_undeclared_bodies_does_not_keep_every_place_at_its_hub() {
     crowd.lets_commit(seconds(30), [(NodeId(0), txn().add("logbook", 1))]);
 }
 
+/// Nodes 1 and 5 keep the berth busy, so that each lap is long.
+fn busy_berth(setup: Setup) -> Crowd<impl FnMut(usize) -> Txn> {
+    let mut crowd = Crowd::new(Story::with(setup), |_| txn().add("berth", 1).work(ms(1)));
+    crowd.join([NodeId(1), NodeId(5)].repeat(50));
+    crowd.run_for(seconds(1));
+    crowd
+}
+
+fn undeclared_write() -> Txn {
+    txn().discover().add("berth", 1).work(ms(1))
+}
+
+/// A declared and an undeclared one from each node that has no steady load.
+fn lone_writes() -> impl Iterator<Item = (NodeId, Txn)> {
+    let both = |node| [(NodeId(node), txn().add("berth", 1)), (NodeId(node), undeclared_write())];
+    [0, 2, 3, 4].into_iter().flat_map(both)
+}
+
+fn one_cell_and_three_and_three_sites() -> [Setup; 3] {
+    [setup(6), setup(6).with(|settings| settings.cell_size = Some(2)), setup(9).spread(3, 1)]
+}
+
+/// It has 1.5 s of work. At one body in each lap it would take a minute or two.
+fn a_storm_passes_on_a_busy_object(body: fn(usize) -> Txn) {
+    for setup in one_cell_and_three_and_three_sites() {
+        let storm = (0..1500).map(|n| (NodeId(3), body(n)));
+        busy_berth(setup).lets_commit(seconds(12), storm.chain(lone_writes()));
+    }
+}
+
+#[test]
+fn a_storm_of_undeclared_bodies_on_a_busy_object_does_not_take_a_lap_for_each() {
+    a_storm_passes_on_a_busy_object(|_| undeclared_write());
+}
+
+#[test]
+fn nor_does_one_whose_bodies_go_on_to_a_second_object() {
+    a_storm_passes_on_a_busy_object(|n| undeclared_write().add(&format!("crane {}", n % 50), 1));
+}
+
+/// Holders go one at a time, so each of these would take a trip to hand its turn back.
+#[test]
+fn requests_that_were_given_up_do_not_wait_for_reservations() {
+    let mut story = Story::with(setup(6));
+    let (_, member) = story.hub_and_member();
+    story.slow(member, ms(2));
+    let hasty = || undeclared_write().add("crane", 1).work(ms(50)).deadline_in(ms(300));
+    (0..1000).for_each(|_| _ = story.submit(member, hasty()));
+    story.run_for(ms(1000));
+    story.take_ended();
+    let waited = story.reached(Rare::WriterWaitsForReservation);
+    assert!(waited > 500);
+    story.run_for(ms(1000));
+    assert_eq!(story.reached(Rare::WriterWaitsForReservation), waited, "requests still wait");
+    Crowd::new(story, |_| txn()).lets_commit(ms(100), [(member, undeclared_write())]);
+}
+
 /// They have stepped back, and so take no handoffs. Each would have a visit to itself, long after it has given up.
 #[test]
 fn a_slow_member_does_not_wait_for_visits_of_transactions_that_have_given_up() {

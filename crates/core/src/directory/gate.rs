@@ -38,6 +38,8 @@ pub(crate) struct Gate {
     scheduler: TourScheduler,
     reservations: Reservations,
     precedence: Precedence,
+    /// Reservations that have just proved to be of no use, until those who waited for them have been released.
+    in_vain: Vec<ReservedSet>,
     token: Token,
     /// Below the root: the objects that it reserves for the token's turns in this subtree, and for how many.
     reserved: Map<ObjectId, u32>,
@@ -61,6 +63,7 @@ impl Gate {
             scheduler: TourScheduler::new(&cx.settings, view.cells.len(), level),
             reservations: Reservations::new(&cx.settings.timing),
             precedence: Precedence::default(),
+            in_vain: Vec::new(),
             token: Token::default(),
             reserved: Map::default(),
             quota: Quota::default(),
@@ -71,7 +74,18 @@ impl Gate {
     pub fn arrive(
         &mut self,
         cx: &mut Context,
+        request: Box<Request>,
+        covers: impl Fn(&Claim) -> bool,
+    ) -> Option<Decision> {
+        self.decide(cx, request, false, covers)
+    }
+
+    /// One that `takes_over` from the last holder is not parked. Or a line of them would move by one in each lap.
+    fn decide(
+        &mut self,
+        cx: &mut Context,
         mut request: Box<Request>,
+        takes_over: bool,
         covers: impl Fn(&Claim) -> bool,
     ) -> Option<Decision> {
         if request.token_id.is_some() {
@@ -101,7 +115,8 @@ impl Gate {
         if climbs {
             return Some(self.climb(cx.now, request));
         }
-        let has_reservations = self.reservations.is_reserver(&request);
+        let has_reservations =
+            self.reservations.is_reserver(&request) || takes_over && request.reserved.is_some();
         match self.scheduler.offer(cx, request, has_reservations) {
             Offer::Admit(request) => Some(self.admit(cx.now, request, Some(self.level))),
             Offer::Uncounted(request) => Some(self.admit(cx.now, request, None)),
@@ -128,20 +143,34 @@ impl Gate {
         Some(if climbs { self.climb(cx.now, request) } else { self.admit(cx.now, request, None) })
     }
 
+    /// A request that climbed from this hub must wait there, for rivals that no reservation here keeps out.
+    pub fn note_held_above(&mut self, ticket: Ticket) {
+        self.in_vain.extend(self.reservations.release_those_behind(ticket));
+    }
+
+    /// That turn needs more than it has reserved.
+    pub fn note_extended(&mut self, ticket: Ticket) {
+        self.reservations.note_extended(ticket);
+    }
+
     /// The next held request whose time has come. Carry out each decision before asking for another.
     pub fn release(&mut self, cx: &mut Context, covers: impl Fn(&Claim) -> bool) -> Option<Decision> {
         // Requests that waited may now park. Admitted in arrival order, they would make one long wait queue,
         // with a long trip for the object between turns.
         while self.quota.has_room_for_any(cx) {
-            let released = self
-                .reservations
-                .next_released(cx.now)
+            let released = self.reservations.next_released(cx.now);
+            let takes_over = released.is_some();
+            let released = released
                 .or_else(|| self.precedence.next_released(cx.now))
                 .or_else(|| self.scheduler.next_woken());
+            if released.is_none() {
+                self.in_vain.clear();
+            }
             let decision = match released {
-                Some(request) => {
+                Some(mut request) => {
                     self.quota.spend(cx, request.claims.len());
-                    self.arrive(cx, request, &covers)
+                    self.drop_needless_reservations(&mut request);
+                    self.decide(cx, request, takes_over, &covers)
                 }
                 None => match self.scheduler.release(cx) {
                     Some(released) => self.unpark(cx, released, &covers),
@@ -160,7 +189,7 @@ impl Gate {
         if counted_by == Some(self.level) {
             self.scheduler.done(now, ticket, Some(body));
         }
-        self.reservations.turn_ended(ticket);
+        self.in_vain.extend(self.reservations.turn_ended(ticket));
     }
 
     /// A transaction has no more use for the token. Returns its request, if that was still queued.
@@ -211,9 +240,12 @@ impl Gate {
         held.for_each(|request| request.lag_us = 0);
     }
 
-    /// Returns those of one cell's requests that were parked or resting here, and leaves the others in `tickets`.
+    /// Returns those of one cell's requests that were held here, and leaves the others in `tickets`.
     pub fn withdraw(&mut self, now: Time, tickets: &mut Vec<Ticket>) -> Vec<Ticket> {
-        let withdrawn = self.scheduler.withdraw(now, tickets);
+        let unwanted = Set::from_iter(tickets.iter().copied());
+        let mut withdrawn = self.scheduler.withdraw(now, tickets);
+        withdrawn.extend(self.reservations.withdraw(&unwanted));
+        withdrawn.extend(self.precedence.withdraw(&unwanted));
         let is_withdrawn = Set::from_iter(&withdrawn);
         tickets.retain(|ticket| !is_withdrawn.contains(ticket));
         withdrawn
@@ -257,6 +289,20 @@ impl Gate {
 
     pub fn is_held_by_token(&self, object: ObjectId) -> bool {
         self.reservations.is_held_by_token(object)
+    }
+
+    /// Holders go one at a time, which a storm must not pay for in vain. A holder of the very objects that this request
+    /// wants has needed no others, or has rivals in other cells. If this one fares otherwise, it loses one more run.
+    fn drop_needless_reservations(&mut self, request: &mut Request) {
+        let is_early = request.reserved.is_some() && request.priority < ABOVE_HUB_FROM;
+        if is_early
+            && self.in_vain.iter().any(|set| set.is_all_of(request))
+            && !self.reservations.is_reserver(request)
+        {
+            request.reserved = None;
+            // Its like are behind it, and are to be parked with it.
+            self.precedence.note_decided(request.ticket);
+        }
     }
 
     fn unpark(
@@ -305,8 +351,8 @@ impl Gate {
     }
 
     fn unless_reserved(&mut self, cx: &mut Context, request: Box<Request>) -> Option<Box<Request>> {
+        let would_be_reserver = request.reserved.is_some() && !self.reservations.is_reserver(&request);
         let Some((object, rank)) = self.reservations.obstacle(cx.now, &request) else {
-            let would_be_reserver = request.reserved.is_some() && !self.reservations.is_reserver(&request);
             return if would_be_reserver { self.precedence.pass(cx.now, request) } else { Some(request) };
         };
         // A slow member's request may rest for seconds once it is let through, and others must not wait for that.
@@ -319,6 +365,8 @@ impl Gate {
         } else {
             cx.reached(Rare::WriterWaitsForReservation);
         }
+        // Only the first of a line waits for the holder, so that the end of a turn does not release them all.
+        let request = if would_be_reserver { self.precedence.pass(cx.now, request)? } else { request };
         self.reservations.wait(cx.now, object, request);
         None
     }

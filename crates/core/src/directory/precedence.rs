@@ -5,7 +5,7 @@
 //! may reserve its objects until it has been admitted.
 
 use super::Seniority;
-use crate::table::Map;
+use crate::table::{Map, Set};
 use crate::types::client::Mode;
 use crate::types::messages::{Request, Ticket};
 use crate::types::{ObjectId, Time};
@@ -68,6 +68,14 @@ impl Precedence {
                 self.objects.remove(&object);
             }
         }
+    }
+
+    /// Takes out those of these requests that it holds, and returns them. They have yet to be noted as decided.
+    pub fn withdraw(&mut self, tickets: &Set<Ticket>) -> Vec<Ticket> {
+        let lines = self.objects.values_mut().map(|queue| &mut queue.behind).chain([&mut self.released]);
+        let taken =
+            lines.flat_map(|line| line.extract_if(.., |_, request| tickets.contains(&request.ticket)));
+        taken.map(|(_, request)| request.ticket).collect()
     }
 
     pub fn next_released(&mut self, now: Time) -> Option<Box<Request>> {

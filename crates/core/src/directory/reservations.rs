@@ -13,7 +13,7 @@
 //! many can ever outrank a request.
 
 use super::Seniority;
-use crate::table::Map;
+use crate::table::{Map, Set};
 use crate::types::client::{Mode, TxnId};
 use crate::types::messages::{Claim, Request, Ticket};
 use crate::types::settings::Timing;
@@ -56,9 +56,20 @@ struct ReservationHolder {
 }
 
 /// The objects that were reserved on the way to one turn.
+#[derive(Clone)]
 pub(crate) struct ReservedSet {
     pub ticket: Ticket,
     pub claims: Box<[Claim]>,
+    /// The turn has asked for more.
+    is_extended: bool,
+}
+
+impl ReservedSet {
+    /// Whether the request wants just what the turn had, and in the same modes.
+    pub fn is_all_of(&self, request: &Request) -> bool {
+        let want = |claim: &Claim| (claim.object, claim.mode);
+        !self.is_extended && self.claims.iter().map(want).eq(request.claims.iter().map(want))
+    }
 }
 
 /// The least comes first.
@@ -136,7 +147,8 @@ impl Reservations {
             self.objects.entry(claim.object).or_default().by.push((ranks, claim.mode));
         }
         self.lift(owner);
-        let reserved_set = ReservedSet { ticket: request.ticket, claims: request.claims[..].into() };
+        let reserved_set =
+            ReservedSet { ticket: request.ticket, claims: request.claims[..].into(), is_extended: false };
         self.reservers
             .insert(owner, ReservationHolder { seniority, ranks, latest: request.ticket, reserved_set });
         if owner != Owner::Token {
@@ -144,22 +156,38 @@ impl Reservations {
         }
     }
 
+    pub fn note_extended(&mut self, ticket: Ticket) {
+        if let Some(holder) = self.latest.get(&ticket).and_then(|owner| self.reservers.get_mut(owner)) {
+            holder.reserved_set.is_extended = true;
+        }
+    }
+
+    /// Those who wait for that request's reservations are looked at again. Returns the reservations, which stand.
+    pub fn release_those_behind(&mut self, ticket: Ticket) -> Option<ReservedSet> {
+        let reserved_set = &self.reservers.get(self.latest.get(&ticket)?)?.reserved_set;
+        for claim in &reserved_set.claims {
+            self.released.extend(self.objects.get_mut(&claim.object)?.waiting.drain(..));
+        }
+        Some(reserved_set.clone())
+    }
+
     /// Whether any reservations will end with that turn.
     pub fn end_with(&self, ticket: Ticket) -> bool {
         self.latest.contains_key(&ticket)
     }
 
-    pub fn turn_ended(&mut self, ticket: Ticket) {
-        if let Some(&owner) = self.latest.get(&ticket) {
-            self.lift(owner);
-        }
+    /// Returns the reservations that end with it.
+    pub fn turn_ended(&mut self, ticket: Ticket) -> Option<ReservedSet> {
+        self.end(*self.latest.get(&ticket)?)
     }
 
     pub fn lift(&mut self, owner: Owner) {
-        let Some(ReservationHolder { ranks, latest, reserved_set, .. }) = self.reservers.remove(&owner)
-        else {
-            return;
-        };
+        let ended = self.end(owner);
+        self.lifted.extend(ended.filter(|_| owner == Owner::Token));
+    }
+
+    fn end(&mut self, owner: Owner) -> Option<ReservedSet> {
+        let ReservationHolder { ranks, latest, reserved_set, .. } = self.reservers.remove(&owner)?;
         self.latest.remove(&latest);
         for claim in &reserved_set.claims {
             let reserved =
@@ -176,9 +204,18 @@ impl Reservations {
                 self.objects.remove(&claim.object);
             }
         }
-        if owner == Owner::Token {
-            self.lifted.push_back(reserved_set);
+        Some(reserved_set)
+    }
+
+    /// Takes out those of these requests that it holds, and returns them.
+    pub fn withdraw(&mut self, tickets: &Set<Ticket>) -> Vec<Ticket> {
+        let withdrawn =
+            self.held().map(|request| request.ticket).filter(|ticket| tickets.contains(ticket)).collect();
+        for object in self.objects.values_mut() {
+            object.waiting.retain(|(_, request)| !tickets.contains(&request.ticket));
         }
+        self.released.retain(|_, request| !tickets.contains(&request.ticket));
+        withdrawn
     }
 
     pub fn next_lifted(&mut self) -> Option<ReservedSet> {

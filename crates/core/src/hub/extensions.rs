@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::directory::Decision;
 use crate::types::MemberIndex;
 use crate::types::client::Want;
-use crate::types::messages::{Ask, GrantId, ToMember, TurnRequest, Up};
+use crate::types::messages::{Ask, GrantId, Ticket, ToMember, TurnRequest, Up};
 
 impl Hub {
     pub(super) fn take_extension(
@@ -38,6 +38,7 @@ impl Hub {
         let request = self.open_turn(cx, self.waiting(cx, member_index, request));
         let number = request.ticket.number;
         self.turns.begin_extension(cx, number, grant);
+        self.gate.note_extended(Ticket { cell: self.cell, number: grant.turn });
         match self.gate.arrive_as_extension(cx, request, |claim| self.table.covers(claim)) {
             Some(Decision::Admit(admission)) => self.admit(cx, admission),
             Some(Decision::Climb(request)) => self.parent.send_up(cx, Up::Extension(request)),

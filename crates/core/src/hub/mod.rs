@@ -218,7 +218,10 @@ impl Hub {
                 self.gate.note_withdrawn(ticket);
                 self.withdraw(cx, ticket.number);
             }
-            Down::Held(ticket) => self.admission_queue.leave_window(ticket.number),
+            Down::Held(ticket) => {
+                self.gate.note_held_above(ticket);
+                self.admission_queue.leave_window(ticket.number)
+            }
             Down::Give(object, delivery) => self.table.give(cx, object, delivery, &self.sessions),
             Down::Lend { object, to, hot } => self.table.lend(cx, object, to, hot),
             Down::Unreserve { claims, .. } => self.gate.unreserve(&claims),

@@ -64,7 +64,7 @@ impl LocalMember {
         let Some(run) = self.run(id) else { return };
         run.queued = span;
         if self.txn(id.txn).should_start_over(cx) {
-            self.start_over(cx, id.txn);
+            self.leave_busy_thread(cx, id.txn);
         }
     }
 
@@ -123,14 +123,9 @@ impl LocalMember {
     }
 
     /// Its own thread is busy with a long body, and a run cannot move to another.
-    fn start_over(&mut self, cx: &mut Context, id: TxnId) {
+    fn leave_busy_thread(&mut self, cx: &mut Context, id: TxnId) {
         cx.reached(Rare::BodyHeldUpOnThreadStartsOver);
-        self.let_go(cx, id);
-        let txn = self.txn(id);
-        txn.abandon_run(cx);
-        txn.count_retry(cx);
-        txn.uses_token = txn.needs_token();
-        self.proceed(cx, id);
+        self.start_over(cx, id);
     }
 
     pub(super) fn run(&mut self, id: RunId) -> Option<&mut Run> {

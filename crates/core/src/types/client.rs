@@ -172,6 +172,10 @@ pub enum Thread {
 pub enum Step {
     /// It cannot go on without further objects.
     Need { read: Vec<ObjectId>, wants: Wants },
+    /// It has read nothing yet, and will write these of the objects that it was given. That is no discovery.
+    Upgrade(Wants),
+    /// The clock has overtaken what it read. `Abandon` follows, and another `Run`, which is a retry.
+    Outdated,
     /// It is about to reveal what it has read, and keeps its turn meanwhile. `Resume` comes once all of that
     /// is durable, and was still current at some moment after this step. `writes`, which are among `read`,
     /// are committed with it, at most once, and stand whatever becomes of the transaction.

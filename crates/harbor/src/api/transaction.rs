@@ -11,6 +11,7 @@ use crate::tree::PartId;
 use harbor_core::client::{
     Failure, MAX_KEYS, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants,
 };
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -257,7 +258,7 @@ impl<'a> Transaction<'a> {
         }
         let (check, most_objects) =
             ((!self.is_exempt).then(|| check.clone()), MAX_OBJECTS + self.hidden + self.excused);
-        let (waits_until, hidden) = (self.waits_until, self.hidden);
+        let (waits_until, hidden, was_outdated) = (self.waits_until, self.hidden, AtomicBool::new(false));
         self.node.runtime.inbox.submit(Submission {
             // A hub makes neither of the checks below for this node.
             call: self.call.filter(|_| !reads_marker && self.declared.len() <= most_objects),
@@ -272,22 +273,25 @@ impl<'a> Transaction<'a> {
             ignores_memory_limit: self.is_exempt,
             is_rationed: self.is_rationed,
             body: Arc::new(move |tx| {
-                // It may have waited for long, and a restore may have begun since it was submitted.
-                let is_alerted = || check.as_ref().is_some_and(|check| check.times_required() != required);
-                let late = usize::from(!reads_marker && is_alerted());
-                if (reads_marker || late > 0) && read_marker(tx)?.is_some() {
-                    return Err(Error::Restoring);
-                }
-                tx.body_type = std::any::Any::type_id(&body);
-                let left = waits_until.map(|until| until.saturating_duration_since(Instant::now()));
-                let result = tx.at_one_moment(|tx| tx.with_patience(left, hidden + late, &body));
-                tx.check_keys(most_objects + late)?;
-                if is_alerted() && read_marker(tx)?.is_some() {
-                    return Err(Error::Restoring);
-                }
-                let value = result?;
-                tx.check_written_bytes()?;
-                Ok(Box::new(value))
+                tx.at_one_moment(&was_outdated, |tx| {
+                    // It may have waited for long, and a restore may have begun since it was submitted.
+                    let is_alerted =
+                        || check.as_ref().is_some_and(|check| check.times_required() != required);
+                    let late = usize::from(!reads_marker && is_alerted());
+                    if (reads_marker || late > 0) && read_marker(tx)?.is_some() {
+                        return Err(Error::Restoring);
+                    }
+                    tx.body_type = std::any::Any::type_id(&body);
+                    let left = waits_until.map(|until| until.saturating_duration_since(Instant::now()));
+                    let result = tx.with_patience(left, hidden + late, &body);
+                    tx.check_keys(most_objects + late)?;
+                    if is_alerted() && read_marker(tx)?.is_some() {
+                        return Err(Error::Restoring);
+                    }
+                    let value = result?;
+                    tx.check_written_bytes()?;
+                    Ok(Box::new(value) as _)
+                })
             }),
             done: Box::new(move |outcome: Outcome, trace| {
                 on_pass.filter(|_| outcome.is_ok()).into_iter().for_each(|pass| pass());

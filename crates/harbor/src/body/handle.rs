@@ -18,6 +18,7 @@ pub enum Pause {
 /// Lets other threads abandon a run, wake it, or time it.
 pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
     abandoned: AtomicBool,
+    has_token: AtomicBool,
     pub(super) stopwatch: Stopwatch,
     bookkeeping: AtomicIsize,
     on_wake: F,
@@ -30,6 +31,7 @@ impl RunHandle {
     pub fn new(on_wake: impl Fn() + Send + Sync + 'static) -> Arc<RunHandle> {
         Arc::new(RunHandle {
             abandoned: AtomicBool::new(false),
+            has_token: AtomicBool::new(false),
             stopwatch: Stopwatch::default(),
             bookkeeping: AtomicIsize::new(0),
             on_wake,
@@ -43,6 +45,15 @@ impl RunHandle {
 
     pub fn is_abandoned(&self) -> bool {
         self.abandoned.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_has_token(&self, has_token: bool) {
+        self.has_token.store(has_token, Ordering::Relaxed);
+    }
+
+    /// Whether the run has the priority token, and so a thread to itself, and no retry to spare.
+    pub(super) fn has_token(&self) -> bool {
+        self.has_token.load(Ordering::Relaxed)
     }
 
     /// What the body's own code has used so far.

@@ -3,6 +3,7 @@
 //! Nothing here knows who drives it. The runtime and the simulator use it alike.
 
 mod bookkeeping;
+mod expiry;
 mod habits;
 pub(crate) mod handle;
 pub(crate) mod interpreter_lock;

@@ -4,7 +4,6 @@
 //! once that is committed, no node with a slower clock shows the key again.
 
 use super::habits::Habit;
-use super::moment::Moment;
 use super::object::Object;
 use super::tx::{Intent, Tx};
 use crate::encoding::bytes::Bytes;
@@ -14,7 +13,6 @@ use crate::encoding::typed;
 use crate::error::Result;
 use harbor_core::client::Mode;
 use serde::{Serialize, de::DeserializeOwned};
-use std::time::Duration;
 
 impl Tx {
     /// `None` if the object does not exist.
@@ -136,33 +134,6 @@ impl Tx {
                 self.write(key, None).map(|()| None)
             }
             Some((envelope, bytes)) => Ok(Some((envelope.kind, bytes))),
-        }
-    }
-
-    fn has_expired(&mut self, envelope: Envelope) -> bool {
-        let mut moment =
-            self.expiry.moment.unwrap_or_else(|| Moment::new(self.unix_millis(), Duration::ZERO));
-        let (has_expired, now) =
-            (moment.is_past(self.discovered_at, envelope.expires), moment.roughly(self.discovered_at));
-        self.expiry.moment = Some(moment);
-        // A key's expiry is a change that nobody need write.
-        if let Some(left) = envelope.expires.and_then(|at| u64::try_from(at.saturating_sub(now)).ok()) {
-            self.wake_after(Duration::from_millis(left + 1));
-        }
-        has_expired
-    }
-
-    /// Runs a whole body, and again if a key that it had read expired while it waited for another.
-    pub(crate) fn at_one_moment<T>(&mut self, body: impl Fn(&mut Tx) -> T) -> T {
-        loop {
-            let result = body(self);
-            if self.is_abandoned()
-                || !self.expiry.moment.is_some_and(|moment| moment.is_behind(self.discovered_at))
-            {
-                return result;
-            }
-            self.expiry.moment = None;
-            self.rollback();
         }
     }
 

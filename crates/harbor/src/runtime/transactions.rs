@@ -86,6 +86,7 @@ impl Driver {
         let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
         let inbox = self.inbox.clone();
         let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
+        handle.set_has_token(thread == Thread::Own);
         let run = Running {
             id,
             handle,

@@ -2,6 +2,7 @@
 
 use crate::{Cluster, add, eventually, one_node};
 use harbor::{Entry, Envelope, Harbor, Tx};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
@@ -110,4 +111,71 @@ fn a_lease_that_ended_before_a_write_is_gone_for_a_body_that_waited_for_that_wri
     node.atomically(|tx| tx.set_raw("later", "1")).unwrap();
     drop(closed);
     assert_eq!(reader.wait().unwrap(), (false, true));
+}
+
+fn store_until(tx: &mut Tx, key: &str, expires: i64) -> harbor::Result<()> {
+    tx.set_stored(key, Some((Envelope { expires: Some(expires), ..Envelope::default() }, b"mine")))
+}
+
+#[test]
+fn a_declared_body_is_not_run_again_because_a_key_that_it_reads_has_expired() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let (node, runs) = (&cluster.nodes[0], Arc::new(AtomicU32::new(0)));
+    for round in 0..10 {
+        // The first keeps the sweeper from the lease, and the last takes the berth if the reader lets go of it.
+        let (gate, counted) = (Arc::new(RwLock::new(())), runs.clone());
+        let (closed, in_body) = (gate.write().unwrap(), gate.clone());
+        let first = node.transaction().writes(["lease", "berth"]).run_async(move |tx| {
+            drop(in_body.read());
+            store_expired(tx, "lease")
+        });
+        let reader = node.transaction().reads(["lease"]).writes(["berth"]).run_async(move |tx| {
+            counted.fetch_add(1, SeqCst);
+            tx.get_raw("lease").and_then(|_| add(tx, "berth", 1))
+        });
+        let last = node.transaction().writes(["berth"]).run_async(|tx| add(tx, "berth", 1));
+        drop(closed);
+        first.wait().and(reader.wait()).and(last.wait()).unwrap();
+        assert_eq!(runs.load(SeqCst), round + 1);
+    }
+}
+
+/// In each of its first ten runs a body reads a lease with so long to live, and then discovers a new key too late.
+/// Returns its runs, and the retries in its trace.
+fn outlive_leases(life_ms: i64) -> (u32, u32) {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let (node, runs, (tell, told)) = (&cluster.nodes[0], AtomicU32::new(0), mpsc::channel());
+    let body = move |tx: &mut Tx| {
+        let (run, began) = (runs.fetch_add(1, SeqCst) + 1, tx.unix_millis());
+        // This fixes the run's time. However slow the machine, a long lease then ends well after that.
+        store_until(tx, "lease", i64::MAX).and_then(|()| tx.get_raw("lease"))?;
+        let expires = if life_ms > 1000 { tx.unix_millis() } else { began } + life_ms;
+        store_until(tx, "lease", expires)?;
+        let has_lease = tx.get_raw("lease")?.is_some();
+        assert!(
+            has_lease || tx.unix_millis() > expires || tx.is_abandoned(),
+            "the lease was gone before its time"
+        );
+        if run < 10 {
+            eventually(|| tx.unix_millis() > expires + 20);
+            tx.get_raw(format!("page {run}"))?;
+        }
+        Ok(run)
+    };
+    node.transaction().writes(["lease"]).submit(body, move |run, trace| _ = tell.send((run, trace.retries)));
+    let (runs, retries) = told.recv().unwrap();
+    (runs.unwrap(), retries.into())
+}
+
+#[test]
+fn a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_are_counted() {
+    let (runs, retries) = outlive_leases(50);
+    assert!(runs <= retries + 1 && retries <= 8, "{runs} runs, and {retries} retries");
+}
+
+#[test]
+fn even_if_each_of_its_runs_takes_over_a_second() {
+    let (runs, retries) = outlive_leases(1010);
+    assert!(runs <= retries + 1, "{runs} runs, and {retries} retries");
+    harbor_known_bugs::expect_failure(154, "too many retries", || assert!(retries <= 8, "too many retries"));
 }

@@ -73,7 +73,7 @@ impl Vertex {
             self.fork.prefetch(self.gate.upcoming());
             self.carry_out(cx, decision);
         }
-        while let Some(ReservedSet { ticket, claims }) = self.gate.next_lifted() {
+        while let Some(ReservedSet { ticket, claims, .. }) = self.gate.next_lifted() {
             self.fork.tell(cx, ticket, Down::Unreserve { ticket, claims });
         }
         self.gate.next_look()
