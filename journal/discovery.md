@@ -67,7 +67,7 @@ On 48 real processes (a 32-core Xeon virtual machine, 8 s at full rate) there we
 | Several tokens | That is what holders are, once they have ranks |
 | **Reservations that hold, and one way to wait** | Chosen |
 
-Now a body waits for its lap like anyone, and its reservations begin when it is admitted. Its further requests skip the admission queue and the tour. The vertices below send writers of its objects up to the root. A holder ranks as if it
+Now a body waits for its lap like anyone, and its reservations begin when it is admitted. One that has waited for another holder [takes over at once](bugs/152-storm-takes-a-lap-for-each-body.md). Its further requests skip the admission queue and the tour. The vertices below send writers of its objects up to the root. A holder ranks as if it
 were a second older than it is. The token's holder is merely one that outranks all. Whoever has waited goes back to the scheduler, and the token rests until they have been admitted.
 
 Simulated, seed 1, as p50 / p99 in ms. [*Hot*](../experiments/discovery/hot.toml) is the audit's load on 120 nodes, with no fault, for 7 s. *Six times* has 600 such bodies a second, for 5 s.
@@ -155,7 +155,7 @@ Redis scripts do not use this: their dry run shows the modes, unless a missing k
 
 ## At most 8 retries
 
-A retry is a run beyond the first, or a turn taken away. Once failures stop there are five causes, all on one counter:
+A retry is a run beyond the first, or a turn taken away. Once failures stop there are six causes, all on one counter:
 
 1. **A handoff fell** with the turn before it. Only a first try takes handoffs, so this happens once at most.
 2. **The turn was revoked.** A body that has not strayed has [the longest deadline at once](bugs/72-declared-body-runs-again.md). For any other, each revocation earns a longer one. The third deadline, and every one from the fifth retry on,
@@ -163,6 +163,7 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
 4. **A long body held up its thread**, while it was suspended there. [It starts over](running-bodies.md#a-run-cannot-change-threads), and at its sixth retry takes the token, and a thread to itself.
 5. **It waited for its member's [budget](large-values.md)**, and lost its run meanwhile. It then keeps its share, so this happens once at most.
+6. **A key that it had read expired** while it waited for another. Under the token it waits for those that are about to, which leaves [one corner open](bugs/154-keys-that-keep-expiring-cost-retries.md).
 
 A run is also dropped if its node has [no room for its values](bugs/45-runs-keep-their-values.md) between turns, which leads to the token like cause 3. And one that was [refused for memory](bugs/30-refusals-from-old-values.md) runs once more if there is room after all, as does one that was found too large by a hub whose session has ended.
 

@@ -17,5 +17,5 @@ A library body is run again only if a key that it had read has expired meanwhile
 
 **Review.** None yet.
 
-**Cost.** Each pass counts towards the time limit. So a job that uses the time, and over 10 ms later needs a trip, has half of that limit, or less if it needs more passes. A library body may be run once more for each key that expires while it waits, besides its 8 retries.
+**Cost.** Each pass counts towards the time limit. So a job that uses the time, and over 10 ms later needs a trip, has half of that limit, or less if it needs more passes. For a library body each such pass is [a retry](154-keys-that-keep-expiring-cost-retries.md).
 Time now moves between the commands of a pipeline. No format changes.

@@ -38,8 +38,10 @@ pub(crate) struct Gate {
     scheduler: TourScheduler,
     reservations: Reservations,
     precedence: Precedence,
-    /// Reservations that have just proved to be of no use, until those who waited for them have been released.
-    in_vain: Vec<ReservedSet>,
+    /// The reservations of holders that have ended, and of those that wait further up. Each is kept until those who
+    /// waited for it have been released.
+    ended: Vec<ReservedSet>,
+    held_above: Vec<ReservedSet>,
     token: Token,
     /// Below the root: the objects that it reserves for the token's turns in this subtree, and for how many.
     reserved: Map<ObjectId, u32>,
@@ -63,7 +65,8 @@ impl Gate {
             scheduler: TourScheduler::new(&cx.settings, view.cells.len(), level),
             reservations: Reservations::new(&cx.settings.timing),
             precedence: Precedence::default(),
-            in_vain: Vec::new(),
+            ended: Vec::new(),
+            held_above: Vec::new(),
             token: Token::default(),
             reserved: Map::default(),
             quota: Quota::default(),
@@ -145,7 +148,7 @@ impl Gate {
 
     /// A request that climbed from this hub must wait there, for rivals that no reservation here keeps out.
     pub fn note_held_above(&mut self, ticket: Ticket) {
-        self.in_vain.extend(self.reservations.release_those_behind(ticket));
+        self.held_above.extend(self.reservations.release_those_behind(ticket));
     }
 
     /// That turn needs more than it has reserved.
@@ -164,12 +167,13 @@ impl Gate {
                 .or_else(|| self.precedence.next_released(cx.now))
                 .or_else(|| self.scheduler.next_woken());
             if released.is_none() {
-                self.in_vain.clear();
+                self.ended.clear();
+                self.held_above.clear();
             }
             let decision = match released {
                 Some(mut request) => {
                     self.quota.spend(cx, request.claims.len());
-                    self.drop_needless_reservations(&mut request);
+                    self.drop_needless_reservations(&mut request, &covers);
                     self.decide(cx, request, takes_over, &covers)
                 }
                 None => match self.scheduler.release(cx) {
@@ -189,7 +193,7 @@ impl Gate {
         if counted_by == Some(self.level) {
             self.scheduler.done(now, ticket, Some(body));
         }
-        self.in_vain.extend(self.reservations.turn_ended(ticket));
+        self.ended.extend(self.reservations.turn_ended(ticket));
     }
 
     /// A transaction has no more use for the token. Returns its request, if that was still queued.
@@ -291,14 +295,19 @@ impl Gate {
         self.reservations.is_held_by_token(object)
     }
 
-    /// Holders go one at a time, which a storm must not pay for in vain. A holder of the very objects that this request
-    /// wants has needed no others, or has rivals in other cells. If this one fares otherwise, it loses one more run.
-    fn drop_needless_reservations(&mut self, request: &mut Request) {
-        let is_early = request.reserved.is_some() && request.priority < ABOVE_HUB_FROM;
-        if is_early
-            && self.in_vain.iter().any(|set| set.is_all_of(request))
-            && !self.reservations.is_reserver(request)
+    /// Holders go one at a time, which a storm must not pay for in vain. So a request that has waited for one goes on as a
+    /// plain one, if reservations would probably not save it a run. If they would have, it loses one more.
+    fn drop_needless_reservations(&mut self, request: &mut Request, covers: impl Fn(&Claim) -> bool) {
+        if request.reserved.is_none()
+            || request.priority >= ABOVE_HUB_FROM
+            || self.reservations.is_reserver(request)
         {
+            return;
+        }
+        let needs_no_more = self.ended.iter().any(|set| set.is_all_of(request));
+        let is_elsewhere =
+            |set: &ReservedSet| request.claims.iter().any(|claim| set.has(claim.object) && !covers(claim));
+        if needs_no_more || self.held_above.iter().any(is_elsewhere) {
             request.reserved = None;
             // Its like are behind it, and are to be parked with it.
             self.precedence.note_decided(request.ticket);

@@ -59,12 +59,17 @@ struct ReservationHolder {
 #[derive(Clone)]
 pub(crate) struct ReservedSet {
     pub ticket: Ticket,
+    /// Sorted.
     pub claims: Box<[Claim]>,
     /// The turn has asked for more.
     is_extended: bool,
 }
 
 impl ReservedSet {
+    pub fn has(&self, object: ObjectId) -> bool {
+        self.claims.binary_search_by_key(&object, |claim| claim.object).is_ok()
+    }
+
     /// Whether the request wants just what the turn had, and in the same modes.
     pub fn is_all_of(&self, request: &Request) -> bool {
         let want = |claim: &Claim| (claim.object, claim.mode);
@@ -243,7 +248,7 @@ impl Reservations {
 
     pub fn is_held_by_token(&self, object: ObjectId) -> bool {
         let holder = self.reservers.get(&Owner::Token);
-        holder.is_some_and(|reserver| reserver.reserved_set.claims.iter().any(|claim| claim.object == object))
+        holder.is_some_and(|reserver| reserver.reserved_set.has(object))
     }
 
     /// The age and the ranks that the request has as a holder. They never fall, even for a request of an earlier
