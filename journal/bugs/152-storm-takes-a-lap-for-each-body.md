@@ -16,7 +16,7 @@ Whoever came after it in its batch met its reservation, and was parked again, in
 - Requests that were given up are taken out of both lines.
 
 **Test.** `a_storm_of_undeclared_bodies_on_a_busy_object_does_not_take_a_lap_for_each` and the two after it, in `crates/sim/tests/starvation.rs`. Without the fix those storms took 54 to 124 s, in one cell, in three, and in three sites. Each must now end in 12.
-RERUN152
+All three fail without it. In the reproduction the lone writes now take 0.2 to 0.7 s, with deadlines and without.
 
 **Review.** None yet.
 

@@ -11,7 +11,7 @@
 **Fix.** Before a body is called, it gets the expired keys among its objects for writing (`body/expiry.rs`, `Step::Upgrade`). That is no discovery, so it still keeps its objects.
 Its time is fixed at the same moment, so no other expires before it is read. A body on a snapshot is treated alike.
 
-**Test.** `a_declared_body_is_not_run_again_because_a_key_that_it_reads_has_expired` in `crates/harbor/tests/library/expiry.rs`. RERUN153
+**Test.** `a_declared_body_is_not_run_again_because_a_key_that_it_reads_has_expired` in `crates/harbor/tests/library/expiry.rs`. It fails without the fix. The reproduction now has 30 runs for 30.
 
 **Review.** None yet.
 

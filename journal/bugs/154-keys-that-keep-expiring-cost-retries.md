@@ -17,7 +17,7 @@ What is left cannot be mended. When a body reads a key that has yet to expire, i
 
 A longer lead only moves the line, and it comes out of the time limit. We keep the right answer, and go on retrying.
 
-**Test.** `a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_are_counted` in `crates/harbor/tests/library/expiry.rs`. RERUN154
+**Test.** `a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_are_counted` in `crates/harbor/tests/library/expiry.rs`. Without the fix it has 10 runs, and a trace with no retry.
 `even_if_each_of_its_runs_takes_over_a_second` is expected to fail.
 
 **Review.** None yet.

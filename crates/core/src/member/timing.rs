@@ -94,7 +94,7 @@ impl LocalMember {
                 RunState::Queued if !run.has_begun && run.queued > txn.patience_for_thread(cx) => {
                     LocalMember::stand_aside
                 }
-                _ if txn.should_start_over(cx) => LocalMember::start_over,
+                _ if txn.should_start_over(cx) => LocalMember::leave_busy_thread,
                 _ => continue,
             };
             late.push((txn.id, remedy));
