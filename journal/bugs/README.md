@@ -179,6 +179,9 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [149](149-leaving-nodes-taken-for-gone.md) | During a `remove`, the tools take the leaving nodes for gone | fixed |
 | [150](150-forced-start-advises-a-restart.md) | `force-start` says to restart nodes that it has removed | fixed |
 | [151](151-second-rollback-keeps-expired-key.md) | A second rollback keeps an expired key | fixed |
+| [152](152-storm-takes-a-lap-for-each-body.md) | A storm of undeclared bodies on a busy key takes a lap for each, and holds lone writes up | fixed |
+| [153](153-declared-body-meets-an-expired-key.md) | A declared body is run again because a key that it reads has expired | fixed |
+| [154](154-keys-that-keep-expiring-cost-retries.md) | A body whose keys keep expiring while it waits has over 8 retries | open |
 | [161](161-an-added-field-makes-a-value-unreadable.md) | Adding an `Option` field makes a sound value unreadable | fixed |
 | [162](162-a-change-under-an-alias.md) | Under an `alias`, keys merge and a set's duplicates go | fixed |
 | [163](163-idle-logs-keep-a-burst.md) | Beside a home with a slow disk, the others' logs keep a burst until the next write | fixed |
