@@ -1,8 +1,9 @@
 //! Nodes that run, and cannot do their work: they are cut off, still read their logs, or have disks that hang.
 
-use harbor_core::NodeId;
+use harbor_core::planted::Bug;
+use harbor_core::{Lane, NodeId};
 use harbor_core::views::Command;
-use harbor_sim::{DiskTrouble, Setup, Story, ms, txn};
+use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
@@ -310,4 +311,54 @@ fn an_emptied_node_catches_up_before_it_answers() {
     story.start(NodeId(2));
     assert_eq!(story.read_on(NodeId(2), "crate7"), 1);
     assert!(story.is_caught_up(NodeId(2)), "it answered before it had caught up");
+}
+
+/// The hub dies with an epoch that it has sent to only k members, so that no other could stand in for one of them.
+#[test]
+fn a_recovery_goes_on_without_an_uncertain_epoch_whose_holder_cannot_read_it() {
+    for (nodes, first) in [5, 7, 9].into_iter().flat_map(|nodes| (0..nodes - 1).map(move |first| (nodes, first))) {
+        let mut story = Story::new(nodes);
+        let (hub, k) = (story.view().cells[0].hub, story.view().k);
+        story.commit(hub, txn().set("berth", 7));
+        story.run_for(ms(50));
+        let mut others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != hub));
+        others.rotate_left(first);
+        let (holders, rest) = others.split_at(k);
+        rest.iter().for_each(|&node| story.hold(hub, node, Lane::Data));
+        story.submit(hub, txn().set("crane", 1).padded_to(20_000));
+        story.run_for(ms(50));
+        let hour = Duration::from_hours(1);
+        let hung = DiskTrouble::SlowReadsUntil(story.now() + hour, hour);
+        story.set_disk_trouble(holders[0], Some(hung));
+        story.kill(hub);
+        keep_committing(&mut story, rest[0], 5);
+        assert_eq!(story.read_on(rest[0], "berth"), 17);
+    }
+}
+
+/// Each write takes 2.2 to 2.5 s, and a disk counts as hung at 2.4.
+#[test]
+fn disks_that_are_all_about_as_slow_as_a_hung_one_fail_no_transaction() {
+    harbor_known_bugs::expect_failure(156, "transactions failed", || commit_on_slow_disks(Setup::new(9)));
+}
+
+#[test]
+fn nor_would_they_if_none_counted_as_hung() {
+    commit_on_slow_disks(Setup::new(9).with(|settings| settings.planted = Some(Bug::HideHungDisk)));
+}
+
+fn commit_on_slow_disks(setup: Setup) {
+    let (mut story, mut dice) = (Story::with(setup), fastrand::Rng::with_seed(1));
+    let (nodes, mut tickets) = (story.nodes(), Vec::new());
+    for &client in nodes.iter().cycle().take(240) {
+        for &node in &nodes {
+            story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(dice.u64(2200..=2500)))));
+        }
+        tickets.push(story.submit(client, txn().add("berth", 1)));
+        story.run_for(ms(250));
+    }
+    nodes.iter().for_each(|&node| story.set_disk_trouble(node, None));
+    story.run_for(ms(20_000));
+    let failed = tickets.iter().filter(|&&ticket| story.outcome(ticket) != Some(Outcome::Committed)).count();
+    assert!(failed == 0, "{failed} transactions failed, in {:?}", story.view().id);
 }

@@ -97,6 +97,10 @@ impl Log {
         });
     }
 
+    pub fn read_began(&self) -> Option<Time> {
+        self.server.read_began()
+    }
+
     pub fn is_loading(&self) -> bool {
         !self.server.store().is_loaded()
     }

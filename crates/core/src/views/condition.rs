@@ -14,22 +14,22 @@ pub(crate) struct LogCondition {
     pub is_caught_up: bool,
     /// It has found that it lacks some of that.
     pub lacks_epoch: bool,
-    /// When the write that is under way began.
-    pub write_began: Option<Time>,
+    /// When the write that is under way began, or a read for a recovery if that is older.
+    pub busy_since: Option<Time>,
 }
 
 #[derive(Default)]
 pub(super) struct SelfCheck {
     log: LogCondition,
-    /// When the log's write began, by the control plane's clock. So a pause of this node is not held against its disk.
-    writing_since: Option<Time>,
+    /// When the log's operation began, by the control plane's clock. So a pause of this node is not held against its disk.
+    waiting_since: Option<Time>,
 }
 
 impl SelfCheck {
     /// Returns whether anything has changed.
     pub fn note(&mut self, now: Time, log: LogCondition) -> bool {
-        if log.write_began != self.log.write_began {
-            self.writing_since = log.write_began.map(|_| now);
+        if log.busy_since != self.log.busy_since {
+            self.waiting_since = log.busy_since.map(|_| now);
         }
         std::mem::replace(&mut self.log, log) != log
     }
@@ -39,8 +39,8 @@ impl SelfCheck {
     }
 
     pub fn condition(&self, cx: &ControlContext, store: &RaftStore) -> Condition {
-        let writing_for = store.busy_for(cx.now).max(cx.now - self.writing_since.unwrap_or(cx.now));
-        if writing_for >= cx.timeouts.longest_write && !cx.node.planted(Bug::HideHungDisk) {
+        let waiting_for = store.busy_for(cx.now).max(cx.now - self.waiting_since.unwrap_or(cx.now));
+        if waiting_for >= cx.timeouts.longest_write && !cx.node.planted(Bug::HideHungDisk) {
             Condition::DiskHangs
         } else if self.log.is_loading && !cx.node.planted(Bug::HideLoad) {
             Condition::Loading

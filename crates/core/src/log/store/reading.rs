@@ -62,6 +62,10 @@ impl Reading {
         Reading { pieces: pieces.collect(), pages: Vec::new(), len, expected }
     }
 
+    pub fn next_piece(&self) -> Option<OpId> {
+        self.pieces.front().copied()
+    }
+
     /// Takes what the operation read, if it is the next piece. Returns whether it was the last.
     pub fn ends_with(&mut self, op: OpId, data: &[u8]) -> bool {
         if self.pieces.pop_front_if(|next| *next == op).is_some() {
