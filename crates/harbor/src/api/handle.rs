@@ -140,8 +140,9 @@ impl Harbor {
     /// Stops gracefully: refuses new transactions, finishes the open ones, and gives this node's roles to
     /// others. Those that [wait for a change](Tx::retry) fail with [`Failure::Unavailable`].
     ///
-    /// It waits for as long as bodies run or transactions end, and returns even if the rest of the cluster is gone. After
-    /// 13 seconds of neither (`body_limit_ms` and `give_up_after_ms`), it halts, and fails with [`Error::Unfinished`].
+    /// It waits for as long as bodies run, transactions end, or they wait their turn in a cluster that commits. It returns even
+    /// if the rest of the cluster is gone. After 13 seconds of none of these
+    /// (`body_limit_ms` and `give_up_after_ms`), it halts, and fails with [`Error::Unfinished`].
     pub fn shutdown(&self) -> Result<()> {
         nesting::may_block()?;
         let runtime = self.runtime();
@@ -168,11 +169,15 @@ impl Harbor {
         let (runtime, open) = (self.runtime(), || self.node().capacity.taken());
         let patience = runtime.timing.body_limit + runtime.timing.give_up_after;
         let (mut fewest, mut last_progress, mut left) = (open(), Instant::now(), 0);
+        let mut last_epoch = None;
         self.await_condition(Duration::MAX, || {
-            let state = runtime.with_driver(|driver, _| (driver.has_answered_all(), driver.runs_own_body()));
-            let Some((false, runs_body)) = state else { return true };
+            let state = runtime.with_driver(|driver, _| (driver.has_answered_all(), driver.runs_own_body(), driver.awaits_cluster_at()));
+            let Some((false, runs_body, epoch)) = state else { return true };
+            // Transactions may be queued behind long bodies on other nodes.
+            let others_commit = epoch > last_epoch;
+            last_epoch = last_epoch.max(epoch);
             // A body has a time limit of its own, which its waits for a core do not count against.
-            if runs_body || open() < fewest {
+            if runs_body || others_commit || open() < fewest {
                 (fewest, last_progress) = (fewest.min(open()), Instant::now());
             }
             let gives_up = last_progress.elapsed() > patience;

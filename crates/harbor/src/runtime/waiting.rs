@@ -4,6 +4,7 @@ use super::cancel::{Cancel, Subscription};
 use super::driver::Driver;
 use super::inbox::{Inbox, Input};
 use super::runs::{Open, WaitState};
+use harbor_core::Epoch;
 use harbor_core::Time;
 use harbor_core::client::TxnId;
 use std::sync::Arc;
@@ -42,6 +43,13 @@ impl Driver {
         let waiters = self.runs.open.iter().filter(|(_, open)| open.waiter.is_some());
         let waiters = Vec::from_iter(waiters.map(|(&txn, _)| txn));
         self.node_mut().cancel(now, &waiters);
+    }
+
+    /// The last durable epoch, if the node serves, and its open transactions wait for nothing but the cluster.
+    pub fn awaits_cluster_at(&mut self) -> Option<Epoch> {
+        let is_idle = !self.runs.is_empty() && !self.workers.has_job() && !self.workers.has_unstarted();
+        let status = is_idle.then(|| self.node_mut().status())?;
+        status.serving.then_some(status.log.watermark)
     }
 
     /// Whether a thread is in the body of one of this node's transactions, which may still commit.

@@ -25,6 +25,25 @@ fn a_shutdown_finishes_a_backlog_however_long_it_takes() {
     assert_eq!(open.into_iter().map(Pending::wait).filter(Result::is_ok).count(), 600);
 }
 
+/// The rivals take 18 s in all, and the shutdown has patience for 13.
+#[test]
+fn a_shutdown_waits_for_a_transaction_that_is_queued_behind_other_nodes() {
+    let cluster = Cluster::start(5, |_, _| {});
+    let view = cluster.nodes[0].internal().view().unwrap();
+    let node = cluster.nodes.iter().rfind(|node| !view.holders.contains_key(&node.id())).unwrap();
+    let book = |tx: &mut Tx| {
+        std::thread::sleep(Duration::from_millis(4500));
+        add(tx, "berth", 1)
+    };
+    let others = cluster.nodes.iter().filter(|other| other.id() != node.id());
+    let rivals = Vec::from_iter(others.map(|other| other.transaction().writes(["berth"]).run_async(book)));
+    std::thread::sleep(Duration::from_secs(1));
+    let open = node.transaction().writes(["berth"]).run_async(|tx| add(tx, "berth", 1));
+    node.shutdown().unwrap();
+    open.wait().unwrap();
+    rivals.into_iter().for_each(|rival| _ = rival.wait());
+}
+
 #[test]
 fn a_shutdown_that_leaves_a_transaction_open_says_so() {
     let cluster = impatient_node();
