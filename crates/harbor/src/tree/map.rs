@@ -36,6 +36,15 @@ impl RawMap {
         self.root().is_small()
     }
 
+    /// As [`RawQueue::fit_to_key`](super::RawQueue::fit_to_key).
+    pub fn fit_to_key(&mut self, parts: &mut dyn Parts) -> Result<()> {
+        let Some(all) = self.root().misfit() else { return Ok(()) };
+        let (path, len) = (Path::default(), all.len() as i64);
+        let tally = path.tally();
+        self.0.replace(parts, path, all.clone(), all)?;
+        if self.is_small() || self.0.is_counted() { Ok(()) } else { self.add_to_length(parts, tally, len) }
+    }
+
     /// It conflicts with whoever adds or removes a key.
     pub fn len(&self, parts: &mut dyn Parts) -> Result<usize> {
         if self.is_small() || self.0.is_counted() {

@@ -41,6 +41,11 @@ impl RawQueue {
         self.root().is_empty()
     }
 
+    /// Call it when the root has been moved to another key. A split that was put off is made, if it must be to fit there.
+    pub fn fit_to_key(&mut self, parts: &mut dyn Parts) -> Result<()> {
+        self.root().misfit().map_or(Ok(()), |all| self.make_large(parts, &all))
+    }
+
     /// It conflicts with changes at both ends.
     pub fn len(&self, parts: &mut dyn Parts) -> Result<usize> {
         let (front, middle, back) = self.thirds(parts, Mode::Read)?;

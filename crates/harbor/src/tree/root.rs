@@ -108,7 +108,13 @@ impl Root {
     pub(super) fn puts_off_split(&self, parts: &dyn Parts, node: &Node) -> bool {
         let is_modest = node.len() <= OVERFULL_ENTRIES && node.size() <= OVERFULL_BYTES;
         let has_grown = node.len() > self.at_first.0 || node.size() > self.at_first.1;
-        self.is_small() && (!has_grown || parts.puts_off_splits() && is_modest && self.has_room_for(node))
+        self.is_small() && self.has_room_for(node) && (!has_grown || parts.puts_off_splits() && is_modest)
+    }
+
+    /// All of it, if it is overfull, and has been moved to a key beside which it has no room.
+    pub(super) fn misfit(&self) -> Option<Node> {
+        let Holding::Small(node) = &self.content else { return None };
+        (!self.has_room_for(node) && overfills_root(Shape::of(self.kind), node)).then(|| node.clone())
     }
 
     fn has_room_for(&self, node: &Node) -> bool {

@@ -22,7 +22,7 @@ pub fn rename(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let entry = keyspace.get(&args[1])?.ok_or(NO_SUCH_KEY)?;
     if args[1] != args[2] {
         keyspace.delete(&args[1])?;
-        keyspace.put(&args[2], entry)?;
+        keyspace.put_moved(&args[2], entry)?;
     }
     Ok(Reply::OK)
 }
@@ -55,7 +55,7 @@ pub fn copy(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
                 && super::sorted_sets::copy_members(keyspace, &args[1], &args[2], entry.expires)?)
             {
                 let copy = keyspace.duplicate(entry)?;
-                keyspace.put(&args[2], copy)?
+                keyspace.put_moved(&args[2], copy)?
             }
         }
         _ => return Ok(Reply::flag(false)),

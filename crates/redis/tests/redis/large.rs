@@ -9,6 +9,8 @@ use harbor::backup::{Draft, Reader};
 use harbor_core::Rare;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::{Arc, RwLock, mpsc};
+use std::time::Duration;
 
 /// Each item, or field, is its number. It, or its value, is padded to so many bytes.
 fn fill(client: &mut Client, key: &str, numbers: Range<usize>, bytes: usize) {
@@ -340,4 +342,55 @@ fn random_members_come_evenly_after_most_were_scanned_and_removed() {
     // Even draws would give about 1,250.
     let different = BTreeSet::from_iter(client.pipeline(&["SRANDMEMBER set"; 2000])).len();
     assert!(different > 900, "only {different} different members");
+}
+
+/// The turn of a `WATCH` loop leaves each collection overfull, with no room for such a name.
+#[test]
+fn one_whose_split_was_put_off_can_have_as_long_a_name_as_any() {
+    let cluster = Cluster::start(1);
+    let (mut client, mut rival) = (cluster.client(0), cluster.client(0));
+    let kinds = [("RPUSH", "LLEN"), ("SADD", "SCARD"), ("HSET", "HLEN"), ("ZADD", "ZCARD")];
+    for (number, (add, count)) in kinds.into_iter().enumerate() {
+        let items = (0..120).map(|n| match add {
+            "RPUSH" | "SADD" => format!("{n:01000}"),
+            "HSET" => format!("{n} {n:01000}"),
+            _ => format!("{n} {n:0500}"),
+        });
+        client.ask("WATCH berths");
+        rival.ask("SET berths 1");
+        rival.ask("DEL berths");
+        assert_eq!(client.exec(&[&format!("{add} berths 1 1")]), "*-1");
+        client.ask("WATCH berths");
+        assert_eq!(client.exec(&[&format!("{add} berths {}", Vec::from_iter(items).join(" "))]), "*[:120]");
+        client.ask("EXPIRE berths 10000");
+        let [copy, moved] = ["c", "m"].map(|letter| format!("{number}{}", letter.repeat(950_000)));
+        assert_eq!(client.call(&["COPY", "berths", &copy]), ":1", "{add}");
+        assert_eq!(client.call(&["RENAME", "berths", &moved]), "+OK", "{add}");
+        for key in [&copy, &moved] {
+            assert_eq!(client.call(&[count, key]), ":120");
+            assert!(client.call(&["TTL", key]).len() > ":-1".len());
+            assert_eq!(client.call(&["DEL", key]), ":1");
+        }
+    }
+    eventually("all is gone", || parts(&cluster) == 0);
+}
+
+#[test]
+fn a_script_that_reads_a_large_hash_waits_for_no_writer() {
+    let cluster = Cluster::start_with(1, |config, _| config.settings.body_limit_ms = Some(600_000.0));
+    let (mut client, script) = (cluster.client(0), "return redis.call('hget', KEYS[1], '7')");
+    fill(&mut client, "hash", 0..2000, 10);
+    client.call(&["SCRIPT", "LOAD", script]);
+    let ((tell, told), gate) = (mpsc::channel(), Arc::new(RwLock::new(())));
+    let (closed, has_begun, for_body) = (gate.write().unwrap(), tell.clone(), gate.clone());
+    let body = move |_: &mut harbor::Tx| Ok((has_begun.send(()).is_ok(), for_body.read().is_ok()));
+    let writer = cluster.nodes[0].transaction().writes(["hash"]).run_async(body);
+    told.recv().unwrap();
+    client.converse("HGET hash 7 -> \"0000000007\"");
+    let reader = std::thread::spawn(move || (client.call(&["EVAL_RO", script, "1", "hash"]), tell.send(())));
+    let answered = told.recv_timeout(Duration::from_secs(5));
+    drop(closed);
+    writer.wait().unwrap();
+    assert_eq!(reader.join().unwrap().0, "\"0000000007\"");
+    harbor_known_bugs::expect_failure(157, "it waits", || answered.expect("it waits for the writer"));
 }
