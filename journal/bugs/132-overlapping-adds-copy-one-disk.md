@@ -15,6 +15,6 @@ It was a release build of 9c169ae: `harbor-audit local --nodes 3,4 --seed 392836
 
 **Review.** Its finder ran the first case again on ce48f41: it showed in none of 28 episodes.
 A second reader read the fix: no caller holds the lock already, and a command that is killed lets it go. Without it the test failed in 3 of 3 runs.
-By reading, a `wipe` of a new node during its `add` can still fail that command in the same way. Only a test cluster has either step.
+A `wipe` of a new node during its `add` could still fail that command in the same way: [bug 160](160-wipe-fails-an-add.md).
 
 **Cost.** None known.

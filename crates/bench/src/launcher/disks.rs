@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 impl LocalCluster {
     /// Kills the nodes, and erases their disks.
     pub fn wipe(&self, nodes: &[NodeId]) -> Result<()> {
+        let _lock = self.lock()?;
         self.kill(nodes)?;
         for node in self.among_local(nodes) {
             erase(self.data_dir(node)?).with_context(|| format!("cannot erase the disk of node {node}"))?;
@@ -19,11 +20,11 @@ impl LocalCluster {
     }
 
     /// Copies the nodes' disks for [`LocalCluster::rewind`]. They keep running, so a copy may be torn as well as
-    /// old, which a node must survive too.
+    /// old, which a node must survive too. The copy of a wiped disk is empty.
     pub fn save_disks(&self, nodes: &[NodeId]) -> Result<()> {
         let _lock = self.lock()?;
         for node in self.among_local(nodes) {
-            replace(&self.saved_disk(node), self.data_dir(node)?)
+            unless_gone(replace(&self.saved_disk(node), self.data_dir(node)?))
                 .with_context(|| format!("cannot copy the disk of node {node}"))?;
         }
         Ok(())
@@ -35,8 +36,8 @@ impl LocalCluster {
         for &node in &nodes {
             ensure!(self.saved_disk(node).exists(), "no old copy of the disk of node {node} was saved");
         }
-        self.kill(&nodes)?;
         let _lock = self.lock()?;
+        self.kill(&nodes)?;
         for node in nodes {
             replace(self.data_dir(node)?, &self.saved_disk(node))
                 .with_context(|| format!("cannot put back the disk of node {node}"))?;

@@ -175,3 +175,20 @@ fn adds_that_overlap_do_not_fail_each_other() {
         }
     }
 }
+
+/// An `add` ends by saving the new disks.
+#[test]
+fn a_disk_that_is_wiped_meanwhile_is_saved_all_the_same() {
+    let cluster = Cluster::up("--nodes 3");
+    let (local, node) = (harbor_bench::launcher::LocalCluster::open(&cluster.dir()).unwrap(), [NodeId(2)]);
+    local.wipe(&node).unwrap();
+    local.save_disks(&node).unwrap();
+    std::thread::scope(|scope| {
+        let saving = local.lock().unwrap();
+        let wipe = scope.spawn(|| local.wipe(&node));
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(!wipe.is_finished(), "a disk is erased while another command copies it");
+        drop(saving);
+        wipe.join().unwrap().unwrap();
+    });
+}
