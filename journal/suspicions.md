@@ -63,3 +63,24 @@ The reading that found [the bugs](bugs/README.md) also suspected things that it 
 | Requests whose deadline has passed keep their place in a slow member's visits | Real, and at hubs and in the ring too: [bug 120](bugs/120-visits-for-those-who-gave-up.md) |
 | A member whose link stays slow is starved without bound (F5) | No. Visits go by age, and come however busy the object is. [The random run](starvation.md#the-random-run) keeps members slow for good, and holds them to its bound. They are served slowly: a visit every 3 s, or more often |
 | No promise bounds a wait, or the runs that are no retries (F16) | The wait now has [a bound](starvation.md#the-bound), in rounds and not in seconds, since it grows with the load. It holds for a waiter from each waking. How often one is woken in vain has no bound, and that [starves nobody else](bugs/118-waiters-take-every-thread.md) |
+
+## Leads from testing the fixes
+| Suspected | Verdict |
+|---|---|
+| An uncertain epoch on just k nodes, one of whose reads hang, stalls every recovery | Real: [bug 155](bugs/155-hung-read-stalls-recovery.md) |
+| Disks that all take 2.2 s for a write end view after view | Real, and open: [bug 156](bugs/156-slow-disks-end-views.md) |
+| `EVAL_RO` on a large hash waits for a writer | Real, and open: [bug 157](bugs/157-reader-of-large-collection-waits.md) |
+| Long bodies on other nodes exhaust a shutdown's patience | Real: [bug 158](bugs/158-shutdown-gives-up-in-a-queue.md) |
+| An overfull list cannot be renamed to a very long key | Real: [bug 159](bugs/159-overfull-collection-cannot-be-renamed.md) |
+| A `wipe` fails an `add` | Real: [bug 160](bugs/160-wipe-fails-an-add.md) |
+| Large writers of a hot key are overtaken without bound: 210 had a worst wait of 13 to 19 s, where it was 4 s before they waited for the budget with their objects | Not in the simulator, but the wait can be long: see below |
+
+Nine simulated nodes had a budget of 64 KiB each, and clients that wrote 8 or 32 KiB to one key, again and again. The table has the most commits that passed while one transaction waited, and that wait.
+Runs four times as long had the same worst case, within an eighth. The tester's own run, on real processes, was not repeated.
+
+| Writers | 70 on one node | 210 on one node | 210 on nine nodes |
+|---|---|---|---|
+| All declared | 71, in 0.2 s | 211, in 0.5 s | 287, in 0.7 s |
+| Half of them revocable | 527, in 1.7 s | 4,516, in 15 s | 761, in 2.3 s |
+
+So a mixture on one node waits by the square of their number. By reading, those that give their objects back get a few shares at a time, and each few then queue behind all the declared writers.
