@@ -1,8 +1,8 @@
 //! Nodes that run, and cannot do their work: they are cut off, still read their logs, or have disks that hang.
 
 use harbor_core::planted::Bug;
-use harbor_core::{Lane, NodeId};
 use harbor_core::views::Command;
+use harbor_core::{Lane, NodeId};
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -316,7 +316,9 @@ fn an_emptied_node_catches_up_before_it_answers() {
 /// The hub dies with an epoch that it has sent to only k members, so that no other could stand in for one of them.
 #[test]
 fn a_recovery_goes_on_without_an_uncertain_epoch_whose_holder_cannot_read_it() {
-    for (nodes, first) in [5, 7, 9].into_iter().flat_map(|nodes| (0..nodes - 1).map(move |first| (nodes, first))) {
+    for (nodes, first) in
+        [5, 7, 9].into_iter().flat_map(|nodes| (0..nodes - 1).map(move |first| (nodes, first)))
+    {
         let mut story = Story::new(nodes);
         let (hub, k) = (story.view().cells[0].hub, story.view().k);
         story.commit(hub, txn().set("berth", 7));

@@ -171,7 +171,9 @@ impl Harbor {
         let (mut fewest, mut last_progress, mut left) = (open(), Instant::now(), 0);
         let mut last_epoch = None;
         self.await_condition(Duration::MAX, || {
-            let state = runtime.with_driver(|driver, _| (driver.has_answered_all(), driver.runs_own_body(), driver.awaits_cluster_at()));
+            let state = runtime.with_driver(|driver, _| {
+                (driver.has_answered_all(), driver.runs_own_body(), driver.awaits_cluster_at())
+            });
             let Some((false, runs_body, epoch)) = state else { return true };
             // Transactions may be queued behind long bodies on other nodes.
             let others_commit = epoch > last_epoch;
