@@ -182,6 +182,12 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [152](152-storm-takes-a-lap-for-each-body.md) | A storm of undeclared bodies on a busy key takes a lap for each, and holds lone writes up | fixed |
 | [153](153-declared-body-meets-an-expired-key.md) | A declared body is run again because a key that it reads has expired | fixed |
 | [154](154-keys-that-keep-expiring-cost-retries.md) | A body whose keys keep expiring while it waits has over 8 retries | open |
+| [155](155-hung-read-stalls-recovery.md) | One disk whose reads hang can stall every recovery | fixed |
+| [156](156-slow-disks-end-views.md) | Where every disk takes about 2.4 s for a write, views keep changing and transactions fail | open |
+| [157](157-reader-of-large-collection-waits.md) | A script that only reads a large collection waits for writers | open |
+| [158](158-shutdown-gives-up-in-a-queue.md) | `shutdown` gives up on a transaction that is queued behind other nodes' long bodies | fixed |
+| [159](159-overfull-collection-cannot-be-renamed.md) | An overfull collection cannot be renamed or copied to a very long key | fixed |
+| [160](160-wipe-fails-an-add.md) | In a local cluster, a `wipe` can fail an `add` whose nodes have joined | fixed |
 | [161](161-an-added-field-makes-a-value-unreadable.md) | Adding an `Option` field makes a sound value unreadable | fixed |
 | [162](162-a-change-under-an-alias.md) | Under an `alias`, keys merge and a set's duplicates go | fixed |
 | [163](163-idle-logs-keep-a-burst.md) | Beside a home with a slow disk, the others' logs keep a burst until the next write | fixed |
