@@ -202,6 +202,39 @@ fn an_even_cluster_starts_without_a_node_whose_disk_hangs_at_every_write() {
     }
 }
 
+/// After a power cut, that node stops at its first write. It is started again every `period`, for 30 s.
+fn serves_beside_a_crash_loop(nodes: usize, failing: NodeId, period: u64, order: Option<Command>) -> bool {
+    let mut story = restarted_with_slow_disks(nodes, 0..0, ms(0));
+    let sound = NodeId(2);
+    let serves = (0..30_000 / period).any(|round| {
+        if !story.is_up(failing) {
+            story.start(failing);
+        }
+        story.set_disk_trouble(failing, Some(DiskTrouble::FailedSyncs));
+        order.iter().filter(|_| round == 5).for_each(|order| story.command(sound, order.clone()));
+        story.happens_within(ms(period), |story| story.is_serving(sound))
+    });
+    serves && story.read_on(sound, "berth") == 7
+}
+
+#[test]
+fn an_even_cluster_starts_without_a_node_that_stops_at_its_first_write_and_is_always_restarted() {
+    for (nodes, failing) in [(4, 3), (4, 0), (4, 1), (30, 7), (30, 0)] {
+        for period in [200, 1000, 2500] {
+            let serves = serves_beside_a_crash_loop(nodes, NodeId(failing), period, None);
+            assert!(serves, "node {failing} of {nodes}, every {period} ms");
+        }
+    }
+}
+
+#[test]
+fn an_odd_cluster_starts_without_such_a_node_only_once_it_is_written_off() {
+    for failing in [NodeId(0), NodeId(4)] {
+        assert!(!serves_beside_a_crash_loop(5, failing, 1000, None));
+        assert!(serves_beside_a_crash_loop(5, failing, 1000, Some(Command::WriteOff(vec![failing]))));
+    }
+}
+
 #[test]
 fn a_stall_of_all_disks_ends_no_view() {
     let mut story = Story::new(5);

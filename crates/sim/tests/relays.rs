@@ -1,6 +1,7 @@
 //! Every node has dead links, and yet each reaches a majority. So no leader reaches everybody, and nobody may refuse.
 
-use harbor_core::{NodeId, Rare};
+use harbor_core::views::Command;
+use harbor_core::{Format, NodeId, Rare};
 use harbor_sim::{Outcome, Setup, Story, ms, txn};
 use std::collections::BTreeSet;
 
@@ -146,4 +147,54 @@ fn routes_close_when_the_links_are_back() {
     let before = story.reached(Rare::PacketRelayed);
     expect_all_serve(&mut story, "afterwards");
     assert!(before > 0 && story.reached(Rare::PacketRelayed) == before);
+}
+
+/// The live links make a ring, so each two nodes have only one neighbour in common.
+#[test]
+fn a_cold_start_goes_by_way_of_a_node_whose_disk_is_empty() {
+    for wiped in (0..5).map(NodeId) {
+        let mut story = Story::new(5);
+        story.commit(NodeId(0), txn().set("crane", 7));
+        story.nodes().into_iter().for_each(|node| story.cut_power(node));
+        story.wipe(wiped);
+        for (a, b) in [(0, 1), (0, 3), (2, 3), (2, 4), (1, 4)] {
+            story.partition(&[NodeId(a)], &[NodeId(b)]);
+        }
+        story.nodes().into_iter().for_each(|node| story.start(node));
+        assert!(story.happens_within(ms(40_000), |story| story.is_serving(NodeId(0))), "{wiped:?} is empty");
+        expect_all_serve(&mut story, &format!("{wiped:?} was empty"));
+        story.expect("crane", 7);
+    }
+}
+
+/// The two who would coordinate are gone, and the node that gets the order has a dead link.
+#[test]
+fn a_cold_start_by_the_operators_order_goes_by_routes() {
+    let mut story = Story::new(9);
+    story.commit(NodeId(0), txn().set("crane", 7));
+    story.nodes().into_iter().for_each(|node| story.cut_power(node));
+    cut_in_pairs(&mut story);
+    story.nodes().into_iter().skip(2).for_each(|node| story.start(node));
+    story.run_for(ms(1000));
+    story.command(NodeId(4), Command::WriteOff(vec![NodeId(0), NodeId(1)]));
+    assert!(story.happens_within(ms(15_000), |story| story.is_serving(NodeId(4))));
+    assert_eq!(story.read_on(NodeId(5), "crane"), 7);
+}
+
+#[test]
+fn a_member_on_a_disk_from_before_the_upgrade_finds_the_leader() {
+    let mut story = Story::with(Setup::new(16).with(|settings| settings.newest_format = Format::OLDEST));
+    let member = NodeId(15);
+    story.install_build(Format::NEWEST);
+    story.nodes().into_iter().for_each(|node| story.restart(node));
+    story.settle();
+    let old_disk = story.save_disk(member);
+    story.command(NodeId(0), Command::Upgrade(Format::NEWEST));
+    story.run_until("the format has risen", |story| story.view().format == Format::NEWEST);
+    story.kill(member);
+    story.rewind(member, old_disk);
+    let leader = story.leader().unwrap();
+    story.partition(&[member], &[NodeId(0), NodeId(1), leader]);
+    story.start(member);
+    story.commit(member, txn().add("berth", 1));
 }

@@ -13,6 +13,7 @@
 //! that of any earlier group, even one that only a missing member has joined.
 
 use super::context::ControlContext;
+use super::crash_loops::CrashLoops;
 use super::rosters::{Rosters, checksum};
 use crate::types::Rare;
 use crate::types::membership::Member;
@@ -35,6 +36,7 @@ pub(super) struct BootstrapCoordinator {
     attempt: Option<Attempt>,
     /// Attempts that have run out of time for want of a confirmation, which waits for a disk.
     unconfirmed: u32,
+    crash_loops: CrashLoops,
     orders: Orders,
     /// Since when enough have been here, and since when the operator has wanted a forced start.
     complete_since: Option<Time>,
@@ -122,13 +124,14 @@ impl Best {
         Best { log, electorates, needed: logged.clone(), logged }
     }
 
-    fn can_ask_for_rosters(&self) -> bool {
-        self.log.group_number > 0 && self.log.state.format >= Format::FIXES
+    /// Whether the members understand the messages of that format, whatever their own disks say.
+    fn has_fixes(&self) -> bool {
+        self.log.format() >= Some(Format::FIXES)
     }
 
     /// Those who are `here`, whose cluster files list other nodes than the log, and who have yet to say which.
     fn owed_rosters(&self, me: NodeId, here: &BTreeMap<NodeId, Presence>, rosters: &Rosters) -> Vec<NodeId> {
-        let can_ask = self.can_ask_for_rosters();
+        let can_ask = self.has_fixes();
         let expected = checksum(self.logged.iter().copied());
         let owes = |presence: &&Presence| can_ask && presence.roster != expected && !rosters.has(presence);
         here.values().filter(owes).map(|presence| presence.member.id).filter(|&node| node != me).collect()
@@ -180,9 +183,13 @@ impl BootstrapCoordinator {
     pub fn receive(&mut self, cx: &mut ControlContext, from: NodeId, message: ColdMessage) {
         match message {
             ColdMessage::Present(presence) => {
+                self.crash_loops.note(cx, &presence);
                 self.news |= self.present.insert(from, (presence, cx.now)).is_none();
                 if let Some(verdict) = self.verdict.clone() {
                     send(cx, from, ColdMessage::Verdict(verdict));
+                    if self.best.as_ref().is_some_and(Best::has_fixes) {
+                        send(cx, from, ColdMessage::AskForStranded);
+                    }
                 }
             }
             ColdMessage::Fetched(log) if log.is_valid() => self.consider(&log),
@@ -257,8 +264,8 @@ impl BootstrapCoordinator {
     fn mandate(&self, cx: &ControlContext, leaderless: Duration) -> Option<Mandate> {
         let members = self.best.as_ref()?.log.state.members();
         let rank = members.iter().position(|member| member.id == cx.node.me)?;
-        let is_first =
-            rank <= 1 && members[..rank].iter().all(|member| !self.present.contains_key(&member.id));
+        let is_missing = |node| !self.present.contains_key(&node) || self.crash_loops.has(cx, node);
+        let is_first = rank <= 1 && members[..rank].iter().all(|member| is_missing(member.id));
         // A dead link may hide a member from the first. One at a time, since a census goes to everybody.
         let turn = leaderless.as_micros() / (2 * cx.timeouts.calm).as_micros().max(1);
         let has_turn = rank > 0 && turn % members.len() as u128 == rank as u128;
@@ -282,7 +289,14 @@ impl BootstrapCoordinator {
             || self.present.len() > 1;
         let written_off = Vec::from_iter(state.written_off.iter().chain(&self.orders.written_off).copied());
         let here = best.needed.iter().filter_map(|node| Some((*node, self.present.get(node)?.0.clone())));
-        let here: BTreeMap<NodeId, Presence> = here.collect();
+        let mut here: BTreeMap<NodeId, Presence> = here.collect();
+        // A node in a crash loop may never confirm. So it counts as missing, if it can be spared with no loss.
+        let mut steady = here.clone();
+        steady.retain(|&node, _| node == cx.node.me || !self.crash_loops.has(cx, node));
+        let may_spare = steady.len() < here.len() && !self.orders.force;
+        if may_spare && objection(best, &steady, &written_off, false).is_none() {
+            here = steady;
+        }
         if ask_around && cx.now >= self.next_census {
             self.next_census = cx.now + cx.timeouts.timeout;
             let fresh = |node| {
@@ -310,7 +324,7 @@ impl BootstrapCoordinator {
         }
         // The first may be waiting because of its file, which this node has no way to read.
         let files_differ = here.values().any(|presence| presence.roster != here[&cx.node.me].roster);
-        if mandate == Mandate::InTurn && files_differ && !best.can_ask_for_rosters() {
+        if mandate == Mandate::InTurn && files_differ && !best.has_fixes() {
             return;
         }
         // If enough voter ids seem to be alive, an ordinary election gets its chance first. So does the last
@@ -362,6 +376,7 @@ impl BootstrapCoordinator {
         *self = BootstrapCoordinator {
             best: self.best.take(),
             unconfirmed: self.unconfirmed,
+            crash_loops: std::mem::take(&mut self.crash_loops),
             forced_since: self.forced_since,
             ..BootstrapCoordinator::default()
         };

@@ -225,20 +225,18 @@ impl Control {
             ControlMessage::ColdStart(ColdMessage::Present(_) | ColdMessage::Census(_)) => true,
             _ => is_ping,
         };
-        if !is_leaderless || self.leader.is_some() || self.joining.log().format() < Some(Format::FIXES) {
+        if !is_leaderless || self.leader.is_some() {
             return;
         }
-        if let Some(leader) = self.leader(cx.node.me, cx.now) {
-            cx.send(leader, ControlMessage::IsStranded(from));
-        } else if is_ping {
-            self.stranded.hear_other();
-            let has_waited = self.follower.leaderless_for(cx.now) >= cx.timeouts.calm / 2;
-            let coordinator = self.coordinator.as_ref().filter(|_| has_waited);
-            let me = cx.node.me;
-            let first_two = coordinator.into_iter().flat_map(|own| [own.rightful(), own.second()]).flatten();
-            for node in first_two.filter(|node| ![me, from].contains(node)) {
-                cx.send(node, ControlMessage::IsStranded(from));
+        match self.leader(cx.node.me, cx.now) {
+            Some(leader) if self.joining.log().format() >= Some(Format::FIXES) => {
+                cx.send(leader, ControlMessage::IsStranded(from))
             }
+            None if is_ping => {
+                let has_waited = self.follower.leaderless_for(cx.now) >= cx.timeouts.calm / 2;
+                self.stranded.hear_other(cx, from, has_waited);
+            }
+            _ => {}
         }
     }
 
@@ -349,6 +347,7 @@ impl Control {
                 self.remember(&coordinator);
                 self.joining.pledge(cx, store, nonce, &coordinator, generation);
             }
+            ColdMessage::AskForStranded => self.stranded.hear_coordinator(cx, from),
             ColdMessage::Abstain(voter_id) => self.joining.hear_of_spare_vote(voter_id),
             ColdMessage::Confirm { voter_id, group_number, enrol } => {
                 self.joining.confirm(store, voter_id, group_number, enrol)

@@ -6,6 +6,7 @@
 //! | `consensus` | The Raft group, its state, and its log on disk |
 //! | `joining` | How a node, which cannot trust its disk, gets a voter id in that group |
 //! | `bootstrap` | The cold start, which founds a group when there is none |
+//! | `crash_loops` | Nodes that it had better start without |
 //! | `rosters` | What cluster files say of members that an old log lacks |
 //! | `follower`, `lookout`, `requests` | Watching the leader, replacing it, and asking things of it |
 //! | `stranded` | Getting word to a leader whose link to this node is dead |
@@ -22,6 +23,7 @@ mod condition;
 mod consensus;
 mod context;
 mod control;
+mod crash_loops;
 mod follower;
 mod joining;
 mod leader;

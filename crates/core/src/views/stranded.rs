@@ -1,10 +1,13 @@
 //! A node that has lost the leader asks the other members about it. One that still hears the leader tells it so, and
 //! the leader then gives way to a node with better links, or opens a route by way of that member.
-//! If there has been no leader for a while, the coordinator of the cold start is told, and does the latter.
+//! If there has been no leader for a while, each coordinator of a cold start that has asked is told, and does the latter.
+//!
+//! Both work on a disk that is empty or old, and so does not show the format.
 
 use super::context::ControlContext;
 use crate::types::messages::{ClusterState, ControlMessage};
-use crate::types::{Format, Time};
+use crate::types::{NodeId, Time};
+use std::collections::BTreeMap;
 
 /// How many members are asked in each timeout. If this node is with a majority, over half of them hear it.
 const ASKED_AT_ONCE: usize = 4;
@@ -19,6 +22,8 @@ pub(super) struct Stranded {
     round: usize,
     shift: usize,
     has_company: bool,
+    /// Those that wait for a member, each with the time until which it is told.
+    coordinators: BTreeMap<NodeId, Time>,
 }
 
 impl Stranded {
@@ -27,12 +32,21 @@ impl Stranded {
         self.ask_at = cx.now + 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat);
     }
 
-    pub fn hear_other(&mut self) {
+    pub fn hear_coordinator(&mut self, cx: &ControlContext, coordinator: NodeId) {
+        self.coordinators.insert(coordinator, cx.now + 4 * cx.timeouts.timeout);
+    }
+
+    /// That node has no leader either. Nodes that start together need no routes, so this one first waits a while.
+    pub fn hear_other(&mut self, cx: &mut ControlContext, other: NodeId, has_waited: bool) {
         self.has_company = true;
+        self.coordinators.retain(|_, until| cx.now < *until);
+        for &coordinator in self.coordinators.keys().filter(|&&node| has_waited && node != other) {
+            cx.send(coordinator, ControlMessage::IsStranded(other));
+        }
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext, state: &ClusterState) {
-        if cx.now < self.ask_at || state.format < Format::FIXES {
+        if cx.now < self.ask_at {
             return;
         }
         self.ask_at = cx.now + cx.timeouts.timeout;

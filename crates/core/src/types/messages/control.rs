@@ -225,6 +225,8 @@ pub(crate) enum ColdMessage {
     Behind(VoterId),
     /// Just before `Confirm`: the others can do without your vote.
     Abstain(VoterId),
+    /// With `Verdict`: for a while, tell me of any node that looks for a leader.
+    AskForStranded,
 }
 
 /// The nodes of a cluster file, less those whose place the sender's log already shows.
