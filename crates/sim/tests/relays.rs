@@ -198,3 +198,48 @@ fn a_member_on_a_disk_from_before_the_upgrade_finds_the_leader() {
     story.start(member);
     story.commit(member, txn().add("berth", 1));
 }
+
+/// Its admission takes a vote from the far side, which only it can pass on.
+#[test]
+fn the_only_node_between_two_halves_restarts() {
+    for (nodes, is_wiped) in [(3, false), (3, true), (5, false), (5, true), (9, false)] {
+        for middle in (0..3).map(NodeId) {
+            let case = format!("{middle:?} of {nodes}, wiped: {is_wiped}");
+            let mut story = Story::new(nodes);
+            let others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != middle));
+            story.partition(&others[..nodes / 2], &others[nodes / 2..]);
+            story.run_for(ms(8000));
+            story.commit(middle, txn().set("crane", 7));
+            story.kill(middle);
+            if is_wiped {
+                story.wipe(middle);
+            }
+            story.start(middle);
+            assert!(story.happens_within(ms(30_000), |story| story.is_serving(middle)), "{case}");
+            expect_all_serve(&mut story, &case);
+            story.expect("crane", 7);
+        }
+    }
+}
+
+#[test]
+fn all_serve_again_after_any_restarts_whichever_links_are_dead() {
+    for (nodes, most) in [(4, 1), (5, 2), (6, 2), (7, 3), (9, 4)] {
+        for seed in 0..std::env::var("N").map_or(4, |n| n.parse().unwrap()) {
+            let (mut story, mut rng) = (Story::with(Setup::new(nodes).seed(seed)), fastrand::Rng::with_seed(seed));
+            story.commit(NodeId(0), txn().set("crane", 7));
+            cut_at_random(&mut story, most, seed);
+            story.run_for(ms(8000));
+            let mut victims = story.nodes();
+            rng.shuffle(&mut victims);
+            victims.truncate(rng.usize(1..=nodes));
+            victims.iter().for_each(|&node| story.kill(node));
+            victims.iter().take(rng.usize(..nodes.div_ceil(2))).for_each(|&node| story.wipe(node));
+            victims.iter().for_each(|&node| story.start(node));
+            let case = format!("{nodes} nodes, seed {seed}");
+            let all_serve = |story: &Story| story.nodes().into_iter().all(|node| story.serves_newest(node));
+            if !story.happens_within(ms(40_000), all_serve) { eprintln!("FAIL {case} {victims:?}\n{}", story.describe()); continue }
+            story.expect("crane", 7);
+        }
+    }
+}

@@ -84,6 +84,10 @@ impl Session {
     /// Returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context) -> Time {
         if let Some((_, wait)) = self.retry.filter(|&(due, _)| due <= cx.now) {
+            // A node that is not ready may be given no transaction, whose wait would show the same.
+            if wait > cx.settings.timing.longest_round_trip() {
+                cx.miss_hub();
+            }
             (self.attempt, self.attempted) = (self.attempt + 1, cx.now);
             self.send(cx, true, ToHub::Attach { incarnation: cx.incarnation, attempt: self.attempt });
             self.retry = Some((cx.now + wait, (wait * 3 / 2).min(LONGEST_RETRY)));

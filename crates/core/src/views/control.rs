@@ -461,8 +461,8 @@ impl Control {
         wake = wake.min(self.requests.tick(cx, &self.joining.log().state, leader));
         wake = wake.min(self.prober.tick(cx));
         match self.leader {
-            None if self.joining.knows_of_a_cluster => self.stranded.tick(cx, &self.joining.log().state),
-            _ => self.stranded.note_in_step(cx),
+            None => self.stranded.tick(cx, &self.joining.log().state),
+            Some(_) => self.stranded.note_in_step(cx),
         }
         if self.disk_hangs() && self.joining.has_pledged() {
             self.keeps_out_until = cx.now + 2 * cx.timeouts.calm;

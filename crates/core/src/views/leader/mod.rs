@@ -272,7 +272,12 @@ impl Leader {
     fn keep_routes(&mut self, cx: &mut ControlContext, group: &Group, has_successor: bool) {
         let is_looking = self.view_changer.may_find_better_leader(cx);
         let (routes, peers) = (&mut cx.node.outbox.routes, &self.detector.peers);
-        let can_relay = |via: NodeId| peers.get(&via).is_some_and(Peer::is_up);
+        // A node that is not up passes on no data. But it passes on votes, which its own admission may need.
+        let is_up = |node: NodeId| peers.get(&node).is_some_and(Peer::is_up);
+        let needs_votes = !self.has_majority(&group.state().voter_config, |voter_id, peer| {
+            peer.may_hold(voter_id) && peer.is_up() && routes.via(voter_id.node()).is_none_or(is_up)
+        });
+        let can_relay = |via| is_up(via) || needs_votes && peers.get(&via).is_some_and(|peer| !peer.is_down());
         routes.close_through(|via| !can_relay(via));
         let is_ignored = self.handovers.values().sum::<u32>() >= HANDOVERS;
         if !self.is_heir && (is_looking || has_successor && !is_ignored) {
