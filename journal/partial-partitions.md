@@ -30,11 +30,11 @@ again, across the same cut. Each of those views also told a cut-off node that it
 ## Routes
 All that rests on a leader that reaches everybody, and [there may be none](bugs/135-no-leader-reaches-everybody.md). But two nodes that each reach a majority have a neighbour in common. From format 28 on:
 - A node that has been out of step with the leader for a second or two pings four members in each timeout. One that hears the leader tells it so.
-- The leader first looks for a better one, since a link costs less than a route. If there is none, or it got the lead that way itself, it opens a route through that follower.
+- The leader first looks for a better one, since a link costs less than a route. If there is none, or it got the lead that way itself, or got it back, it opens a route through that follower.
 - Every packet between the two then goes that way, probes included. So the rules above hold as they are, except that the relayed member gets no role.
 - To the parts, a route is a link that may lose packets. They keep their numbers, and data is within the credits of each hop as well as its own.
-- A route closes when it brings nothing for 1.6 s, when the node between is not up, or when a test shows that the link is back.
-- The coordinator of a cold start opens routes in the same way.
+- A route closes when it brings nothing for 1.6 s, when the node between is down, or is not admitted and the majority can do without it, or when a test shows that the link is back.
+- The coordinator of a cold start opens routes in the same way. While it waits, it asks those whom it hears to tell it of others.
 
 Routes between any two nodes would keep the roles spread. We did not build them: each pair would have to find its own way, and one loss between role holders ends a view.
 
@@ -79,5 +79,5 @@ that had paused twice, the one pause of two halves took up to 7.5 s in the simul
   but would open thousands of connections whenever data queues. Not built.
 - If only the leader reaches everybody, it holds every role and all the data. That serves, but at one hub's speed, and a large cluster's data may not fit.
 - A member that has lost only the leader [gets another](bugs/125-member-cut-from-the-leader.md) if some node reaches more than that leader does. If none does, it gets a [route](#routes). In a cluster of over 64, finding one may outlast the lease if the two have few neighbours in common.
-- A plain member that cannot reach its hub asks for a probe only once a transaction of its own waits.
-- If the only node between two halves restarts, there is no majority until a cold start, and that needs [the coordinator to reach everybody](views.md#limits), if only by routes.
+- A plain member that cannot reach its hub asks for a probe only once a transaction of its own waits, or it cannot attach.
+- If the only node between two halves restarts, there is no majority until a coordinator opens routes or starts cold, and the latter needs [the coordinator to reach everybody](views.md#limits), if only by routes.

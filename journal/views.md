@@ -77,6 +77,6 @@ panics on nonsense. `crates/sim/tests/views.rs` has the traps, with real transac
 ## Limits
 - If all of an earlier, smaller membership have disks *and* configuration files from that time, they start by themselves.
   [No rule can prevent that](founding.md#what-cannot-be-told).
-- The coordinator must reach all other members; from format 28 on, the first two may do so by [routes](partial-partitions.md#routes). It is the one with the lowest id, or the second if that is missing. After that the members try in turn, for 8 s each.
+- The coordinator must reach all other members; from format 28 on, it may do so by [routes](partial-partitions.md#routes). It is the one with the lowest id, or the second if that is missing. After that the members try in turn, for 8 s each.
 - Adding a node while a minority of the *old* membership is being lost is safe only until the recovery point: from there on, "minority"
   is counted among the new members.

@@ -19,8 +19,16 @@ And a cold start waited for ever if no coordinator reached everybody: that opens
 and send large values, a catching up and a cold start over routes. With no routes they fail, but for one that a handover mends. 225 draws of the random one passed. One old test [has changed](../changed-tests.md).
 Four real nodes with two dead links all committed for 25 s, with a longest wait of 2.5 s, and then each wrote 15 MB at a time.
 
-**Review.** Left for a second reader.
+**Review.** A tester of the fixes for elections, at c35bcdd5, found one regression and two gaps. No data was at risk. Each is mended, and has a test in the same file that failed first.
+- **The regression:** three nodes with one dead link never served again once the middle node restarted. A leader was elected by way of that node, and closed the route because the node was not admitted, which took a vote from the far end.
+  It now keeps such a route for as long as it has no majority without (`the_only_node_between_two_halves_restarts`).
+- A node with an empty disk reported nobody as stranded, since it did not know the format. And only the first two coordinators were told. Now any coordinator that waits asks to be told
+  (`a_cold_start_goes_by_way_of_a_node_whose_disk_is_empty`, `a_cold_start_by_the_operators_order_goes_by_routes`).
+- A member on a disk of format 27 asked nobody. Every node now asks, with a message that is in both formats (`a_member_on_a_disk_from_before_the_upgrade_finds_the_leader`).
+
+A story of random dead links, restarts and empty disks then found two more (`all_serve_again_after_any_restarts_whichever_links_are_dead`). An idle member that could not reach its hub stayed unready for ever: it now asks for a probe when it cannot attach.
+And a leader gave way again and again to a node that lost each election: one that gets the lead back in the same view now opens routes at once. These repairs have no second reader yet.
 
 **Cost.** New messages in format 28, and the fix works only from that format on. In format 27 one dead link to the leader is still enough for a member to refuse.
-A relayed member pays a second hop, and the node between carries its data. It gets no role. A node with no leader opens up to 16 more connections, or one to each member in a cluster of up to 64.
+A relayed member pays a second hop, and the node between carries its data. It gets no role. A node with no leader opens up to 16 more connections, or one to each member in a cluster of up to 64, in either format. The first start of a new cluster has no routes, since it has no format yet.
 In a larger cluster, a member that has very few neighbours in common with the leader may take longer than the lease to find one.

@@ -225,7 +225,8 @@ fn the_only_node_between_two_halves_restarts() {
 #[test]
 fn all_serve_again_after_any_restarts_whichever_links_are_dead() {
     for (nodes, most) in [(4, 1), (5, 2), (6, 2), (7, 3), (9, 4)] {
-        for seed in 0..std::env::var("N").map_or(4, |n| n.parse().unwrap()) {
+        // With 149, no successor wins its election. With 546, the majority needs a vote that a restarted node passes on.
+        for seed in (0..12).chain([149, 546]) {
             let (mut story, mut rng) = (Story::with(Setup::new(nodes).seed(seed)), fastrand::Rng::with_seed(seed));
             story.commit(NodeId(0), txn().set("crane", 7));
             cut_at_random(&mut story, most, seed);
@@ -238,7 +239,7 @@ fn all_serve_again_after_any_restarts_whichever_links_are_dead() {
             victims.iter().for_each(|&node| story.start(node));
             let case = format!("{nodes} nodes, seed {seed}");
             let all_serve = |story: &Story| story.nodes().into_iter().all(|node| story.serves_newest(node));
-            if !story.happens_within(ms(40_000), all_serve) { eprintln!("FAIL {case} {victims:?}\n{}", story.describe()); continue }
+            assert!(story.happens_within(ms(40_000), all_serve), "{case}\n{}", story.describe());
             story.expect("crane", 7);
         }
     }

@@ -19,7 +19,7 @@ use crate::types::messages::{
     RaftMessage, Roster, VoterId,
 };
 use crate::types::packet::Lane;
-use crate::types::{Format, Incarnation, NodeId, Time};
+use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
 use std::sync::Arc;
 
 const LONGEST_VERDICT: usize = 1024;
@@ -37,6 +37,8 @@ pub(super) struct Control {
     stays_until: Time,
     /// The term in which it last stood because it seemed to reach more members than its leader.
     heir_in_term: Option<u64>,
+    /// The view in which it last tried to pass the lead on. If the lead comes back in that view, nobody did better.
+    gave_way_in: Option<ViewId>,
     /// Only while there is no leader.
     coordinator: Option<BootstrapCoordinator>,
     next_presence: Time,
@@ -70,6 +72,7 @@ impl Control {
             leader: None,
             stays_until: Time(0),
             heir_in_term: None,
+            gave_way_in: None,
             coordinator: None,
             next_presence: Time(0),
             keeps_out_until: Time(0),
@@ -397,14 +400,18 @@ impl Control {
 
     /// Takes up or lays down the leader's duties, as Raft has decided.
     fn follow_raft(&mut self, cx: &mut ControlContext) {
+        let view = self.state().placement().map(|placement| placement.id);
         let group = self.joining.group().filter(|group| group.is_leader());
         if self.leader.as_ref().map(|(term, _)| *term) != group.as_ref().map(|group| group.term()) {
             if self.leader.as_ref().is_some_and(|(_, leader)| leader.lags(cx)) {
                 self.stays_until = cx.now + 4 * cx.timeouts.calm;
             }
+            if self.leader.as_ref().is_some_and(|(_, leader)| leader.has_asked_successor()) {
+                self.gave_way_in = view;
+            }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));
             self.leader = group.map(|group| {
-                let is_heir = self.heir_in_term == Some(group.term());
+                let is_heir = self.heir_in_term == Some(group.term()) || view.is_some() && self.gave_way_in == view;
                 (group.term(), Leader::new(cx, group, ousted, self.stays_until, is_heir))
             });
             self.changed = true;

@@ -44,7 +44,7 @@ pub(super) struct Leader {
     handovers: BTreeMap<NodeId, u32>,
     /// Until then it leads even if it lags.
     stays_until: Time,
-    /// It got the lead because it seemed to reach more members. Each probe has another sample, so in a live view it
+    /// It got the lead because it seemed to reach more members, or got it back. Each probe has another sample, so in a live view it
     /// does not pass the lead on for that reason.
     is_heir: bool,
     /// Nodes that it takes for dead, each with a follower that has just heard it.
@@ -180,6 +180,10 @@ impl Leader {
         self.news |= self.detector.link_broken(cx, group, peer, lane);
     }
 
+    pub fn has_asked_successor(&self) -> bool {
+        !self.handovers.is_empty()
+    }
+
     pub fn note_news(&mut self) {
         self.news = true;
     }
@@ -273,11 +277,12 @@ impl Leader {
         let is_looking = self.view_changer.may_find_better_leader(cx);
         let (routes, peers) = (&mut cx.node.outbox.routes, &self.detector.peers);
         // A node that is not up passes on no data. But it passes on votes, which its own admission may need.
-        let is_up = |node: NodeId| peers.get(&node).is_some_and(Peer::is_up);
+        let is_admitted = |node: NodeId| view_changer::is_admitted(&self.detector, node);
         let needs_votes = !self.has_majority(&group.state().voter_config, |voter_id, peer| {
-            peer.may_hold(voter_id) && peer.is_up() && routes.via(voter_id.node()).is_none_or(is_up)
+            let node = voter_id.node();
+            peer.may_hold(voter_id) && is_admitted(node) && routes.via(node).is_none_or(is_admitted)
         });
-        let can_relay = |via| is_up(via) || needs_votes && peers.get(&via).is_some_and(|peer| !peer.is_down());
+        let can_relay = |via| peers.get(&via).is_some_and(|peer| peer.is_up() || needs_votes && !peer.is_down());
         routes.close_through(|via| !can_relay(via));
         let is_ignored = self.handovers.values().sum::<u32>() >= HANDOVERS;
         if !self.is_heir && (is_looking || has_successor && !is_ignored) {

@@ -473,7 +473,7 @@ fn count_quick(cx: &ControlContext, members: &[Member], detector: &FailureDetect
         .count()
 }
 
-fn is_admitted(detector: &FailureDetector, node: NodeId) -> bool {
+pub(super) fn is_admitted(detector: &FailureDetector, node: NodeId) -> bool {
     detector.peers.get(&node).is_some_and(|peer| peer.standing == Standing::Admitted && !peer.is_down())
 }
 
