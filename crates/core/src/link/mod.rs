@@ -8,9 +8,11 @@
 //! | [`flow`] | each link's credit of bytes |
 //! | [`health`] | how long each peer has been silent, and how slow its link is |
 //! | [`probes`] | which of the links that the view depends on are being watched |
+//! | [`black_holes`] | which links lose large packets, and so count as dead |
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
 //! | [`routes`], [`relays`] | the way through a third node, between the leader and members whose links to it are dead |
 
+mod black_holes;
 mod context;
 mod flow;
 mod health;
@@ -122,11 +124,15 @@ impl Links {
         None
     }
 
-    /// Notes a packet that has come over the link itself, and by no route.
-    pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) {
+    /// Notes a packet that has come over the link itself, and by no route. Returns false if it must be dropped.
+    pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) -> bool {
+        if !black_holes::admits(cx, from, packet) {
+            return false;
+        }
         if let Body::Control(message) = &packet.body {
             cx.outbox.routes.hear_directly(from, message);
         }
+        true
     }
 
     /// Passes it on, or returns the packet inside and its sender.

@@ -291,6 +291,13 @@ impl<B: Body> World<B> {
         }
     }
 
+    /// For good, that link loses every packet that would not fit an Ethernet frame.
+    pub fn lose_large_packets(&mut self, from: NodeId, to: NodeId) {
+        for ends in Ends::both_lanes(from, to) {
+            self.network.stick_at(ends, Box::new(|packet| harbor_core::wire::size(packet) > 1400));
+        }
+    }
+
     /// Whether a hold is keeping something back now.
     pub fn is_holding(&self, from: NodeId, to: NodeId) -> bool {
         Ends::both_lanes(from, to).into_iter().any(|ends| self.network.holds_packets(ends))

@@ -102,6 +102,8 @@ struct Link<P> {
     connection: Connection,
     blocked_since: Option<Time>,
     hold: Hold<P>,
+    /// Such a packet never gets through, and blocks the connection as a cut does.
+    sticks_at: Option<Trigger<P>>,
 }
 
 enum Item<P> {
@@ -178,7 +180,7 @@ impl<P: Debug> Network<P> {
         if self.links[link].is_held() {
             return None;
         }
-        let arrival = match self.is_blocked(self.links[link].ends) {
+        let arrival = match self.is_blocked(self.links[link].ends) || self.links[link].is_stuck() {
             true => self.wait_or_time_out(now, link),
             false => self.deliver_head(now, link),
         };
@@ -240,6 +242,7 @@ impl<P: Debug> Network<P> {
                 connection: Connection::Closed,
                 blocked_since: None,
                 hold: Hold::No,
+                sticks_at: None,
             });
             self.links.len() - 1
         })
@@ -384,6 +387,11 @@ impl<P: Debug> Network<P> {
         self.links[link].hold = from.map_or(Hold::Yes, Hold::From);
     }
 
+    pub fn stick_at(&mut self, ends: Ends, trigger: Trigger<P>) {
+        let link = self.link(ends);
+        self.links[link].sticks_at = Some(trigger);
+    }
+
     pub fn holds_packets(&self, ends: Ends) -> bool {
         let link = self.link_index.get(&ends).map(|&link| &self.links[link]);
         link.is_some_and(|link| matches!(link.hold, Hold::Yes) && !link.in_flight.is_empty())
@@ -417,6 +425,10 @@ impl<P: Debug> Link<P> {
         self.connection = Connection::Closed;
         self.in_flight.retain(|(_, item)| matches!(item, Item::Reset(_)));
         self.in_flight.len() < before
+    }
+
+    fn is_stuck(&self) -> bool {
+        matches!((&self.sticks_at, self.in_flight.front()), (Some(sticks), Some((_, Item::Packet(packet)))) if sticks(packet))
     }
 
     fn is_held(&mut self) -> bool {
