@@ -205,6 +205,18 @@ fn a_hub_with_slow_links_hands_over_though_it_writes_large_values_without_a_paus
 }
 
 #[test]
+fn a_hub_with_slow_links_hands_over_though_its_large_writes_also_make_it_late_by_turns() {
+    assert!(!writer_keeps_its_roles(24, |story, hub, step| {
+        story.slow(hub, ms(40));
+        match step % 24 {
+            1 => story.pause(hub),
+            9 => story.resume(hub),
+            _ => {}
+        }
+    }));
+}
+
+#[test]
 fn a_hub_that_seldom_runs_is_judged_between_its_large_writes() {
     assert!(!writer_keeps_its_roles(96, seldom_runs));
 }

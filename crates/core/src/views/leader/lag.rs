@@ -7,7 +7,8 @@ use std::time::Duration;
 pub(super) const VERDICT: usize = 4;
 /// So many are enough to pass a node over, where that costs nothing.
 pub(super) const SUSPICION: usize = 2;
-/// Work makes a node late by turns. If so many answers in a row are as late, to within an eighth, its links are slow.
+/// Work makes a node late by turns. If so many answers are as late, to within an eighth, and none between them is
+/// quicker, its links are slow.
 const STEADY: u32 = 8;
 
 /// How late a node has been on average, in each of the last few periods in which it was heard.
@@ -21,8 +22,33 @@ pub(super) struct Lag {
     heard: Time,
     /// How long it has been since an answer counted.
     excused_for: Duration,
-    /// A lateness, and how many answers in a row have had about that.
-    steady: (Duration, u32),
+    floor: Floor,
+}
+
+/// The least lateness of the last answers.
+#[derive(Clone, Copy, Default)]
+struct Floor {
+    level: Duration,
+    /// How many have had about that, and how many have been later since the last of those.
+    times: u32,
+    later: u32,
+}
+
+impl Floor {
+    fn note(&mut self, late_by: Duration) {
+        if late_by.abs_diff(self.level) <= self.level / 8 {
+            (self.times, self.later) = (self.times.saturating_add(1), 0);
+        } else if late_by > self.level && self.later < STEADY {
+            self.later += 1;
+        } else {
+            *self = Floor { level: late_by, times: 1, later: 0 };
+        }
+    }
+
+    /// Whether the last answer was on it, and enough others.
+    fn is_steady(&self) -> bool {
+        self.later == 0 && self.times >= STEADY
+    }
 }
 
 impl Lag {
@@ -35,20 +61,18 @@ impl Lag {
     /// sign of speed either: the period stands still, and if that lasts, what came before is forgotten.
     pub fn note_in_bulk(&mut self, now: Time, late_by: Duration, period: Duration) {
         let gap = self.hear(now, late_by);
-        if late_by.is_zero() || self.steady.1 >= STEADY {
+        if late_by.is_zero() || self.floor.is_steady() {
             return self.count(now, late_by, period);
         }
         (self.began, self.excused_for) = (self.began + gap, self.excused_for + gap);
         if self.excused_for >= period * (VERDICT as u32 - 1) {
-            *self = Lag { began: now, heard: now, steady: self.steady, ..Lag::default() };
+            *self = Lag { began: now, heard: now, floor: self.floor, ..Lag::default() };
         }
     }
 
     /// Returns the time since the last answer.
     fn hear(&mut self, now: Time, late_by: Duration) -> Duration {
-        let (level, times) = self.steady;
-        let is_level = late_by.abs_diff(level) <= level / 8;
-        self.steady = if is_level { (level, times.saturating_add(1)) } else { (late_by, 1) };
+        self.floor.note(late_by);
         now - std::mem::replace(&mut self.heard, now)
     }
 
