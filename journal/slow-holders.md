@@ -11,7 +11,7 @@ Every epoch waits for every hub. In `limp.toml` one hub's links turn 30 ms slowe
 - A node's *lag* is its round trip less twice the usual one, averaged over periods of 200 ms. Four periods in a row make a verdict. A stall spoils one, however long it is.
 - A role holder may lag by 20 ms and `widest_rtt_ms`, plus four times what most role holders do. So noise or load that they share raises the limit, up to the old 100 ms.
 - Each answer says how late [the node's own work](#busy-is-not-slow) may have made it: 20 µs for each message in its longest poll of the last 0.4 s, and 4 ms for each MiB that this poll handed to bodies of over 4 MiB. That much is not lag, and the leader excuses itself as much.
-  While any other node moves large values or tables, and for 0.4 s after, a late answer counts as none, and the period stands still. But [eight in a row that are equally late do count](bugs/133-large-writes-excuse-a-slow-holder.md).
+  While any other node moves large values or tables, and for 0.4 s after, a late answer counts as none, and the period stands still. But [eight that are equally late, with none quicker between, do count](bugs/133-large-writes-excuse-a-slow-holder.md).
 - No node is judged during a recovery, or for 0.8 s after.
 - A role may itself be the cause. So after the second handover in a row the next waits 4 s, and then 12, 28 and 60.
 - Each answer to a heartbeat says how long the node's disk takes. No commit waits for any one disk, but a view change waits for a role holder's, so that verdict can take its time.

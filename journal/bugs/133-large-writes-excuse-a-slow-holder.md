@@ -10,14 +10,16 @@
 By reading, 86b2857 has the same rule.
 
 **Fix.** Bulk work still excuses a late answer, but that answer no longer counts as a prompt one: the period stands still (`views/leader/lag.rs`). So a node is judged by the time between its large writes.
-And it excuses no *steady* lateness. Work makes a node late by turns, so eight answers in a row that are equally late count, whatever the node is doing.
+And it excuses no *steady* lateness. Work makes a node late by turns, so eight answers that are equally late count, if none between them was quicker, whatever the node is doing.
 
 **Test.** In `crates/sim/tests/slow_holders.rs`, three failed without the fix: `a_slow_hub_hands_over_though_it_writes_a_few_megabytes_each_second`, `a_hub_with_slow_links_hands_over_though_it_writes_large_values_without_a_pause`
 and `a_hub_that_seldom_runs_is_judged_between_its_large_writes`. `a_hub_that_is_late_only_while_it_writes_large_values_keeps_its_roles` guards the other side.
 On three real nodes with one hub, in a debug build at a load of over 100, no view ended while 24 clients wrote 15 MB at a time without a pause, nor at two lighter loads. A hub with 40 ms added to its links then handed over, while it wrote 4 MB three times a second.
 None ended on nine nodes with seven hubs either, at three such loads. [The runs at the published limits](../large-values.md#at-the-published-limits) were not repeated.
 
-**Review.** Left for a second reader.
+**Review.** A tester of the fixes for elections found that on five real nodes a slow hub still kept its roles, if it wrote 4 MB three times a second. A trace showed its round trips steady, but not its lateness, which is measured against the other nodes.
+Steadiness now goes by the round trip (`a_slow_link_lags_in_bulk_though_the_other_nodes_are_late_now_and_then`). And up to eight later answers no longer break a run of equal ones
+(`a_hub_with_slow_links_hands_over_though_its_large_writes_also_make_it_late_by_turns`, which failed first). That repair has no second reader yet.
 
 **Cost.** No format changes. By reading, a role holder whose own traffic keeps a steady queue of over 20 ms on its link may now hand over in vain, up to once a minute.
 A node that is late only by turns, and never pauses in its bulk work, still keeps its role: it looks just like a sound one under that load. A slow disk is excused during bulk work as before.

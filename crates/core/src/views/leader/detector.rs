@@ -248,8 +248,11 @@ impl FailureDetector {
         let is_in_bulk = load.work_us == Load::IN_BULK;
         let work = Duration::from_micros(if is_in_bulk { 0 } else { load.work_us.into() });
         let late = |took: Duration, usual| took.saturating_sub(usual + work.max(usual));
-        let note = if is_in_bulk { Lag::note_in_bulk } else { Lag::note };
-        note(&mut peer.lag, cx.now, late(peer.round_trip, self.usual_delay), cx.timeouts.lag_period);
+        let (late_by, period) = (late(peer.round_trip, self.usual_delay), cx.timeouts.lag_period);
+        match is_in_bulk {
+            true => peer.lag.note_in_bulk(cx.now, peer.round_trip, late_by, period),
+            false => peer.lag.note(cx.now, late_by, period),
+        }
         // Good disks stall for a second, and no commit waits for any one.
         let disk_late_by = if is_in_bulk { Duration::ZERO } else { late(peer.sync, self.usual_sync) };
         peer.disk_lag.note(cx.now, disk_late_by, 5 * cx.timeouts.lag_period);

@@ -25,7 +25,7 @@ pub(super) struct Lag {
     floor: Floor,
 }
 
-/// The least lateness of the last answers.
+/// The shortest round trip of the last answers in bulk.
 #[derive(Clone, Copy, Default)]
 struct Floor {
     level: Duration,
@@ -35,13 +35,13 @@ struct Floor {
 }
 
 impl Floor {
-    fn note(&mut self, late_by: Duration) {
-        if late_by.abs_diff(self.level) <= self.level / 8 {
+    fn note(&mut self, took: Duration) {
+        if took.abs_diff(self.level) <= self.level / 8 {
             (self.times, self.later) = (self.times.saturating_add(1), 0);
-        } else if late_by > self.level && self.later < STEADY {
+        } else if took > self.level && self.later < STEADY {
             self.later += 1;
         } else {
-            *self = Floor { level: late_by, times: 1, later: 0 };
+            *self = Floor { level: took, times: 1, later: 0 };
         }
     }
 
@@ -53,14 +53,16 @@ impl Floor {
 
 impl Lag {
     pub fn note(&mut self, now: Time, late_by: Duration, period: Duration) {
-        self.hear(now, late_by);
+        self.heard = now;
         self.count(now, late_by, period);
     }
 
     /// For an answer during bulk work, which could explain any lateness but a steady one. An excused answer is no
     /// sign of speed either: the period stands still, and if that lasts, what came before is forgotten.
-    pub fn note_in_bulk(&mut self, now: Time, late_by: Duration, period: Duration) {
-        let gap = self.hear(now, late_by);
+    /// Steadiness goes by the `round_trip`, since lateness varies with the other nodes' work too.
+    pub fn note_in_bulk(&mut self, now: Time, round_trip: Duration, late_by: Duration, period: Duration) {
+        let gap = now - std::mem::replace(&mut self.heard, now);
+        self.floor.note(round_trip);
         if late_by.is_zero() || self.floor.is_steady() {
             return self.count(now, late_by, period);
         }
@@ -68,12 +70,6 @@ impl Lag {
         if self.excused_for >= period * (VERDICT as u32 - 1) {
             *self = Lag { began: now, heard: now, floor: self.floor, ..Lag::default() };
         }
-    }
-
-    /// Returns the time since the last answer.
-    fn hear(&mut self, now: Time, late_by: Duration) -> Duration {
-        self.floor.note(late_by);
-        now - std::mem::replace(&mut self.heard, now)
     }
 
     fn count(&mut self, now: Time, late_by: Duration, period: Duration) {
@@ -119,6 +115,16 @@ mod tests {
         assert!(is_slow(|sent| sent + 60));
         assert!(!is_slow(|sent| sent + 20));
         assert!(is_slow(|sent| (sent + 1).next_multiple_of(130)));
+    }
+
+    #[test]
+    fn a_slow_link_lags_in_bulk_though_the_other_nodes_are_late_now_and_then() {
+        let (mut lag, ms) = (Lag::default(), Duration::from_millis);
+        for answer in 0..60 {
+            let late_by = if answer % 5 == 0 { ms(40 - answer / 2) } else { ms(79) };
+            lag.note_in_bulk(Time(answer * 50_000), ms(80), late_by, ms(200));
+        }
+        assert!(lag.throughout(VERDICT) > ms(25));
     }
 
     #[test]
