@@ -227,7 +227,8 @@ fn all_serve_again_after_any_restarts_whichever_links_are_dead() {
     for (nodes, most) in [(4, 1), (5, 2), (6, 2), (7, 3), (9, 4)] {
         // With 149, no successor wins its election. With 546, the majority needs a vote that a restarted node passes on.
         for seed in (0..12).chain([149, 546]) {
-            let (mut story, mut rng) = (Story::with(Setup::new(nodes).seed(seed)), fastrand::Rng::with_seed(seed));
+            let (mut story, mut rng) =
+                (Story::with(Setup::new(nodes).seed(seed)), fastrand::Rng::with_seed(seed));
             story.commit(NodeId(0), txn().set("crane", 7));
             cut_at_random(&mut story, most, seed);
             story.run_for(ms(8000));

@@ -22,7 +22,11 @@ pub(crate) struct BlackHoles {
 enum Test {
     /// As soon as the peer is heard. Most often it is just dead.
     Due,
-    Sent { to: Incarnation, first: Time, last: Time },
+    Sent {
+        to: Incarnation,
+        first: Time,
+        last: Time,
+    },
     Passed,
 }
 

@@ -411,7 +411,8 @@ impl Control {
             }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));
             self.leader = group.map(|group| {
-                let is_heir = self.heir_in_term == Some(group.term()) || view.is_some() && self.gave_way_in == view;
+                let is_heir =
+                    self.heir_in_term == Some(group.term()) || view.is_some() && self.gave_way_in == view;
                 (group.term(), Leader::new(cx, group, ousted, self.stays_until, is_heir))
             });
             self.changed = true;

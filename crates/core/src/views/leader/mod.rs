@@ -282,7 +282,8 @@ impl Leader {
             let node = voter_id.node();
             peer.may_hold(voter_id) && is_admitted(node) && routes.via(node).is_none_or(is_admitted)
         });
-        let can_relay = |via| peers.get(&via).is_some_and(|peer| peer.is_up() || needs_votes && !peer.is_down());
+        let can_relay =
+            |via| peers.get(&via).is_some_and(|peer| peer.is_up() || needs_votes && !peer.is_down());
         routes.close_through(|via| !can_relay(via));
         let is_ignored = self.handovers.values().sum::<u32>() >= HANDOVERS;
         if !self.is_heir && (is_looking || has_successor && !is_ignored) {
