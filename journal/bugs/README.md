@@ -191,6 +191,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [161](161-an-added-field-makes-a-value-unreadable.md) | Adding an `Option` field makes a sound value unreadable | fixed |
 | [162](162-a-change-under-an-alias.md) | Under an `alias`, keys merge and a set's duplicates go | fixed |
 | [163](163-idle-logs-keep-a-burst.md) | Beside a home with a slow disk, the others' logs keep a burst until the next write | fixed |
+| [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
