@@ -6,11 +6,11 @@
 //!
 //! The fault may be in the node's own interface. So while it ignores one peer, it tests all that it hears.
 
-use super::context::LinkContext;
-use crate::types::messages::{ControlMessage, Padding};
+use crate::types::messages::ControlMessage;
 use crate::types::packet::{Body, Packet};
-use crate::types::{Effect, Incarnation, NodeId, Time};
+use crate::types::{Incarnation, NodeId, Time};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Default)]
 pub(crate) struct BlackHoles {
@@ -30,52 +30,49 @@ enum Test {
     Passed,
 }
 
+#[derive(Default)]
+pub(super) struct Reaction {
+    pub tests_link: bool,
+    pub drops_packet: bool,
+}
+
 impl BlackHoles {
     pub fn suspect(&mut self, peer: NodeId) {
         if !matches!(self.tests.get(&peer), Some(Test::Sent { .. })) {
             self.tests.insert(peer, Test::Due);
         }
     }
-}
 
-/// For a packet that has come over the link itself.
-pub(super) fn admits(cx: &mut LinkContext, from: NodeId, packet: &Packet) -> bool {
-    let (now, patience) = (cx.now, cx.settings.timing.longest_round_trip());
-    let BlackHoles { tests, wary_until } = &mut cx.outbox.black_holes;
-    let is_wary = now < *wary_until;
-    if tests.is_empty() && !is_wary {
-        return true;
-    }
-    let first = match (&packet.body, tests.get(&from)) {
-        (Body::Control(ControlMessage::TestLink(_)), _) => return true,
-        (Body::Control(ControlMessage::LinkWorks(_)), _) => {
-            tests.insert(from, Test::Passed);
-            return true;
+    /// For a packet that has come over the link itself. `patience` is the longest round trip.
+    pub(super) fn hear(&mut self, now: Time, patience: Duration, from: NodeId, packet: &Packet) -> Reaction {
+        let is_wary = now < self.wary_until;
+        if self.tests.is_empty() && !is_wary {
+            return Reaction::default();
         }
-        (_, Some(Test::Passed) | None) if !is_wary => {
-            tests.remove(&from);
-            return true;
-        }
-        (_, Some(Test::Passed)) => return true,
-        (_, Some(&Test::Sent { to, first, last })) if to == packet.sender => {
-            if now - last >= patience {
-                test(cx, from, packet.sender, first);
+        let (first, last) = match (&packet.body, self.tests.get(&from)) {
+            (Body::Control(ControlMessage::TestLink(_)), _) => return Reaction::default(),
+            (Body::Control(ControlMessage::LinkWorks(_)), _) => {
+                self.tests.insert(from, Test::Passed);
+                return Reaction::default();
             }
-            first
+            (_, Some(Test::Passed) | None) if !is_wary => {
+                self.tests.remove(&from);
+                return Reaction::default();
+            }
+            (_, Some(Test::Passed)) => return Reaction::default(),
+            (_, Some(&Test::Sent { to, first, last })) if to == packet.sender => (first, Some(last)),
+            _ => (now, None),
+        };
+        let reaction = Reaction {
+            tests_link: last.is_none_or(|last| now - last >= patience),
+            drops_packet: now - first >= 2 * patience,
+        };
+        if reaction.tests_link {
+            self.tests.insert(from, Test::Sent { to: packet.sender, first, last: now });
         }
-        _ => {
-            test(cx, from, packet.sender, now);
-            now
+        if reaction.drops_packet {
+            self.wary_until = now + 8 * patience;
         }
-    };
-    let is_overdue = now - first >= 2 * patience;
-    if is_overdue {
-        cx.outbox.black_holes.wary_until = now + 8 * patience;
+        reaction
     }
-    !is_overdue
-}
-
-fn test(cx: &mut LinkContext, peer: NodeId, to: Incarnation, first: Time) {
-    cx.outbox.black_holes.tests.insert(peer, Test::Sent { to, first, last: cx.now });
-    cx.effects.push(Effect::Send(peer, cx.outbox.control(ControlMessage::TestLink(Padding::default()))));
 }

@@ -31,11 +31,11 @@ pub(crate) use outbox::Outbox;
 use crate::types::Rare;
 use crate::types::batch::{Batch, Reader};
 use crate::types::membership::Generation;
-use crate::types::messages::{ControlMessage, Message, MessagePart, RelayedPacket};
+use crate::types::messages::{ControlMessage, Message, MessagePart, Padding, RelayedPacket};
 use crate::types::packet::{Body, Lane, Packet, Reroute, RerouteKind};
 use crate::types::planted::Bug;
 use crate::types::view::View;
-use crate::types::{Incarnation, NodeId, Time};
+use crate::types::{Effect, Incarnation, NodeId, Time};
 use probes::Probes;
 use reroutes::Reroutes;
 use std::cmp::Ordering;
@@ -126,7 +126,11 @@ impl Links {
 
     /// Notes a packet that has come over the link itself, and by no route. Returns false if it must be dropped.
     pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) -> bool {
-        if !black_holes::admits(cx, from, packet) {
+        let reaction = cx.outbox.black_holes.hear(cx.now, cx.settings.timing.longest_round_trip(), from, packet);
+        if reaction.tests_link {
+            cx.effects.push(Effect::Send(from, cx.outbox.control(ControlMessage::TestLink(Padding::default()))));
+        }
+        if reaction.drops_packet {
             return false;
         }
         if let Body::Control(message) = &packet.body {
