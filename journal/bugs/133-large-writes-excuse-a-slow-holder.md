@@ -22,4 +22,4 @@ Steadiness now goes by the round trip (`a_slow_link_lags_in_bulk_though_the_othe
 (`a_hub_with_slow_links_hands_over_though_its_large_writes_also_make_it_late_by_turns`, which failed first). That repair has no second reader yet.
 
 **Cost.** No format changes. By reading, a role holder whose own traffic keeps a steady queue of over 20 ms on its link may now hand over in vain, up to once a minute.
-A node that is late only by turns, and never pauses in its bulk work, still keeps its role: it looks just like a sound one under that load. A slow disk is excused during bulk work as before.
+A node that is late only by turns, and never pauses in its bulk work, still keeps its role: it looks just like a sound one under that load. A slow disk is excused during bulk work as before. Both are [bug 171](171-slow-disk-or-processor-under-large-writes.md).

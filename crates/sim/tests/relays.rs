@@ -245,3 +245,14 @@ fn all_serve_again_after_any_restarts_whichever_links_are_dead() {
         }
     }
 }
+
+/// No probe calls the node between, and each member of the far half must find it for itself.
+#[test]
+fn two_large_halves_find_the_only_node_between_them_within_the_lease() {
+    harbor_known_bugs::expect_failure(170, "refuse", || {
+        let mut story = Story::with(Setup { thorough: false, ..Setup::new(81) });
+        let others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != NodeId(41)));
+        story.partition(&others[..40], &others[40..]);
+        expect_all_serve(&mut story, "two halves");
+    });
+}

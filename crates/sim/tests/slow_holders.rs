@@ -231,6 +231,20 @@ fn a_hub_that_is_late_only_while_it_writes_large_values_keeps_its_roles() {
 }
 
 #[test]
+fn a_hub_with_a_slow_disk_hands_over_though_it_writes_large_values_without_a_pause() {
+    let slow_disk = |story: &mut Story, hub, step: u32| {
+        story.set_disk_trouble(hub, Some(DiskTrouble::Slow(ms(400))));
+        if step.is_multiple_of(10) {
+            story.submit(hub, txn().add("berth", 1));
+        }
+    };
+    assert!(!writer_keeps_its_roles(800, slow_disk), "after a single large write, it hands over");
+    harbor_known_bugs::expect_failure(171, "it keeps its roles", || {
+        assert!(!writer_keeps_its_roles(24, slow_disk), "it keeps its roles");
+    });
+}
+
+#[test]
 fn a_role_that_makes_each_holder_slow_changes_hands_ever_more_seldom() {
     let mut story = Story::with(six_racks());
     let (view, mut root) = (story.view().id, story.view().root);
