@@ -126,9 +126,11 @@ impl Links {
 
     /// Notes a packet that has come over the link itself, and by no route. Returns false if it must be dropped.
     pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) -> bool {
-        let reaction = cx.outbox.black_holes.hear(cx.now, cx.settings.timing.longest_round_trip(), from, packet);
+        let reaction =
+            cx.outbox.black_holes.hear(cx.now, cx.settings.timing.longest_round_trip(), from, packet);
         if reaction.tests_link {
-            cx.effects.push(Effect::Send(from, cx.outbox.control(ControlMessage::TestLink(Padding::default()))));
+            cx.effects
+                .push(Effect::Send(from, cx.outbox.control(ControlMessage::TestLink(Padding::default()))));
         }
         if reaction.drops_packet {
             return false;
