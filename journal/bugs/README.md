@@ -192,6 +192,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [162](162-a-change-under-an-alias.md) | Under an `alias`, keys merge and a set's duplicates go | fixed |
 | [163](163-idle-logs-keep-a-burst.md) | Beside a home with a slow disk, the others' logs keep a burst until the next write | fixed |
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
+| [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | open |
+| [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
