@@ -3,6 +3,8 @@
 //! `WATCH` needs them whoever asks. They expire, so to bound their rate is to bound their number.
 //! In a cluster that is full it bounds those of all users, and another bounds the texts of new scripts.
 
+use crate::keyspace::Keyspace;
+use crate::limits;
 use parking_lot::Mutex;
 use std::time::Duration;
 
@@ -11,6 +13,29 @@ pub struct Quota {
     bytes: usize,
     period: Duration,
     empty_at: Mutex<Duration>,
+}
+
+/// What a node's `WATCH` turns may store unasked, past the memory limit. Other transactions are first refused, and then
+/// try again under a quota. But a refusal would end a turn.
+pub struct TurnQuota {
+    placeholders: Quota,
+    scripts: Quota,
+}
+
+impl TurnQuota {
+    pub fn new() -> TurnQuota {
+        TurnQuota {
+            placeholders: Quota::new(limits::READ_ONLY_PLACEHOLDER_BYTES, limits::PLACEHOLDER_LEASE),
+            scripts: Quota::new(limits::FULL_CLUSTER_SCRIPT_BYTES, limits::SCRIPT_RETENTION),
+        }
+    }
+
+    /// Lets what this keyspace has stored so pass, if there is room.
+    pub fn excuse(&self, now: Duration, keyspace: &mut Keyspace) {
+        keyspace.is_full = keyspace.is_full
+            || self.scripts.take(now, keyspace.script_bytes).is_ok()
+                && self.placeholders.take(now, keyspace.placeholder_bytes).is_ok();
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -33,8 +33,8 @@ impl Session {
         // Its keys are also held by the transaction.
         let own = if let Job::Command(request, _) = &job { 2 * weight(&request.args) } else { 0 };
         let (batch, held) = (self.batch(vec![job]), self.buffered() + own);
-        // An item that is there costs a `WATCH` loop no turn, so it first only looks. But a nil would use a token up.
-        let mut only_looks = self.watch.has_turn() && matches!(batch.jobs[0], Job::Command(_, None));
+        // An item that is there costs a `WATCH` loop no turn, so it first only looks.
+        let mut only_looks = self.watch.has_turn();
         self.service.sessions_blocked.fetch_add(1, Relaxed);
         let Blocked { hung_up, .. } = &Blocked { service: self.service.clone(), hung_up: Cancel::new() };
         let until = timeout.map(|timeout| self.service.clock.now() + timeout);
@@ -44,7 +44,7 @@ impl Session {
                 self.watch.end_turn();
             }
             let wait =
-                Arc::new(Wait::new(if only_looks { Some(Duration::ZERO) } else { until }, hung_up.clone()));
+                Arc::new(Wait::new(until, only_looks, hung_up.clone()));
             // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
             let listen = async {
                 // It may take an item that is there, but not wait.

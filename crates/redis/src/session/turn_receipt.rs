@@ -6,7 +6,9 @@
 
 use crate::error::Error;
 use crate::keyspace::{Entry, Keyspace, Mark, reserved_key};
+use crate::quota::TurnQuota;
 use harbor::{Failure, Mode, NodeId, Tx};
+use std::time::Duration;
 
 #[derive(Clone)]
 pub struct Receipt(Vec<u8>);
@@ -28,13 +30,14 @@ impl Receipt {
     }
 
     /// Makes or renews it, if need be. Returns whether it did: that must be committed before the write.
-    pub fn prepare(&self, tx: &mut Tx) -> harbor::Result<bool> {
+    pub fn prepare(&self, tx: &mut Tx, quota: &TurnQuota, now: Duration) -> harbor::Result<bool> {
         tx.prefetch([&self.0], Mode::Write)?;
         let mut keyspace = Keyspace::new(tx);
         if let Err(Error::Harbor(error)) = keyspace.watch(&self.0) {
             return Err(error);
         }
         let is_new = keyspace.placeholder_bytes > 0;
+        quota.excuse(now, &mut keyspace);
         keyspace.finish().map(|_| is_new)
     }
 

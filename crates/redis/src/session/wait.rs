@@ -9,6 +9,8 @@ use tokio::sync::Notify;
 pub struct Wait {
     /// By the batch's clock. `None` is for ever.
     pub until: Option<Duration>,
+    /// Whether it is only a first look, after which the pop may wait.
+    pub only_looks: bool,
     pub hung_up: Cancel,
     /// Told when the pop has found nothing, and goes to sleep.
     pub began: Notify,
@@ -22,8 +24,8 @@ pub struct Wait {
 pub struct Behind;
 
 impl Wait {
-    pub fn new(until: Option<Duration>, hung_up: Cancel) -> Wait {
-        Wait { until, hung_up, began: Notify::new(), has_slept: false.into(), is_behind: false.into() }
+    pub fn new(until: Option<Duration>, only_looks: bool, hung_up: Cancel) -> Wait {
+        Wait { until, only_looks, hung_up, began: Notify::new(), has_slept: false.into(), is_behind: false.into() }
     }
 
     pub fn fall_asleep(&self) {

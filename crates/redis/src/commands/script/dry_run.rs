@@ -34,7 +34,7 @@ impl DryRun {
         loop {
             let open_until = (left > 0).then(|| Instant::now() + limits::DRY_RUN_TIME);
             let mut dry_run = DryRun { open_until, lacking: KeySet::default() };
-            let moment = keyspace.moment;
+            let before = (keyspace.moment, keyspace.dice.clone());
             let outcome = keyspace.attempt(|keyspace| {
                 let outcome = script(keyspace, &mut dry_run);
                 if dry_run.has_begun() { Err(OVER.into()) } else { outcome }
@@ -42,7 +42,7 @@ impl DryRun {
             if !dry_run.has_begun() {
                 return outcome;
             }
-            keyspace.moment = moment;
+            (keyspace.moment, keyspace.dice) = before;
             keyspace.prefetch(dry_run.lacking.iter())?;
             left -= 1;
         }

@@ -82,7 +82,8 @@ fn remember(keyspace: &mut Keyspace, source: &[u8], at_least: Option<Duration>) 
     if known.is_none() && at_least.is_some() {
         keyspace.script_bytes += key.len() + source.len();
     }
-    keyspace.put(&key, Entry::new(Kind::String, source.to_vec(), expires))
+    let entry = Entry::new(Kind::String, source.to_vec(), expires);
+    if at_least.is_some() { keyspace.put_script(&key, entry) } else { keyspace.put(&key, entry) }
 }
 
 pub fn exists(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

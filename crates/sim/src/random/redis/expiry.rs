@@ -3,6 +3,8 @@
 use super::connection::Reply;
 use super::watch_bound::{Client, far_apart, simulate};
 use crate::{Setup, ms};
+use harbor_known_bugs::expect_failure;
+use std::time::Duration;
 
 const USES_TIME: &str = "local old = redis.call('exists', KEYS[1]) redis.call('set', KEYS[2], 1, 'px', 100)";
 /// Too many steps for dry runs to find.
@@ -55,4 +57,63 @@ fn a_script_that_names_its_keys_by_the_time_ends_and_is_applied_once() {
             assert!(left.parse::<u32>().unwrap() <= 100_000, "it ended before its time had come");
         }
     });
+}
+
+const NOW: &str = "local time = redis.call('time') local now = time[1] * 1000 + math.floor(time[2] / 1000)";
+
+/// The script's reply, and how long that took. Each trip is longer than a time may be behind.
+fn run_far_away(script: String) -> (Reply, Duration) {
+    simulate(far_apart(), ms(600_000), async move |handle| {
+        let (mut client, began) = (Client::log_in(&handle, "writer").await, handle.now());
+        (client.ask(&format!("EVAL \"{script}\" 0")).await, handle.now() - began)
+    })
+}
+
+fn reads_6000_keys(name: &str) -> String {
+    format!("{NOW} local keys = {{}} for i = 1, 6000 do keys[i] = {name} end return #redis.call('mget', unpack(keys))")
+}
+
+#[test]
+fn a_script_that_uses_the_time_may_draw_most_of_the_keys_that_it_is_allowed() {
+    assert_eq!(run_far_away(reads_6000_keys("math.random(1e9)")).0, Reply::Text("6000".into()));
+}
+
+#[test]
+fn or_name_them_by_the_time() {
+    assert_eq!(run_far_away(reads_6000_keys("now .. ':' .. i")).0, Reply::Text("6000".into()));
+}
+
+#[test]
+fn using_the_time_does_not_make_a_script_fetch_its_random_keys_again() {
+    let sets = |option| {
+        run_far_away(format!("for i = 1, 300 do redis.call('set', math.random(1e9), 1{option}) end return 1"))
+    };
+    let ((_, plain), (reply, timed)) = (sets(""), sets(", 'ex', 3600"));
+    assert_eq!(reply, Reply::Text("1".into()));
+    assert!(timed < plain + plain / 4, "it took {timed:?}, and {plain:?} without the time");
+}
+
+/// `tick:N` is written only when the time is 100 ms past `20 * N`.
+#[test]
+fn a_script_that_names_its_keys_by_the_time_sees_no_later_write() {
+    let reply = simulate(far_apart(), ms(60_000), async |handle| {
+        let (mut client, mut rival) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        handle.spawn(async move {
+            let mut next = None;
+            loop {
+                let Reply::Text(now) = rival.ask(&format!("EVAL \"{NOW} return now\" 0")).await else {
+                    panic!("it is a number")
+                };
+                let last = now.parse::<u64>().unwrap() / 20 - 5;
+                let ticks = (next.replace(last).unwrap_or(last)..=last).map(|tick| format!(" tick:{tick} late"));
+                rival.ask(&format!("MSET{}", String::from_iter(ticks))).await;
+            }
+        });
+        handle.sleep(ms(1000)).await;
+        let script = "for i = 1, 40 do redis.call('get', now .. ':' .. i) end \
+            return redis.call('get', 'tick:' .. math.floor(now / 20))";
+        client.ask(&format!("EVAL \"{NOW} {script}\" 0")).await
+    });
+    expect_failure(164, "it saw", || assert!(reply == Reply::Nil, "it saw {reply:?}"));
 }

@@ -545,3 +545,88 @@ fn a_loop_fails_once_though_its_first_turn_is_on_another_loop_s_keys() {
     assert_crowd_is_bounded(&["WATCH A", "GET A", "MULTI; SET A 0; INCR B; EXEC"]);
     assert_crowd_is_bounded(&["WATCH A", "GET B", "MULTI; SET A 0; INCR B; EXEC"]);
 }
+
+/// `EVAL_RO`, spelt so because a `_` would be padded.
+const NEW_SCRIPT: &str = r#""EVAL\x5fRO" "return #" 0"#;
+
+#[test]
+fn a_loop_may_send_a_new_script_that_only_reads_in_each_attempt() {
+    assert_bounded(1, Loop { before: &["WATCH hot", NEW_SCRIPT], ..PLAIN });
+    assert_bounded(2, Loop { before: &["WATCH hot", "SCRIPT LOAD \"return #\""], ..PLAIN });
+}
+
+#[test]
+fn a_loop_may_pop_with_a_token() {
+    const POPS: &[&str] = &["WATCH hot", "RPUSH jobs a", "ONCE t# BLPOP jobs 1"];
+    assert_bounded(2, Loop { before: POPS, ..PLAIN });
+    assert_bounded(2, Loop { before: &["WATCH hot", "ONCE t# HLEN hot"], ..PLAIN });
+}
+
+#[test]
+fn a_pop_that_only_looks_does_not_use_its_token_up() {
+    simulate(Setup::new(1), ms(60_000), async |handle| {
+        let (mut client, mut producer) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        assert_eq!(client.ask("WATCH hot; SET hot 0; MULTI; PING; EXEC").await, Reply::Nil);
+        client.ask("WATCH hot").await;
+        let clock = handle.clone();
+        handle.spawn(async move {
+            clock.sleep(ms(100)).await;
+            producer.ask("RPUSH jobs a b").await;
+        });
+        for _ in 0..2 {
+            assert_eq!(client.ask("ONCE t BLMOVE jobs done LEFT LEFT 5").await, Reply::Text("a".into()));
+        }
+    });
+}
+
+#[test]
+fn a_loop_may_wait_in_vain_for_an_item() {
+    expect_failure(168, "it lost", || {
+        assert_bounded(BOUND, Loop { before: &["WATCH hot", "BLPOP none 0.005"], ..PLAIN })
+    });
+}
+
+/// The failures of a loop on `hot` that sends `between` before its `MULTI`, beside a busy writer that adds no data.
+fn failures_after(setup: Setup, preparation: &'static str, between: &'static str, block: &'static str) -> usize {
+    let is_limited = setup.settings.memory_limit.is_some();
+    simulate(setup, ms(60_000), async move |handle| {
+        let (mut client, mut rival) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        client.ask(&format!("SET hot 1000000; {preparation}")).await;
+        if is_limited {
+            client.ask("SETRANGE ballast 500000 x").await;
+            handle.sleep(ms(3000)).await;
+        }
+        handle.spawn(async move {
+            loop {
+                rival.ask("INCR hot").await;
+            }
+        });
+        for failures in 0..=BOUND {
+            client.ask("WATCH hot").await;
+            client.ask(&between.replace('#', &failures.to_string())).await;
+            handle.sleep(ms(50)).await;
+            if client.ask(&format!("MULTI; {block}; EXEC")).await != Reply::Nil {
+                return failures;
+            }
+        }
+        BOUND + 1
+    })
+}
+
+#[test]
+fn a_loop_keeps_its_turn_in_a_full_cluster() {
+    let failures = ["INCR b", "LPOP jobs", "EVAL \"return 1\" 0", NEW_SCRIPT, "WATCH k#"].map(|between| {
+        let setup = Setup::new(1).with(|settings| settings.memory_limit = Some(200_000));
+        failures_after(setup, "SET b 100; RPUSH jobs a b c d e f g h i j k l", between, "INCR hot")
+    });
+    assert!(failures.iter().all(|failures| (1..=2).contains(failures)), "it lost {failures:?} times");
+}
+
+/// Whoever meets it expired must delete it.
+#[test]
+fn a_loop_fails_once_though_a_key_that_it_reads_expires() {
+    assert_eq!(failures_after(Setup::new(1), "SET lease 1 PX 40", "GET lease", "INCR hot"), 1);
+    assert_eq!(failures_after(Setup::new(1), "SET lease 1 PX 90", "PING", "INCR hot; GET lease"), 1);
+}
