@@ -43,8 +43,7 @@ impl Session {
                 // Its own turn could keep out the push that it waits for.
                 self.watch.end_turn();
             }
-            let wait =
-                Arc::new(Wait::new(until, only_looks, hung_up.clone()));
+            let wait = Arc::new(Wait::new(until, only_looks, hung_up.clone()));
             // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
             let listen = async {
                 // It may take an item that is there, but not wait.

@@ -25,7 +25,14 @@ pub struct Behind;
 
 impl Wait {
     pub fn new(until: Option<Duration>, only_looks: bool, hung_up: Cancel) -> Wait {
-        Wait { until, only_looks, hung_up, began: Notify::new(), has_slept: false.into(), is_behind: false.into() }
+        Wait {
+            until,
+            only_looks,
+            hung_up,
+            began: Notify::new(),
+            has_slept: false.into(),
+            is_behind: false.into(),
+        }
     }
 
     pub fn fall_asleep(&self) {

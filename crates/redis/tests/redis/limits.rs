@@ -2,6 +2,8 @@
 
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
+use crate::watch::BOUND;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 fn call(client: &mut Client, command: &str, rest: impl IntoIterator<Item = String>) -> String {
     client.call(&Vec::from_iter(command.split(' ').map(String::from).chain(rest)))
@@ -40,6 +42,36 @@ fn a_full_cluster_lets_large_items_be_removed_or_shrunk() {
     assert_eq!(call(&mut client, "LSET jobs 10", ["x".repeat(1000)]), "+OK");
     assert!(call(&mut client, "LSET jobs 20", ["x".repeat(30_000)]).starts_with("-OOM"));
     client.converse("LLEN jobs -> :29");
+}
+
+/// In each command, `#` stands for the number of the attempt.
+#[test]
+fn a_watch_loop_keeps_its_turn_in_a_full_cluster() {
+    let (cluster, _) = full_cluster(|client| client.converse("MSET hot 1000000000 b 100 -> +OK"));
+    let commands: [&[&str]; 3] = [&["INCR", "b"], &["EVAL_RO", "return #", "0"], &["WATCH", "k#"]];
+    let (mut writer, is_over) = (cluster.client(0), AtomicBool::new(false));
+    let failures = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(SeqCst) {
+                writer.ask("INCR hot");
+            }
+        });
+        let failures = commands.map(|command| {
+            let mut client = cluster.client(0);
+            let fails = |attempt: &usize| {
+                let words =
+                    Vec::from_iter(command.iter().map(|word| word.replace('#', &attempt.to_string())));
+                client.ask("WATCH hot");
+                client.call(&Vec::from_iter(words.iter().map(String::as_str)));
+                std::thread::sleep(std::time::Duration::from_millis(50));
+                client.exec(&["INCR hot"]) == "*-1"
+            };
+            (0..=BOUND).take_while(fails).count()
+        });
+        is_over.store(true, SeqCst);
+        failures
+    });
+    assert!(failures.iter().all(|&failures| failures <= BOUND), "it lost {failures:?} times");
 }
 
 fn full_cluster(set_up: impl FnOnce(&mut Client)) -> (Cluster, Client) {

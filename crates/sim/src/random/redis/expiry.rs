@@ -70,7 +70,9 @@ fn run_far_away(script: String) -> (Reply, Duration) {
 }
 
 fn reads_6000_keys(name: &str) -> String {
-    format!("{NOW} local keys = {{}} for i = 1, 6000 do keys[i] = {name} end return #redis.call('mget', unpack(keys))")
+    format!(
+        "{NOW} local keys = {{}} for i = 1, 6000 do keys[i] = {name} end return #redis.call('mget', unpack(keys))"
+    )
 }
 
 #[test]
@@ -106,7 +108,8 @@ fn a_script_that_names_its_keys_by_the_time_sees_no_later_write() {
                     panic!("it is a number")
                 };
                 let last = now.parse::<u64>().unwrap() / 20 - 5;
-                let ticks = (next.replace(last).unwrap_or(last)..=last).map(|tick| format!(" tick:{tick} late"));
+                let ticks =
+                    (next.replace(last).unwrap_or(last)..=last).map(|tick| format!(" tick:{tick} late"));
                 rival.ask(&format!("MSET{}", String::from_iter(ticks))).await;
             }
         });

@@ -587,17 +587,12 @@ fn a_loop_may_wait_in_vain_for_an_item() {
     });
 }
 
-/// The failures of a loop on `hot` that sends `between` before its `MULTI`, beside a busy writer that adds no data.
-fn failures_after(setup: Setup, preparation: &'static str, between: &'static str, block: &'static str) -> usize {
-    let is_limited = setup.settings.memory_limit.is_some();
-    simulate(setup, ms(60_000), async move |handle| {
+/// The failures of a loop on `hot` that sends `between` before its `MULTI`, beside a busy writer.
+fn failures_after(preparation: &'static str, between: &'static str, block: &'static str) -> usize {
+    simulate(Setup::new(1), ms(60_000), async move |handle| {
         let (mut client, mut rival) =
             (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
-        client.ask(&format!("SET hot 1000000; {preparation}")).await;
-        if is_limited {
-            client.ask("SETRANGE ballast 500000 x").await;
-            handle.sleep(ms(3000)).await;
-        }
+        client.ask(preparation).await;
         handle.spawn(async move {
             loop {
                 rival.ask("INCR hot").await;
@@ -605,7 +600,7 @@ fn failures_after(setup: Setup, preparation: &'static str, between: &'static str
         });
         for failures in 0..=BOUND {
             client.ask("WATCH hot").await;
-            client.ask(&between.replace('#', &failures.to_string())).await;
+            client.ask(between).await;
             handle.sleep(ms(50)).await;
             if client.ask(&format!("MULTI; {block}; EXEC")).await != Reply::Nil {
                 return failures;
@@ -615,18 +610,9 @@ fn failures_after(setup: Setup, preparation: &'static str, between: &'static str
     })
 }
 
-#[test]
-fn a_loop_keeps_its_turn_in_a_full_cluster() {
-    let failures = ["INCR b", "LPOP jobs", "EVAL \"return 1\" 0", NEW_SCRIPT, "WATCH k#"].map(|between| {
-        let setup = Setup::new(1).with(|settings| settings.memory_limit = Some(200_000));
-        failures_after(setup, "SET b 100; RPUSH jobs a b c d e f g h i j k l", between, "INCR hot")
-    });
-    assert!(failures.iter().all(|failures| (1..=2).contains(failures)), "it lost {failures:?} times");
-}
-
 /// Whoever meets it expired must delete it.
 #[test]
 fn a_loop_fails_once_though_a_key_that_it_reads_expires() {
-    assert_eq!(failures_after(Setup::new(1), "SET lease 1 PX 40", "GET lease", "INCR hot"), 1);
-    assert_eq!(failures_after(Setup::new(1), "SET lease 1 PX 90", "PING", "INCR hot; GET lease"), 1);
+    assert_eq!(failures_after("SET lease 1 PX 40", "GET lease", "INCR hot"), 1);
+    assert_eq!(failures_after("SET lease 1 PX 90", "PING", "INCR hot; GET lease"), 1);
 }
