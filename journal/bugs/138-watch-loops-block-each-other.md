@@ -12,6 +12,7 @@
 
 **Test.** `loops_that_write_each_other_s_keys_before_multi_do_not_block_each_other` in `crates/sim/src/random/redis/watch_bound.rs` failed before. In the reproduction, 8,510 loops ended in 40 s where about 100 had, none failed over twice, and the longest took 0.6 s. With the same keys, none of 9,459 failed twice.
 
-**Review.** None yet.
+**Review.** A tester of the fixes in the Redis layer found a regression: a loop that sent `EVAL_RO` with a new text in each attempt lost for ever. The turn took the storing of that text for the final `EXEC`, and ended.
+An `EVAL`'s text is now committed as a mark is, and the turn goes on. `a_loop_may_send_a_new_script_that_only_reads_in_each_attempt` failed first. In the tester's script the loop fails once.
 
 **Cost.** A turn holds every key that its attempt uses, and waits for a script on other keys as for one on its own. A loop that uses a new key before each `MULTI` may lose one more attempt than it did, and then has a pinned turn.
