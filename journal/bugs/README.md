@@ -191,6 +191,11 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [161](161-an-added-field-makes-a-value-unreadable.md) | Adding an `Option` field makes a sound value unreadable | fixed |
 | [162](162-a-change-under-an-alias.md) | Under an `alias`, keys merge and a set's duplicates go | fixed |
 | [163](163-idle-logs-keep-a-burst.md) | Beside a home with a slow disk, the others' logs keep a burst until the next write | fixed |
+| [164](164-script-that-names-keys-by-the-time.md) | A script that names its keys by the time may see a write later than its time | open |
+| [165](165-pop-with-a-token-ends-a-turn.md) | A `WATCH` loop that pops with `ONCE` loses for ever | fixed |
+| [166](166-full-cluster-ends-a-turn.md) | In a full cluster, a `WATCH` loop that writes before `MULTI` loses for ever | fixed |
+| [167](167-expired-key-costs-a-turn.md) | A `WATCH` loop that reads an expired key fails twice | fixed |
+| [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | open |
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | open |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
