@@ -12,6 +12,7 @@
 
 **Test.** `optimistic_runs_do_not_keep_large_values_without_bound` in `crates/sim/tests/large_values.rs`. Without the fix, the simulator finds that a member holds too much. The seed now passes.
 
-**Review.** Left for a second reader.
+**Review.** Seed 11300083 of `--waiting` broke the first fix. Runs that had lost still counted while their transactions slept, so a body that made a collection large was dropped again and again, and the seed never ended.
+A run that loses now gives its room back at once. `a_run_that_has_lost_keeps_no_room_from_others` fails without that. Nobody else has read it.
 
 **Cost.** While a node's runs keep 128 MiB, a rival scheduler's large bodies lock their objects as the default's do.

@@ -292,6 +292,23 @@ fn optimistic_runs_do_not_keep_large_values_without_bound() {
     bodies.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
 }
 
+/// Under `backoff` it may sleep for a minute.
+#[test]
+fn a_run_that_has_lost_keeps_no_room_from_others() {
+    let mut story = Story::with(narrow().with(|settings| settings.scheduler = harbor_core::settings::Scheduler::Backoff));
+    let (hub, member) = story.hub_and_member();
+    story.commit(hub, add_to_all("chart", 4).padded_to(WINDOW / 4));
+    let charts = (0..4).fold(txn(), |txn, number| txn.read(&format!("chart/{number}")));
+    (0..10).for_each(|_| _ = story.submit(member, charts.clone().add("berth", 1).work(ms(20))));
+    // A rival makes them lose again and again, so that their sleeps grow.
+    let have_backed_off = (0..2000).any(|_| {
+        story.commit(hub, txn().add("berth", 1));
+        story.node(member).unwrap().backing_off() >= 9
+    });
+    assert!(have_backed_off, "some found no room, and kept their turns");
+    assert_eq!(story.commit(member, charts.discover().read("tide")).runs, 1);
+}
+
 fn discover_after_large_values(setup: Setup) {
     let mut story = Story::with(setup);
     let (hub, member) = story.hub_and_member();
