@@ -295,7 +295,8 @@ fn optimistic_runs_do_not_keep_large_values_without_bound() {
 /// Under `backoff` it may sleep for a minute.
 #[test]
 fn a_run_that_has_lost_keeps_no_room_from_others() {
-    let mut story = Story::with(narrow().with(|settings| settings.scheduler = harbor_core::settings::Scheduler::Backoff));
+    let mut story =
+        Story::with(narrow().with(|settings| settings.scheduler = harbor_core::settings::Scheduler::Backoff));
     let (hub, member) = story.hub_and_member();
     story.commit(hub, add_to_all("chart", 4).padded_to(WINDOW / 4));
     let charts = (0..4).fold(txn(), |txn, number| txn.read(&format!("chart/{number}")));
