@@ -7,7 +7,7 @@
 //! Entries are paired by their keys, and items by their order, or else by [`pairing`](super::pairing). A stored key
 //! that the value lacks may have been skipped, renamed or merged with another: [`rereading`](super::rereading) tells which.
 
-use super::outline::{Form, Forms, Outline};
+use super::outline::{Form, Forms, Outline, parts};
 use super::pairing::{Content, line_up};
 use super::reordering::is_reordering;
 use super::rereading::{Leftovers, MapEntry, Rereading};
@@ -172,6 +172,9 @@ impl<'a> Walk<'a> {
                 self.aliases.extend(aliases);
                 break;
             }
+            if let Some(key) = rounded_key(&doubts) {
+                return Err(in_doubt(key));
+            }
             let absorbed = rereading.absorbed(&doubts).map_err(in_doubt)?;
             for mut doubt in doubts.into_iter().filter(|doubt| doubt.may_merge) {
                 let mut keys = doubt.lost.clone();
@@ -194,4 +197,17 @@ impl<'a> Walk<'a> {
         }
         Ok(())
     }
+}
+
+/// A lost key with a number that turns up rounded under a new name.
+/// Rereading finds no alias in a type that takes both names at once, as a flattened enum does.
+fn rounded_key<'a>(doubts: &[Leftovers<'a>]) -> Option<&'a Value> {
+    let contents = |entry: &'a MapEntry| parts(&entry.1).into_iter().map(Content::of);
+    let mut lost = doubts.iter().flat_map(|doubt| doubt.lost.iter().copied());
+    let new = doubts.iter().flat_map(|doubt| doubt.new_names.iter().chain(&doubt.new_keys).copied());
+    let mut gained = BTreeMap::<Content, isize>::new();
+    new.flat_map(contents).for_each(|content| *gained.entry(content).or_default() += 1);
+    lost.clone().flat_map(contents).for_each(|content| *gained.entry(content).or_default() -= 1);
+    let is_gained = |content| gained.get(&content).is_some_and(|count| *count > 0);
+    lost.find(|entry| contents(entry).flat_map(Content::roundings).any(is_gained)).map(|(key, _)| key)
 }

@@ -8,7 +8,7 @@ use ciborium::Value;
 use std::collections::BTreeMap;
 
 /// What must be the same in two parts, apart from what lies within them.
-#[derive(PartialEq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Content {
     Null,
     Bool(bool),
@@ -45,6 +45,16 @@ impl Content {
             _ => Content::Null,
         }
     }
+
+    /// What a number would become as an `f64` or an `f32`, where that is not itself.
+    pub fn roundings(self) -> impl Iterator<Item = Content> {
+        let floats = match self {
+            Content::Integer(integer) => Some([integer as f64, (integer as f32).into()]),
+            Content::Float { bits } => Some([f64::from_bits(bits), (f64::from_bits(bits) as f32).into()]),
+            _ => None,
+        };
+        floats.into_iter().flatten().map(|float| Content::of(&float.into())).filter(move |new| *new != self)
+    }
 }
 
 /// Stored items, and as many of the value's. Likely partners have the same index.
@@ -57,7 +67,7 @@ pub fn line_up<'a, const N: usize>(
 ) -> Option<Vec<Group<[&'a Value; N]>>> {
     let marked = |item: [&'a Value; N]| {
         let mut marks = Marks::default();
-        item.iter().enumerate().for_each(|(index, part)| marks.add(part, [None; 2], hash(index)));
+        item.iter().enumerate().for_each(|(index, part)| marks.add(part, [None; 2], 0, hash(index)));
         (marks, item)
     };
     let both = [stored, again].map(|items| Vec::from_iter(items.into_iter().map(marked)));
@@ -91,7 +101,7 @@ pub fn line_up<'a, const N: usize>(
 struct Marks {
     /// Each with the name of its field.
     strings: Vec<u64>,
-    /// All else, likewise, and the names themselves.
+    /// All else, likewise, and the names themselves. Then each of these, and each string, with its whole path.
     named: Vec<u64>,
     /// Without the name, which an `alias` may change.
     bare: Vec<u64>,
@@ -100,27 +110,31 @@ struct Marks {
 }
 
 impl Marks {
-    /// `names` are the last two on the way to the part, and `position` is a hash of the indexes.
-    fn add(&mut self, part: &Value, names: [Option<&str>; 2], position: u64) {
+    /// `names` are the last two on the way to the part, `path` is a hash of them all, and `position` one of the indexes.
+    fn add(&mut self, part: &Value, names: [Option<&str>; 2], path: u64, position: u64) {
         let [outer, field] = names;
         match part {
-            Value::Tag(_, tagged) => self.add(tagged, names, position),
+            Value::Tag(_, tagged) => self.add(tagged, names, path, position),
             Value::Array(items) => items
                 .iter()
                 .enumerate()
-                .for_each(|(index, item)| self.add(item, names, hash((position, index)))),
+                .for_each(|(index, item)| self.add(item, names, path, hash((position, index)))),
             Value::Map(entries) => entries.iter().for_each(|(key, value)| {
-                match key.as_text() {
-                    Some(name) => self.named.push(hash(("key", name))),
-                    None => self.add(key, names, position),
+                if let Some(name) = key.as_text() {
+                    let path = hash((path, name));
+                    self.named.extend([hash(("key", name)), path]);
+                    self.add(value, [field, Some(name)], path, position);
+                } else {
+                    self.add(key, names, path, position);
+                    self.add(value, names, path, position);
                 }
-                self.add(value, key.as_text().map_or(names, |name| [field, Some(name)]), position);
             }),
             _ => {
                 let string = part.as_text().map(str::as_bytes).or(part.as_bytes().map(Vec::as_slice));
                 let leaf = hash((Content::of(part), string));
                 let kind = if string.is_some() { &mut self.strings } else { &mut self.named };
                 kind.push(hash((leaf, field)));
+                self.named.push(hash((leaf, path)));
                 self.bare.extend([leaf, hash((leaf, "within", outer))]);
                 self.placed.extend([hash((leaf, position)), hash((leaf, position, field))]);
             }

@@ -82,15 +82,18 @@ impl<'a> Rereading<'a> {
         if self.reads_with(known.chain(names.concat().into_iter().map(|(at, new)| put(at, None, new))))? {
             return Ok(Vec::new());
         }
-        let mut aliases = Vec::new();
+        let mut aliases = Vec::<(&Value, &Value)>::new();
         for news in &names {
             if names.len() > 1 && are_defaults(news)? {
                 continue;
             }
             let new_at = BTreeMap::from_iter(news.iter().copied());
             let mut candidates = by_key(new_at.keys().flat_map(|&at| places(at, &doubts[at].lost)));
-            // One that already holds the same is the likeliest.
-            candidates.sort_by_key(|olds| olds[0].1.1 != new_at[&olds[0].0].1);
+            // One that already holds the same is the likeliest, unless it is another name's alias.
+            candidates.sort_by_cached_key(|olds| {
+                let is_taken = aliases.iter().any(|(old, _)| **old == olds[0].1.0);
+                (olds.iter().any(|(at, old)| old.1 != new_at[at].1), is_taken)
+            });
             for olds in candidates {
                 let news = Vec::from_iter(olds.iter().map(|(at, _)| (*at, new_at[at])));
                 let renamings = olds.iter().map(|&(at, old)| put(at, Some(old), new_at[&at]));

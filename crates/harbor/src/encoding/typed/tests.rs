@@ -462,6 +462,90 @@ fn nothing_is_changed_under_an_alias() {
     becomes(items, [Some(1u8), None].map(|new| New { new, added: BTreeMap::new() }));
 }
 
+/// None of these refuses to have both the old name and the new one.
+#[test]
+fn no_number_is_rounded_on_its_way_to_a_new_name() {
+    stored! {
+        struct Renamed { #[serde(alias = "field")] weight: f32 }
+        #[serde(from = "Untagged<Field<f32>, Renamed>")]
+        struct Upgraded { weight: f32 }
+    }
+    impl From<Untagged<Field<f32>, Renamed>> for Upgraded {
+        fn from(version: Untagged<Field<f32>, Renamed>) -> Upgraded {
+            let (Untagged::A(Field { field: weight }) | Untagged::B(Renamed { weight })) = version;
+            Upgraded { weight }
+        }
+    }
+    is_no::<Flattened<Load<f32>>>(json!({"id": 1, "Old": 16_777_217}));
+    is_no::<Flattened<Load<Vec<f64>>>>(json!({"id": 1, "Old": [1, (1u64 << 53) + 1]}));
+    is_no::<Untagged<Renamed, Field<f32>>>(Field { field: 0.1f64 });
+    is_no::<Upgraded>(Field { field: 0.1f64 });
+    becomes(Field { field: 0.5f64 }, Upgraded { weight: 0.5 });
+    let exact = Flattened { id: 1, rest: Load::New(vec![16_777_216f64, 16_777_217.0]) };
+    becomes(json!({"id": 1, "Old": [16_777_216, 16_777_217]}), exact);
+}
+
+stored! { enum Load<T> { #[serde(alias = "Old")] New(T) } }
+
+#[test]
+fn a_set_drops_no_duplicate_under_the_alias_of_a_flattened_variant() {
+    let read = change::<Flattened<Load<BTreeSet<u8>>>>(&json!({"id": 1, "Old": [1, 1]}));
+    harbor_known_bugs::expect_failure(172, "dropped", || assert!(read.is_err(), "an item was dropped"));
+}
+
+/// Each trade of one of twelve goods for one of them.
+fn trades() -> Vec<serde_json::Value> {
+    let goods = |n: u8| json!({n.to_string(): 1});
+    (0..144).map(|n| json!({"give": goods(n / 12), "take": goods(n % 12)})).collect()
+}
+
+type Goods = BTreeMap<String, u8>;
+
+#[test]
+fn items_of_a_set_that_mirror_each_other_gain_a_field() {
+    stored! {
+        #[derive(Eq, PartialOrd, Ord)]
+        struct Trade { take: Goods, give: Goods, note: Option<u8> }
+    }
+    assert_eq!(change::<BTreeSet<Trade>>(&trades()).map(|trades| trades.len()), Ok(144));
+}
+
+#[test]
+fn items_of_a_set_that_mirror_each_other_have_their_fields_renamed() {
+    stored! {
+        #[derive(Eq, PartialOrd, Ord)]
+        struct Trade { #[serde(alias = "take")] buy: Goods, #[serde(alias = "give")] sell: Goods }
+    }
+    let read = change::<BTreeSet<Trade>>(&trades());
+    harbor_known_bugs::expect_failure(174, "would be changed", || _ = read.unwrap());
+}
+
+#[test]
+fn one_struct_renames_a_field_that_another_drops() {
+    stored! {
+        struct Ship { #[serde(alias = "name")] title: String, owner: Owner }
+        struct Owner { title: Option<String> }
+    }
+    let read = change::<Ship>(&json!({"name": "Ark", "owner": {"name": "Noah"}}));
+    harbor_known_bugs::expect_failure(174, "would be changed", || _ = read.unwrap());
+}
+
+#[test]
+fn many_fields_are_renamed_though_they_hold_the_same() {
+    macro_rules! counters {
+        ($($new:ident $old:literal)*) => {
+            stored! { struct Counters { $(#[serde(alias = $old)] $new: u32),* } }
+            let old = BTreeMap::from([$(($old.to_owned(), 0)),*]);
+            // So large a value is allowed the fewest readings.
+            assert_eq!(change::<(String, Counters)>(&("x".repeat(40_000), old)).err(), None);
+        };
+    }
+    counters!(
+        a "A" b "B" c "C" d "D" e "E" f "F" g "G" h "H" i "I" j "J" k "K" l "L"
+        m "M" n "N" o "O" p "P" q "Q" r "R" s "S" t "T" u "U" v "V" w "W" x "X"
+    );
+}
+
 /// Work is counted in the items that are read, since time would depend on the machine.
 #[test]
 fn the_usual_changes_of_type_are_read_at_any_size_with_few_readings() {
