@@ -197,7 +197,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Five tests of bugs 49, 72, 90, 96 and 97, in `refusals.rs`, `threads.rs`, `health.rs` and `limits.rs` | They were expected to fail, and had no row | As strict. Only the mark went |
 | `the_oldest_part_of_a_large_sorted_set_can_be_trimmed`, `a_range_of_any_size_is_removed_from_a_sorted_set` | Unchanged, but the fix of bug 97 let a transaction hold what they remove | **Had become weaker:** both passed without the fix of bug 96. `so_can_more_than_a_transaction_may_read` does not |
 | `a_range_of_any_size_is_removed_from_a_sorted_set` | It also scans the copy, since it passed if `COPY` took the stale names along | Awaits a second reader. One more check, and no other change |
-| `nor_do_they_where_another_variant_has_a_field_of_that_name` | It was expected to fail (bug 134). A new test is, for what is left of that | Awaits a second reader. Only the mark went |
+| `nor_do_they_where_another_variant_has_a_field_of_that_name` | It was expected to fail (bug 134). A new test is, for what is left of that | As strict. It asserts the refusal that it was excused from, and fails if the check finds no key absorbed |
 | `a_hub_that_runs_large_transactions_keeps_its_role`, `a_leader_that_runs_large_transactions_keeps_its_roles` | Both are new since 86b2857. Their bodies read 25 MB in place of 5, since [5 MB cannot explain their lag](large-values.md#at-the-published-limits). A new test wants the handover at 5 | Awaits a second reader |
 | Random runs with `--collections` (bug 96) | After one action in four, a client also acts on a sorted set. So each seed is another run | Awaits a second reader. The list and the hash have as many actions as before |
 | Random runs: the majority commits | A transaction that a rival scheduler has put to sleep does not count as waiting, until it is due. In seed 1904 of `--stand-ins`, the last one slept for over 40 s under `backoff`, as that may | Awaits a second reader. The limit is the same, and no transaction sleeps so under `ring` |
@@ -210,10 +210,10 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `large_writers_of_one_declared_object_do_not_cost_each_other_a_run`, `and_if_its_own_block_makes_it_large` | They were expected to fail (bugs 72 and 131) | Awaits a second reader. Only the mark went |
 | The harness of the simulator's `watch_bound.rs` | Every node has a Redis server, and a loop may go round them (bug 70) | Awaits a second reader. The old loops use the node that they did |
 | `a_map_behaves_as_a_btree_map_does`, `a_queue_behaves_as_a_deque_does` | Eight more seeds put splits off (bug 131) | Awaits a second reader. The old seeds draw what they did |
-| `nor_at_the_end_of_a_long_list_beside_a_long_text` | It was expected to fail (bug 134) | Awaits a second reader. Only the mark went |
+| `nor_at_the_end_of_a_long_list_beside_a_long_text` | It was expected to fail (bug 134) | As strict. It asserts the refusal that it was excused from, and fails if the check finds no key absorbed |
 | `a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node` (bug 135) | In format 28, routes reach the absentees before the recovery misses them. So the story runs in format 27 with its old assertions, and in 28, where now nobody at all may refuse | Awaits a second reader |
 | The expected failures of bugs 90, 133 and 135 | They are ordinary tests now. That of 135 has moved to `relays.rs`. That of 133 renews its fault every 10 ms, and ends at the handover | Awaits a second reader |
 | The model of elections (bug 90) | A member may be marked as behind, and the coordinator's count replaces `empty_abstains`. `NO_EMPTY_VOTE` now forbids every such vote that a majority does not need | Awaits a second reader |
 | Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again. And a log that is over it may first go on shrinking at the designed pace, but not stand still: in seed 7001095 it had been trimmed 0.1 s before, and its free segments were being removed. No run that passed before is changed | Awaits a second reader |
-| `nor_where_it_does_so_in_a_long_list` | It was expected to fail (bug 134). A new test is, for what is left of that | Awaits a second reader |
-| `an_outline_is_what_would_be_stored` | The three keys that name a variant now have the form `Variant`, and not `Name` (bug 162) | Awaits a second reader |
+| `nor_where_it_does_so_in_a_long_list` | It was expected to fail (bug 134). A new test is, for what is left of that | As strict. It asserts the refusal that it was excused from, and fails if the check finds no key absorbed |
+| `an_outline_is_what_would_be_stored` | The three keys that name a variant now have the form `Variant`, and not `Name` (bug 162) | As strict, by reading. It still compares the whole list, and now tells a variant from a field |

@@ -60,5 +60,6 @@ A tuple, an array or a set of `u8` is no string, and is stored as CBOR.
   So do untagged variants that hold the same type, if the enum is directly in an option or a box, or in serde's buffer ([bug 25](bugs/25-typed-values.md)).
 - Keys of plain text, or integers, that a type's own code drops or merges look like fields that it lacks.
 - A field that is read and not written can still hide that a key of the same name has merged, in another map ([bug 134](bugs/134-a-key-that-is-a-field-elsewhere.md)).
+- A type that takes both an old name and its new one, as a flattened enum does, is checked there only for rounded numbers ([bug 172](bugs/172-a-type-that-takes-both-names.md)).
 - As in Redis, the text "7" is also the integer 7, and the byte 55.
 - A type that holds nothing but itself, such as `struct N(Option<Box<N>>)`, recurses without end if it reads from serde's buffer ([bug 102](bugs/102-endless-type-in-serdes-buffer.md)).

@@ -19,7 +19,7 @@ To try each map by itself would take quadratic time. The fix to try is to halve 
 `no_change_hides_behind_the_default_of_another_item` and those after it in `encoding/typed/tests.rs`. Of these, `nor_where_it_does_so_in_a_long_list` and `nor_in_a_flattened_option_among_many_fields` failed with the excerpts.
 `nor_behind_a_field_that_is_read_and_not_written` in `encoding/typed/tests.rs` is expected to fail.
 
-**Review.** A second reader and a tester broke the excerpts. What replaced them has had neither.
+**Review.** A second reader and a tester broke the excerpts. What replaced them has had a tester: see bugs 161 and 162.
 
 **Cost.** As in bug 161.
 
