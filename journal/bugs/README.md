@@ -199,6 +199,9 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | open |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
+| [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
+| [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
+| [174](174-sound-renamings-are-refused.md) | Some sound renamings are refused, or slow | open |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
