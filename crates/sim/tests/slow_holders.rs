@@ -196,7 +196,16 @@ fn seldom_runs(story: &mut Story, node: NodeId, step: u32) {
 
 #[test]
 fn a_slow_hub_hands_over_though_it_writes_a_few_megabytes_each_second() {
-    assert!(!writer_keeps_its_roles(100, |story, hub, _| story.slow(hub, ms(40))), "it keeps its roles");
+    let mut story = Story::with(six_racks());
+    let hub = story.view().cells[3].hub;
+    story.run_for(ms(1000));
+    story.slow(hub, ms(40));
+    for _ in 0..8 {
+        let body = (0..5).fold(txn(), |body, number| body.set(&format!("chart {number}"), 1));
+        story.submit(hub, body.padded_to(800_000));
+        story.run_for(ms(1000));
+    }
+    assert!(story.roles(hub).is_empty(), "it keeps its roles");
 }
 
 #[test]

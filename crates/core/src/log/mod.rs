@@ -269,6 +269,10 @@ impl Log {
             .read(object)
     }
 
+    pub fn log_bytes(&self) -> u64 {
+        self.server.store().log_bytes()
+    }
+
     pub fn status(&self) -> LogStatus {
         let store = self.server.store();
         let tables = self.roles.as_ref().zip(self.writer());

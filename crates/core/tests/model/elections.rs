@@ -7,7 +7,7 @@ use harbor_core::quorum::{has_heard_enough, largest_minority};
 use stateright::{Model, Property};
 
 pub const NO_EARLY_VOTE: &str = "only a cold start takes the vote of a member that has not caught up";
-pub const NO_EMPTY_VOTE: &str = "a member that is known to be behind votes only if a majority needs it";
+pub const NO_EMPTY_VOTE: &str = "one that is known to be behind votes only if needed, and an empty disk only if a member is missing";
 pub const ALL_SERVE: &str = "once every member runs, all catch up";
 pub const SOUND_MAJORITY_SERVES: &str = "beside a majority that has caught up, all who run catch up";
 pub const NO_LONGER_WAIT: &str = "whoever could recover with early votes can recover without them";
@@ -21,7 +21,7 @@ pub struct Elections {
     pub abstains: bool,
     /// But for those of a cold start, until its view is live.
     pub cold_start_votes: bool,
-    /// Less those that are known to be behind, of whom this many keep theirs.
+    /// Less those that are known to be behind, of whom this many keep theirs, empty disks last.
     pub early_votes: fn(usize, usize) -> usize,
     /// What a member stores while it catches up counts toward a write quorum.
     pub copies_count: bool,
@@ -125,8 +125,13 @@ impl Model for Elections {
                     _ => Member::Lacking,
                 });
                 let needed = (self.early_votes)(self.members, next.count(&EXCUSED));
-                let lacking = next.members.iter_mut().filter(|member| **member == Member::Lacking);
-                lacking.take(needed).for_each(|member| *member = Member::FoundingEmpty);
+                let mut lacking = Vec::from_iter((0..self.members).filter(|&id| next.members[id] == Member::Lacking));
+                let is_empty = |id: usize| state.members[id] == Member::Emptied;
+                lacking.sort_by_key(|&id| is_empty(id));
+                for id in lacking.into_iter().take(needed) {
+                    next.members[id] = Member::FoundingEmpty;
+                    next.empty_voted_needlessly |= is_empty(id) && self.missing(state) == 0;
+                }
                 next.is_live = false;
                 next.empty_voted_needlessly |=
                     next.count(&[Member::FoundingEmpty]) > 0 && self.is_majority(next.count(&EXCUSED) - 1);

@@ -35,15 +35,28 @@ impl Space {
         }
     }
 
+    /// Leaves out the segments that are free, and have yet to be removed.
+    pub fn check_trimmed(&self, world: &World<impl Body>) {
+        for (id, node) in world.nodes().into_iter().filter_map(|id| Some((id, world.node(id)?))) {
+            let bytes = node.log_bytes();
+            assert!(bytes <= self.budget(), "the log is over its budget: node {id} has {bytes} bytes untrimmed");
+        }
+    }
+
     /// The bytes of all logs that are over it.
     pub fn excess(&self, world: &World<impl Body>) -> u64 {
         self.over_budget(world).map(|(_, bytes)| bytes).sum()
     }
 
     /// Trimming begins at three times the data and two segments, and gets epochs of its own at twice that. The rest is for spare
-    /// segments, and for what is written during a checkpoint. A node that is down cannot trim.
+    /// segments, and for what is written during a checkpoint.
+    fn budget(&self) -> u64 {
+        12 * (self.data_bytes + self.segment_bytes) + (256 << 10)
+    }
+
+    /// A node that is down cannot trim.
     fn over_budget(&self, world: &World<impl Body>) -> impl Iterator<Item = (NodeId, u64)> {
-        let budget = 12 * (self.data_bytes + self.segment_bytes) + (256 << 10);
+        let budget = self.budget();
         let running = world.nodes().into_iter().filter(|&id| world.node(id).is_some());
         running.map(|id| (id, world.disk_bytes(id))).filter(move |&(_, bytes)| bytes > budget)
     }

@@ -288,6 +288,7 @@ impl Trial {
             open = still_open;
         }
         redundancy::check(&self.world);
+        self.space.check_trimmed(&self.world);
         // Free segments are removed one at a time, with a pause.
         let pages = self.settings.limits.segment_bytes / harbor_core::disk::ALIGN as u64;
         let (pause, mut excess) = (self.settings.timing.epoch_interval * 4 * pages as u32 + ms(50), u64::MAX);

@@ -204,3 +204,22 @@ fn and_trims_them_after_a_burst_though_nothing_more_is_written() {
     story.run_for(harbor_sim::ms(5000));
     assert!(story.disk_bytes(member) <= 400 << 10, "one counter takes {} bytes", story.disk_bytes(member));
 }
+
+#[test]
+fn so_does_a_member_that_was_away_during_the_trim() {
+    let mut story = Story::with(small_log(Setup::new(3)));
+    let (hub, member) = story.hub_and_member();
+    let away = story.nodes().into_iter().find(|node| ![hub, member].contains(node)).unwrap();
+    story.set_disk_trouble(hub, Some(harbor_sim::DiskTrouble::Slow(ms(300))));
+    (0..120).for_each(|_| _ = story.commit(member, txn().add("berth", 1)));
+    story.restart(away);
+    story.set_disk_trouble(hub, None);
+    story.run_for(ms(10_000));
+    let idle_bytes = story.disk_bytes(away);
+    story.commit(member, txn().add("berth", 1));
+    story.run_for(ms(5000));
+    assert!(story.disk_bytes(away) <= 400 << 10, "not even a write trims it");
+    harbor_known_bugs::expect_failure(177, "one counter takes", || {
+        assert!(idle_bytes <= 400 << 10, "one counter takes {idle_bytes} bytes")
+    });
+}
