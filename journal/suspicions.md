@@ -56,6 +56,7 @@ The reading that found [the bugs](bugs/README.md) also suspected things that it 
 | `/ready` stays 200 while a node drains after a SIGTERM | Real, and mended with [bug 74](bugs/74-status-with-no-majority.md): `a_node_that_is_shutting_down_is_not_ready` |
 | A running node with a hung disk blocks a cold start, and cannot be written off | Real, and mended with [bug 76](bugs/76-hung-disk-keeps-its-role.md): `a_cold_start_goes_on_once_a_running_node_whose_disk_hangs_is_written_off` |
 | An aborted `restore --overwrite` leaves a live collection neither old nor new | The same as [bug 21](bugs/21-aborted-restore-breaks-collections.md). Its test restores half of a queue over that very queue, gives up, and reads all of it |
+
 ## Starvation
 | Suspected | Verdict |
 |---|---|

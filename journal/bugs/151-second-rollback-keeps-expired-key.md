@@ -12,6 +12,6 @@
 
 **Test.** `a_body_that_fails_deletes_an_expired_key_that_it_had_written_again` in `crates/redis/tests/redis/library.rs`. Without the fix the key is still stored.
 
-**Review.** Left for a tester.
+**Review.** A second reader found no way round it, by reading. Every read that calls a key expired goes through `Tx::value`, which remembers it, and only plain keys do. A key that lives again is left alone, and the list does not grow with rollbacks.
 
 **Cost.** None.

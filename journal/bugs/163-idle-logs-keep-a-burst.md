@@ -12,6 +12,6 @@
 
 **Test.** `and_trims_them_after_a_burst_though_nothing_more_is_written` in `crates/sim/tests/log/log.rs` fails without the fix. The seed now passes.
 
-**Review.** Left for a second reader.
+**Review.** A second reader ran 32 bursts on 3 and 5 nodes, each ending with a restart of one node, the hub too. Every cluster came to rest, so the new measure made no endless epochs. In three, the restarted member missed the trim: [bug 177](177-member-misses-a-trim.md).
 
 **Cost.** A few empty epochs after such a burst.
