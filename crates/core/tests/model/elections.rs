@@ -7,7 +7,8 @@ use harbor_core::quorum::{has_heard_enough, largest_minority};
 use stateright::{Model, Property};
 
 pub const NO_EARLY_VOTE: &str = "only a cold start takes the vote of a member that has not caught up";
-pub const NO_EMPTY_VOTE: &str = "one that is known to be behind votes only if needed, and an empty disk only if a member is missing";
+pub const NO_EMPTY_VOTE: &str =
+    "one that is known to be behind votes only if needed, and an empty disk only if a member is missing";
 pub const ALL_SERVE: &str = "once every member runs, all catch up";
 pub const SOUND_MAJORITY_SERVES: &str = "beside a majority that has caught up, all who run catch up";
 pub const NO_LONGER_WAIT: &str = "whoever could recover with early votes can recover without them";
@@ -125,7 +126,8 @@ impl Model for Elections {
                     _ => Member::Lacking,
                 });
                 let needed = (self.early_votes)(self.members, next.count(&EXCUSED));
-                let mut lacking = Vec::from_iter((0..self.members).filter(|&id| next.members[id] == Member::Lacking));
+                let mut lacking =
+                    Vec::from_iter((0..self.members).filter(|&id| next.members[id] == Member::Lacking));
                 let is_empty = |id: usize| state.members[id] == Member::Emptied;
                 lacking.sort_by_key(|&id| is_empty(id));
                 for id in lacking.into_iter().take(needed) {

@@ -39,7 +39,10 @@ impl Space {
     pub fn check_trimmed(&self, world: &World<impl Body>) {
         for (id, node) in world.nodes().into_iter().filter_map(|id| Some((id, world.node(id)?))) {
             let bytes = node.log_bytes();
-            assert!(bytes <= self.budget(), "the log is over its budget: node {id} has {bytes} bytes untrimmed");
+            assert!(
+                bytes <= self.budget(),
+                "the log is over its budget: node {id} has {bytes} bytes untrimmed"
+            );
         }
     }
 
