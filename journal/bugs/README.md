@@ -202,6 +202,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
 | [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
 | [174](174-sound-renamings-are-refused.md) | Some sound renamings are refused, or slow | open |
+| [177](177-member-misses-a-trim.md) | A member that restarts during a trim keeps its long log until the next write | open |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
