@@ -49,6 +49,10 @@ impl Tx {
                 self.expiry.moment = Some(moment);
                 break;
             }
+            // More may expire during each trip, so the second is for all that can.
+            if known > 0 {
+                upgraded.extend(self.expiries().map(|(object, _)| object));
+            }
             let wants = upgraded.iter().map(|&object| Want { object, mode: Mode::Write }).collect();
             self.pause(|_| Step::Upgrade(wants), iter::empty())?;
         }

@@ -140,6 +140,19 @@ fn a_declared_body_is_not_run_again_because_a_key_that_it_reads_has_expired() {
     }
 }
 
+#[test]
+fn a_reader_of_keys_that_expire_one_after_another_does_not_wait_for_the_last() {
+    let cluster = Cluster::start(3, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let keys = || (0..9000).map(|number| format!("session {number}"));
+    let store = move |tx: &mut Tx| {
+        let now = tx.unix_millis();
+        keys().zip(0..).try_for_each(|(key, number)| store_until(tx, &key, now + 3 * number))
+    };
+    cluster.nodes[0].transaction().writes(keys()).run(store).unwrap();
+    let last = cluster.nodes[1].transaction().reads(keys()).run(|tx| tx.get_raw("session 8999"));
+    assert!(last.unwrap().is_some());
+}
+
 /// In each of its first ten runs a body reads a lease with so long to live, and then discovers a new key too late.
 /// Returns its runs, and the retries in its trace.
 fn outlive_leases(life_ms: i64) -> (u32, u32) {
