@@ -17,6 +17,7 @@ The cluster came back without that write, and with no complaint. The documents w
 - `fsync` commits nothing if the move came after the write, and changed no inode. So the file is touched first.
 - It left out overlays, as in a container with no volume. See `and_one_in_a_container`, which failed first.
 - It left out the `views` files. `any_file_whose_blocks_have_moved_has_its_inode_changed_before_it_is_synced` in `crates/harbor/src/disk/tests.rs` checks this and the first, though with no power cut.
+Another tester ran the three scripts against the mends, 24 runs with random pauses, and four more sets of mount options. Nothing was lost.
 
 A program that moves a file away and back to the very same blocks, between two writes, would still pass unseen. `e4defrag` does not, since it moves a file only into fewer pieces. Btrfs and XFS held, but no tool could be made to move a file on XFS.
 

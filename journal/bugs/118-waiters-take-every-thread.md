@@ -14,5 +14,6 @@
 
 **Review.** A second reader read the change, and ran its test. A waking never moves the id of a run that is open, and a hub's runs for others still come last. Nothing was found.
 A later reader switched the fix off, and saw its test fail.
+A tester ran 2,000 and 20,000 restless waiters on real nodes. Newer transactions got through, beside the latter in 20 s.
 
 **Cost.** None known.

@@ -15,5 +15,6 @@ Since the fix of [71](71-storm-has-more-aborts-than-commits.md) that was false: 
 
 **Review.** A second reader read the counts of urgent requests on each way in and out, and saw the test fail without the fix. Nothing was found.
 The random run now draws storms, and 3 of 100 such seeds fail without the fix.
+Beside a tester's 12,000 undeclared clients of one key, idle keys answered within 27 ms.
 
 **Cost.** A hub that is full of urgent requests may have an eighth of a window more under way.

@@ -18,6 +18,7 @@ Each fails without the fix. In the seed that showed it, the longest wait is now 
 **Review.** A second reader read each way out of the directory, and ran the tests. Nothing was found. Only a transaction that has ended is named, and a fencing forgets the names before they can be used again.
 A parked request claims no object, and one that has been admitted is not found. A request that waited for a reservation as the word passed was not withdrawn, which is part of [152](152-storm-takes-a-lap-for-each-body.md).
 A later reader had the hub ignore the word, and saw all three tests fail.
+A tester's 174,000 missed deadlines of declared bodies held nobody up. Those of undeclared ones did: [bug 152](152-storm-takes-a-lap-for-each-body.md).
 
 **Cost.** Two new messages, both called `Abandoned`, in format 28: the fix works only from that format on. A member sends one for each transaction that ends while its request is out.
 While deadlines are missed, a hub looks through all its requests five times a second. That was not measured.

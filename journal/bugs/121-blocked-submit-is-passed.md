@@ -14,5 +14,6 @@
 
 **Review.** A second reader ran the test without the fix, and read the callers. Nothing was found.
 A later reader switched the fix off, and saw its test fail.
+A tester kept a real node full with 70,000 callbacks. `submit` went on, and was answered within 4 s.
 
 **Cost.** A full node may hold one more transaction for each thread that blocks.

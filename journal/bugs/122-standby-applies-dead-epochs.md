@@ -16,6 +16,6 @@ The random runs could see that only if the new view had made few epochs by then,
 **Test.** `a_standby_that_misses_the_start_of_a_view_applies_no_epoch_that_its_recovery_dropped` in `crates/sim/tests/log/standbys.rs` reads an old value without the fix. The tester's script no longer shows it.
 The random runs now also compare each standby's table with its home's, after each episode.
 
-**Review.** Left for a tester.
+**Review.** A second tester ran the first script 6 times, 267 episodes of slow disks, a cut standby, a view change and a home's death, 4 forced starts, and 20 checked histories. Nothing broke. Those episodes caught the old build only once in about 19.
 
 **Cost.** None. No format changes.

@@ -13,6 +13,6 @@
 **Test.** `a_full_cluster_lets_large_items_be_removed_or_shrunk` in `crates/redis/tests/redis/limits.rs` and `all_of_the_garbage_list_passes` in `crates/harbor/src/body/bookkeeping.rs` both failed before. The reproduction no longer shows.
 A `ZREMRANGEBY*` of exactly one subtree was suspected by reading, and has not been run.
 
-**Review.** None yet.
+**Review.** A tester ran 2,536 removals and shrinks in a full cluster, with items of up to 900 kB. None was refused.
 
 **Cost.** None known.

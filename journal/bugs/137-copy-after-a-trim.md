@@ -13,6 +13,6 @@
 **Test.** `a_sorted_set_of_many_members_is_stored_and_copied_after_a_long_trim` in `crates/redis/tests/redis/limits.rs` failed before, at its `ZUNIONSTORE` already. `a_set_that_is_filled_at_once_has_what_inserts_would_give` in `crates/harbor/src/tree/tests.rs` compares with a model.
 In the reproduction that `COPY` now takes 0.5 to 0.6 s.
 
-**Review.** None yet.
+**Review.** A tester compared 98 stored sets with Redis's, and about 44,000 commands under 22 faults. They differed only at limits of size, and on a few odd arguments.
 
 **Cost.** The sorted entries take memory beside the members, until the set is stored. No format changes.

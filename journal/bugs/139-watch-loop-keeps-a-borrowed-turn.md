@@ -12,6 +12,6 @@
 
 **Test.** `a_loop_fails_once_though_its_first_turn_is_on_another_loop_s_keys` in `crates/sim/src/random/redis/watch_bound.rs` failed before. In the reproduction, none of 3,675 loops fails twice.
 
-**Review.** None yet.
+**Review.** A tester ran about 8,400 loops in crowds. Those with the same keys failed once at most, but for [bug 167](167-expired-key-costs-a-turn.md).
 
 **Cost.** More turns are pinned, and those go one at a time in the whole cluster. The tester's loops that write a new key in each block ended 380 times a second, where they had 640. That is a development build against a release build, on a busy machine.

@@ -12,6 +12,6 @@
 
 **Test.** `a_client_that_reads_steadily_gets_every_reply_before_its_quit` in `crates/redis/tests/redis/limits.rs`. Without the fix the connection ends early.
 
-**Review.** Left for a tester.
+**Review.** A tester's slow readers got every reply after `QUIT`, a half-close and a protocol error. One that stalled was closed.
 
 **Cost.** A closing connection may keep its buffer of up to 64 MiB for longer.

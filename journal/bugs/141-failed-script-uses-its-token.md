@@ -12,6 +12,6 @@
 
 **Test.** `a_script_that_fails_does_not_use_its_token_up_and_one_that_returns_an_error_does` in `crates/redis/tests/redis/scripts.rs`. It fails without the fix.
 
-**Review.** Left for a tester.
+**Review.** A tester tried 44 combinations of failure and form. All were right.
 
 **Cost.** None.

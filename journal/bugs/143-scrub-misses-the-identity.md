@@ -12,6 +12,6 @@
 
 **Test.** `the_identity_of_every_node_may_rot_in_turn` in `crates/cli/tests/operate/disks.rs`. Without the fix the damage stays.
 
-**Review.** Left for a tester.
+**Review.** A tester damaged or deleted the file 12 times, between kills and wipes. It was always mended.
 
 **Cost.** Two small writes a day on each node.

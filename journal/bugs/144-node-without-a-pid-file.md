@@ -12,6 +12,6 @@
 
 **Test.** `a_program_runs_only_once_it_can_be_found` in `crates/bench/src/launcher/process.rs`. Without the fix the program runs.
 
-**Review.** Left for a tester.
+**Review.** A tester ran the first script again. It left no node in 20 tries.
 
 **Cost.** A local cluster needs `/bin/sh`, and starts one for each node.

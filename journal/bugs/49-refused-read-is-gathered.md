@@ -21,6 +21,7 @@ A home answers once it has applied the epoch that was open as the question came,
 The hub's own fetch now has the object refilled. `trap_58_waiters_at_full_hubs_do_not_wake_each_other` in `hollow.rs` failed before.
 No stale or missing value was found. Late refills, rebuilds, snapshots, handoffs, hosted calls and extensions were read. About 280 random runs of six kinds ran with a table of 1 KiB or none. The one that failed showed [a wrong check](../changed-tests.md#since-86b2857).
 A third reader read that repair: the fetch's wait for room, and the end of its watch if no waiter is left. Nothing was found. With no object made hollow, the first test fails, and so do the two stories.
+A tester checked six histories on real nodes, with reads of up to 60 MB, 38 faults and an upgrade under load. Nothing broke. That objects went hollow was not confirmed by a counter.
 
 **Cost.** Format 28 has two more messages, and an older format gathers values as before. A turn with a hollow object takes no handoff, and waits for an epoch and a round trip to the home, or for that shard's rebuild.
 That befalls any turn that wants more than 16 MiB from one other hub at once. Values of up to 100 bytes are never left out, and those that waiters have read are refilled and kept.

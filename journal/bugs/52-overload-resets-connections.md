@@ -22,6 +22,7 @@ Spilling to disk was not built. It needs a bound too, and would share the disk w
 A pipeline that never ended kept the pass for ever if the reserve was full. Now one that is in the way adds no replies until its client has read the rest.
 `a_pipeline_that_never_ends_does_not_keep_the_pass` failed before.
 A later reader saw `the_holder_of_the_pass_does_not_wait_for_room_for_its_reply` fail without its rule, and the first test if a connection that finds no room is closed.
+A tester's 180 clients sent pipelines of 12 to 24 MB before they read. None was reset.
 
 **Cost.** The buffers may pass their 1 GiB by the reserve, and by what one connection holds: up to 1 GiB behind a pop, and otherwise a request, its replies and a script. While they are full, large requests are served one at a time.
 Each client that stalls with the pass holds the others up for a second, or for 10 s if the reserve is full. One that reads slowly then holds them up until it has read what it was owed, at 1 MiB in 10 s or faster.

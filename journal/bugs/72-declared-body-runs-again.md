@@ -46,6 +46,7 @@ One fails if it waits for shares that are behind it, one if it ignores its deadl
 **Review.** Run. A second reader broke the fix twice. Both are mended, and each test failed first.
 - A body that waited for a GIL kept its *cached* objects for ever: it never meets its time limit, and no hub times a recall. It now loses them after 12 s, as it would a turn. See `a_body_that_is_kept_from_running_does_not_keep_cached_objects_for_ever` in `crates/harbor/tests/library/threads.rs`.
 - An extension restarted the 100 ms of the rule on handoffs, but not the hub's deadline. So a declared follower could lose a run. See `a_declared_body_is_not_fed_by_an_extended_turn_that_is_revoked_as_it_ends`.
+A tester ran about 40,000 transactions with writes of up to 900 kB on three real nodes, through 20 faults. With no fault, and links of 300 Mbit/s or more, no declared body ran twice; before, up to 77% did. Another found [bug 153](153-declared-body-meets-an-expired-key.md).
 
 The fix had also [blunted four old tests](../changed-tests.md#since-86b2857), which are mended. Twenty stuck bodies on one key kept a writer waiting for 101 s, and no deadline, snapshot, other key or view suffered.
 A node whose threads *stay* taken, by a stream of long bodies, still keeps a hot key for one wait after another. Behind 200 of its clients, with bodies of 4 s on 32 threads, a rival waited 24 s. With this fix switched off it waited 19 s.

@@ -28,6 +28,7 @@ A joiner that had restarted abstained, though it cannot catch up before its chan
 In format 27 a leader asked the same abstaining node to take over again and again (`a_leader_that_is_ignored_hands_over_to_another`).
 By reading, a node that is `catching-up` and may stand was also passed over when it alone reached the absentees. That is mended too, with no test of its own. The reader also found the three needless votes. Their fix is left for a second reader.
 A third reader read both repairs, and saw both tests fail without them. A node that is leaving does not pass for a joiner, and a leader that is ignored goes on with its work. Nothing was found.
+A tester ran 26 blackouts with empty disks, and 17 rollbacks to 86b2857 just after such a start. No answer was wrong. Votes were not observed directly.
 
 **Cost.** After every start, clients wait until the node has read its log back, and for a checkpoint of all the data if it lacks an epoch that it may have acknowledged. That reading is no longer paced, and is done at every start.
 While more than f members are down or behind, there is no election. That is a new wait in an even cluster of six or more, with exactly half of it down or behind. It is more than the f that are promised.

@@ -20,5 +20,6 @@ That one has changed since. It still wants 41 scripts kept, and no more. It want
 Another reader weighed that, by reading. Clients can send new scripts without end, so a full cluster must at last refuse one, forget an old one, or not keep the new one. The first is this bug, and the second breaks a promise already made.
 The third costs least: `NOSCRIPT` asks a client to send the text again, which works. A script that is kept still has its day renewed.
 A later reader let no bookkeeping pass, and saw the first test fail.
+A tester ran 843 removals in a full cluster, and found [bug 136](136-full-cluster-refuses-lrem.md).
 
 **Cost.** In a full cluster such a `WATCH` or `EVAL` takes two commits, and `EVALSHA` of a script beyond the quota gets `NOSCRIPT`, as it did when that script was refused. Each transaction's written objects are parsed once more. Bookkeeping may take a cluster a little past its limit. A token's receipt still counts as data. No format changes.

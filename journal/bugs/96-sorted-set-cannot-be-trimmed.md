@@ -21,6 +21,7 @@ and backups with stale names were restored into an empty cluster and over a full
 The random runs with `--collections` had no long trim. They now have a sorted set with stale names, from seed 200, and 60 seeds passed.
 A third reader read every use of stale names, found no fault, and switched each off. The tests above missed two: that `COPY` leaves them out, and that a set stays large while it has any.
 Now the test of the commands notices the first, and `a_sorted_set_stays_large_until_its_stale_names_are_gone` the second. The fuzzer of collections notices if a forged count makes a small set do so.
+A tester compared 9,820 commands with Redis, with 668 trims, 11 faults and restores. No answer differed, but see [bug 137](137-copy-after-a-trim.md).
 
 **Cost.** Stale names are stored only from format 28 on. Before that, a range is bounded by the 20 MiB that its leaves may take. While a set has stale names, a look-up by name reads one more leaf, the collector takes turns with its writers,
 and a page of `ZSCAN` may be empty. A long trim writes the garbage list, as `DEL` does.

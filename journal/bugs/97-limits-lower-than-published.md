@@ -25,6 +25,7 @@ Those limits come first for the very smallest items. 30 MB of 2-byte items would
 
 **Review.** A second reader put five of the largest items into one set, hash and sorted set on real nodes, and read, moved and removed some. That held. Another had 24 clients read a set of 2.5 million tiny members at once. The node peaked at 1.3 GB: such a reply is charged only once it is made, but a member's window lets few large turns run together.
 Through a hub of 86b2857, this build read a set of 38 MB and copied a list of 18 MB, and no view ended. The test of upgrades passes.
+A tester ran the published limits on real nodes under kills and pauses, through a restore, and beside 86b2857. They held.
 
 **Cost.** The widest request is five times as wide, and the largest record a quarter larger, so the longest poll is longer. The largest reply takes 256 MiB of memory, and so four commands that have waited for room run at once, where ten did.
 A receipt is split only from format 28 on.
