@@ -196,27 +196,13 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: the majority commits | A transaction that a rival scheduler has put to sleep does not count as waiting, until it is due. In seed 1904 of `--stand-ins`, the last one slept for over 40 s under `backoff`, as that may | The old check was wrong, by reading: `backoff` may sleep for 60 s, and the limit can be 8. The new one excuses only a sleeper that is not yet due, and none sleeps under `ring` or `fifo`. It still catches `HideLoad`. Other fixes have shifted seed 1904, which now passes either way |
 | Five tests of bugs 49, 72, 90, 96 and 97, in `refusals.rs`, `threads.rs`, `health.rs` and `limits.rs` | They were expected to fail, and had no row | As strict. Only the mark went |
 | `the_oldest_part_of_a_large_sorted_set_can_be_trimmed`, `a_range_of_any_size_is_removed_from_a_sorted_set` | Unchanged, but the fix of bug 97 let a transaction hold what they remove | **Had become weaker:** both passed without the fix of bug 96. `so_can_more_than_a_transaction_may_read` does not |
-| `a_range_of_any_size_is_removed_from_a_sorted_set` | It also scans the copy, since it passed if `COPY` took the stale names along | Awaits a second reader. One more check, and no other change |
 | `nor_do_they_where_another_variant_has_a_field_of_that_name` | It was expected to fail (bug 134). A new test is, for what is left of that | As strict. It asserts the refusal that it was excused from, and fails if the check finds no key absorbed |
-| `a_hub_that_runs_large_transactions_keeps_its_role`, `a_leader_that_runs_large_transactions_keeps_its_roles` | Both are new since 86b2857. Their bodies read 25 MB in place of 5, since [5 MB cannot explain their lag](large-values.md#at-the-published-limits). A new test wants the handover at 5 | Awaits a second reader |
-| Random runs with `--collections` (bug 96) | After one action in four, a client also acts on a sorted set. So each seed is another run | Awaits a second reader. The list and the hash have as many actions as before |
-| Random runs: the majority commits | A transaction that a rival scheduler has put to sleep does not count as waiting, until it is due. In seed 1904 of `--stand-ins`, the last one slept for over 40 s under `backoff`, as that may | Awaits a second reader. The limit is the same, and no transaction sleeps so under `ring` |
 | `a_range_of_any_size_is_removed_from_a_sorted_set` | It also scans the copy, since it passed if `COPY` took the stale names along | Stricter, by reading. One more check, and no other change |
-| `nor_do_they_where_another_variant_has_a_field_of_that_name` | It was expected to fail (bug 134). A new test is, for what is left of that | Awaits a second reader. Only the mark went |
 
 | Test | What changed, and why | Verdict |
 |---|---|---|
 | The five expected failures of draws in `stability.rs` (bug 73) | Each excused one kind of missed limit, and with it a wrong answer in the same draw. 08506e97 refused the wrong answer, but excused any missed limit | **Was weaker** in that. Each names its own limit again, as before, and the wrong answer stays refused |
-| `waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up` | Its declared writers now lose no run (bug 72), and it asserts that. It also runs with revocable ones, for which its assertions are unchanged | Awaits a second reader |
-| Random runs with clients that keep coming | Large declared writers must run once too, until some run is dropped for want of memory (bug 72) | Awaits a second reader. Each seed draws what it did |
-| `large_writers_of_one_declared_object_do_not_cost_each_other_a_run`, `and_if_its_own_block_makes_it_large` | They were expected to fail (bugs 72 and 131) | Awaits a second reader. Only the mark went |
-| The harness of the simulator's `watch_bound.rs` | Every node has a Redis server, and a loop may go round them (bug 70) | Awaits a second reader. The old loops use the node that they did |
-| `a_map_behaves_as_a_btree_map_does`, `a_queue_behaves_as_a_deque_does` | Eight more seeds put splits off (bug 131) | Awaits a second reader. The old seeds draw what they did |
 | `nor_at_the_end_of_a_long_list_beside_a_long_text` | It was expected to fail (bug 134) | As strict. It asserts the refusal that it was excused from, and fails if the check finds no key absorbed |
-| `a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node` (bug 135) | In format 28, routes reach the absentees before the recovery misses them. So the story runs in format 27 with its old assertions, and in 28, where now nobody at all may refuse | Awaits a second reader |
-| The expected failures of bugs 90, 133 and 135 | They are ordinary tests now. That of 135 has moved to `relays.rs`. That of 133 renews its fault every 10 ms, and ends at the handover | Awaits a second reader |
-| The model of elections (bug 90) | A member may be marked as behind, and the coordinator's count replaces `empty_abstains`. `NO_EMPTY_VOTE` now forbids every such vote that a majority does not need | Awaits a second reader |
-| Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again. And a log that is over it may first go on shrinking at the designed pace, but not stand still: in seed 7001095 it had been trimmed 0.1 s before, and its free segments were being removed. No run that passed before is changed | Awaits a second reader |
 | `nor_where_it_does_so_in_a_long_list` | It was expected to fail (bug 134). A new test is, for what is left of that | As strict. It asserts the refusal that it was excused from, and fails if the check finds no key absorbed |
 | `an_outline_is_what_would_be_stored` | The three keys that name a variant now have the form `Variant`, and not `Name` (bug 162) | As strict, by reading. It still compares the whole list, and now tells a variant from a field |
 | `waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up` | Its declared writers now lose no run (bug 72), and it asserts that. It also runs with revocable ones, for which its assertions are unchanged | Stricter, by reading. A revocable writer gives its objects back as a declared one did, and meets the old assertions |
@@ -224,12 +210,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `large_writers_of_one_declared_object_do_not_cost_each_other_a_run`, `and_if_its_own_block_makes_it_large` | They were expected to fail (bugs 72 and 131) | As strict, by reading. Only the mark went |
 | The harness of the simulator's `watch_bound.rs` | Every node has a Redis server, and a loop may go round them (bug 70) | As strict, by reading. The first server is at the last node, as the only one was, and no bound changed |
 | `a_map_behaves_as_a_btree_map_does`, `a_queue_behaves_as_a_deque_does` | Eight more seeds put splits off (bug 131) | Stricter, by reading. Seeds 0 to 23 draw what they did, and put nothing off |
-| `nor_at_the_end_of_a_long_list_beside_a_long_text` | It was expected to fail (bug 134) | Awaits a second reader. Only the mark went |
 | `a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node` (bug 135) | In format 28, routes reach the absentees before the recovery misses them. So the story runs in format 27 with its old assertions, and in 28, where now nobody at all may refuse | As strict, by reading. The old story wanted a wait that routes now prevent. Its set-up is the same, and in 28 it allows less. But only format 27 still shows that a successor assigns again |
 | The expected failures of bugs 90, 133 and 135 | They are ordinary tests now. That of 135 has moved to `relays.rs`. That of 133 renews its fault every 10 ms, and ends at the handover | Those of 90 and 135 are stricter, by reading: they also want the value, and a commit. **That of 133 was weaker:** it would pass if the slow hub got a role back. It has its old steps and its check after 8 s again, and passes |
 | The model of elections (bug 90) | A member may be marked as behind, and the coordinator's count replaces `empty_abstains`. `NO_EMPTY_VOTE` now forbids every such vote that a majority does not need | Stricter where a member is missing, but **was weaker** where none is: an empty disk could get the vote in place of a marked one, which the old property forbade. The model now puts empty disks last, as the code does, and checks both. It fails in the other order. It does not have the votes that follow a failed election |
 | Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again. And a log that is over it may first go on shrinking at the designed pace, but not stand still: in seed 7001095 it had been trimmed 0.1 s before, and its free segments were being removed. No run that passed before is changed | The old check was wrong twice. By its trace, the node of 910187 was killed while the hub's disk hung, and could trim no more. And free segments go slowly by design. But the wait **was weaker:** it also excused a log that was not yet trimmed. Now only free segments get time (`check_trimmed`). A node that is down stays unweighed |
-| `nor_where_it_does_so_in_a_long_list` | It was expected to fail (bug 134). A new test is, for what is left of that | Awaits a second reader |
-| `an_outline_is_what_would_be_stored` | The three keys that name a variant now have the form `Variant`, and not `Name` (bug 162) | Awaits a second reader |
 | `every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members` | Its set-up is shared with the tests of bug 117. It had no row | As strict, by reading. The same steps and settings |
 | Random runs: standbys (bug 122) | After each episode, a standby must equal its home at the same epoch. It had no row | Stricter, by reading. The check draws nothing, and takes no time |
