@@ -55,7 +55,7 @@ process. We did not measure either against its alternative.
 
 | Check | Judged by | Catches |
 |---|---|---|
-| The majority commits | Some transaction ends in each lease, while a node that no fault has struck has one open | Bug 75 |
+| The majority commits | Some transaction ends in each lease, while a node that no fault has struck has one open, and [a thread to run it](bugs/176-stuck-thread-is-called-a-standstill.md) | Bug 75 |
 | A node says that it serves only with a majority | Who is awake, and which links are cut | Bug 74 |
 | It does not count itself while its disk hangs | The disk's own queue | Bug 76 |
 | The leader calls nobody sound who has not caught up | That node's process | Bug 5 |
@@ -161,7 +161,7 @@ what their author thought of drawing, and do not replace reading.
   steps, and a minority of the final membership can be half of one on the way. A newcomer that is not yet
   caught up counts as a lost disk, too: nobody can tell the two apart.
 - A fixed deadline for settling called slow runs stuck: one hot object at 225 ms a round trip is slow, and
-  right. Now a run is stuck only if its open transactions get no fewer.
+  right. Now a run is stuck only if its open transactions get no fewer, [nor its Redis clients' actions](bugs/175-slow-run-is-called-stuck.md).
 - Our first thought on [bug 6](simulator-bugs.md#the-bugs) was to give those runs a longer lease, since their limits were tiny. But three
   real nodes with a few gigabytes would have met the same. The system changed, and the test did not.
 

@@ -22,8 +22,10 @@ impl Standstill {
         let nodes = || nodes.iter().filter_map(|&id| Some((id, world.node(id)?)));
         let ended = nodes().map(|(_, node)| node.counters().committed + node.counters().failed).sum();
         let waits = |(id, node): &(_, &harbor_core::Node)| {
-            // A rival scheduler may put a transaction to sleep for a minute.
-            chaos.stayed_with_majority(*id, self.ended.1..now) && node.status().open_txns > node.backing_off()
+            // A rival scheduler may put a transaction to sleep for a minute. And here no stuck thread is replaced.
+            chaos.stayed_with_majority(*id, self.ended.1..now)
+                && node.status().open_txns > node.backing_off()
+                && !world.is_out_of_threads(*id)
         };
         match nodes().find(waits).filter(|_| ended == self.ended.0) {
             Some((id, _)) => assert!(

@@ -278,14 +278,16 @@ impl Trial {
     fn settle(&mut self, after: &str) {
         self.run_until(Time::NEVER, ms(50), |trial| trial.chaos.next_undo() == Time::NEVER);
         // A hot object on a slow network may need longer, but then its wait queue gets shorter meanwhile.
-        let mut open = usize::MAX;
+        // Redis clients send more as they are answered, so there it is their actions that get fewer.
+        let (mut open, mut actions) = (usize::MAX, self.actions_left());
         while !self.run_until(self.deadline(), ms(10), Trial::is_settled) {
             let still_open = self.chaos.living().into_iter().map(|id| self.world.open_txns(id).len()).sum();
-            assert!(still_open < open && still_open > 0, "stuck after {after}\n{}", self.world.describe());
+            let gets_on = self.actions_left() < actions || (1..open).contains(&still_open);
+            assert!(gets_on, "stuck after {after}\n{}", self.world.describe());
             if open != usize::MAX && still_open > NAIVE_BACKLOG {
                 self.world.stop_being_naive();
             }
-            open = still_open;
+            (open, actions) = (still_open, self.actions_left());
         }
         redundancy::check(&self.world);
         self.space.check_trimmed(&self.world);
@@ -297,6 +299,10 @@ impl Trial {
             self.run_for(pause);
         }
         self.space.check(&self.world);
+    }
+
+    fn actions_left(&self) -> usize {
+        self.redis.as_ref().map_or(0, Redis::actions_left)
     }
 
     /// No client would see a wrong standby until its home failed.
@@ -314,8 +320,13 @@ impl Trial {
     }
 
     /// By when the cluster must have done what it has promised, now that the faults have stopped.
+    ///
+    /// A link carries one window in a round trip. The log, a standby and several scans may each send all the data over one.
     fn deadline(&self) -> Time {
-        self.world.now() + Duration::from_secs(120).max(300 * self.settings.timing.suspect_after)
+        let Settings { timing, limits, .. } = &self.settings;
+        let windows = 8 * self.space.data_bytes() / limits.window_bytes as u64;
+        let travel = timing.widest_rtt * windows as u32;
+        self.world.now() + Duration::from_secs(120).max(300 * timing.suspect_after).max(travel)
     }
 
     fn is_settled(&self) -> bool {
@@ -570,5 +581,60 @@ mod tests {
         }
         trial.settle("a storm");
         assert!((second..third).contains(&trial.world.now()), "it ended {}", trial.describe());
+    }
+
+    /// Bug 175.
+    #[test]
+    fn redis_clients_that_get_on_slowly_are_not_stuck() {
+        let mut trial = Trial::new(5, Skew::Waiting, |setup| *setup = Setup::new(5).seed(5).spread(3, 1));
+        trial.found();
+        let (began, span) = (trial.world.now(), trial.deadline() - trial.world.now());
+        trial.add_actions(3000);
+        trial.settle("many actions");
+        assert!(trial.world.now() - began > 3 * span, "it ended {}", trial.describe());
+    }
+
+    /// Bug 175.
+    #[test]
+    fn nor_is_a_scan_of_megabytes_through_a_tiny_window() {
+        let mut trial = Trial::new(1, Skew::None, |setup| {
+            *setup = Setup::new(3).spread(3, 1).with(|settings| settings.limits.window_bytes = 2 << 10);
+            (setup.network.wide_rtt, setup.settings.timing.widest_rtt) = (ms(80), ms(80));
+        });
+        trial.found();
+        let (home, span) = (trial.world.view().unwrap().shards[0].home, trial.deadline() - trial.world.now());
+        for name in ["tugs", "pilots", "cranes", "trucks", "tide", "shift"] {
+            trial.world.submit(home, Job::Story(Box::new(txn().set(name, 1).padded_to(1_000_000))));
+        }
+        while !trial.world.open_txns(home).is_empty() {
+            trial.world.run_for(ms(1000));
+        }
+        trial.settle("large writes");
+        trial.space.look(&trial.world);
+        let (began, far) =
+            (trial.world.now(), trial.chaos.living().into_iter().find(|&id| id != home).unwrap());
+        trial.snapshots.begin(&mut trial.world, &trial.clients, far, Scan::Live { cursor: 0 });
+        trial.finish_scans();
+        assert!(trial.world.now() - began > span, "it ended {}", trial.describe());
+    }
+
+    /// Bug 176.
+    #[test]
+    fn a_node_whose_only_thread_is_stuck_in_a_body_is_no_standstill() {
+        let mut trial = Trial::new(1, Skew::None, |setup| {
+            *setup = Setup::new(3);
+            setup.threads = 1;
+        });
+        trial.found();
+        let (node, endless) = (trial.chaos.living()[0], 2 * trial.settings.timing.body_limit);
+        assert!(endless > plan::ample_wait(trial.settings.timing.suspect_after));
+        for name in ["berth", "crane"] {
+            trial.world.submit(node, Job::Story(Box::new(txn().add(name, 1).work(endless))));
+        }
+        for _ in 0..2 * endless.as_millis() / 10 {
+            trial.world.run_for(ms(10));
+            trial.standstill.look(&trial.world, &trial.chaos);
+        }
+        assert_eq!(trial.world.counters().failed, 2);
     }
 }

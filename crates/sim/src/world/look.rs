@@ -120,6 +120,12 @@ impl<B: Body> World<B> {
         self.machine(id).process.iter().flat_map(Process::tickets).collect()
     }
 
+    /// Whether all its threads are in bodies that have overrun the time limit, so that it can run no other.
+    pub(crate) fn is_out_of_threads(&self, id: NodeId) -> bool {
+        let limit = self.setup.settings.timing.body_limit;
+        self.machine(id).process.as_ref().is_some_and(|process| process.threads.are_stuck(self.now, limit))
+    }
+
     /// Of every transaction that a running node has come to, and has not answered.
     pub(crate) fn progress(&self) -> impl Iterator<Item = Standing> {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());

@@ -77,6 +77,12 @@ impl Threads {
         self.threads.iter_mut().for_each(|thread| _ = thread.working.take_if(|working| *working == run));
     }
 
+    /// Whether every thread has been in one body for longer than this.
+    pub fn are_stuck(&self, now: Time, limit: Duration) -> bool {
+        let is_stuck = |thread: &Thread| thread.working.is_some() && now - thread.since > limit;
+        (0..self.most).all(|id| self.threads.get(id).is_some_and(is_stuck))
+    }
+
     /// Its thread is taken until [`Threads::release`].
     pub fn next_task(&mut self, now: Time) -> Option<Task> {
         for thread in self.threads.iter_mut().filter(|thread| thread.working.is_none()) {

@@ -119,6 +119,12 @@ impl Redis {
         });
     }
 
+    /// Those that have not begun, and those under way.
+    pub fn actions_left(&self) -> usize {
+        let at_work = self.clients - self.idle.borrow().len();
+        self.orders.borrow().actions as usize + at_work + self.large.as_deref().map_or(0, Large::actions_left)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.idle.borrow().len() == self.clients && self.large.as_deref().is_none_or(Large::is_idle)
     }

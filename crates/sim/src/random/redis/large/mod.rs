@@ -83,6 +83,10 @@ impl Large {
         });
     }
 
+    pub fn actions_left(&self) -> usize {
+        self.actions.get() as usize + self.at_work.get()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.at_work.get() == 0
     }
