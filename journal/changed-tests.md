@@ -216,7 +216,5 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again. And a log that is over it may first go on shrinking at the designed pace, but not stand still: in seed 7001095 it had been trimmed 0.1 s before, and its free segments were being removed. No run that passed before is changed | The old check was wrong twice. By its trace, the node of 910187 was killed while the hub's disk hung, and could trim no more. And free segments go slowly by design. But the wait **was weaker:** it also excused a log that was not yet trimmed. Now only free segments get time (`check_trimmed`). A node that is down stays unweighed |
 | `every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members` | Its set-up is shared with the tests of bug 117. It had no row | As strict, by reading. The same steps and settings |
 | Random runs: standbys (bug 122) | After each episode, a standby must equal its home at the same epoch. It had no row | Stricter, by reading. The check draws nothing, and takes no time |
-| `nor_where_it_does_so_in_a_long_list` | It was expected to fail (bug 134). A new test is, for what is left of that | Awaits a second reader |
-| `an_outline_is_what_would_be_stored` | The three keys that name a variant now have the form `Variant`, and not `Name` (bug 162) | Awaits a second reader |
 | Random runs: when a run is stuck (bug 175) | It also gets on while the Redis clients' actions get fewer. And a wait is longer than before where a link takes over 15 s to carry the data | Awaits a second reader |
 | Random runs: the majority commits (bug 176) | A node does not count as waiting while all its threads are in bodies that have overrun the time limit | Awaits a second reader |
