@@ -16,6 +16,6 @@ And a wait lasts at least as long as a link takes to carry the data eight times.
 
 **Test.** `redis_clients_that_get_on_slowly_are_not_stuck` and `nor_is_a_scan_of_megabytes_through_a_tiny_window` in `crates/sim/src/random/trial.rs`. Each fails as stuck without its half of the fix. The seed passes on both commits with the fix, after 3,307 and 980 simulated seconds.
 
-**Review.** Awaits a second reader. The eight is an estimate, and no bound.
+**Review.** A second reader agrees: see [the changed tests](../changed-tests.md). The eight is an estimate, and no bound.
 
 **Cost.** Where data is so large beside the window, a hang is found later, and a pause that ends by itself may be longer and pass.

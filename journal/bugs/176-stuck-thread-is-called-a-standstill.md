@@ -13,6 +13,6 @@ So 12.8 s lay between two answers, and the check allows 11.7. A real node [repla
 
 **Test.** `a_node_whose_only_thread_is_stuck_in_a_body_is_no_standstill` in `crates/sim/src/random/trial.rs`. It fails with the same words without the fix. The seed passes, and `waiting_for_a_node_that_loads` still catches its planted bug by this check.
 
-**Review.** Awaits a second reader.
+**Review.** A second reader agrees, by reading.
 
 **Cost.** None.
