@@ -25,7 +25,7 @@ again, across the same cut. Each of those views also told a cut-off node that it
 - One node that reaches only the leader would leave nobody else fit. So a few nodes that miss over two thirds of the sample are *given up*: they are cut off, and say so.
 - While links are dead, the probe is repeated every 4 s. So a view improves when the network has, and not before.
 - One that finds a member parted from its hub ends the view. While a recovery waits for absentees, a probe also [names the best leader](simulator-bugs.md#bug-21-leaders-that-kept-giving-way).
-- The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`fallback.rs`). A member [tests its link to its hub](bugs/169-link-loses-large-packets.md) for that.
+- The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`fallback.rs`). Between a member and its hub, that is [an open bug](bugs/169-link-loses-large-packets.md).
 
 ## Routes
 All that rests on a leader that reaches everybody, and [there may be none](bugs/135-no-leader-reaches-everybody.md). But two nodes that each reach a majority have a neighbour in common. From format 28 on:

@@ -1,6 +1,6 @@
 # 169. A link that loses large packets leaves a member's request unanswered
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** A tester of the fixes for elections, at c35bcdd5. 86b2857 does the same.
 
@@ -8,13 +8,14 @@
 
 **Cause.** The connection stuck, broke, and was made again. Attaching takes only small packets, so the lease was renewed and the request sent again, for ever. A probe's calls are small too, so no link seemed dead.
 
-**Fix.** A member that has lost messages to its hub tests the link with 10 kB each way, once it hears the hub again. If that takes over 2.4 s, it ignores the hub until a test comes back (`link/black_holes.rs`).
-The link is then plainly dead, and the rules for [partial partitions](../partial-partitions.md) apply. Meanwhile it tests every peer that it hears, so a node whose own interface is at fault counts as cut off, and does not try one hub after another.
-A route's tests are as large. This only drops packets, so who may vote or count has not changed.
+**Tried.** A member that had lost messages to its hub tested the link with 10 kB each way, and ignored the hub while that was overdue. Meanwhile it tested every peer. The link was then plainly dead, and the script got its `OK` within 8 s.
+**That fix is undone** (it was f3934fe), since it caused a worse bug: see the review. The next to try is to test only after a large frame to the same process has twice gone unacknowledged, on the data lane, and never to ignore a vote.
 
-**Test.** `crates/sim/tests/black_holes.rs`: one link, either way or both; a hub that is the leader; and all links of one node. All three fail without the fix. The tester's script now gets its `OK` within 8 s.
+**Test.** In `crates/sim/tests/black_holes.rs`, `a_member_whose_link_to_its_hub_loses_large_packets_gets_another`, `a_member_whose_hub_is_the_leader_gets_around_such_a_link_too` and `a_member_whose_every_link_loses_large_packets_refuses_and_the_others_carry_on` are expected to fail.
+Beside them, one guards against what the first fix broke.
 
-**Review.** No second reader yet.
+**Review.** A tester ran clusters whose links all lost large packets, with clients that sent only small ones. After one restart of the hub, the tests of links made every node ignore every other, in 7 runs of 7. Without the fix such a cluster serves.
 
-**Cost.** Two messages of format 28 have grown to 10 kB, and the fix works only from that format on. A node with that fault on all its links now refuses small requests too, and gives no vote. So if half the nodes have it, the cluster may refuse altogether, by reading.
-A fault that strikes during a test costs the first packets after it has healed. A link between two plain members is not tested.
+**Cost.** None.
+
+**Known issue.** If the link between a member and its hub loses large packets and passes small ones, as with a wrong MTU, a large request at that member is never answered, and `status` shows nothing. Mend the MTU, or send that request to another node.

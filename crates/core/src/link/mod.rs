@@ -8,11 +8,9 @@
 //! | [`flow`] | each link's credit of bytes |
 //! | [`health`] | how long each peer has been silent, and how slow its link is |
 //! | [`probes`] | which of the links that the view depends on are being watched |
-//! | [`black_holes`] | which links lose large packets, and so count as dead |
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
 //! | [`routes`], [`relays`] | the way through a third node, between the leader and members whose links to it are dead |
 
-mod black_holes;
 mod context;
 mod flow;
 mod health;
@@ -31,11 +29,11 @@ pub(crate) use outbox::Outbox;
 use crate::types::Rare;
 use crate::types::batch::{Batch, Reader};
 use crate::types::membership::Generation;
-use crate::types::messages::{ControlMessage, Message, MessagePart, Padding, RelayedPacket};
+use crate::types::messages::{ControlMessage, Message, MessagePart, RelayedPacket};
 use crate::types::packet::{Body, Lane, Packet, Reroute, RerouteKind};
 use crate::types::planted::Bug;
 use crate::types::view::View;
-use crate::types::{Effect, Incarnation, NodeId, Time};
+use crate::types::{Incarnation, NodeId, Time};
 use probes::Probes;
 use reroutes::Reroutes;
 use std::cmp::Ordering;
@@ -124,21 +122,11 @@ impl Links {
         None
     }
 
-    /// Notes a packet that has come over the link itself, and by no route. Returns false if it must be dropped.
-    pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) -> bool {
-        let reaction =
-            cx.outbox.black_holes.hear(cx.now, cx.settings.timing.longest_round_trip(), from, packet);
-        if reaction.tests_link {
-            cx.effects
-                .push(Effect::Send(from, cx.outbox.control(ControlMessage::TestLink(Padding::default()))));
-        }
-        if reaction.drops_packet {
-            return false;
-        }
+    /// Notes a packet that has come over the link itself, and by no route.
+    pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) {
         if let Body::Control(message) = &packet.body {
             cx.outbox.routes.hear_directly(from, message);
         }
-        true
     }
 
     /// Passes it on, or returns the packet inside and its sender.

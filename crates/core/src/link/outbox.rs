@@ -6,7 +6,6 @@
 //! Invariant: whatever the parts send, no packet on the data lane is longer than `Limits::frame_bytes`, and
 //! no more than `Limits::queue_bytes` of them are on their way over one link. The rest waits here.
 
-use super::black_holes::BlackHoles;
 use super::flow::Flow;
 use super::health::Health;
 use super::pace::Pace;
@@ -60,7 +59,6 @@ pub(crate) struct Outbox {
     pub health: Health,
     pub pace: Pace,
     pub routes: Routes,
-    pub black_holes: BlackHoles,
 }
 
 impl Outbox {
@@ -84,7 +82,6 @@ impl Outbox {
             health: Health::default(),
             pace: Pace::default(),
             routes: Routes::default(),
-            black_holes: BlackHoles::default(),
         }
     }
 

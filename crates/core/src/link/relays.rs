@@ -10,7 +10,7 @@
 
 use super::context::LinkContext;
 use super::routes::Route;
-use crate::types::messages::{ControlMessage, Padding, RelayedPacket};
+use crate::types::messages::{ControlMessage, RelayedPacket};
 use crate::types::packet::{Body, Lane, Packet};
 use crate::types::{Effect, NodeId, Rare, wire};
 
@@ -69,7 +69,7 @@ fn send_on_route(cx: &mut LinkContext, to: NodeId, packet: &Packet) {
     let (via, is_from_opener) = (route.via, route.test_at.is_some());
     if let Some(test_at) = route.test_at.as_mut().filter(|at| cx.now >= **at) {
         *test_at = cx.now + cx.settings.timing.suspect_after * PATIENCE;
-        cx.effects.push(Effect::Send(to, cx.outbox.control(ControlMessage::TestLink(Padding::default()))));
+        cx.effects.push(Effect::Send(to, cx.outbox.control(ControlMessage::TestLink)));
     }
     let mut bytes = Vec::new();
     wire::append(&mut bytes, packet);
@@ -88,5 +88,5 @@ fn send(cx: &mut LinkContext, hop: NodeId, lane: Lane, relayed: RelayedPacket) {
 
 fn must_go_directly(packet: &Packet) -> bool {
     use ControlMessage::{LinkWorks, Relayed, TestLink};
-    matches!(packet.body, Body::Control(Relayed(_) | TestLink(_) | LinkWorks(_)))
+    matches!(packet.body, Body::Control(Relayed(_) | TestLink | LinkWorks))
 }

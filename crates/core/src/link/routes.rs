@@ -41,8 +41,8 @@ impl Routes {
     /// Notes a message that came over the link itself. The opener needs proof that it works both ways.
     pub(super) fn hear_directly(&mut self, peer: NodeId, message: &ControlMessage) {
         let is_back = |route: &Route| match message {
-            ControlMessage::TestLink(_) => false,
-            ControlMessage::LinkWorks(_) => true,
+            ControlMessage::TestLink => false,
+            ControlMessage::LinkWorks => true,
             _ => route.test_at.is_none(),
         };
         if self.by_peer.get(&peer).is_some_and(is_back) {

@@ -1,7 +1,7 @@
 //! What nodes say to each other on the control lane. Any of it may be lost, and is then said again.
 
 use super::consensus::{Position, RaftLog, RaftMessage, VoterId};
-use super::link::{Padding, RelayedPacket};
+use super::link::RelayedPacket;
 use crate::types::format::Format;
 use crate::types::ids::{Incarnation, NodeId, ViewId};
 use crate::types::membership::{Command, Generation, Member};
@@ -86,9 +86,9 @@ pub(crate) enum ControlMessage {
     /// To the leader, or to the coordinator of a cold start: that node looks for a leader, and I hear it.
     IsStranded(NodeId),
     Relayed(RelayedPacket),
-    /// Over a link that a route goes around, or that may lose large packets: does it work?
-    TestLink(Padding),
-    LinkWorks(Padding),
+    /// Over a link that a route goes around: does it work again?
+    TestLink,
+    LinkWorks,
 }
 
 /// Whether a node can do its work.

@@ -11,16 +11,6 @@ pub(crate) struct MessagePart {
     pub bytes: ByteBuf,
 }
 
-/// Makes a message larger than a jumbo frame.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Padding(ByteBuf);
-
-impl Default for Padding {
-    fn default() -> Padding {
-        Padding(vec![0; 10_000].into())
-    }
-}
-
 /// On its way around a dead link, by way of a third node. From `Format::FIXES` on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RelayedPacket {
