@@ -33,54 +33,57 @@ fn expect_recovery(story: &mut Story, member: NodeId, case: &str) {
 #[test]
 fn a_member_whose_link_to_its_hub_loses_large_packets_gets_another() {
     expect_failure(169, "no answer", || {
-    for nodes in [3, 5, 40] {
-        for (out, back) in [(true, true), (true, false), (false, true)] {
-            let mut story = Story::new(nodes);
-            let (leader, root) = (story.leader().unwrap(), story.view().root);
-            let member = story.nodes().into_iter().rfind(|node| ![leader, root].contains(node)).unwrap();
-            let hub = story.hub_of(member);
-            story.commit(hub, chart());
-            if out {
-                story.lose_large_packets(member, hub);
+        for nodes in [3, 5, 40] {
+            for (out, back) in [(true, true), (true, false), (false, true)] {
+                let mut story = Story::new(nodes);
+                let (leader, root) = (story.leader().unwrap(), story.view().root);
+                let member = story.nodes().into_iter().rfind(|node| ![leader, root].contains(node)).unwrap();
+                let hub = story.hub_of(member);
+                story.commit(hub, chart());
+                if out {
+                    story.lose_large_packets(member, hub);
+                }
+                if back {
+                    story.lose_large_packets(hub, member);
+                }
+                expect_recovery(&mut story, member, &format!("{nodes} nodes, out: {out}, back: {back}"));
             }
-            if back {
-                story.lose_large_packets(hub, member);
-            }
-            expect_recovery(&mut story, member, &format!("{nodes} nodes, out: {out}, back: {back}"));
         }
-    }
     });
 }
 
 #[test]
 fn a_member_whose_hub_is_the_leader_gets_around_such_a_link_too() {
     expect_failure(169, "no answer", || {
-    let mut story = Story::new(6);
-    story.nodes().chunks(2).for_each(|pair| _ = story.partition(&pair[..1], &pair[1..]));
-    story.nodes().into_iter().for_each(|node| _ = story.commit(node, chart()));
-    let leader = story.leader().unwrap();
-    let member = story.nodes().into_iter().rfind(|node| node.0 / 2 != leader.0 / 2).unwrap();
-    assert_eq!(story.hub_of(member), leader);
-    lose_both_ways(&mut story, member, leader);
-    expect_recovery(&mut story, member, "the leader");
+        let mut story = Story::new(6);
+        story.nodes().chunks(2).for_each(|pair| _ = story.partition(&pair[..1], &pair[1..]));
+        story.nodes().into_iter().for_each(|node| _ = story.commit(node, chart()));
+        let leader = story.leader().unwrap();
+        let member = story.nodes().into_iter().rfind(|node| node.0 / 2 != leader.0 / 2).unwrap();
+        assert_eq!(story.hub_of(member), leader);
+        lose_both_ways(&mut story, member, leader);
+        expect_recovery(&mut story, member, "the leader");
     });
 }
 
 #[test]
 fn a_member_whose_every_link_loses_large_packets_refuses_and_the_others_carry_on() {
     expect_failure(169, "no answer", || {
-    for nodes in [5, 40] {
-        let mut story = Story::new(nodes);
-        let (member, view) = (story.plain_members()[0], story.view());
-        story.nodes().into_iter().for_each(|node| lose_both_ways(&mut story, member, node));
-        for _ in 0..3 {
-            let ticket = story.submit(member, chart());
-            assert!(story.happens_within(ms(20_000), |story| story.outcome(ticket).is_some()), "no answer");
-            assert_ne!(story.outcome(ticket), Some(Outcome::Committed));
-            story.commit(view.root, chart());
+        for nodes in [5, 40] {
+            let mut story = Story::new(nodes);
+            let (member, view) = (story.plain_members()[0], story.view());
+            story.nodes().into_iter().for_each(|node| lose_both_ways(&mut story, member, node));
+            for _ in 0..3 {
+                let ticket = story.submit(member, chart());
+                assert!(
+                    story.happens_within(ms(20_000), |story| story.outcome(ticket).is_some()),
+                    "no answer"
+                );
+                assert_ne!(story.outcome(ticket), Some(Outcome::Committed));
+                story.commit(view.root, chart());
+            }
+            assert!(story.view().id.0 <= view.id.0 + 1);
         }
-        assert!(story.view().id.0 <= view.id.0 + 1);
-    }
     });
 }
 
@@ -95,6 +98,9 @@ fn small_transactions_go_on_over_such_links_after_the_hub_has_restarted() {
     story.start(hub);
     for _ in 0..20 {
         story.run_for(ms(1000));
-        nodes.iter().filter(|&&node| node != hub).for_each(|&node| _ = story.commit(node, txn().add("berth", 1)));
+        nodes
+            .iter()
+            .filter(|&&node| node != hub)
+            .for_each(|&node| _ = story.commit(node, txn().add("berth", 1)));
     }
 }
