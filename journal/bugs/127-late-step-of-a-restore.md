@@ -12,6 +12,6 @@
 
 **Test.** `a_late_abort_ends_no_restore_that_was_begun_or_resumed_after_it` and `a_late_beginning_shuts_nobody_out_after_a_restore_or_an_abort` in `crates/harbor/src/http/backup/restore.rs`. Both fail without the comparison. The tester's script holds in all three forms.
 
-**Review.** No second reader yet. The siblings are [bug 128](128-late-command.md). If a command is interrupted and no other is given, a paused node may still begin its restore. That writes no key, and `--abort` lets clients in again.
+**Review.** A tester found that it held under the original script, 57 pauses at random instants, and 26 rounds under load and faults, also mixed with 86b2857. The siblings are [bug 128](128-late-command.md). If a command is interrupted and no other is given, a paused node may still begin its restore. That writes no key, and `--abort` lets clients in again.
 
 **Cost.** One more request for each command, and one hidden key. Of two commands that are given at the same moment, one fails. The steps of format 28 have changed, and a node refuses the `--abort` of an older release, as it does that release's restore. This release's `--abort` needs a node of this release.

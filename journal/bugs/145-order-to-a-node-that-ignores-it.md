@@ -12,6 +12,6 @@
 
 **Test.** `an_order_to_start_is_not_left_with_a_node_that_is_no_member` in `crates/cli/tests/operate/membership.rs`, which fails without the fix. The tester's script holds in both forms. The move after 20 s has no test.
 
-**Review.** No second reader yet. Only read: a node of an older release does not report it, so `force-start` may still be lost on one; stop that node.
+**Review.** A tester found that it held under the four original forms of bugs 145 and 149, and 310 random interrupted changes of members (105 in mixed clusters), erasing every node that a tool called removed. The tester then found bugs [178](178-stale-view.md), [179](179-forced-by-a-cut-off-node.md) and [180](180-write-off-tries-three-nodes.md). The last has replaced the move after 20 s. Only read: a node of an older release does not report that it cannot coordinate, so `force-start` may still be lost on one; stop that node.
 
 **Cost.** One more field in a node's report. The start comes 3 s later for each such node that has yet to find out.

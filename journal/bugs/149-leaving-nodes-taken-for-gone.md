@@ -13,6 +13,6 @@
 
 **Test.** `a_node_is_a_member_until_its_removal_has_ended` in `crates/cli/tests/operate/membership.rs` puts together the polls of those moments from real ones, and fails without the fix. Neither of the tester's two reproductions shows any more.
 
-**Review.** Left for a tester.
+**Review.** A tester found that it held under the four original forms of bugs 145 and 149, and 310 random interrupted changes of members (105 in mixed clusters), erasing every node that a tool called removed. The tester then found [bug 178](178-stale-view.md).
 
 **Cost.** None known.

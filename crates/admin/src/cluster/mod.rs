@@ -1,6 +1,7 @@
 //! A cluster as its operator sees it: a directory with the cluster file, and the nodes' HTTP ports.
 
 pub mod addresses;
+mod coordinator;
 mod joiners;
 mod membership;
 pub mod ports;

@@ -192,3 +192,73 @@ fn a_disk_that_is_wiped_meanwhile_is_saved_all_the_same() {
         wipe.join().unwrap().unwrap();
     });
 }
+
+/// Until a poll has these nodes' reports, and none of them has a leader or serves.
+fn wait_until_leaderless(cluster: &Cluster, nodes: &[u16]) {
+    let admin = harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap();
+    eventually(|| {
+        let reports = admin.block_on(ClusterPoll::take(admin.client())).reports;
+        let waits = |&id| {
+            let status = reports.get(&NodeId(id)).map(|report| &report.status);
+            status.is_some_and(|status| status.views.leader.is_none() && !status.serving)
+        };
+        nodes.iter().all(waits).then_some(()).ok_or("a node is silent, or has a leader")
+    })
+}
+
+#[test]
+fn a_view_from_before_the_cluster_grew_is_not_believed() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster fault isolate nodes:0-1");
+    cluster.run("cluster add --nodes 4");
+    eventually(|| cluster.redis::<()>(3, "SET berth:1 Borealis"));
+    cluster.run("cluster fault kill nodes:1-7");
+    (3..7).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    wait_until_leaderless(&cluster, &[0, 3, 4, 5, 6]);
+
+    let said = cluster.run("status");
+    assert!(!said.contains("evicted or removed"), "{said}");
+    cluster.run("cluster write-off --node 0,1,2");
+    assert_eq!(eventually(|| cluster.redis::<String>(3, "GET berth:1")), "Borealis");
+}
+
+#[test]
+fn a_start_is_not_forced_by_a_node_that_is_cut_off() {
+    for (lone, others) in [(8, 1..8), (1, 2..9)] {
+        let cluster = Cluster::up("--nodes 9");
+        cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+        cluster.run(&format!("cluster fault isolate nodes:{lone}-{}", lone + 1));
+        eventually(|| cluster.redis::<()>(2, "SET berth:1 Borealis"));
+        cluster.run("cluster fault kill nodes:0-1");
+        cluster.run(&format!("cluster fault kill nodes:{}-{}", others.start, others.end));
+        others.for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+        wait_until_leaderless(&cluster, &Vec::from_iter(1..9));
+
+        let said = cluster.run("cluster force-start --accept-data-loss");
+        assert!(!said.contains("removed"), "{said}");
+        assert_eq!(eventually(|| cluster.redis::<String>(2, "GET berth:1")), "Borealis");
+    }
+}
+
+#[test]
+fn a_start_is_not_forced_by_a_minority_that_misses_a_node_that_answers() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.run("cluster fault isolate nodes:2-3");
+    cluster.run("cluster fault kill nodes:0-1");
+    wait_until_leaderless(&cluster, &[1, 2]);
+    cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
+}
+
+#[test]
+fn a_write_off_goes_to_a_node_that_hears_the_others() {
+    let cluster = Cluster::up("--nodes 9");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster down");
+    (1..9).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    wait_until_leaderless(&cluster, &Vec::from_iter(1..9));
+    cluster.run("cluster fault isolate nodes:6-9");
+
+    cluster.run("cluster write-off --node 0,6,7,8");
+    assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
+}

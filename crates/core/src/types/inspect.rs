@@ -191,6 +191,9 @@ pub struct ViewStatus {
     /// keeps out for its disk's sake. An order to start is lost on it.
     #[serde(default)]
     pub cannot_coordinate: bool,
+    /// Whom it would have in a cold start. A write-off of nobody makes it ask around. Older releases do not say.
+    #[serde(default)]
+    pub census: Option<Vec<NodeId>>,
     /// In plain words, why this node has no live view, and what to do about it.
     pub trouble: Option<String>,
 }

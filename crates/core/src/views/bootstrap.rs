@@ -52,6 +52,7 @@ pub(super) struct BootstrapCoordinator {
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Orders {
     pub force: bool,
+    pub census: bool,
     pub written_off: Vec<NodeId>,
 }
 
@@ -173,6 +174,12 @@ impl BootstrapCoordinator {
     pub fn waits_for(&self, node: NodeId) -> bool {
         let is_needed = self.best.as_ref().is_some_and(|best| best.needed.contains(&node));
         self.verdict.is_some() && is_needed && !self.present.contains_key(&node)
+    }
+
+    /// Those that a start would have. They may be too few, unless this node takes a census.
+    pub fn here(&self) -> Vec<NodeId> {
+        let needed = self.best.iter().flat_map(|best| &best.needed);
+        needed.copied().filter(|node| self.present.contains_key(node)).collect()
     }
 
     /// Whether that node is no member, as far as this one knows. It then has no mandate, whatever its orders.

@@ -128,6 +128,10 @@ impl Control {
         self.leader(me, now).is_none() && (is_left_out || self.keeps_out(now))
     }
 
+    pub fn census(&self) -> Vec<NodeId> {
+        self.coordinator.as_ref().map_or(Vec::new(), BootstrapCoordinator::here)
+    }
+
     pub fn sound(&self) -> Vec<NodeId> {
         self.leader.as_ref().map_or(Vec::new(), |(_, leader)| leader.sound())
     }
@@ -486,7 +490,11 @@ impl Control {
     fn look_for_a_cold_start(&mut self, cx: &mut ControlContext, store: &RaftStore) -> Time {
         let leaderless = self.follower.leaderless_for(cx.now);
         let force = self.requests.wants_force() && !(self.joining.has_joined() && self.state().forced);
-        let orders = Orders { force, written_off: self.requests.wants_written_off() };
+        let orders = Orders {
+            force,
+            census: self.requests.wants_census(),
+            written_off: self.requests.wants_written_off(),
+        };
         // A node with a voter id first gives an election its chance.
         let electing = self.joining.has_joined() && leaderless < 3 * cx.timeouts.timeout;
         if electing && !force && self.coordinator.is_none() {

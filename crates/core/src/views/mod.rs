@@ -333,6 +333,7 @@ impl Views {
             joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
             removed: self.control.state().seen_off().collect(),
             cannot_coordinate: self.control.cannot_coordinate(self.me, now),
+            census: Some(self.control.census()),
             trouble: self.control.trouble(self.me, now).or_else(|| (!live).then(changing)),
         }
     }

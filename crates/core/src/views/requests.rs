@@ -60,6 +60,11 @@ impl LeaderRequests {
         self.commands.iter().any(|(order, _)| order.command == Command::ForceStart)
     }
 
+    /// A write-off does, even of nobody.
+    pub fn wants_census(&self) -> bool {
+        self.commands.iter().any(|(order, _)| matches!(order.command, Command::WriteOff(_)))
+    }
+
     pub fn wants_written_off(&self) -> Vec<NodeId> {
         let lists = self.commands.iter().filter_map(|(order, _)| match &order.command {
             Command::WriteOff(nodes) => Some(nodes),

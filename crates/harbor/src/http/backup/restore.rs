@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 
 const PATH: &str = "/api/restore";
 const WRITES_AT_ONCE: usize = 16;
+/// For each of those. A node refuses a request that comes more slowly.
+const SLOWEST_BYTES_PER_SECOND: u64 = 10_000;
 /// For a step that walks over all keys.
 const LONGEST_STEP: Duration = Duration::from_secs(3600);
 const UNFINISHED: &str = "the restore is unfinished, and the cluster refuses clients until you run it again, \
@@ -115,17 +117,34 @@ async fn load(client: &Client, file: &Path, id: u64, attempt: Attempt, progress:
 
 async fn take_anywhere(client: &Client, id: u64, step: RestoreStep) -> Result<StepOutcome> {
     let may_walk = matches!(step, RestoreStep::BeginAttempt { .. } | RestoreStep::AbortAttempt(_));
-    let (request, mut start, mut patience) = (encode(id, step), Instant::now(), TIMEOUT / 3);
+    let request = encode(id, step);
+    let ask = |patience| {
+        let request = request.clone();
+        async move { client.post(client.serving_node().await?, PATH, request, patience).await }
+    };
+    let answer = persist(TIMEOUT, longest_wait(may_walk, request.len()), ask).await?;
+    Ok(postcard::from_bytes(&answer)?)
+}
+
+fn longest_wait(may_walk: bool, bytes: usize) -> Duration {
+    if may_walk { LONGEST_STEP } else { Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_SECOND) }
+}
+
+/// Asks again for `timeout`. But if the patience that `ask` is given runs out, it doubles, until it reaches `longest`.
+async fn persist<T, Answer: Future<Output = Result<T>>>(
+    timeout: Duration,
+    longest: Duration,
+    ask: impl Fn(Duration) -> Answer,
+) -> Result<T> {
+    let (mut start, mut patience) = (Instant::now(), timeout / 3);
     loop {
         let asked = Instant::now();
-        let answer =
-            async { client.post(client.serving_node().await?, PATH, request.clone(), patience).await };
-        match answer.await {
-            Ok(answer) => return Ok(postcard::from_bytes(&answer)?),
-            Err(_) if may_walk && asked.elapsed() >= patience && patience < LONGEST_STEP => {
+        match ask(patience).await {
+            Ok(answer) => return Ok(answer),
+            Err(_) if asked.elapsed() >= patience && patience < longest => {
                 (start, patience) = (Instant::now(), 2 * patience)
             }
-            Err(error) if start.elapsed() > TIMEOUT => return Err(error),
+            Err(error) if start.elapsed() > timeout => return Err(error),
             Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
         }
     }
@@ -199,6 +218,20 @@ mod tests {
     fn finish(node: &Harbor, attempt: Attempt) {
         let outcome = take(node, &encode(CONTENTS.id, RestoreStep::FinishAttempt(attempt)));
         assert!(matches!(outcome, StepOutcome::Taken));
+    }
+
+    /// A megabyte at 15 kB/s, with a millisecond for each second.
+    #[test]
+    fn a_write_is_given_the_time_that_a_slow_link_needs() {
+        let ask = |patience| async move {
+            tokio::time::sleep(patience).await;
+            anyhow::ensure!(patience >= Duration::from_millis(67), "no answer");
+            Ok(())
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let write = |bytes| runtime.block_on(persist(TIMEOUT / 1000, longest_wait(false, bytes) / 1000, ask));
+        assert!(write(1_000_000).is_ok());
+        assert!(write(1000).is_err());
     }
 
     #[test]

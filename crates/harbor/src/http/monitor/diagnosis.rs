@@ -260,7 +260,8 @@ fn file_mismatches(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) ->
             "Finish with `harbor cluster add`, or copy the newest file here.",
         ),
         (waiting.map(|node| node.id).collect(), "Waiting to join", "Finish with `harbor cluster add`."),
-        match poll.view_has_opened() {
+        match poll.view_has_opened() && (poll.serves(nodes) || left_out.clone().all(|id| poll.is_removed(id)))
+        {
             true => (
                 left_out.collect(),
                 "In the cluster file, but evicted or removed",

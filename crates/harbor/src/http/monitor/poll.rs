@@ -20,7 +20,7 @@ pub struct ClusterPoll {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// Why the others did not.
     pub silent: BTreeMap<NodeId, String>,
-    /// The newest that any node has entered.
+    /// The newest that any node has entered, unless the cluster seems to have grown since.
     pub view: Option<View>,
 }
 
@@ -91,7 +91,26 @@ impl ClusterPoll {
         if !asked.is_empty() {
             poll.view = select_ok(asked).await.ok().and_then(|(view, _)| view);
         }
+        if poll.view.as_ref().is_some_and(|view| poll.is_outgrown(view, client.config())) {
+            poll.view = None;
+        }
         poll
+    }
+
+    /// A node that has restarted reports no view, so the newest may be that of one that has missed an `add`. The sign
+    /// is a member in the file of which it knows nothing. A view that most of its members follow a leader in is current.
+    fn is_outgrown(&self, view: &View, config: &Config) -> bool {
+        let members = BTreeSet::from_iter(self.members_during(view).iter().map(|member| member.id));
+        let mut listed = config.nodes.iter().filter(|node| !node.joiner);
+        let can_ask =
+            listed.clone().filter(|node| node.metrics.is_some() && members.contains(&node.id)).count();
+        let led = self.in_newest_view().filter(|report| report.status.views.leader.is_some()).count();
+        2 * led <= can_ask && listed.any(|node| !members.contains(&node.id) && !self.is_removed(node.id))
+    }
+
+    /// Whether some node's log has seen that one off.
+    pub(super) fn is_removed(&self, node: NodeId) -> bool {
+        self.reports.values().any(|report| report.status.views.removed.contains(&node))
     }
 
     /// The members, and any running node that is about to become one, by id.
@@ -143,12 +162,10 @@ impl ClusterPoll {
 
     /// Those of `view`, and those that it has yet to remove: it may fail, and they may have the only copy of the data.
     fn members_during(&self, view: &View) -> Vec<Member> {
-        let removed =
-            BTreeSet::from_iter(self.reports.values().flat_map(|report| &report.status.views.removed));
         let previous = view.previous.iter().filter(|_| !self.view_has_opened());
         let leaving = previous
             .flat_map(|previous| &previous.members)
-            .filter(|member| view.cell_of(member.id).is_none() && !removed.contains(&member.id));
+            .filter(|member| view.cell_of(member.id).is_none() && !self.is_removed(member.id));
         view.members.iter().chain(leaving).cloned().collect()
     }
 
