@@ -12,6 +12,6 @@
 
 **Test.** `a_forced_start_says_whom_it_has_removed` in `crates/cli/tests/operate/membership.rs`, which also follows the advice. It fails without the fix.
 
-**Review.** A second reader, by reading only, found the advice right for the nodes that it names. But it names those that were down when the command began. One that joins meanwhile is still called missing, and one that answers the command but not its peers is removed without being named. `harbor status` shows both. A tester then showed that on real processes: [bug 179](179-forced-by-a-cut-off-node.md), whose fix names every member that was removed.
+**Review.** A second reader, by reading only, found the advice right for the nodes that it names. But it names those that were down when the command began. One that joins meanwhile is still called missing, and one that answers the command but not its peers was removed without being named. A tester then showed the latter on real processes: [bug 179](179-forced-by-a-cut-off-node.md), whose fix names every member that was removed.
 
 **Cost.** None.
