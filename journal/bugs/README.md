@@ -205,6 +205,10 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [175](175-slow-run-is-called-stuck.md) | The simulator calls a run stuck while it gets on slowly | fixed |
 | [176](176-stuck-thread-is-called-a-standstill.md) | The simulator blames the majority for a node that has no thread left | fixed |
 | [177](177-member-misses-a-trim.md) | A member that restarts during a trim keeps its long log until the next write | open |
+| [178](178-stale-view.md) | The tools believe the view of a node that has missed an `add` | fixed |
+| [179](179-forced-by-a-cut-off-node.md) | `force-start` gives its order to a node that is cut off | fixed |
+| [180](180-write-off-tries-three-nodes.md) | `write-off` tries only the three highest ids | fixed |
+| [181](181-restore-over-a-slow-link.md) | A restore over a slow link cannot end | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
