@@ -216,5 +216,5 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again. And a log that is over it may first go on shrinking at the designed pace, but not stand still: in seed 7001095 it had been trimmed 0.1 s before, and its free segments were being removed. No run that passed before is changed | The old check was wrong twice. By its trace, the node of 910187 was killed while the hub's disk hung, and could trim no more. And free segments go slowly by design. But the wait **was weaker:** it also excused a log that was not yet trimmed. Now only free segments get time (`check_trimmed`). A node that is down stays unweighed |
 | `every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members` | Its set-up is shared with the tests of bug 117. It had no row | As strict, by reading. The same steps and settings |
 | Random runs: standbys (bug 122) | After each episode, a standby must equal its home at the same epoch. It had no row | Stricter, by reading. The check draws nothing, and takes no time |
-| Random runs: when a run is stuck (bug 175) | It also gets on while the Redis clients' actions get fewer. And a wait is longer than before where a link takes over 15 s to carry the data | The old check was wrong: that seed's links need over 270 s to carry its data once. The actions only fall, so a run that is stuck is still found, by reading. The longer wait **is looser** where it applies, and its factor is an estimate. It applies in none of the runs of `no_wake_up_is_lost_under_random_faults` and `collections_stay_whole_and_leave_nothing_under_random_faults`, which pass without it |
+| Random runs: when a run is stuck (bug 175) | It also gets on while the Redis clients' actions get fewer. A longer wait, where a link takes over 15 s to carry the data, was tried too | The old check was wrong: that seed's links need over 270 s to carry its data once. The actions only fall, so a run that is stuck is still found, by reading. The longer wait **was looser,** and is undone |
 | Random runs: the majority commits (bug 176) | A node does not count as waiting while all its threads are in bodies that have overrun the time limit | The old check was wrong, by reading: the test's own bodies held the thread. The excuse begins only past the time limit, needs every thread, and ends with the body. The other nodes still count |

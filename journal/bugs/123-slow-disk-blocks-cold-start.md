@@ -16,5 +16,6 @@
 A node that has restarted twice while a cold start waits now counts as missing, until a process of it has lasted 8 s (`views/crash_loops.rs`). That is so only if the start could go on were it dead, and never in a forced start.
 To the model it is a node whose answers are lost. `an_even_cluster_starts_without_a_node_that_stops_at_its_first_write_and_is_always_restarted` failed first. That repair has no second reader yet.
 An odd cluster with a disk that hangs at every write may still wait for `write-off`, as it does for any missing member.
+Another tester ran 11 crash loops on 3 to 6 nodes, two of them beside 86b2857. Even clusters served in 9 to 14 s, and odd ones after `write-off`.
 
 **Cost.** If a member dies just as it should confirm, and earlier attempts have failed in that way too, the next attempt comes up to 14 s later. A disk that hangs once during a cold start delays it by up to 8 s.

@@ -20,6 +20,7 @@ So a script of five `SET`s of random keys with `EX` ran past the time limit afte
 The sleep is gone, and the passes are bounded. A job that was repeated and is then over the limit on size or time is tried once more, in a single pass.
 `a_script_that_uses_the_time_may_draw_most_of_the_keys_that_it_is_allowed`, `or_name_them_by_the_time` and `using_the_time_does_not_make_a_script_fetch_its_random_keys_again` failed first. The try after the time limit has no test.
 In the tester's scripts none of 43,550 requests is refused, and the 1,500 `SET`s take 0.9 s.
+Another tester ran 72,293 requests under pauses against the second fix, and forced the single pass in four forms. Nothing was applied twice. [Bug 164](164-script-that-names-keys-by-the-time.md) proved wider.
 
 **Cost.** A Redis job that uses the time, and over 10 ms later needs a trip, computes twice, and at most four times in a run. For a library body each such pass is [a retry](154-keys-that-keep-expiring-cost-retries.md).
 Time now moves between the commands of a pipeline. No format changes.

@@ -25,6 +25,7 @@ Four real nodes with two dead links all committed for 25 s, with a longest wait 
 - A node with an empty disk reported nobody as stranded, since it did not know the format. And only the first two coordinators were told. Now any coordinator that waits asks to be told
   (`a_cold_start_goes_by_way_of_a_node_whose_disk_is_empty`, `a_cold_start_by_the_operators_order_goes_by_routes`).
 - A member on a disk of format 27 asked nobody. Every node now asks, with a message that is in both formats (`a_member_on_a_disk_from_before_the_upgrade_finds_the_leader`).
+Another tester ran the mended code in eight random runs on 3 to 9 nodes, with about 132,000 transactions. No answer was wrong. One run stuck, on [bug 169](169-link-loses-large-packets.md).
 
 A story of random dead links, restarts and empty disks then found two more (`all_serve_again_after_any_restarts_whichever_links_are_dead`). An idle member that could not reach its hub stayed unready for ever: it now asks for a probe when it cannot attach.
 And a leader gave way again and again to a node that lost each election: one that gets the lead back in the same view now opens routes at once. These repairs have no second reader yet.

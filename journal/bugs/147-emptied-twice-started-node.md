@@ -15,6 +15,6 @@ The disk records that in the same write, and forgets it once the node has caught
 
 **Test.** `a_member_that_never_reported_counts_as_a_lost_disk_though_it_is_started_twice` in `crates/sim/tests/log/recovery.rs`. Without the fix the write is gone.
 
-**Review.** Left for a tester.
+**Review.** A tester ran 22 times with three disks of five emptied, one of them started twice. All refused. That is weak evidence, since it was not confirmed that the member was `unheard`.
 
 **Cost.** The byte after the saved Raft log has a third value, in any format. Older builds ignore it, by reading. A node that died while joining under an older build has no such record, so it counts as a lost disk until it has caught up.

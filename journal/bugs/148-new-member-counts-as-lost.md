@@ -14,6 +14,6 @@ The excuse for a member that dies while joining held only after a restart. The r
 **Test.** `a_new_member_that_no_hub_has_greeted_is_not_counted_as_a_lost_disk` in `crates/sim/tests/log/recovery.rs`. Without the fix the cluster refuses in the same words. The tester's run cannot be replayed.
 With the fix, 82 more of its random changes passed. So did 1,500 fresh seeds of a simulator that was changed, for that trial only, not to count newcomers as emptied.
 
-**Review.** Left for a tester.
+**Review.** A tester ran 55 adds with a joiner that was cut off or slow, and then killed the old members and emptied one. All served with all their data, where a2ed5d7 was stuck in 4 of 6.
 
 **Cost.** None beyond that bug's.

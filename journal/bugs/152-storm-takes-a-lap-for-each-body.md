@@ -18,7 +18,7 @@ Whoever came after it in its batch met its reservation, and was parked again, in
 **Test.** `a_storm_of_undeclared_bodies_on_a_busy_object_does_not_take_a_lap_for_each` and the two after it, in `crates/sim/tests/starvation.rs`. Without the fix those storms took 54 to 124 s, in one cell, in three, and in three sites. Each must now end in 12.
 All three fail without it. In the reproduction the lone writes now take 0.2 to 0.7 s, with deadlines and without.
 
-**Review.** None yet.
+**Review.** A tester ran 19 shapes of storm on real nodes. Nobody starved. But in three cells, storms of four-key bodies had more aborts than commits in 5 runs of 21, and in none before: [bug 71](71-storm-has-more-aborts-than-commits.md).
 
 **Cost.** A body that went without reservations, and needed them, loses one more run. While a line of holders lasts, younger writers of their objects wait, and the object does not tour.
 From its second retry on, a body whose object is busy in another cell still takes a lap to itself, which is part of [73](73-long-waits-after-a-disturbance.md). No format has changed.

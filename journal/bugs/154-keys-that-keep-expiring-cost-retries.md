@@ -20,7 +20,7 @@ A longer lead only moves the line, and it comes out of the time limit. We keep t
 **Test.** `a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_are_counted` in `crates/harbor/tests/library/expiry.rs`. Without the fix it has 10 runs, and a trace with no retry.
 `even_if_each_of_its_runs_takes_over_a_second` is expected to fail.
 
-**Review.** None yet.
+**Review.** A tester ran 51,000 commits with short leases, and saw 6 retries at most. By reading, the token's holder may end a short lease that is being renewed, since it holds the key while it waits that out.
 
 **Cost.** The token's holder may sleep for up to a second of its time limit, and others wait for the token meanwhile. No format has changed.
 

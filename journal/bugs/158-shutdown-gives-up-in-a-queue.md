@@ -12,6 +12,6 @@
 
 **Test.** `a_shutdown_waits_for_a_transaction_that_is_queued_behind_other_nodes` in `crates/harbor/tests/library/shutdown.rs`. It failed without the fix.
 
-**Review.** It awaits a second reader.
+**Review.** A tester's transaction that was queued for 17.5 s committed. A node that was slow, cut off or without a majority ended within 8.3 s.
 
 **Cost.** A shutdown takes as long as its transactions' wait for their turns, which [is bounded](../starvation.md#the-bound) in rounds, and not in seconds. `halt`, or a second signal, still stops the node at once.

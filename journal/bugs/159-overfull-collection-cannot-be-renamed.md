@@ -12,6 +12,6 @@
 
 **Test.** `one_whose_split_was_put_off_can_have_as_long_a_name_as_any` in `crates/redis/tests/redis/large.rs`, with all four types. It failed without the fix.
 
-**Review.** It awaits a second reader.
+**Review.** A tester ran 120 copies and renames of all four types. All kept their contents.
 
 **Cost.** By reading, a full cluster may refuse that split. No format has changed.

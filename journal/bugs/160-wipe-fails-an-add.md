@@ -13,6 +13,6 @@ An `add` whose new node is killed before it is ready still fails, and says that 
 
 **Test.** `a_disk_that_is_wiped_meanwhile_is_saved_all_the_same` in `crates/cli/tests/operate/membership.rs`. It failed without the fix.
 
-**Review.** It awaits a second reader.
+**Review.** A tester ran one `wipe` during an `add`, and one `rewind`. Both passed.
 
 **Cost.** None known.

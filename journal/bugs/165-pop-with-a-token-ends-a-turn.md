@@ -12,6 +12,6 @@
 
 **Test.** `a_loop_may_pop_with_a_token` in `crates/sim/src/random/redis/watch_bound.rs` failed before. `a_pop_that_only_looks_does_not_use_its_token_up` guards the fix. In the tester's script the loop fails once.
 
-**Review.** None yet.
+**Review.** A tester ran about 3,700 such pops with resends, under 25 faults. No item was lost or doubled.
 
 **Cost.** A new token is a new key, so such a loop may fail twice. A pop that does have to wait is [bug 168](168-pop-that-waits-ends-a-turn.md).

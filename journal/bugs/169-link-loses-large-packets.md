@@ -14,7 +14,8 @@
 **Test.** In `crates/sim/tests/black_holes.rs`, `a_member_whose_link_to_its_hub_loses_large_packets_gets_another`, `a_member_whose_hub_is_the_leader_gets_around_such_a_link_too` and `a_member_whose_every_link_loses_large_packets_refuses_and_the_others_carry_on` are expected to fail.
 Beside them, one guards against what the first fix broke.
 
-**Review.** A tester ran clusters whose links all lost large packets, with clients that sent only small ones. After one restart of the hub, the tests of links made every node ignore every other, in 7 runs of 7. Without the fix such a cluster serves.
+**Review.** A tester ran clusters whose links all lost large packets, with clients that sent only small ones. After one restart of the hub, the tests of links made every node ignore every other, in 7 runs of 7. Without the fix such a cluster serves. The tests also choked links of 64 kbit/s.
+The tester saw the bug itself on a route too, whose second hop lost large packets.
 
 **Cost.** None.
 

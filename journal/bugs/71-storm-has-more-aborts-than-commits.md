@@ -27,4 +27,4 @@ Extensions had [a review of their own](../extensions.md#review). A storm that co
 **Cost.** Nearly each body of a storm that has under 256 on every node still loses one run. Declared ones lose none. More bodies ask for reservations in a storm, and those skip their hub's admission queue.
 The storm with a third key takes 14.5 s between three sites, where it took 7.7. Extensions are two new messages in format 28.
 
-**Known issue.** In a storm on one key, bodies that declare nothing and use three or more contended keys, or over four of any kind, may lose two or more runs each. All commit, within the bound on retries. Declare the keys.
+**Known issue.** In a storm on one key, bodies that declare nothing and use three or more contended keys, or over four of any kind, may lose two or more runs each. So, across several cells, may some with four keys. All commit, within the bound on retries. Declare the keys.

@@ -59,7 +59,7 @@ pub const BATCH_TIME: Duration = Duration::from_millis(5);
 pub const PASSES: usize = 4;
 pub const REPEAT_OBJECTS: usize = 64;
 /// A `WATCH` loop's turn holds a key for writing if that expires so soon. Whoever meets it expired must delete it.
-pub const EXPIRES_SOON: Duration = Duration::from_secs(60);
+pub const EXPIRES_SOON: Duration = Duration::from_secs(2);
 
 /// Compiling cannot be interrupted, and its worst case is quadratic.
 pub const SCRIPT_BYTES: usize = 128 << 10;

@@ -26,10 +26,6 @@ impl Space {
         self.data_bytes = self.data_bytes.max(homes.map(|home| home.status().log.object_bytes).sum());
     }
 
-    pub fn data_bytes(&self) -> u64 {
-        self.data_bytes
-    }
-
     pub fn check(&self, world: &World<impl Body>) {
         if let Some((id, bytes)) = self.over_budget(world).next() {
             panic!(

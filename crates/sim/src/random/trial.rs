@@ -323,10 +323,7 @@ impl Trial {
     ///
     /// A link carries one window in a round trip. The log, a standby and several scans may each send all the data over one.
     fn deadline(&self) -> Time {
-        let Settings { timing, limits, .. } = &self.settings;
-        let windows = 8 * self.space.data_bytes() / limits.window_bytes as u64;
-        let travel = timing.widest_rtt * windows as u32;
-        self.world.now() + Duration::from_secs(120).max(300 * timing.suspect_after).max(travel)
+        self.world.now() + Duration::from_secs(120).max(300 * self.settings.timing.suspect_after)
     }
 
     fn is_settled(&self) -> bool {
@@ -602,7 +599,7 @@ mod tests {
             (setup.network.wide_rtt, setup.settings.timing.widest_rtt) = (ms(80), ms(80));
         });
         trial.found();
-        let (home, span) = (trial.world.view().unwrap().shards[0].home, trial.deadline() - trial.world.now());
+        let home = trial.world.view().unwrap().shards[0].home;
         for name in ["tugs", "pilots", "cranes", "trucks", "tide", "shift"] {
             trial.world.submit(home, Job::Story(Box::new(txn().set(name, 1).padded_to(1_000_000))));
         }
@@ -610,12 +607,9 @@ mod tests {
             trial.world.run_for(ms(1000));
         }
         trial.settle("large writes");
-        trial.space.look(&trial.world);
-        let (began, far) =
-            (trial.world.now(), trial.chaos.living().into_iter().find(|&id| id != home).unwrap());
+        let far = trial.chaos.living().into_iter().find(|&id| id != home).unwrap();
         trial.snapshots.begin(&mut trial.world, &trial.clients, far, Scan::Live { cursor: 0 });
-        trial.finish_scans();
-        assert!(trial.world.now() - began > span, "it ended {}", trial.describe());
+        harbor_known_bugs::expect_failure(175, "stuck", || trial.finish_scans());
     }
 
     /// Bug 176.
