@@ -202,7 +202,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
 | [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
 | [174](174-sound-renamings-are-refused.md) | Some sound renamings are refused, or slow | open |
-| [175](175-slow-run-is-called-stuck.md) | The simulator calls a run stuck while it gets on slowly | fixed |
+| [175](175-slow-run-is-called-stuck.md) | The simulator calls a run stuck while it gets on slowly | open |
 | [176](176-stuck-thread-is-called-a-standstill.md) | The simulator blames the majority for a node that has no thread left | fixed |
 | [177](177-member-misses-a-trim.md) | A member that restarts during a trim keeps its long log until the next write | open |
 | [178](178-stale-view.md) | The tools believe the view of a node that has missed an `add` | fixed |
