@@ -7,11 +7,11 @@ Writing a breach down does not excuse it. So each is now fixed, shown to be unav
 | | It said | Now |
 |---|---|---|
 | F1 | A read-only user's `WATCH` misses a key that comes and goes | Fixed (18) |
-| F2 | Four kinds of `WATCH` loop have no bound | Fixed, but for a client that takes over 500 ms, or retries where it is not known. A known issue (70) |
+| F2 | Four kinds of `WATCH` loop have no bound | Fixed, but for a client that takes over 500 ms, or retries where it is not known, or whose pop waits. Known issues (70, 168) |
 | F3 | 32 stuck bodies stop their node | Fixed (42, 43). A thread cannot be ended from outside, so some number must do that. It is now 288, and the node says so |
 | F4 | Some workloads never recover | A known issue (73) |
 | F5 | A slow member waits for the others without bound | Fixed (61, 120). It waits longer than they do, and has its turns |
-| F6 | A node that cannot reach its hub or the leader is cut off | Fixed (83, 125). Bug 135 has what was left |
+| F6 | A node that cannot reach its hub or the leader is cut off | Fixed (83, 125, 135), but for two known issues (169, 170) |
 | F7 | A waiter may not notice that it has lost its hub | Fixed (65) |
 | F8 | After a power cut, the cluster waits for all | [Unavoidable](cold-start.md#why-no-rule-can-do-better) while a disk may be old, and a known issue (88) |
 | F9 | Empty or old disks may found a cluster, or serve alone | Fixed (2 to 4), but for [what cannot be told](founding.md#what-cannot-be-told), a known issue (101) |
@@ -42,7 +42,7 @@ Writing a breach down does not excuse it. So each is now fixed, shown to be unav
 | C4 | Whether `KEYS` sees one state | It does |
 | C5 | An expired key may be seen again | Fixed (22) |
 | C6 | No inconsistent state, yet dry runs on a made-up one | A dry run is of a script, which can show nothing to the outside, and it leaves no trace. The promise says so |
-| C7 | Whether a declared body is run again | Bug 72 |
+| C7 | Whether a declared body is run again | Rivals no longer cause that, but on a large collection: a known issue (72) |
 | C8 | How late a missed deadline is told | Both texts now except a procedure that its hub runs |
 | C9 | How long a partial partition pauses commits | Both texts give what was measured |
 | C10 | Whether starting a node is always safe | The runbook names the exceptions in the same breath |

@@ -13,5 +13,6 @@
 **Test.** `the_identity_of_every_node_may_rot_in_turn` in `crates/cli/tests/operate/disks.rs`. Without the fix the damage stays.
 
 **Review.** A tester damaged or deleted the file 12 times, between kills and wipes. It was always mended.
+That first fix wrote a draft and renamed it, and the test of rot once failed on the draft as it vanished. So might a copy of a running node's directory. The file is now written in place.
 
 **Cost.** Two small writes a day on each node.

@@ -211,7 +211,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [181](181-restore-over-a-slow-link.md) | A restore over a slow link cannot end | fixed |
 
 ## What the fixes cost the main job
-Nothing that these runs can tell from noise, but for 2% more processor time at the peak. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
+Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
 
 `harbor bench workloads/NAME.toml --rate-scale 0.33 --objects 1000000 --warmup 5 --duration 15 --seed 1`
 
@@ -219,3 +219,6 @@ Nothing that these runs can tell from noise, but for 2% more processor time at t
 |---|---|---|---|---|
 | `shift-change`, at 4e673f3 | 91, 85, 89 | 110, 87, 86 | 360, 333, 353 | 385, 352, 353 |
 | `shift-peak`, at 1899ff3 | 172, 164, 164 | 168, 175, 167 | 387, 378, 384 | 392, 405, 388 |
+| `shift-change`, at f339f93 | not kept | not kept | 385, 373, 340 | 407, 347, 347 |
+
+In that last row the host was busy during the first three runs. In the quiet ones, the log's p99 was 59 ms against 60 and 61.
