@@ -527,3 +527,38 @@ At first, twelve scripts lacked that dependency, and bug 39's lacked `found`, wh
 | D80 | Held | A killed `bench`. A failed verification not checked |
 | D81 | Held | 2 Python histories, and the mixed ones. Bugs 71 and 72 show there too |
 | D82 | Held | `fork`, a cancel, `close` and Ctrl-C; the reproductions of 19, 32 and 50 |
+
+## Repeated at f339f93
+**70 promises held, and 22 are broken,** each by an open bug in [the known issues](../README.md#known-issues). No history had a wrong answer or a lost write. Two staged cases still do: bugs 101 and 25. No new bug was found.
+
+This was a release build with its wheel; the Rust members were test builds. Each check ran once, with fresh seeds, at a load of 5 to 37. It is a smaller check than the last: the histories had 9 nodes at most, and the reproductions in Rust were not run. A change to the fix of bug 143 landed after it.
+
+| Run | Seeds | Verdict |
+|---|---|---|
+| `harbor-audit local`: 5 and 3 nodes, rude and `--hard`; 5, the usual episodes; 9, with `--large 1` | 123244, 912486, 689080, 670243 | All kept: 442,171 acknowledged, and the longest wait was 8.4 s |
+| Mixed histories on 5, 3 and 6 nodes | 326646, 713308, 318027 | Passed: 119,684 acknowledged, 124 faults |
+| Rust members; Python members; scans; an upgrade; one-way cuts; operators' commands | 138305, 521340, 521850, 766879, 714112, 172072 | Passed |
+| A token's ten minutes | 272192 | Passed |
+| Power cuts; full disks; answers against Redis; limits; the stray node; single promises of Redis and of Python | | Passed |
+| The staged cases of bugs 131, 133 and 135 | 142461, 496509, 693994 | Passed. Bug 131 is still open, for a far larger block |
+| Those of bugs 25, 70, 71, 72, 101 and 102 | | **Failed** as before. The storm on six undeclared keys had 4,452 aborts; that on three passed, with 1,679 |
+| A holder of 20,000 objects fails; 3,000 `WATCH` loops on one key | | The holders passed. **Failed** as before: one loop failed twice, in 3,000 aborts. We did not trace it |
+| Security | | **Failed** the same 2 checks, which ask more than D72 promises |
+| The first reproductions that are scripts | | **Bug 88 still shows.** That of 43 again gave no verdict |
+| The scripts of bug 122, of 117 with the real `e4defrag`, of a `remove` that is under way (149), and of cases (a) to (f) and (h): 18 runs | | None shows. Loops that write before `MULTI` failed twice at most, and once with the same keys |
+| The script of case (g) | | **Failed:** `redis.acl_check_cmd`, `cjson.new` and the settings of `cjson` are still absent, as the manual now says (142). `QUIT` and the token are mended |
+
+**Eleven verdicts have changed.** The other 81 stand.
+
+| Id | Now | Why |
+|---|---|---|
+| D1, D2 | Held | Bugs 122 and 117 no longer show. Bug 101 takes an old cluster file as well as an old disk, so it counts under B1 and B10, as before |
+| D6, D8, D64 | Held | Cases (a), (b), (e) and (c) no longer show |
+| D31, D68 | Held | Those parts of case (g) no longer show |
+| D67, D69 | Held | Case (h) no longer shows |
+| D18 | **Broken**, not seen here | Bug 157: a script that only reads may wait for a writer |
+| D53 | **Broken**, not seen here | Bug 170: in a partial partition of over 64 nodes, a member may refuse for half a minute |
+
+The other 20 that are broken, with their open bugs:
+- B1, B3, B4, B10 and D10 (101); B2 and B9 (101, 164); B5 (70, 73, 88, 154, 168, 169); B6 (71); D5 (88); D20 (102); D41 (25, 102, 134, 172); D44 (72, 154); D49 (70, 131, 168); D27 (164, and the absent functions of case (g)).
+- Not seen here, since their earlier cases are mended: D16 and D32 (164); D46 (156, 170); D52 (171); D78 (169).
