@@ -531,7 +531,7 @@ At first, twelve scripts lacked that dependency, and bug 39's lacked `found`, wh
 ## Repeated at f339f93
 **70 promises held, and 22 are broken,** each by an open bug in [the known issues](../README.md#known-issues). No history had a wrong answer or a lost write. Two staged cases still do: bugs 101 and 25. No new bug was found.
 
-This was a release build with its wheel; the Rust members were test builds. Each check ran once, with fresh seeds, at a load of 5 to 37. It is a smaller check than the last: the histories had 9 nodes at most, and the reproductions in Rust were not run. A change to the fix of bug 143 landed after it.
+This was a release build with its wheel; the Rust members were test builds. Each check ran once, with fresh seeds, at a load of 5 to 37. It is a smaller check than the last: the histories began with 9 nodes at most, and the reproductions in Rust were not run. A change to the fix of bug 143 landed after it.
 
 | Run | Seeds | Verdict |
 |---|---|---|
@@ -545,7 +545,7 @@ This was a release build with its wheel; the Rust members were test builds. Each
 | A holder of 20,000 objects fails; 3,000 `WATCH` loops on one key | | The holders passed. **Failed** as before: one loop failed twice, in 3,000 aborts. We did not trace it |
 | Security | | **Failed** the same 2 checks, which ask more than D72 promises |
 | The first reproductions that are scripts | | **Bug 88 still shows.** That of 43 again gave no verdict |
-| The scripts of bug 122, of 117 with the real `e4defrag`, of a `remove` that is under way (149), and of cases (a) to (f) and (h): 18 runs | | None shows. Loops that write before `MULTI` failed twice at most, and once with the same keys |
+| The scripts of bug 122, of 117 with the real `e4defrag`, of a `remove` that is under way (149), and of cases (a) to (f) and (h): 19 runs | | None shows. Loops that write before `MULTI` failed twice at most, and once with the same keys |
 | The script of case (g) | | **Failed:** `redis.acl_check_cmd`, `cjson.new` and the settings of `cjson` are still absent, as the manual now says (142). `QUIT` and the token are mended |
 
 **Eleven verdicts have changed.** The other 81 stand.
