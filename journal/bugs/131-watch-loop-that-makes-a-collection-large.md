@@ -21,7 +21,7 @@ So would an [extension](../extensions.md) that is never passed up, for objects t
 
 **Review.** A tester found that a full cluster refused `HSET`, `ZINCRBY` and `LSET` on an overfull collection though they added nothing, since only removals put the split off.
 That is mended: `a_split_that_was_put_off_is_made_by_the_next_write_that_adds_something` failed first, and the tester's script passes. That a node of 86b2857 reads an overfull root, and splits it at its next write, was only read.
-That tester also compared 12,293 commands and 2,288 loops with Redis, half of them beside a node of 86b2857. Another ran 6,024 operations against the mend. A full cluster still refuses an `HSET` of several fields of an overfull hash if an early one grows, though the whole shrinks.
+That tester also compared 12,293 commands and 2,288 loops with Redis, half of them beside a node of 86b2857. Another ran 6,024 operations against the mend. A full cluster still refuses an `HSET` of several fields of an overfull hash if an early one grows, though the whole shrinks: [bug 183](183-full-cluster-refuses-a-mixed-hset.md).
 
 **Cost.** Until it is split, each write to an overfull collection moves and logs all of it. Loops with large blocks go one at a time in the whole cluster. No format has changed.
 

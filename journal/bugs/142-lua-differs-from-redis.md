@@ -13,6 +13,6 @@ The tester also missed `redis.acl_check_cmd`, `cjson.new` and the settings of `c
 
 **Test.** The last four lines of `crates/redis/tests/redis/scripts.lua`, which are compared with Redis, and `a_status_or_an_error_keeps_bytes_that_are_no_text` in `scripts.rs`. Both tests fail without the fix.
 
-**Review.** A tester ran 25 scripts, also through receipts. Two differences remain: a NUL in a status, and a handler of `xpcall` that itself raises an error.
+**Review.** A tester ran 25 scripts, also through receipts. Two differences remain: a NUL in a status, and a handler of `xpcall` that itself raises an error. They are [bug 182](182-lua-still-differs.md).
 
 **Cost.** Receipts have one more kind of reply in format 28. In format 27 such bytes are still replaced.

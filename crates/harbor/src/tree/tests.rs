@@ -411,6 +411,18 @@ fn a_split_that_was_put_off_is_made_by_the_next_write_that_adds_something() {
 }
 
 #[test]
+fn nor_by_a_command_that_first_adds_something_and_then_removes_more() {
+    let mut world = World::default();
+    world.parts.puts_off_splits = true;
+    for key in 0..100 {
+        world.with_map(Kind::Map, 0, |map, parts| map.insert(parts, &[key], &[0; 1000])).unwrap();
+    }
+    world.parts.puts_off_splits = false;
+    world.with_map(Kind::Map, 0, |map, parts| map.insert(parts, &[1], &[0; 1001]).and(map.insert(parts, &[2], &[]))).unwrap();
+    harbor_known_bugs::expect_failure(183, "split", || assert!(world.parts.parts.is_empty(), "it was split"));
+}
+
+#[test]
 fn a_set_that_is_filled_at_once_has_what_inserts_would_give() {
     // The last names tie in the inner nodes.
     for (count, prefix) in [(0, 0), (1, 0), (60, 0), (30_000, 0), (500, 3000), (40, 20_000), (20, 200_000)] {
