@@ -418,7 +418,11 @@ fn nor_by_a_command_that_first_adds_something_and_then_removes_more() {
         world.with_map(Kind::Map, 0, |map, parts| map.insert(parts, &[key], &[0; 1000])).unwrap();
     }
     world.parts.puts_off_splits = false;
-    world.with_map(Kind::Map, 0, |map, parts| map.insert(parts, &[1], &[0; 1001]).and(map.insert(parts, &[2], &[]))).unwrap();
+    world
+        .with_map(Kind::Map, 0, |map, parts| {
+            map.insert(parts, &[1], &[0; 1001]).and(map.insert(parts, &[2], &[]))
+        })
+        .unwrap();
     harbor_known_bugs::expect_failure(183, "split", || assert!(world.parts.parts.is_empty(), "it was split"));
 }
 
