@@ -12,6 +12,6 @@
 
 **Test.** `a_view_from_before_the_cluster_grew_is_not_believed` in `crates/cli/tests/operate/membership.rs`, which fails without the fix. The tester's script holds in both forms.
 
-**Review.** No second reader yet. Only read: it needs a file that calls the new nodes members. With one from before the `add`, the tools cannot know of them.
+**Review.** A tester ran both forms of the first script, and four starts with evicted nodes still in the file. All kept the newest data. Only read: it needs a file that calls the new nodes members. With one from before the `add`, the tools cannot know of them.
 
 **Cost.** While it has no leader, a cluster whose file lists a node that it has never heard of shows no roles.

@@ -251,6 +251,17 @@ fn a_start_is_not_forced_by_a_minority_that_misses_a_node_that_answers() {
 }
 
 #[test]
+fn nor_by_a_majority_of_empty_disks() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.redis::<()>(2, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster fault isolate nodes:2-3");
+    cluster.run("cluster fault wipe nodes:0-2");
+    (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    wait_until_leaderless(&cluster, &[0, 1, 2]);
+    cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
+}
+
+#[test]
 fn a_write_off_goes_to_a_node_that_hears_the_others() {
     let cluster = Cluster::up("--nodes 9");
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
