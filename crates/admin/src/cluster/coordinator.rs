@@ -46,7 +46,11 @@ impl Cluster {
             let mut unasked = Vec::from_iter(waiting.difference(&asked).copied());
             if hears_all || is_majority && is_due && unasked.is_empty() || start.elapsed() > SEARCH_TIME {
                 // Empty disks vouch for nothing.
-                let has_log = |id: &&NodeId| poll.reports.get(id).is_none_or(|report| report.status.log.loading || report.status.log.disk_bytes > 0);
+                let has_log = |id: &&NodeId| {
+                    poll.reports
+                        .get(id)
+                        .is_none_or(|report| report.status.log.loading || report.status.log.disk_bytes > 0)
+                };
                 ensure!(
                     !is_forced || unheard.is_empty() || 2 * heard.iter().filter(has_log).count() > members,
                     "nothing was forced: node {node} hears the most, but no majority that has data, and not {}. Those answer here, \
