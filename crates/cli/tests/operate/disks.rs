@@ -1,6 +1,8 @@
 //! Disks that lose power, rot, or were written by another release.
 
-use crate::support::{Bank, Cluster, Flushes, VolatileDisks, eventually, expect, move_blocks, say_skipped};
+use crate::support::{
+    Bank, Cluster, Flushes, VolatileDisks, eventually, expect, move_blocks, refuse_fiemap, say_skipped,
+};
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
 
@@ -118,7 +120,17 @@ fn so_does_one_that_a_hub_flushed_for_its_members() {
 
 #[test]
 fn and_one_in_a_container() {
-    let Some(mut disks) = VolatileDisks::new(1) else { return };
+    VolatileDisks::new(1).into_iter().for_each(defragment_beneath_an_overlay);
+}
+
+#[test]
+fn even_if_the_kernel_will_not_say_where_the_blocks_are() {
+    let Some(disks) = VolatileDisks::new(1) else { return };
+    refuse_fiemap();
+    defragment_beneath_an_overlay(disks);
+}
+
+fn defragment_beneath_an_overlay(mut disks: VolatileDisks) {
     let [lower, upper, work, merged] =
         ["lower", "upper", "work", "merged"].map(|name| disks.mount_point(0).join(name));
     [&lower, &upper, &work, &merged].into_iter().for_each(|folder| fs::create_dir(folder).unwrap());

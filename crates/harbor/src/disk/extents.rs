@@ -10,6 +10,7 @@ use std::os::fd::AsRawFd;
 
 const FS_IOC_FIEMAP: u32 = 0xC020_660B;
 const FIEMAP_EXTENT_LAST: u32 = 1;
+const FIEMAP_EXTENT_UNKNOWN: u32 = 2;
 const EXTENTS_AT_ONCE: usize = 16;
 
 #[derive(PartialEq)]
@@ -42,10 +43,11 @@ pub(super) fn is_on_ext4(file: &File) -> bool {
     fstatfs(file).is_ok_and(|status| status.f_type == libc::EXT4_SUPER_MAGIC)
 }
 
-/// An overlay, as in a container, may lie on ext4.
+/// An overlay, as in a container, may lie on ext4. And a file system that will not say what it is may be either.
 pub(super) fn may_move(file: &File) -> bool {
     fstatfs(file)
-        .is_ok_and(|status| [libc::EXT4_SUPER_MAGIC, libc::OVERLAYFS_SUPER_MAGIC].contains(&status.f_type))
+        .ok()
+        .is_none_or(|status| [libc::EXT4_SUPER_MAGIC, libc::OVERLAYFS_SUPER_MAGIC].contains(&status.f_type))
 }
 
 /// Makes every move so far durable. `fsync` commits the journal only as far as the inode's last change, and a move
@@ -57,8 +59,8 @@ pub(super) fn sync_extents(file: &File) -> io::Result<()> {
 }
 
 impl Extents {
-    /// Empty if the kernel will not tell.
-    pub fn of(file: &File) -> Extents {
+    /// `None` if the kernel will not tell.
+    pub fn of(file: &File) -> Option<Extents> {
         let mut extents = Vec::<Extent>::new();
         loop {
             // SAFETY: it holds only integers.
@@ -67,11 +69,12 @@ impl Extents {
             (request.len, request.room) = (u64::MAX - request.start, EXTENTS_AT_ONCE as u32);
             // SAFETY: `request` outlives the call, and has the room that it claims.
             if unsafe { libc::ioctl(file.as_raw_fd(), FS_IOC_FIEMAP as libc::Ioctl, &raw mut request) } < 0 {
-                return Extents(Vec::new());
+                return None;
             }
             extents.extend(&request.extents[..request.found as usize]);
             if request.found < request.room {
-                return Extents(extents);
+                let is_vague = extents.iter().any(|extent| extent.flags & FIEMAP_EXTENT_UNKNOWN != 0);
+                return (!extents.is_empty() && !is_vague).then_some(Extents(extents));
             }
         }
     }

@@ -105,14 +105,17 @@ impl Handle {
         !self.unsynced && offset + data.len() as u64 <= self.stageable
     }
 
-    /// Ends a write. If the file's blocks are not where they were, it is synced in full, whether or not `needs_sync`.
+    /// Ends a write. Unless the file's blocks are known to be where they were, it is synced in full, whether or not `needs_sync`.
     pub fn settle(&mut self, device: Option<&Device>, needs_sync: bool) -> io::Result<()> {
         self.unsynced = false;
         if needs_sync {
             self.file.sync_data()?;
         }
-        let extents = self.is_movable.then(|| Extents::of(&self.file));
-        if extents == self.extents {
+        if !self.is_movable {
+            return Ok(());
+        }
+        let extents = Extents::of(&self.file);
+        if extents.is_some() && extents == self.extents {
             return Ok(());
         }
         sync_extents(&self.file)?;

@@ -238,5 +238,6 @@ fn is_overwrite(handle: &Handle, op: &Op) -> bool {
         return handle.may_stage(*offset, data);
     }
     let Op::Write { offset, data, sync: true } = op else { return false };
-    handle.direct && !handle.unsynced && !data.is_empty() && offset + data.len() as u64 <= handle.len
+    let needs_full_sync = handle.unsynced || handle.is_movable && handle.extents.is_none();
+    handle.direct && !needs_full_sync && !data.is_empty() && offset + data.len() as u64 <= handle.len
 }

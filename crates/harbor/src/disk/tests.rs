@@ -129,6 +129,24 @@ fn any_file_whose_blocks_have_moved_has_its_inode_changed_before_it_is_synced() 
 }
 
 #[test]
+fn so_has_one_at_every_write_if_the_kernel_will_not_say_where_its_blocks_are() {
+    let dir = tempfile::tempdir().unwrap();
+    let (directory, mut handle) = (Directory::lock(dir.path()).unwrap(), None);
+    let write = || Op::Write { offset: 0, data: vec![1; ALIGN], sync: true };
+    file::perform(&directory, None, File::Segment(0), &mut handle, write()).unwrap();
+    // A file in memory refuses `FIEMAP`.
+    let file = rustix::fs::memfd_create("segment", rustix::fs::MemfdFlags::CLOEXEC).unwrap().into();
+    let mut handle = Handle { file, direct: true, is_movable: true, ..handle.unwrap() };
+    for write_number in 0..3 {
+        handle.file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        handle.settle(None, true).unwrap();
+        let modified = handle.file.metadata().unwrap().modified().unwrap();
+        assert!(modified > std::time::UNIX_EPOCH, "write {write_number} was not synced in full");
+        assert!(!is_overwrite(&handle, &write()), "that sync could hold up the loop");
+    }
+}
+
+#[test]
 fn a_failed_write_is_reported_with_its_file() {
     let dir = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink("/dev/full", dir.path().join("views-0")).unwrap();

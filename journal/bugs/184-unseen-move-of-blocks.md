@@ -1,0 +1,19 @@
+# 184. Where the kernel will not say where a file's blocks are, a defragmented log still loses writes
+
+**Status:** fixed
+
+**Found by.** A reader of the fix of [bug 117](117-defragmented-file-loses-writes.md).
+
+**How it showed.** A node ran on an overlay over [a disk that forgets](../syncing.md#is-it-durable), in a sandbox that refuses `FIEMAP`. Its segment's blocks were moved, a write was acknowledged, and the power was cut. It came back with the older value.
+
+**Cause.** A refusal was taken for an empty list of blocks. That equalled the last one, so no move was ever seen.
+
+**Fix.** A write is synced in full unless the blocks are known to be where they were (`Handle::settle`). They are not known if the call fails, lists nothing, or calls a place unknown. Such writes go to a thread, so that the sync cannot hold up the loop.
+A file system that will not say what it is counts as ext4.
+
+**Test.** `even_if_the_kernel_will_not_say_where_the_blocks_are` in `crates/cli/tests/operate/disks.rs` reads the older value without the fix.
+`so_has_one_at_every_write_if_the_kernel_will_not_say_where_its_blocks_are` in `crates/harbor/src/disk/tests.rs` needs no root, and failed too.
+
+**Review.** Not yet attacked. A file system that names itself as another, such as FUSE or NFS, is trusted to honour `fdatasync`, whatever lies beneath it.
+
+**Cost.** Where `FIEMAP` is refused on ext4 or an overlay, each write is synced twice, once with a commit of the journal. Elsewhere none. No format changes.
