@@ -13,6 +13,6 @@
 **Test.** `a_start_is_not_forced_by_a_node_that_is_cut_off` and `a_start_is_not_forced_by_a_minority_that_misses_a_node_that_answers` in `crates/cli/tests/operate/membership.rs`. Both fail without the fix. The tester's script holds.
 
 **Review.** A tester broke the first fix: two empty disks of three were a majority, so the start was forced without the only copy, whose node answered. Only disks with a log count now. `nor_by_a_majority_of_empty_disks` failed first, and the tester's script holds. Nobody else has read that mend.
-A node whose disk hangs as it starts can make a minority's forced start refuse, until that node is stopped. Only read: the order does not name the absentees, so a node that is cut off in the seconds after its census still forces a start alone. A node of an older release reports no census; if all are such, the lowest id is told, unchecked.
+A node whose disk hangs as it starts can make a minority's forced start refuse, until that node is stopped. A node that was cut off in the seconds after its census still forced a start alone: [bug 187](187-cut-off-after-its-order.md). A node of an older release reports no census; if all are such, the lowest id is told, unchecked.
 
 **Cost.** One more field in a node's report. If no node hears all that answer, the search takes 3 s for each, and at most 30 s. A minority starts 3 s later.

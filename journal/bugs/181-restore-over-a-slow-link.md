@@ -12,6 +12,6 @@
 
 **Test.** `a_write_is_given_the_time_that_a_slow_link_needs` in `crates/harbor/src/http/backup/restore.rs`, which fails if a write's time does not grow. The tester's script holds.
 
-**Review.** A tester restored 20 MB at 600, 400 and 300 kB/s. At 200 kB/s it still failed, in 2 of 2 runs, with "no node is serving". That is not mended, and has no test. Only read: below about 150 kB/s, sixteen full writes still come more slowly than a node accepts ([bug 128](128-late-command.md)).
+**Review.** A tester restored 20 MB at 600, 400 and 300 kB/s. At 200 kB/s it still failed, in 2 of 2 runs, with "no node is serving". That is [bug 188](188-restore-crowds-a-slow-link.md).
 
 **Cost.** What was sent in a try that ran out of time is sent again. A restore gives up on nodes that take a write and never answer after five minutes, not one.

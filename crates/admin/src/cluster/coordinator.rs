@@ -13,11 +13,27 @@ use std::time::{Duration, Instant};
 const CENSUS_TIME: Duration = Duration::from_secs(3);
 const SEARCH_TIME: Duration = Duration::from_secs(30);
 
+pub(super) struct Coordinator {
+    pub node: NodeId,
+    /// `None` for a node of an older release, which does not say.
+    heard: Option<BTreeSet<NodeId>>,
+}
+
+impl Coordinator {
+    /// It may be cut off before it acts, so an order to force a start names those for whom it was chosen.
+    pub fn order_for(&self, command: &Command) -> Command {
+        match (command, &self.heard) {
+            (Command::ForceStart, Some(heard)) => Command::ForceStartWith(heard.iter().copied().collect()),
+            _ => command.clone(),
+        }
+    }
+}
+
 impl Cluster {
     /// A node that hears all that answer, or else the one that hears the most. `None` if there is nobody to ask.
     ///
     /// A minority that `is_forced` to start removes all others for good, so it must miss none that answers.
-    pub(super) fn choose_coordinator(&self, is_forced: bool) -> Result<Option<NodeId>> {
+    pub(super) fn choose_coordinator(&self, is_forced: bool) -> Result<Option<Coordinator>> {
         let (start, mut asked, mut asked_at) = (Instant::now(), BTreeSet::new(), None::<Instant>);
         let (mut waiting, mut best) = (BTreeSet::new(), None::<(NodeId, BTreeSet<NodeId>)>);
         loop {
@@ -36,7 +52,8 @@ impl Cluster {
             best = candidates.max_by_key(|(_, heard)| heard.len());
             // Of older releases, which do not say whom they hear, the first is the rightful coordinator.
             let Some((node, heard)) = &best else {
-                return Ok(waiting.into_iter().find(|&id| can_coordinate(&poll, id)));
+                let first = waiting.into_iter().find(|&id| can_coordinate(&poll, id));
+                return Ok(first.map(|node| Coordinator { node, heard: None }));
             };
 
             let unheard = Vec::from_iter(waiting.difference(heard).copied());
@@ -57,7 +74,7 @@ impl Cluster {
                      and may have the newest data. Mend the network, or stop the nodes that you would do without",
                     words::nodes(unheard)
                 );
-                return Ok(Some(*node));
+                return Ok(Some(Coordinator { node: *node, heard: Some(heard.clone()) }));
             }
             if is_due {
                 if unasked.is_empty() {

@@ -273,3 +273,39 @@ fn a_write_off_goes_to_a_node_that_hears_the_others() {
     cluster.run("cluster write-off --node 0,6,7,8");
     assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
 }
+
+#[test]
+fn a_node_that_was_removed_while_it_was_cut_off_has_no_say_in_a_start() {
+    let cluster = Cluster::up("--nodes 4");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster fault isolate nodes:3-4");
+    harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap().end_membership(&[NodeId(3)]).unwrap();
+    cluster.run("cluster fault kill nodes:0-3");
+    cluster.run("cluster start --node 2");
+    wait_until_leaderless(&cluster, &[2, 3]);
+    let said = cluster.run("cluster force-start --accept-data-loss");
+    assert!(said.contains("has removed nodes 0"), "{said}");
+}
+
+#[test]
+fn a_node_that_is_cut_off_once_it_has_its_order_forces_no_start_alone() {
+    let cluster = Cluster::up("--nodes 5");
+    cluster.run("cluster fault kill nodes:0-3");
+    wait_until_leaderless(&cluster, &[3, 4]);
+    std::thread::scope(|scope| {
+        let force = scope.spawn(|| cluster.command("cluster force-start --accept-data-loss").output());
+        while !force.is_finished() && !(3..5).any(|node| cluster.log(node).contains("ForceStart")) {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+        cluster.run("cluster fault isolate nodes:4-5");
+        std::thread::sleep(std::time::Duration::from_secs(10));
+        cluster.run("cluster fault heal");
+        let output = force.join().unwrap().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert!(
+            said.contains("has removed nodes 0 to 2."),
+            "{said}{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+    });
+}

@@ -23,6 +23,8 @@ pub enum Command {
     StepDown,
     /// Use this format from the next view on. It waits until every member is up, and speaks it.
     Upgrade(Format),
+    /// [`Command::ForceStart`], but not without these members. It never leaves the node that takes it.
+    ForceStartWith(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -51,7 +51,8 @@ pub(super) struct BootstrapCoordinator {
 /// What the operator has told this node.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Orders {
-    pub force: bool,
+    /// To force a start, once these members are here.
+    pub force_with: Option<Vec<NodeId>>,
     pub census: bool,
     pub written_off: Vec<NodeId>,
 }
@@ -247,7 +248,8 @@ impl BootstrapCoordinator {
         // Nobody is asked during a fetch. Were that time counted, a forced start could leave the best disk
         // out.
         let fetching = self.fetch_better_log(cx);
-        self.forced_since = (self.orders.force && !fetching).then(|| self.forced_since.unwrap_or(cx.now));
+        let is_forcing = self.orders.force_with.is_some() && !fetching;
+        self.forced_since = is_forcing.then(|| self.forced_since.unwrap_or(cx.now));
         if !fetching {
             self.decide(cx, leaderless);
         }
@@ -300,7 +302,7 @@ impl BootstrapCoordinator {
         // A node in a crash loop may never confirm. So it counts as missing, if it can be spared with no loss.
         let mut steady = here.clone();
         steady.retain(|&node, _| node == cx.node.me || !self.crash_loops.has(cx, node));
-        let may_spare = steady.len() < here.len() && !self.orders.force;
+        let may_spare = steady.len() < here.len() && self.orders.force_with.is_none();
         if may_spare && objection(best, &steady, &written_off, false).is_none() {
             here = steady;
         }
@@ -312,9 +314,11 @@ impl BootstrapCoordinator {
             let (me, unheard) = (cx.me(), best.needed.iter().filter(|node| !fresh(node)).collect::<Vec<_>>());
             unheard.into_iter().for_each(|&node| send(cx, node, ColdMessage::Census(me.clone())));
         }
-        let forced = self
-            .forced_since
-            .is_some_and(|since| cx.now - since >= 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat));
+        let mut required = self.orders.force_with.iter().flatten().filter(|node| best.needed.contains(node));
+        let forced = required.all(|node| here.contains_key(node))
+            && self.forced_since.is_some_and(|since| {
+                cx.now - since >= 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat)
+            });
         let stranger = self.present.values().find(|(presence, _)| !forced && best.is_unaware_of(presence));
         self.verdict = stranger
             .map(|(stranger, _)| forked(best, stranger))

@@ -489,15 +489,15 @@ impl Control {
 
     fn look_for_a_cold_start(&mut self, cx: &mut ControlContext, store: &RaftStore) -> Time {
         let leaderless = self.follower.leaderless_for(cx.now);
-        let force = self.requests.wants_force() && !(self.joining.has_joined() && self.state().forced);
+        let is_forced_already = self.joining.has_joined() && self.state().forced;
         let orders = Orders {
-            force,
+            force_with: self.requests.wants_force().filter(|_| !is_forced_already),
             census: self.requests.wants_census(),
             written_off: self.requests.wants_written_off(),
         };
         // A node with a voter id first gives an election its chance.
         let electing = self.joining.has_joined() && leaderless < 3 * cx.timeouts.timeout;
-        if electing && !force && self.coordinator.is_none() {
+        if electing && orders.force_with.is_none() && self.coordinator.is_none() {
             return cx.now + cx.timeouts.timeout;
         }
         let (joining, coordinator) = (&self.joining, self.coordinator.get_or_insert_default());

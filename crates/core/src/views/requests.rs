@@ -56,8 +56,13 @@ impl LeaderRequests {
         }
     }
 
-    pub fn wants_force(&self) -> bool {
-        self.commands.iter().any(|(order, _)| order.command == Command::ForceStart)
+    /// The members that a forced start must have, by the newest order for one.
+    pub fn wants_force(&self) -> Option<Vec<NodeId>> {
+        self.commands.iter().rev().find_map(|(order, _)| match &order.command {
+            Command::ForceStart => Some(Vec::new()),
+            Command::ForceStartWith(nodes) => Some(nodes.clone()),
+            _ => None,
+        })
     }
 
     /// A write-off does, even of nobody.
@@ -95,7 +100,12 @@ impl LeaderRequests {
             }
             if let Some((order, _)) = self.commands.front() {
                 self.command_sent = true;
-                cx.send(leader, ControlMessage::Order(order.clone()));
+                let command = match &order.command {
+                    // A leader removes nobody.
+                    Command::ForceStartWith(_) => Command::ForceStart,
+                    command => command.clone(),
+                };
+                cx.send(leader, ControlMessage::Order(Order { command, after: order.after }));
             }
         }
         self.resend_at

@@ -82,22 +82,24 @@ pub(crate) fn unfinished(harbor: &Harbor) -> Result<Option<u64>> {
 /// Lets clients in to what an unfinished restore has written. Returns whether there was one.
 pub(crate) fn abort(harbor: &Harbor, order: RestoreOrder) -> Result<bool> {
     let stopped = Marker::transaction(harbor, Mode::Write).run(move |tx| {
-        order.take(tx)?;
-        let Some(marker) = Marker::read(tx)? else { return Ok(None) };
+        let found = Marker::read(tx)?;
+        let met_a_restore = order.take(tx, found.is_some())?.met_a_restore;
+        let Some(marker) = found else { return Ok((met_a_restore, None)) };
         marker.end_loading(tx)?;
-        match marker.phase {
-            Phase::Closing => tx.write(MARKER, None).map(|()| Some(marker)),
+        let aborting = match marker.phase {
+            Phase::Closing => tx.write(MARKER, None).map(|()| None),
             _ => Marker { phase: Phase::Aborting, ..marker }.write(tx).map(Some),
-        }
+        };
+        Ok((true, aborting?))
     });
-    let Some(marker) = stopped? else { return Ok(false) };
-    if marker.phase == Phase::Aborting {
+    let (met_a_restore, aborting) = stopped?;
+    if let Some(marker) = aborting {
         delete_orphans(harbor, marker)?;
         if marker.advance(harbor, None)?.is_some() {
             return Err(Error::RestoreEnded);
         }
     }
-    Ok(true)
+    Ok(met_a_restore)
 }
 
 /// Takes out the roots of large collections. They are to be written after all else, so that however the restore ends,
@@ -122,7 +124,7 @@ impl Attempt {
             if found.is_some_and(|other| other.backup != backup && !overwrite) {
                 return Ok(None);
             }
-            let is_new = order.take(tx)?;
+            let is_new = order.take(tx, found.is_some())?.is_new;
             let phase = match found {
                 None if is_new => Phase::Closing,
                 None => return Err(Error::RestoreEnded),

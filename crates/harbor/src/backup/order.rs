@@ -20,6 +20,12 @@ pub(crate) struct RestoreOrder {
     after: Option<u64>,
 }
 
+pub(super) struct Taken {
+    pub is_new: bool,
+    /// Whether a restore was unfinished when the order was first taken. The answer to that try may have been lost.
+    pub met_a_restore: bool,
+}
+
 impl RestoreOrder {
     pub fn new(after: Option<u64>) -> RestoreOrder {
         RestoreOrder { id: u64::from_le_bytes(random_bytes()), after }
@@ -27,22 +33,26 @@ impl RestoreOrder {
 
     /// The id of the last order that the cluster has taken.
     pub fn last(harbor: &Harbor) -> Result<u64> {
-        Marker::transaction(harbor, Mode::Read).run(|tx| read_last(tx, Mode::Read))
+        Marker::transaction(harbor, Mode::Read).run(|tx| Ok(read_last(tx, Mode::Read)?.0))
     }
 
-    /// Makes this the last order, and returns whether it was not yet. It fails if another has come between.
-    pub(super) fn take(self, tx: &mut Tx) -> Result<bool> {
-        let last = read_last(tx, Mode::Write)?;
+    /// Makes this the last order. It fails if another has come between.
+    pub(super) fn take(self, tx: &mut Tx, meets_a_restore: bool) -> Result<Taken> {
+        let (last, met_a_restore) = read_last(tx, Mode::Write)?;
         if last == self.id {
-            return Ok(false);
+            return Ok(Taken { is_new: false, met_a_restore });
         }
         if self.after.is_some_and(|after| after != last) {
             return Err(Error::RestoreEnded);
         }
-        tx.write(LAST_ORDER, Some((Envelope::default(), &self.id.to_le_bytes()))).map(|()| true)
+        let record = [&self.id.to_le_bytes()[..], &[meets_a_restore.into()]].concat();
+        tx.write(LAST_ORDER, Some((Envelope::default(), &record)))?;
+        Ok(Taken { is_new: true, met_a_restore: meets_a_restore })
     }
 }
 
-fn read_last(tx: &mut Tx, mode: Mode) -> Result<u64> {
-    Ok(tx.read_record(LAST_ORDER, mode)?.map_or(0, u64::from_le_bytes))
+/// Its id, and whether it met a restore.
+fn read_last(tx: &mut Tx, mode: Mode) -> Result<(u64, bool)> {
+    let record = tx.read(LAST_ORDER, mode)?.unwrap_or_default().1;
+    Ok(record.split_first_chunk().map_or((0, false), |(id, rest)| (u64::from_le_bytes(*id), rest == [1])))
 }

@@ -164,7 +164,9 @@ impl ClusterState {
         match &order.command {
             Command::Add(members) => members.iter().map(|member| &member.id).any(is_newer),
             Command::Remove(nodes) | Command::WriteOff(nodes) => nodes.iter().any(is_newer),
-            Command::ForceStart | Command::StepDown | Command::Upgrade(_) => false,
+            Command::ForceStart | Command::ForceStartWith(_) | Command::StepDown | Command::Upgrade(_) => {
+                false
+            }
         }
     }
 
@@ -180,7 +182,7 @@ impl ClusterState {
             Command::WriteOff(nodes) => {
                 self.is_live() || self.members_among(nodes).all(|node| self.written_off.contains(&node))
             }
-            Command::ForceStart => self.forced || self.is_live(),
+            Command::ForceStart | Command::ForceStartWith(_) => self.forced || self.is_live(),
             Command::StepDown => true,
             Command::Upgrade(format) => self.format >= *format,
         }
@@ -215,7 +217,7 @@ impl ClusterState {
             ClusterEntry::Command(Command::Remove(nodes)) => self.remove(&nodes),
             ClusterEntry::Command(Command::WriteOff(nodes)) => self.write_off(&nodes),
             ClusterEntry::Command(Command::ForceStart) => self.forced |= !self.is_live(),
-            ClusterEntry::Command(Command::StepDown) => {}
+            ClusterEntry::Command(Command::StepDown | Command::ForceStartWith(_)) => {}
             ClusterEntry::Command(Command::Upgrade(format)) => self.format = self.format.max(format),
         }
     }

@@ -86,6 +86,22 @@ fn a_forced_minority_becomes_the_whole_cluster() {
 }
 
 #[test]
+fn a_start_is_not_forced_without_those_that_its_order_names() {
+    let mut cluster = Cluster::serving(5, 1, 1);
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.run(ms(3000));
+    let order = Command::ForceStartWith(vec![NodeId(3), NodeId(4)]);
+    cluster.command(4, order.clone());
+    cluster.sever(&[3], &[4]);
+    cluster.run(ms(12_000));
+    assert!(cluster.views.values().all(|view| !view.forced));
+    cluster.cut_links.clear();
+    cluster.command(4, order);
+    cluster.settle(ms(5000));
+    assert_eq!(cluster.view().members.len(), 2);
+}
+
+#[test]
 fn an_order_to_force_a_start_lapses_while_its_node_is_paused() {
     let mut cluster = Cluster::serving(5, 1, 1);
     (0..4).for_each(|node| cluster.kill(node));

@@ -176,7 +176,7 @@ impl Cluster {
     }
 
     pub fn command(&mut self, node: usize, command: Command) {
-        self.forced |= command == Command::ForceStart;
+        self.forced |= matches!(command, Command::ForceStart | Command::ForceStartWith(_));
         if let Some(process) = &mut self.machines[node].process {
             process.node_cx.now = self.now;
             process.views.command(&mut process.node_cx, command);

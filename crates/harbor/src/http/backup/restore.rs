@@ -6,17 +6,20 @@ use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
 use crate::backup::{Contents, Obstacle, Reader};
 use crate::http::Client;
-use crate::{Entry, Error, Harbor};
+use crate::{Entry, Error, Harbor, NodeId};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures_util::stream::{self, StreamExt, TryStreamExt};
+use futures_util::stream::{FuturesUnordered, TryStreamExt};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 const PATH: &str = "/api/restore";
 const WRITES_AT_ONCE: usize = 16;
-/// For each of those. A node refuses a request that comes more slowly.
+/// Writes share the link, so no more bytes are on their way than it has carried in this time.
+const PACE: Duration = Duration::from_secs(4);
+/// A node refuses a request that comes more slowly.
 const SLOWEST_BYTES_PER_SECOND: u64 = 10_000;
 /// For a step that walks over all keys.
 const LONGEST_STEP: Duration = Duration::from_secs(3600);
@@ -96,55 +99,103 @@ async fn new_order(client: &Client) -> Result<RestoreOrder> {
 }
 
 async fn load(client: &Client, file: &Path, id: u64, attempt: Attempt, progress: impl Fn(u64)) -> Result<()> {
-    let take = async |step| match take_anywhere(client, id, step).await? {
-        StepOutcome::Taken => anyhow::Ok(()),
-        _ => Err(Error::RestoreEnded.into()),
+    // Each has taken a write, and has none now. To look for another takes a quick answer, which a full link may not give.
+    let idle_nodes = Mutex::new(Vec::new());
+    let take = async |step| {
+        let preferred = idle_nodes.lock().pop();
+        match take_preferably_at(client, preferred, id, step).await? {
+            (StepOutcome::Taken, node) => idle_nodes.lock().push(node),
+            _ => bail!(Error::RestoreEnded),
+        }
+        Ok(())
     };
-    let write = async |entries: Vec<Entry>| {
-        let bytes = entries.iter().map(Entry::size).sum();
-        take(RestoreStep::WriteIn(attempt, entries)).await.map(|()| progress(bytes))
+    let write = |entries: Vec<Entry>| {
+        let (bytes, take, progress) = (entries.iter().map(Entry::size).sum(), &take, &progress);
+        (bytes, async move { take(RestoreStep::WriteIn(attempt, entries)).await.map(|()| progress(bytes)) })
     };
     let (mut reader, mut roots) = (Reader::open(file)?, Vec::new());
-    let writes = stream::iter(&mut reader).map(|mut entries| {
-        roots.extend(entries.iter_mut().flat_map(take_roots));
-        async { write(entries?).await }
+    let writes = (&mut reader).map(|entries| {
+        let mut entries = entries?;
+        roots.extend(take_roots(&mut entries));
+        Ok(write(entries))
     });
-    writes.buffer_unordered(WRITES_AT_ONCE).try_collect::<()>().await?;
+    run_paced(writes, PACE).await?;
     reader.must_have_been(id)?;
-    stream::iter(frames(roots)).map(&write).buffer_unordered(WRITES_AT_ONCE).try_collect::<()>().await?;
+    run_paced(frames(roots).map(|entries| Ok(write(entries))), PACE).await?;
     take(RestoreStep::FinishAttempt(attempt)).await
 }
 
+/// Each write comes with its size. One always runs, and more while their bytes are no more than were written in the last `pace`.
+async fn run_paced<Write: Future<Output = Result<()>>>(
+    writes: impl Iterator<Item = Result<(u64, Write)>>,
+    pace: Duration,
+) -> Result<()> {
+    let (mut running, mut running_bytes) = (FuturesUnordered::new(), 0);
+    let mut written = Vec::<(Instant, u64)>::new();
+    for write in writes {
+        let (bytes, write) = write?;
+        loop {
+            written.retain(|(at, _)| at.elapsed() < pace);
+            let room = written.iter().map(|(_, bytes)| bytes).sum();
+            if running.len() < WRITES_AT_ONCE && running_bytes + bytes <= room {
+                break;
+            }
+            let Some(done) = running.try_next().await? else { break };
+            running_bytes -= done;
+            written.push((Instant::now(), done));
+        }
+        running_bytes += bytes;
+        running.push(async move { write.await.map(|()| bytes) });
+    }
+    running.try_for_each(async |_| Ok(())).await
+}
+
 async fn take_anywhere(client: &Client, id: u64, step: RestoreStep) -> Result<StepOutcome> {
+    Ok(take_preferably_at(client, None, id, step).await?.0)
+}
+
+/// Also returns the node that has answered.
+async fn take_preferably_at(
+    client: &Client,
+    preferred: Option<NodeId>,
+    id: u64,
+    step: RestoreStep,
+) -> Result<(StepOutcome, NodeId)> {
     let may_walk = matches!(step, RestoreStep::BeginAttempt { .. } | RestoreStep::AbortAttempt(_));
-    let request = encode(id, step);
-    let ask = |patience| {
-        let request = request.clone();
-        async move { client.post(client.serving_node().await?, PATH, request, patience).await }
+    let (request, preferred) = (&encode(id, step), &Mutex::new(preferred));
+    let ask = |patience| async move {
+        let node = preferred.lock().take();
+        let node = match node {
+            Some(node) => node,
+            None => client.serving_node().await?,
+        };
+        Ok((client.post(node, PATH, request.clone(), patience).await?, node))
     };
-    let answer = persist(TIMEOUT, longest_wait(may_walk, request.len()), ask).await?;
-    Ok(postcard::from_bytes(&answer)?)
+    let (answer, node) = persist(TIMEOUT, longest_wait(may_walk, request.len()), ask).await?;
+    Ok((postcard::from_bytes(&answer)?, node))
 }
 
 fn longest_wait(may_walk: bool, bytes: usize) -> Duration {
     if may_walk { LONGEST_STEP } else { Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_SECOND) }
 }
 
-/// Asks again for `timeout`. But if the patience that `ask` is given runs out, it doubles, until it reaches `longest`.
+/// Asks again for `timeout` from the first failure. But if the patience that `ask` is given runs out, it doubles, until it reaches `longest`.
 async fn persist<T, Answer: Future<Output = Result<T>>>(
     timeout: Duration,
     longest: Duration,
     ask: impl Fn(Duration) -> Answer,
 ) -> Result<T> {
-    let (mut start, mut patience) = (Instant::now(), timeout / 3);
+    let (mut first_failure, mut patience) = (None, timeout / 3);
     loop {
         let asked = Instant::now();
         match ask(patience).await {
             Ok(answer) => return Ok(answer),
             Err(_) if asked.elapsed() >= patience && patience < longest => {
-                (start, patience) = (Instant::now(), 2 * patience)
+                (first_failure, patience) = (None, 2 * patience)
             }
-            Err(error) if start.elapsed() > timeout => return Err(error),
+            Err(error) if first_failure.get_or_insert_with(Instant::now).elapsed() > timeout => {
+                return Err(error);
+            }
             Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
         }
     }
@@ -191,6 +242,7 @@ fn take_here(harbor: &Harbor, id: u64, step: RestoreStep) -> crate::Result<StepO
 mod tests {
     use super::*;
     use crate::Format;
+    use std::cell::Cell;
 
     const CONTENTS: Contents = Contents { format: Format::NEWEST, keys: 0, bytes: 0, id: 7 };
 
@@ -232,6 +284,55 @@ mod tests {
         let write = |bytes| runtime.block_on(persist(TIMEOUT / 1000, longest_wait(false, bytes) / 1000, ask));
         assert!(write(1_000_000).is_ok());
         assert!(write(1000).is_err());
+    }
+
+    /// The link carries a large write in 5 ms, and any number of small ones at once.
+    #[test]
+    fn writes_do_not_crowd_each_other_off_a_slow_link() {
+        let most_at_once = |pace| {
+            let (sending, most, link) = (&Cell::new(0), &Cell::new(0), &tokio::sync::Mutex::new(()));
+            let write = |is_large: bool| async move {
+                sending.set(sending.get() + usize::from(is_large));
+                most.set(most.get().max(sending.get()));
+                if is_large {
+                    let _link = link.lock().await;
+                    tokio::time::sleep(Duration::from_millis(5)).await;
+                    sending.set(sending.get() - 1);
+                }
+                Ok(())
+            };
+            let writes =
+                (0..100).map(|n| Ok(if n < 40 { (1000, write(false)) } else { (1 << 20, write(true)) }));
+            crate::http::runtime().unwrap().block_on(run_paced(writes, pace)).unwrap();
+            most.get()
+        };
+        assert!(most_at_once(Duration::from_millis(4)) <= 1);
+        assert_eq!(most_at_once(Duration::MAX), WRITES_AT_ONCE);
+    }
+
+    /// The first try fails after 100 s, of the 160 that it had.
+    #[test]
+    fn a_node_that_dies_late_in_a_slow_write_does_not_end_the_restore() {
+        let has_died = &Cell::new(false);
+        let ask = |patience: Duration| async move {
+            let needed = Duration::from_millis(100);
+            tokio::time::sleep(patience.min(needed)).await;
+            anyhow::ensure!(patience >= needed && has_died.replace(true), "no answer");
+            Ok(())
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(persist(TIMEOUT / 1000, longest_wait(false, 1_000_000) / 1000, ask)).unwrap();
+    }
+
+    #[test]
+    fn an_abort_whose_answer_was_lost_says_the_same_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = &Harbor::open(dir.path()).unwrap();
+        begun(node, &request(node, begin));
+        let abort = request(node, RestoreStep::AbortAttempt);
+        (0..2).for_each(|_| assert!(matches!(take(node, &abort), StepOutcome::Taken)));
+        let another = request(node, RestoreStep::AbortAttempt);
+        (0..2).for_each(|_| assert!(matches!(take(node, &another), StepOutcome::NothingToAbort)));
     }
 
     #[test]
