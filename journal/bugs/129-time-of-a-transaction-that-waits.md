@@ -9,7 +9,7 @@
 **Cause.** A run read the clock once. After a discovery it went on with newer objects, and the old time. A library body did the same.
 
 **Fix.** A run's time moves on after each trip, as far as no answer so far would show (`body/moment.rs`). If that leaves it over 10 ms behind, the work is done again, with its objects at hand: a Redis command, script or block, or a library body.
-Each pass of a Redis job draws the same random numbers, Lua's included, and so wants the objects that it has (`Keyspace::in_time`). One that needs new objects in each pass is [bug 164](164-script-that-names-keys-by-the-time.md). `TIME` counts as a use of the time.
+Each pass of a Redis job draws the same random numbers, Lua's included, and so wants the objects that it has (`Keyspace::pass`). One that needs new objects in each pass is [bug 164](164-script-that-names-keys-by-the-time.md). `TIME` counts as a use of the time.
 A library body is run again only if a key that it had read has expired meanwhile.
 
 **Test.** `a_script_s_time_is_no_earlier_than_a_write_that_it_has_waited_for` and `even_if_it_had_used_the_time_before` in `crates/sim/src/random/redis/expiry.rs` failed before. So did `a_lease_that_ended_before_a_write_is_gone_for_a_body_that_waited_for_that_write` in `crates/harbor/tests/library/expiry.rs`.
@@ -22,5 +22,5 @@ The sleep is gone, and the passes are bounded. A job that was repeated and is th
 In the tester's scripts none of 43,550 requests is refused, and the 1,500 `SET`s take 0.9 s.
 Another tester ran 72,293 requests under pauses against the second fix, and forced the single pass in four forms. Nothing was applied twice. [Bug 164](164-script-that-names-keys-by-the-time.md) proved wider.
 
-**Cost.** A Redis job that uses the time, and over 10 ms later needs a trip, computes twice, and at most four times in a run. For a library body each such pass is [a retry](154-keys-that-keep-expiring-cost-retries.md).
+**Cost.** A Redis job that uses the time, and over 10 ms later needs a trip, computes twice as a rule. For a library body each such pass is [a retry](154-keys-that-keep-expiring-cost-retries.md).
 Time now moves between the commands of a pipeline. No format changes.

@@ -1,21 +1,31 @@
 # 164. A script that names its keys by the time may see a write later than its time
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fixes in the Redis layer, attacking that of bug 129. This is what was left.
 
 **How it showed.** On nodes 40 ms apart, a script reads the time, and then 41 keys that it names by the millisecond. The last has a value that was written over 100 ms after that time.
 
 **Cause.** A job whose time is behind is [run again](129-time-of-a-transaction-that-waits.md), with a new time. This one then names other keys, waits for those, and is behind again.
-So its last pass stands: the fourth, or the one with which its repeats have fetched over 64 objects. A job whose passes together are over the limit on size or time gets a single pass.
+So its last pass stood: the fourth, or the one with which its repeats had fetched over 64 objects. A job whose passes together were over the limit on size or time got a single pass.
+A tester found that a script which reads a record for each of 16 leases that has ended, while they end 100 ms apart, did the same.
 
-**Tried.** To give the job a time to come, and have it sleep until then. Nobody knows how long the next pass will wait, the sleep holds the keys, and the passes add up. Legal jobs were refused, so that was taken out.
+**Fix.** Nothing comes of a pass that is behind, ever (`session/passes.rs`). From the third on, a pass has a *lead*: its time is ahead of the clock, by twice as much as the shortest pass took.
+It fetches its keys before that time, and sleeps until then, so that it never commits early. If the lead was too short, it is doubled.
 
-**Test.** `a_script_that_names_its_keys_by_the_time_sees_no_later_write` in `crates/sim/src/random/redis/expiry.rs` is expected to fail.
+That had been tried for bug 129, and taken out, for three reasons. Each has its answer.
+- Nobody knows how long a pass will wait. But the lead doubles, so a bounded wait is soon covered.
+- The sleep held the keys, and counted against the time limit. Now the run gives its turn back (`Step::Sleep`), and stands if what it read is the same afterwards, as after a discovery.
+- The passes added up. Now a job whose repeats have fetched over 64 objects, or have met a limit, goes on in a new transaction. In a `WATCH` turn only a limit does that.
 
-**Review.** A tester found it wider than was thought. A script that reads a record for each of 16 leases that has ended, while they end 100 ms apart, saw a write 100 ms after its time. Each pass finds one more.
-More passes would mend that, but make a script that names keys by the time slower still. That was not tried.
+**What cannot be had** is a fixed number of passes. Objects do not say when they were written, so only a value that was fetched before a time is known to be no later.
+Keys that are named by that time can be fetched before it only if it is chosen ahead, and any lead may prove too short. The number grows with the logarithm of the longest pass.
+Each transaction keeps its bound on retries.
 
-**Cost.** Such a job makes its trips two to four times. 1,500 `SET`s of keys named by the microsecond took 4.7 s, and 0.8 s with fixed names, in a development build on a busy machine.
+**Test.** In `crates/sim/src/random/redis/expiry.rs`, these failed before: `a_script_that_names_its_keys_by_the_time_sees_no_later_write`, `nor_of_a_key_that_is_written_all_the_time`,
+`nor_in_a_watch_loop_which_keeps_its_bound` and `nor_does_one_that_follows_leases_which_end_in_quick_succession`. `a_script_may_wait_for_its_time_for_longer_than_a_body_may_run` guards the fix itself.
 
-**Known issue.** A Redis script whose undeclared keys depend on the very millisecond, as when it seeds `math.random` with it or follows leases that end in quick succession, keeps the time at which its last pass began, though it then waits for those keys. So it may see a later write, beside a key that had expired by then. So may a job whose repeat would need over 64 other objects, or put it over a limit. It is still atomic, and applied once. Declare the keys, and pass the time as an argument.
+**Review.** Not yet attacked.
+
+**Cost.** Such a job makes its trips three times as a rule, and then sleeps for as long as one pass. If a key that it read is written during the sleep, it loses the run, and at worst ends with the priority token.
+It then keeps its keys and the token while it sleeps. On simulated nodes 40 ms apart, one with 41 trips and a key that is written all the time took 32 s. No format changes.

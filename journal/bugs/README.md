@@ -191,7 +191,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [161](161-an-added-field-makes-a-value-unreadable.md) | Adding an `Option` field makes a sound value unreadable | fixed |
 | [162](162-a-change-under-an-alias.md) | Under an `alias`, keys merge and a set's duplicates go | fixed |
 | [163](163-idle-logs-keep-a-burst.md) | Beside a home with a slow disk, the others' logs keep a burst until the next write | fixed |
-| [164](164-script-that-names-keys-by-the-time.md) | A script that names its keys by the time may see a write later than its time | open |
+| [164](164-script-that-names-keys-by-the-time.md) | A script that names its keys by the time may see a write later than its time | fixed |
 | [165](165-pop-with-a-token-ends-a-turn.md) | A `WATCH` loop that pops with `ONCE` loses for ever | fixed |
 | [166](166-full-cluster-ends-a-turn.md) | In a full cluster, a `WATCH` loop that writes before `MULTI` loses for ever | fixed |
 | [167](167-expired-key-costs-a-turn.md) | A `WATCH` loop that reads an expired key fails twice | fixed |

@@ -147,6 +147,7 @@ impl Cluster {
                 read,
                 at_most: self.rng.bool().then(|| Duration::from_millis(self.rng.u64(..50))),
             },
+            6 => Step::Sleep { read, span: Duration::from_millis(self.rng.u64(..50)) },
             3..=5 => Step::Finished { read, writes: Vec::new() },
             _ => {
                 let value = Value::from(&self.rng.u64(..).to_le_bytes()[..self.rng.usize(..8)]);

@@ -55,8 +55,7 @@ pub const BATCH_PARTS: usize = 4 * BATCH_SIZE;
 pub const BATCH_BYTES: usize = 4 * MIB;
 /// ...or have run this long.
 pub const BATCH_TIME: Duration = Duration::from_millis(5);
-/// A job whose time is behind is run so often at most, and no more once its repeats have fetched so many objects.
-pub const PASSES: usize = 4;
+/// A job whose time is behind goes on in a new transaction once its repeats have fetched more objects than this.
 pub const REPEAT_OBJECTS: usize = 64;
 /// A `WATCH` loop's turn holds a key for writing if that expires so soon. Whoever meets it expired must delete it.
 pub const EXPIRES_SOON: Duration = Duration::from_secs(2);

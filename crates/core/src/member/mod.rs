@@ -99,7 +99,7 @@ pub(crate) struct LocalMember {
     stray_handoffs: Map<GrantId, Vec<(ObjectId, Value)>>,
     /// The line of [`pinned`] transactions. All but the first sleep.
     pinned: VecDeque<TxnId>,
-    /// Transactions that wait out a random delay.
+    /// Transactions that wait out a delay.
     sleepers: BTreeSet<(Time, TxnId)>,
     /// Transactions whose runs had long waited for their first thread, at the last check. Oldest first.
     threadless: BTreeSet<(Time, TxnId)>,

@@ -176,6 +176,8 @@ pub enum Step {
     Upgrade(Wants),
     /// The clock has overtaken what it read. `Abandon` follows, and another `Run`, which is a retry.
     Outdated,
+    /// It gives its turn back, and asks for the same objects again after `span`. That is not charged to the body.
+    Sleep { read: Vec<ObjectId>, span: Duration },
     /// It is about to reveal what it has read, and keeps its turn meanwhile. `Resume` comes once all of that
     /// is durable, and was still current at some moment after this step. `writes`, which are among `read`,
     /// are committed with it, at most once, and stand whatever becomes of the transaction.

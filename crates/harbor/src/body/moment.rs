@@ -49,9 +49,4 @@ impl Moment {
     pub fn is_behind(&self, discovered_at: i64) -> bool {
         self.roughly(discovered_at).saturating_add(SLACK) < discovered_at
     }
-
-    /// Lets it move again, for work that need not be atomic with what went before.
-    pub fn release(&mut self) {
-        self.holds_until = i64::MAX;
-    }
 }

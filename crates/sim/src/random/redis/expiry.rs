@@ -1,9 +1,9 @@
 //! The time of a script that waits in mid-run.
 
 use super::connection::Reply;
+use super::runtime::Handle;
 use super::watch_bound::{Client, far_apart, simulate};
 use crate::{Setup, ms};
-use harbor_known_bugs::expect_failure;
 use std::time::Duration;
 
 const USES_TIME: &str = "local old = redis.call('exists', KEYS[1]) redis.call('set', KEYS[2], 1, 'px', 100)";
@@ -118,5 +118,103 @@ fn a_script_that_names_its_keys_by_the_time_sees_no_later_write() {
             return redis.call('get', 'tick:' .. math.floor(now / 20))";
         client.ask(&format!("EVAL \"{NOW} {script}\" 0")).await
     });
-    expect_failure(164, "it saw", || assert!(reply == Reply::Nil, "it saw {reply:?}"));
+    assert_eq!(reply, Reply::Nil);
+}
+
+const STAMPS: usize = 61;
+
+/// Each stamp has a client that keeps writing the time to it.
+async fn keep_stamping(handle: &Handle) {
+    for number in 0..STAMPS {
+        let mut rival = Client::log_in(handle, "writer").await;
+        let stamp = format!("EVAL \"{NOW} redis.call('set', KEYS[1], now)\" 1 stamp:{number}");
+        rival.ask(&stamp).await;
+        handle.spawn(async move {
+            loop {
+                rival.ask(&stamp).await;
+            }
+        });
+    }
+}
+
+/// A script that waits for `keys`, picks a stamp by the time, and says how much later than that time it was written.
+fn reads_stamp_after(keys: &str) -> String {
+    format!(
+        "EVAL \"{NOW} {keys} local stamp = redis.call('get', 'stamp:' .. now % {STAMPS}) \
+        redis.call('set', 'ran', now) return stamp - now\" 0"
+    )
+}
+
+fn keys_by_the_time(count: usize) -> String {
+    format!("for i = 1, {count} do redis.call('get', now .. ':' .. i) end")
+}
+
+/// That script's time must be neither behind, nor yet to come.
+async fn assert_was_in_time(client: &mut Client, reply: &Reply) {
+    let Reply::Text(later) = reply else { panic!("it got {reply:?}") };
+    assert!(later.parse::<i64>().unwrap() <= 10, "it saw a write {later} ms after its time");
+    let has_come = format!("EVAL \"{NOW} return now >= tonumber(redis.call('get', 'ran'))\" 0");
+    assert_eq!(client.ask(&has_come).await, Reply::Text("1".into()), "it committed before its time");
+}
+
+#[test]
+fn nor_of_a_key_that_is_written_all_the_time() {
+    for count in [1, 10] {
+        simulate(far_apart(), ms(600_000), async move |handle| {
+            keep_stamping(&handle).await;
+            let mut client = Client::log_in(&handle, "writer").await;
+            let reply = client.ask(&reads_stamp_after(&keys_by_the_time(count))).await;
+            assert_was_in_time(&mut client, &reply).await;
+        });
+    }
+}
+
+#[test]
+fn nor_in_a_watch_loop_which_keeps_its_bound() {
+    for count in [1, 70] {
+        simulate(far_apart(), ms(600_000), async move |handle| {
+            keep_stamping(&handle).await;
+            let mut client = Client::log_in(&handle, "writer").await;
+            let block = format!("MULTI; {}; EXEC", reads_stamp_after(&keys_by_the_time(count)));
+            for _ in 0..=harbor::MAX_RETRIES {
+                client.ask("WATCH stamp:0").await;
+                handle.sleep(ms(100)).await;
+                if let Reply::Array(replies) = client.ask(&block).await {
+                    return assert_was_in_time(&mut client, &replies[0]).await;
+                }
+            }
+            panic!("it keeps losing");
+        });
+    }
+}
+
+/// One lease ends every 200 ms, and it follows a chain of records for each that has.
+#[test]
+fn nor_does_one_that_follows_leases_which_end_in_quick_succession() {
+    simulate(far_apart(), ms(600_000), async |handle| {
+        keep_stamping(&handle).await;
+        let mut client = Client::log_in(&handle, "writer").await;
+        let leases =
+            Vec::from_iter((1..=50).map(|number| format!("SET lease:{number} 1 PX {}", 200 * number)));
+        client.ask(&leases.join("; ")).await;
+        handle.sleep(ms(500)).await;
+        client.ask(&format!("MSET{}", String::from_iter((1..=50).map(|at| format!(" {at} 7"))))).await;
+        let records = "for i = 1, 50 do \
+            if redis.call('exists', 'lease:' .. i) == 1 then break end \
+            local key = i for step = 1, 6 do key = key .. ':' .. redis.call('incr', key) end end";
+        let reply = client.ask(&reads_stamp_after(records)).await;
+        assert_was_in_time(&mut client, &reply).await;
+    });
+}
+
+#[test]
+fn a_script_may_wait_for_its_time_for_longer_than_a_body_may_run() {
+    simulate(far_apart(), ms(600_000), async |handle| {
+        let mut client = Client::log_in(&handle, "writer").await;
+        client
+            .ask(&format!("MSET{}", String::from_iter((0..STAMPS).map(|at| format!(" stamp:{at} 0")))))
+            .await;
+        let reply = client.ask(&reads_stamp_after(&keys_by_the_time(400))).await;
+        assert_was_in_time(&mut client, &reply).await;
+    });
 }
