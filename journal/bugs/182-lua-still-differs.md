@@ -1,6 +1,6 @@
 # 182. Scripts still differ from Redis's in two corners, and lack a few functions
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fix of [bug 142](142-lua-differs-from-redis.md).
 
@@ -9,12 +9,13 @@
 
 **Cause.** Redis treats a status as a C string. Our `xpcall` calls its handler unprotected, after the stack has unwound.
 
-**Tried.** Nothing yet. The first two look small.
+**Fix.** A status and an error end at a NUL. A handler's error goes to the handler again, as in Lua, 200 times at most, and then `xpcall` returns `false`. It still cannot catch a limit.
+`cjson` has `new` and its settings. Redis keeps those from one script to the next, and here they hold for one run, since the next may be on another node. Nesting is still limited to 128.
+`redis.acl_check_cmd` stays absent, like the `ACL` command. The manual's list of functions never had it.
 
-**Test.** `a_status_ends_at_a_nul_and_a_handler_may_raise_an_error_as_in_redis` in `crates/redis/tests/redis/scripts.rs` is expected to fail.
+**Test.** `a_status_ends_at_a_nul_and_a_handler_may_raise_an_error_as_in_redis` and `the_settings_of_cjson_hold_for_one_run` in `crates/redis/tests/redis/scripts.rs` failed before.
+So did `the_corners_of_lua_s_library` and `cjson_has_the_same_settings` in `against_redis.rs`, which compare with Redis.
 
-**Review.** None yet.
+**Review.** Not yet attacked.
 
 **Cost.** None.
-
-**Known issue.** A script's status keeps what follows a NUL, and an error in the handler of an `xpcall` ends the script, both unlike Redis. `redis.acl_check_cmd`, `cjson.new` and the settings of `cjson` are absent. Do without them.

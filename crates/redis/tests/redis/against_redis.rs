@@ -252,8 +252,59 @@ fn the_corners_of_lua_s_library() {
             "for word in string.gfind('a b', '%a') do return word end",
             "return {collectgarbage('count') > 0, gcinfo() > 0, collectgarbage(), collectgarbage('restart')}",
             "cjson.encode_keep_buffer(false) return cjson.encode({1})",
+            r"return {{err = 'E a\0b'}, redis.error_reply('a\0 b').err, redis.status_reply('a\0b')}",
+            r"error('a\0b')",
+            "return {xpcall(error, error)}",
+            "return {{xpcall(error, nil)}, {xpcall(error, 5)}, {xpcall(function() return 1, 2 end, nil)}}",
+            "return {xpcall(error, function() redis.call('nope') end)}",
+            "local n = 0 return {xpcall(error, function(e) n = n + 1 if n < 3 then error(n, 0) end return e end)}",
         ] {
             twins.compare_script(script, &[]);
+        }
+    }
+}
+
+#[test]
+fn cjson_has_the_same_settings() {
+    let Some(redis) = RealRedis::start() else { return };
+    let cluster = Cluster::start(1);
+    let mut twins = Twins::connect(&redis, &cluster, 0, 2);
+    for setting in [
+        "encode_number_precision()",
+        "encode_number_precision(3)",
+        "encode_number_precision(15)",
+        "encode_max_depth(1)",
+        "decode_max_depth('1')",
+        "decode_max_depth({})",
+        "encode_sparse_array()",
+        "encode_sparse_array(true)",
+        "encode_sparse_array('off', 0)",
+        "encode_sparse_array(nil, 1, 2)",
+        "encode_invalid_numbers(true)",
+        "encode_invalid_numbers('null')",
+        "encode_invalid_numbers('maybe')",
+        "decode_invalid_numbers(false)",
+        "encode_keep_buffer()",
+    ] {
+        for work in [
+            "encode(12.3456)",
+            "encode({1 / 0, -1 / 0})",
+            "encode({{[1.2345] = 1}})",
+            "encode({[20] = 1})",
+            "encode({[3] = 1})",
+            "decode('[[1]]')",
+            "decode('0x10')",
+            "decode('-012')",
+            "decode('+1')",
+            "decode('-inf') < 0",
+        ] {
+            let script = format!(
+                "local json = cjson.new() local function try(work) local all = {{pcall(work)}} \
+                    if not all[1] then all[2] = all[2]:gsub('^user_script:1: ', '') end return all end \
+                return {{try(function() local a, b, c = json.{setting} return a, b, c end), \
+                    try(function() return json.{work} end), cjson.encode(12.3456)}}"
+            );
+            twins.compare_script(&script, &[]);
         }
     }
 }

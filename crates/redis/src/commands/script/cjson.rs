@@ -3,30 +3,39 @@
 use super::convert::number;
 use super::guard::{Guard, OUT_OF_MEMORY};
 use super::json_decoder;
+use super::json_settings::{self, InvalidNumbers, Settings};
 use crate::commands::float::format_number;
 use crate::limits;
 use mlua::{Lua, LuaString, Table, Value};
+use std::cell::Cell;
 use std::rc::Rc;
 
-pub fn library(lua: &Lua, guard: &Rc<Guard>) -> mlua::Result<Table> {
-    let (for_encode, for_decode) = (guard.clone(), guard.clone());
+pub fn library(lua: &Lua, guard: &Rc<Guard>, settings: &Rc<Cell<Settings>>) -> mlua::Result<Table> {
+    let [for_encode, for_decode] = [(); 2].map(|()| (guard.clone(), settings.clone()));
     let encode = lua.create_function(move |lua, value: Value| {
-        let mut encoder = Encoder { guard: &for_encode, json: Vec::new() };
+        let mut encoder = Encoder { guard: &for_encode.0, settings: for_encode.1.get(), json: Vec::new() };
         encoder.value(&value, 0)?;
         lua.create_string(encoder.json)
     })?;
     let decode = lua.create_function(move |lua, json: LuaString| {
-        json_decoder::decode(lua, &for_decode, &json.as_bytes())
+        json_decoder::decode(lua, &for_decode.0, for_decode.1.get(), &json.as_bytes())
     })?;
-    lua.create_table_from([
+    let guard = guard.clone();
+    let new = lua.create_function(move |lua, ()| library(lua, &guard, &Rc::default()))?;
+    let table = lua.create_table_from([
         ("encode", Value::Function(encode)),
         ("decode", Value::Function(decode)),
+        ("new", Value::Function(new)),
         ("null", Value::NULL),
-    ])
+        ("_NAME", lua.pack("cjson")?),
+        ("_VERSION", lua.pack("2.1.0")?),
+    ])?;
+    json_settings::add_to(lua, &table, settings).map(|()| table)
 }
 
 struct Encoder<'a> {
     guard: &'a Guard,
+    settings: Settings,
     json: Vec<u8>,
 }
 
@@ -38,13 +47,23 @@ impl Encoder<'_> {
     fn value(&mut self, value: &Value, depth: usize) -> mlua::Result<()> {
         match (value, number(value)) {
             (Value::String(text), _) => self.string(&text.as_bytes()),
+            (Value::Table(_), _) if depth as i64 >= self.settings.encode_max_depth => {
+                Err(mlua::Error::runtime(format!("Cannot serialise, excessive nesting ({})", depth + 1)))
+            }
             (Value::Table(_), _) if depth >= limits::NESTING => Err(cannot("table", "excessive nesting")),
             (Value::Table(table), _) => self.table(table, depth + 1),
             (Value::Boolean(yes), _) => self.write(if *yes { "true" } else { "false" }),
-            (_, Some(number)) if number.is_finite() => self.write(format_number(number, 14)),
-            (_, Some(_)) => Err(cannot("number", "must not be NaN or Inf")),
+            (_, Some(number)) => self.write(self.number(number)?),
             _ if value.is_nil() || value.is_null() => self.write("null"),
             _ => Err(cannot(value.type_name(), "type not supported")),
+        }
+    }
+
+    fn number(&self, number: f64) -> mlua::Result<String> {
+        match self.settings.encode_invalid_numbers {
+            InvalidNumbers::Refused if !number.is_finite() => Err(cannot("number", "must not be NaN or Inf")),
+            InvalidNumbers::Null if !number.is_finite() => Ok("null".into()),
+            _ => Ok(format_number(number, self.settings.precision as usize)),
         }
     }
 
@@ -61,7 +80,7 @@ impl Encoder<'_> {
             let (key, value) = pair?;
             self.write(if index == 0 { "" } else { "," })?;
             match number(&key) {
-                Some(number) => self.string(format_number(number, 14).as_bytes())?,
+                Some(number) => self.string(self.number(number)?.as_bytes())?,
                 None if key.is_string() => self.value(&key, depth)?,
                 None => return Err(cannot(key.type_name(), "table key must be a number or string")),
             }
@@ -79,8 +98,13 @@ impl Encoder<'_> {
             let Value::Integer(index @ 1..) = pair?.0 else { return Ok(None) };
             (count, length) = (count + 1, length.max(index));
         }
-        if length > 10 && length > 2 * count {
-            return Err(cannot("table", "excessively sparse array"));
+        let Settings { sparse_as_object, sparse_ratio, sparse_safe, .. } = self.settings;
+        if sparse_ratio > 0 && length > sparse_safe && length > sparse_ratio * count {
+            return if sparse_as_object {
+                Ok(None)
+            } else {
+                Err(cannot("table", "excessively sparse array"))
+            };
         }
         Ok((length > 0).then_some(length))
     }

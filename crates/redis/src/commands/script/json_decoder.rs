@@ -4,15 +4,16 @@
 
 use super::convert;
 use super::guard::{Guard, OUT_OF_MEMORY};
+use super::json_settings::Settings;
 use crate::limits;
 use mlua::{Lua, Value};
 use std::ffi::{CString, c_char};
 
-pub fn decode(lua: &Lua, guard: &Guard, json: &[u8]) -> mlua::Result<Value> {
+pub fn decode(lua: &Lua, guard: &Guard, settings: Settings, json: &[u8]) -> mlua::Result<Value> {
     if json.get(..2).is_some_and(|start| start.contains(&0)) {
         return Err(mlua::Error::runtime("JSON parser does not support UTF-16 or UTF-32"));
     }
-    let mut decoder = Decoder { lua, guard, json, at: 0, lexeme_at: 0 };
+    let mut decoder = Decoder { lua, guard, settings, json, at: 0, lexeme_at: 0 };
     let first = decoder.lexeme();
     let value = decoder.value(first, 0).inspect_err(|error| {
         if matches!(error, mlua::Error::MemoryError(_)) {
@@ -28,6 +29,7 @@ pub fn decode(lua: &Lua, guard: &Guard, json: &[u8]) -> mlua::Result<Value> {
 struct Decoder<'a> {
     lua: &'a Lua,
     guard: &'a Guard,
+    settings: Settings,
     json: &'a [u8],
     at: usize,
     /// Where the last lexeme began, or went wrong.
@@ -53,6 +55,12 @@ impl Decoder<'_> {
             Lexeme::Number(number) => Ok(Value::Number(number)),
             Lexeme::Boolean(yes) => Ok(Value::Boolean(yes)),
             Lexeme::Null => Ok(Value::NULL),
+            Lexeme::Sign(b'[' | b'{') if depth as i64 >= self.settings.decode_max_depth => {
+                let (depth, at) = (depth + 1, self.at);
+                Err(mlua::Error::runtime(format!(
+                    "Found too many nested data structures ({depth}) at character {at}"
+                )))
+            }
             Lexeme::Sign(b'[' | b'{') if depth >= limits::NESTING => {
                 Err(mlua::Error::runtime("recursion limit exceeded"))
             }
@@ -94,7 +102,7 @@ impl Decoder<'_> {
         self.at += self.json[self.at..].iter().take_while(|byte| b" \t\n\r".contains(byte)).count();
         self.lexeme_at = self.at;
         let rest = &self.json[self.at..];
-        let begins = |word: &[u8]| rest.get(..3).is_some_and(|start| start.eq_ignore_ascii_case(word));
+        let is_strict = !self.settings.decodes_invalid_numbers;
         let (lexeme, length) = match rest {
             [] | [0, ..] => (Lexeme::End, 0),
             [sign, ..] if b"{}[]:,".contains(sign) => (Lexeme::Sign(*sign), 1),
@@ -102,8 +110,11 @@ impl Decoder<'_> {
             _ if rest.starts_with(b"true") => (Lexeme::Boolean(true), 4),
             _ if rest.starts_with(b"false") => (Lexeme::Boolean(false), 5),
             _ if rest.starts_with(b"null") => (Lexeme::Null, 4),
-            [b'+' | b'-' | b'0'..=b'9', ..] => number(rest),
-            _ if begins(b"inf") || begins(b"nan") => number(rest),
+            [b'-' | b'0'..=b'9', ..] if is_strict && is_invalid_number(rest) => {
+                (Lexeme::Invalid("invalid number"), 0)
+            }
+            [b'-' | b'0'..=b'9', ..] => number(rest),
+            _ if !is_strict && is_invalid_number(rest) => number(rest),
             _ => (Lexeme::Invalid("invalid token"), 0),
         };
         self.at += length;
@@ -166,6 +177,16 @@ fn unicode_escape(text: &[u8]) -> Option<char> {
         digits.try_fold(0, |unit, digit| Some(unit << 4 | digit? as u16))
     });
     char::decode_utf16(units).next()?.ok()
+}
+
+/// Whether `text` begins like a number that C knows, and JSON does not.
+fn is_invalid_number(text: &[u8]) -> bool {
+    let digits = text.strip_prefix(b"-").unwrap_or(text);
+    let begins = |word: &[u8]| digits.get(..3).is_some_and(|start| start.eq_ignore_ascii_case(word));
+    text.starts_with(b"+")
+        || matches!(digits, [b'0', b'x' | b'X' | b'0'..=b'9', ..])
+        || begins(b"inf")
+        || begins(b"nan")
 }
 
 /// The number that `text` begins with, and its length. As in cjson and in Lua, that is whatever C makes of it.

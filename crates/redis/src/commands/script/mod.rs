@@ -11,6 +11,7 @@ mod convert;
 mod dry_run;
 mod guard;
 mod json_decoder;
+mod json_settings;
 mod number_hash;
 mod pattern;
 mod sandbox;

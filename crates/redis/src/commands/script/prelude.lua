@@ -11,14 +11,27 @@ local real_xpcall = xpcall
 
 -- Limits cannot be caught: `caught` raises them again. A handler of the real `xpcall` would run with the
 -- time limit switched off, so ours runs after the stack has unwound.
-local function settle(handler, ok, ...)
+local function settle(ok, ...)
   if ok then return true, ... end
-  local problem, for_handler = caught((...))
-  if handler then return false, (handler(for_handler)) end
-  return false, problem
+  return false, (caught((...)))
 end
-function _G.pcall(...) return settle(nil, pcall(...)) end
-function xpcall(body, handler) return settle(handler, pcall(body)) end
+function _G.pcall(...) return settle(pcall(...)) end
+
+-- As in Lua, a handler's own error goes to the handler too, until C's stack would overflow.
+local function handle(handler, ok, ...)
+  if ok then return true, ... end
+  local result = ...
+  for _ = 1, 200 do
+    ok, result = pcall(handler, (select(2, caught(result))))
+    if ok then return false, result end
+  end
+  caught(result)
+  return false, 'error in error handling'
+end
+function xpcall(body, ...)
+  if select('#', ...) == 0 then fail("bad argument #2 to 'xpcall' (value expected)") end
+  return handle((...), pcall(body))
+end
 
 -- All four pattern functions rest on one `find`, which watches the clock.
 local function captures(text, first, last, ...)
@@ -107,6 +120,7 @@ function redis.status_reply(text)
 end
 function redis.error_reply(text)
   if type(text) ~= 'string' then return redis.status_reply() end
+  text = sub(text, 1, (find(text, '\0', 1, true) or 0) - 1)
   if sub(text, 1, 1) == '-' then text = sub(text, 2) end
   return { err = find(text, ' ', 1, true) and text or 'ERR ' .. text }
 end
@@ -137,9 +151,6 @@ local function collectgarbage(option)
   if option == 'count' then return collect('count') end
   return answers[option or 'collect'] or fail("bad argument #1 to 'collectgarbage' (invalid option)")
 end
-
--- It chooses only how cjson uses its memory.
-function cjson.encode_keep_buffer(keeps) return keeps ~= false and keeps ~= 'off' end
 
 -- Scripts share this state, so none may get hold of a table that outlives it. Each gets empty tables of its
 -- own, which show the shared ones through metatables that it cannot reach.
