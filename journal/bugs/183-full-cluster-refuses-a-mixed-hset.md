@@ -1,6 +1,6 @@
 # 183. A full cluster refuses an `HSET` that shrinks an overfull hash, if an early field grows
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fix of [bug 131](131-watch-loop-that-makes-a-collection-large.md).
 
@@ -8,12 +8,13 @@
 
 **Cause.** The first field that grows splits the root, and the new parts count as data.
 
-**Tried.** Nothing yet. The split could wait for the end of the command.
+**Fix.** A job that has split a root, and is refused for memory, is tried once more with its splits put off (`Parts::is_full`). So only what it adds in all counts.
+That also serves a block or a script, a list, and a collection that was not overfull before. The root may then hold twice as much as a `WATCH` loop leaves in it: 4,096 entries, or 512 KiB.
+A job that passes that on its way is still refused. A split within a large collection still counts as data, which is some tens of bytes.
 
-**Test.** `nor_by_a_command_that_first_adds_something_and_then_removes_more` in `crates/harbor/src/tree/tests.rs` is expected to fail.
+**Test.** `and_takes_what_first_grows_one_beyond_its_root_and_then_shrinks_it` in `crates/redis/tests/redis/large.rs` failed before.
+`nor_by_a_command_that_first_adds_something_and_then_removes_more` in `crates/harbor/src/tree/tests.rs` now says that the cluster is full.
 
-**Review.** None yet.
+**Review.** Not yet attacked.
 
-**Cost.** None.
-
-**Known issue.** At the memory limit, an `HSET` of several fields may get `-OOM` though it adds nothing in all, if a `WATCH` loop has just filled that hash. Put the fields that shrink first.
+**Cost.** In a full cluster, such a job runs twice. No format changes.

@@ -210,7 +210,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [180](180-write-off-tries-three-nodes.md) | `write-off` tries only the three highest ids | fixed |
 | [181](181-restore-over-a-slow-link.md) | A restore over a slow link cannot end | fixed |
 | [182](182-lua-still-differs.md) | Scripts still differ from Redis's in two corners, and lack a few functions | fixed |
-| [183](183-full-cluster-refuses-a-mixed-hset.md) | A full cluster refuses an `HSET` that shrinks an overfull hash, if an early field grows | open |
+| [183](183-full-cluster-refuses-a-mixed-hset.md) | A full cluster refuses an `HSET` that shrinks an overfull hash, if an early field grows | fixed |
 | [184](184-unseen-move-of-blocks.md) | Where the kernel will not say where a file's blocks are, a defragmented log still loses writes | fixed |
 | [187](187-cut-off-after-its-order.md) | A node that is cut off just after its order forces a start alone | fixed |
 | [188](188-restore-crowds-a-slow-link.md) | A restore crowds itself off a very slow link | fixed |

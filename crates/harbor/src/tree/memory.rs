@@ -22,6 +22,8 @@ pub struct MemoryParts {
     pub trips: usize,
     /// See [`Parts::puts_off_splits`].
     pub puts_off_splits: bool,
+    /// See [`Parts::is_full`].
+    pub is_full: bool,
     drawn: u64,
 }
 
@@ -67,6 +69,10 @@ impl Parts for MemoryParts {
 
     fn puts_off_splits(&self) -> bool {
         self.puts_off_splits
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_full
     }
 
     fn has_part_at_hand(&self, id: PartId) -> bool {

@@ -48,6 +48,11 @@ pub trait Parts {
         false
     }
 
+    /// Whether the cluster has refused this work for lack of memory. A split adds data, so it is then put off for longer.
+    fn is_full(&self) -> bool {
+        false
+    }
+
     /// Whether using it would need no trip.
     fn has_part_at_hand(&self, id: PartId) -> bool;
 

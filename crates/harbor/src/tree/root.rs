@@ -106,9 +106,11 @@ impl Root {
 
     /// Whether it is to stay small, though `node` is overfull. Only growth splits it, for a full cluster refuses a split.
     pub(super) fn puts_off_split(&self, parts: &dyn Parts, node: &Node) -> bool {
-        let is_modest = node.len() <= OVERFULL_ENTRIES && node.size() <= OVERFULL_BYTES;
+        // In a full cluster a command may double it, and then remove as much.
+        let times = if parts.is_full() { 2 } else { usize::from(parts.puts_off_splits()) };
+        let is_modest = node.len() <= times * OVERFULL_ENTRIES && node.size() <= times * OVERFULL_BYTES;
         let has_grown = node.len() > self.at_first.0 || node.size() > self.at_first.1;
-        self.is_small() && self.has_room_for(node) && (!has_grown || parts.puts_off_splits() && is_modest)
+        self.is_small() && self.has_room_for(node) && (!has_grown || times > 0 && is_modest)
     }
 
     /// All of it, if it is overfull, and has been moved to a key beside which it has no room.

@@ -417,13 +417,13 @@ fn nor_by_a_command_that_first_adds_something_and_then_removes_more() {
     for key in 0..100 {
         world.with_map(Kind::Map, 0, |map, parts| map.insert(parts, &[key], &[0; 1000])).unwrap();
     }
-    world.parts.puts_off_splits = false;
+    (world.parts.puts_off_splits, world.parts.is_full) = (false, true);
     world
         .with_map(Kind::Map, 0, |map, parts| {
             map.insert(parts, &[1], &[0; 1001]).and(map.insert(parts, &[2], &[]))
         })
         .unwrap();
-    harbor_known_bugs::expect_failure(183, "split", || assert!(world.parts.parts.is_empty(), "it was split"));
+    assert!(world.parts.parts.is_empty(), "it was split");
 }
 
 #[test]

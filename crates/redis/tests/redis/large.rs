@@ -225,6 +225,20 @@ fn a_full_cluster_lets_them_shrink_and_go() {
 }
 
 #[test]
+fn and_takes_what_first_grows_one_beyond_its_root_and_then_shrinks_it() {
+    let cluster = Cluster::start_with(1, |config, _| config.settings.memory_limit_mb = Some(2));
+    let mut client = cluster.client(0);
+    fill(&mut client, "hash", 0..128, 100);
+    fill(&mut client, "list", 0..70, 100);
+    let mut ballast = (0..).map(|number| format!("SETRANGE ballast{number} 1000000 x"));
+    eventually("it is full", || client.ask(&ballast.next().unwrap()).starts_with("-OOM"));
+    client.converse("HSET hash new x -> -OOM... \n HSET hash new x 1 y -> :1 \n HLEN hash -> :129");
+    assert_eq!(client.exec(&["HSET hash newer x", "HSET hash 2 y"]), "*[:1, :0]");
+    let push = format!("RPUSH list {}", "x".repeat(5000));
+    assert_eq!(client.exec(&[&push, "LSET list -1 x", "LSET list 0 x"]), "*[:71, +OK, +OK]");
+}
+
+#[test]
 fn reads_run_on_snapshots_once_the_node_knows_the_way() {
     let cluster = Cluster::start(3);
     let (mut writer, mut reader) = (cluster.client(0), cluster.client(1));
