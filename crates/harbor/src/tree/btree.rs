@@ -48,13 +48,14 @@ impl Tree {
         self.root.hints.as_ref()?.path(self.root.id()?, place)
     }
 
-    /// Fetches in one trip what a split at `place` is likely to need, if the leaf there has given out so many names.
-    pub fn prepare_split(&self, parts: &mut dyn Parts, place: Target, named: u32) -> Result<()> {
+    /// Fetches in one trip what a change of shape at `place` is likely to need. If that is a split, the leaf there has
+    /// given out so many names.
+    pub fn prepare_reshape(&self, parts: &mut dyn Parts, place: Target, named: Option<u32>) -> Result<()> {
         let (path, id) = (self.guess(place).unwrap_or_default(), self.part(TOP).collection());
         let mut wanted = Vec::from_iter(path.wanted(id, self.inner_mode(Mode::Write), Mode::Write));
         // The leaf's parent, which is the last but one.
         wanted.iter_mut().rev().take(2).for_each(|(_, mode)| *mode = Mode::Write);
-        wanted.push((self.part(fresh_number(path.leaf, named)), Mode::Write));
+        wanted.extend(named.map(|named| (self.part(fresh_number(path.leaf, named)), Mode::Write)));
         parts.prefetch_parts(&wanted)
     }
 

@@ -192,7 +192,8 @@ impl RawMap {
             self.0.store(parts, path.leaf, new)?;
         } else {
             if is_guessed {
-                self.0.prepare_split(parts, Target::Key(key), leaf.header.named)?;
+                let splits = new.is_overfull(self.0.usual_bytes(&new));
+                self.0.prepare_reshape(parts, Target::Key(key), splits.then_some(leaf.header.named))?;
                 (path, _) = self.0.find(parts, Target::Key(key), Mode::Write)?;
             }
             self.0.replace(parts, path, leaf, new)?;

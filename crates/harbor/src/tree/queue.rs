@@ -224,7 +224,7 @@ impl RawQueue {
         let kept = runs[end.outermost(1, runs.len()).start].len();
         let moved = end.opposite().outermost(node.len() - kept, node.len());
         // The end counts the names for the leaf next to it, so as to know them before that leaf has come.
-        self.0.prepare_split(parts, end.place(), node.header.named)?;
+        self.0.prepare_reshape(parts, end.place(), Some(node.header.named))?;
         let (path, leaf) = self.0.find(parts, end.place(), Mode::Write)?;
         let named = node.header.named.max(leaf.header.named);
         let new = leaf.splice(end.outermost(0, leaf.len()), node.iter().take(moved.end).skip(moved.start));

@@ -448,3 +448,16 @@ fn a_set_that_is_filled_at_once_has_what_inserts_would_give() {
         world.must_leave_nothing();
     }
 }
+
+#[test]
+fn removing_many_large_entries_takes_few_trips() {
+    let mut world = World::default();
+    let keys = Vec::from_iter((0..3000_u32).map(|number| number.wrapping_mul(2_654_435_761).to_be_bytes()));
+    let value = [0; 1000];
+    world.with_map(Kind::Map, 0, |map, parts| keys.iter().for_each(|key| _ = map.insert(parts, key, &value)));
+    world.with_map(Kind::Map, 0, |map, parts| {
+        map.prefetch(parts, &keys[..2000], Mode::Write).unwrap();
+        keys[..2000].iter().for_each(|key| assert!(map.remove(parts, key).unwrap().is_some()));
+    });
+    assert!(world.parts.trips < 100, "it made {} trips", world.parts.trips);
+}

@@ -15,6 +15,9 @@ const HASH_BYTES: usize = 4;
 const LARGEST_PAGE: usize = 10_000;
 /// A sample that is still short after so many rounds settles for less even draws.
 const FAIR_ROUNDS: usize = 64;
+/// So many entries are drawn to tell whether they are large.
+const PROBES: usize = 8;
+const LARGE_ENTRY_BYTES: usize = 4 << 10;
 
 pub type Entries = Vec<(Bytes, Bytes)>;
 
@@ -67,8 +70,7 @@ pub fn scan(
 /// `count` different entries, or all, of those whose keys are `prefix` and a [`scan_key`]. Each is about as likely as any other.
 pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize) -> Outcome<Entries> {
     let mut dice = fastrand::Rng::with_seed(keyspace.draw());
-    // Much of a map is cheaper to read whole.
-    if map.is_small() || count > 1 && count >= map.len(keyspace)? / 8 {
+    if map.is_small() || count > 1 && is_cheaper_whole(keyspace, map, prefix, count)? {
         let end = end_of(prefix);
         let bounds = (Included(prefix), end.as_deref().map_or(Unbounded, Excluded));
         let mut entries = map.range(keyspace, bounds, Forward, usize::MAX)?;
@@ -92,4 +94,16 @@ pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize
     let mut entries = Vec::from_iter(chosen.into_values());
     dice.shuffle(&mut entries);
     Ok(entries)
+}
+
+/// Whether so many draws would read most of its leaves anyway. Large entries have a leaf each, or nearly.
+fn is_cheaper_whole(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize) -> Outcome<bool> {
+    let len = map.len(keyspace)?;
+    // A sorted set has two entries for each member.
+    let members = if prefix.is_empty() { len } else { len / 2 };
+    if count < len / 8 || count >= members / 2 {
+        return Ok(count >= len / 8);
+    }
+    let some = map.draw(keyspace, PROBES, false)?;
+    Ok(some.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() < PROBES * LARGE_ENTRY_BYTES)
 }

@@ -68,3 +68,19 @@ fn random_members_are_members_and_none_is_favoured() {
     popped.sort_unstable();
     assert_eq!((popped, client.ask("EXISTS set")), (Vec::from_iter(0..2000), ":0".into()));
 }
+
+/// The set is larger than a transaction may read.
+#[test]
+fn many_large_members_can_be_drawn_and_popped() {
+    let cluster = Cluster::start_with(1, |config, _| config.settings.body_limit_ms = Some(600_000.0));
+    let mut client = cluster.client(0);
+    for number in 0..700 {
+        assert_eq!(client.call(&["SADD", "set", &format!("{number:03}{}", "x".repeat(100_000))]), ":1");
+    }
+    for command in ["SRANDMEMBER", "SPOP"] {
+        let reply = client.ask(&format!("{command} set 100"));
+        assert!(!reply.starts_with('-'), "{reply}");
+        assert_eq!(BTreeSet::from_iter(strings(&reply)).len(), 100);
+    }
+    client.converse("SCARD set -> :600");
+}
