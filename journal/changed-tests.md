@@ -219,3 +219,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: when a run is stuck (bug 175) | It also gets on while the Redis clients' actions get fewer. A longer wait, where a link takes over 15 s to carry the data, was tried too | The old check was wrong: that seed's links need over 270 s to carry its data once. The actions only fall, so a run that is stuck is still found, by reading. The longer wait **was looser,** and is undone |
 | Random runs: the majority commits (bug 176) | A node does not count as waiting while all its threads are in bodies that have overrun the time limit | The old check was wrong, by reading: the test's own bodies held the thread. The excuse begins only past the time limit, needs every thread, and ends with the body. The other nodes still count |
 | `nor_by_a_command_that_first_adds_something_and_then_removes_more` | It was expected to fail (bug 183). It now tells the tree that the cluster is full, since only then is the split put off. A new test goes through a full cluster | Not yet judged |
+| `a_script_that_reads_a_large_hash_waits_for_no_writer` | It was expected to fail (bug 157), and now has a second script too. A new test is expected to fail, for what is left of that | Not yet judged |

@@ -69,6 +69,9 @@ pub const SCRIPT_TIME: Duration = Duration::from_secs(1);
 pub const DRY_RUNS: usize = 2;
 pub const DRY_RUN_TIME: Duration = Duration::from_millis(10);
 pub const DRY_RUN_KEYS: usize = 16;
+/// How often a script that only reads begins again on a snapshot with more parts, if it has computed for less than so long.
+pub const WIDENINGS: usize = 16;
+pub const WIDENING_TIME: Duration = Duration::from_millis(50);
 /// Of a script's result, of JSON and MessagePack, and of a pattern's backtracking.
 pub const NESTING: usize = 128;
 /// How long, at least, `EVALSHA` knows a script after its last `EVAL`. `SCRIPT LOAD` is for good.

@@ -389,10 +389,10 @@ fn one_whose_split_was_put_off_can_have_as_long_a_name_as_any() {
     eventually("all is gone", || parts(&cluster) == 0);
 }
 
-#[test]
-fn a_script_that_reads_a_large_hash_waits_for_no_writer() {
+/// Whether a script, which returns the field 7 of a large hash, is answered while a writer holds that.
+fn is_answered_beside_a_writer(script: &'static str) -> bool {
     let cluster = Cluster::start_with(1, |config, _| config.settings.body_limit_ms = Some(600_000.0));
-    let (mut client, script) = (cluster.client(0), "return redis.call('hget', KEYS[1], '7')");
+    let mut client = cluster.client(0);
     fill(&mut client, "hash", 0..2000, 10);
     client.call(&["SCRIPT", "LOAD", script]);
     let ((tell, told), gate) = (mpsc::channel(), Arc::new(RwLock::new(())));
@@ -406,5 +406,22 @@ fn a_script_that_reads_a_large_hash_waits_for_no_writer() {
     drop(closed);
     writer.wait().unwrap();
     assert_eq!(reader.join().unwrap().0, "\"0000000007\"");
-    harbor_known_bugs::expect_failure(157, "it waits", || answered.expect("it waits for the writer"));
+    answered.is_ok()
+}
+
+#[test]
+fn a_script_that_reads_a_large_hash_waits_for_no_writer() {
+    assert!(is_answered_beside_a_writer("return redis.call('hget', KEYS[1], '7')"));
+    assert!(is_answered_beside_a_writer(
+        "for i = 1, 8 do redis.call('hget', KEYS[1], i * 100) end redis.call('hlen', KEYS[1]) \
+        redis.call('hscan', KEYS[1], 0) return redis.call('hmget', KEYS[1], 7, 70, 700)[1]"
+    ));
+}
+
+#[test]
+fn however_many_fields_it_reads_one_by_one() {
+    let script =
+        "for i = 1, 2000 do redis.call('hget', KEYS[1], i) end return redis.call('hget', KEYS[1], '7')";
+    let is_answered = is_answered_beside_a_writer(script);
+    harbor_known_bugs::expect_failure(157, "it waits", || assert!(is_answered, "it waits for the writer"));
 }
