@@ -17,6 +17,11 @@ What is left cannot be mended. When a body reads a key that has yet to expire, i
 
 A longer lead only moves the line, and it comes out of the time limit. We keep the right answer, and go on retrying.
 
+The fix of [bug 164](164-script-that-names-keys-by-the-time.md) does not carry over, by reading.
+- It doubles the lead, which gives no fixed bound. And the token's holder would then keep a lease from being renewed for longer than a second.
+- It sleeps at the end of a pass, where a body sleeps as it meets the key, and so may use its lead up before its next discovery.
+  A script has no clock but ours. A body has the machine's, and would see a key gone before its time.
+
 **Test.** `a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_are_counted` in `crates/harbor/tests/library/expiry.rs`. Without the fix it has 10 runs, and a trace with no retry.
 `even_if_each_of_its_runs_takes_over_a_second` is expected to fail.
 
@@ -24,4 +29,4 @@ A longer lead only moves the line, and it comes out of the time limit. We keep t
 
 **Cost.** The token's holder may sleep for up to a second of its time limit, and others wait for the token meanwhile. No format has changed.
 
-**Known issue.** A library body may have over 8 retries if, in each of its last runs, it discovers a new key after more than a second, and a key that it had read has expired by then. Its answer is right, and its trace counts every run. Declare the keys.
+**Known issue.** A library body may have over 8 retries if, in each of its last runs, it discovers a new key after more than a second, which includes its wait for keys that are about to expire, and a key that it had read has expired by then. Its answer is right, and its trace counts every run. Declare the keys.
