@@ -216,6 +216,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [188](188-restore-crowds-a-slow-link.md) | A restore crowds itself off a very slow link | fixed |
 | [189](189-abort-denies-itself.md) | `restore --abort` says that there was nothing to abort, if its first answer is lost | fixed |
 | [192](192-spop-of-many-large-members.md) | `SPOP` of many large members is very slow, or refused | fixed |
+| [193](193-interrupted-follow-loses-a-value.md) | After Ctrl-C, Python's `follow` loses the last value | fixed |
+| [194](194-walks-queue-to-be-refused.md) | On a node that is cut off, `SCAN` and `KEYS` are refused eight at a time | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

@@ -160,6 +160,14 @@ impl Answers {
         Ok(())
     }
 
+    /// Of a key that is followed: whether the last value has reached the caller.
+    fn settle(&self, was_delivered: bool) -> PyResult<()> {
+        if let Source::Follow(follow) = &mut *self.source.get()?.lock() {
+            follow.settle(was_delivered);
+        }
+        Ok(())
+    }
+
     /// A kept exception leads back here, through the frames in its traceback.
     fn __traverse__(&self, visit: PyVisit) -> Result<(), PyTraverseError> {
         if let Some(source) = self.source.in_parent().and_then(Mutex::try_lock)

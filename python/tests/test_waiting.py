@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import gc
 import threading
 import weakref
@@ -156,6 +157,39 @@ def test_a_follower_times_out_only_if_the_key_is_the_same(cluster: list[Harbor])
     cluster[1].halt()
     with pytest.raises((harbor.Unavailable, harbor.Unknown)):
         tides.next(timeout=0.1)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_follower_that_is_interrupted_with_a_value_in_hand_gets_it_again(
+    node: Harbor, is_async: bool
+) -> None:
+    interrupts: list[BaseException] = []
+
+    @dataclasses.dataclass
+    class Tide:
+        height: int
+
+        def __post_init__(self) -> None:
+            if interrupts:
+                raise interrupts.pop()
+
+    tide = Object("tide", Tide)
+    tides = node.follow(tide)
+    assert next(tides) is None
+    node.atomically(lambda tx: tx.set(tide, Tide(410)))
+    interrupts.append(KeyboardInterrupt())
+
+    async def interrupted() -> None:
+        with pytest.raises(KeyboardInterrupt):
+            await anext(tides) if is_async else next(tides)
+
+    asyncio.run(interrupted())
+    assert tides.next(timeout=0) == Tide(410)
+    node.atomically(lambda tx: tx.set(Object("tide", str), "high"))
+    with pytest.raises(harbor.EncodingError):
+        tides.next(timeout=0)
+    with pytest.raises(harbor.TimedOut):
+        tides.next(timeout=0)
 
 
 def test_a_follower_forgets_the_waits_that_were_given_up(node: Harbor) -> None:

@@ -41,6 +41,8 @@ pub struct Follow<T> {
     read: fn(&mut Tx, &[u8]) -> Result<Option<T>>,
     /// `None` before the first.
     last: Option<Stored>,
+    /// What `last` was at the latest [`Follow::settle`].
+    settled: Option<Stored>,
     pending: Option<Pending<Change<T>>>,
     has_ended: bool,
 }
@@ -64,7 +66,7 @@ impl Harbor {
 impl<T: Send + 'static> Follow<T> {
     fn new(harbor: &Harbor, key: &[u8], read: fn(&mut Tx, &[u8]) -> Result<Option<T>>) -> Follow<T> {
         let node = harbor.node().clone();
-        Follow { node, key: key.into(), read, last: None, pending: None, has_ended: false }
+        Follow { node, key: key.into(), read, last: None, settled: None, pending: None, has_ended: false }
     }
 
     /// The next value, for any executor. No value is lost if the future is dropped.
@@ -82,6 +84,16 @@ impl<T: Send + 'static> Follow<T> {
     #[doc(hidden)]
     pub fn ask_again(&mut self, timeout: Option<Duration>) {
         self.pending = (!self.has_ended).then(|| self.ask(timeout));
+    }
+
+    /// Says whether the value since the last call has reached its caller, who may have been interrupted. If not, it
+    /// still counts as a change.
+    #[doc(hidden)]
+    pub fn settle(&mut self, was_delivered: bool) {
+        match was_delivered {
+            true => self.settled.clone_from(&self.last),
+            false => self.last.clone_from(&self.settled),
+        }
     }
 
     fn wait(&mut self, timeout: Option<Duration>) -> Option<Result<Option<T>>> {

@@ -3,10 +3,12 @@
 //! A session starts no thread and never blocks. So a few threads can serve many, and the simulator can run them.
 
 use crate::commands::holds_script;
+use crate::error::Outcome;
 pub use crate::keyspace::Declared;
 use crate::keyspace::{KeySet, is_reserved};
 use async_lock::Semaphore;
 use futures_channel::oneshot;
+use futures_lite::future::or;
 use harbor::internal::Reads;
 use harbor::internal::planted::Bug;
 use harbor::{Cancel, Config, Failure, Harbor, Mode, NodeId, Trace, Tx};
@@ -19,6 +21,8 @@ use std::time::{Duration, Instant};
 
 /// How many commands over all keys run at once in a process. Each takes a thread.
 const WALKS: usize = 8;
+/// How often one that waits for its place looks whether the node is cut off.
+const WALK_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a body returned, with its type erased.
 pub type Returned = harbor::Result<Box<dyn Any + Send>>;
@@ -146,15 +150,25 @@ impl dyn Host {
     pub(super) async fn walk<T: Send + 'static>(
         &self,
         walk: impl FnOnce(&Harbor) -> T + Send + 'static,
-    ) -> Option<T> {
+    ) -> Outcome<T> {
         static PLACES: Semaphore = Semaphore::new(WALKS);
-        let harbor = self.library()?.clone();
-        let place = PLACES.acquire().await;
+        let harbor = self.library().ok_or("ERR this node cannot list keys")?.clone();
+        // Those that have the places may be waiting only to be refused. A read finds that out, and takes no thread.
+        let refusal = async {
+            loop {
+                self.clock().sleep(WALK_PROBE_INTERVAL).await;
+                let read = harbor.transaction().reads([""]).run_async(|tx| tx.get_raw("").map(drop));
+                if let Err(error @ harbor::Error::Failed(Failure::Unavailable)) = read.await {
+                    return Err(error);
+                }
+            }
+        };
+        let place = or(async { Ok(PLACES.acquire().await) }, refusal).await?;
         let walking = blocking::unblock(move || {
             let _place = place;
             walk(&harbor)
         });
-        Some(walking.await)
+        Ok(walking.await)
     }
 }
 

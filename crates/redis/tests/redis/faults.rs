@@ -30,6 +30,21 @@ fn insist(client: &mut Client, line: &str) -> String {
     reply
 }
 
+/// Eight run at once. One after another, these would take 20 s.
+#[test]
+fn commands_over_all_keys_do_not_queue_to_be_refused() {
+    let cluster = cluster();
+    let clients = Vec::from_iter((0..80).map(|_| cluster.client(4)));
+    isolate(&cluster, 4);
+    let start = std::time::Instant::now();
+    std::thread::scope(|scope| {
+        for mut client in clients {
+            scope.spawn(move || assert!(client.ask("SCAN 0").starts_with("-TRYAGAIN ")));
+        }
+    });
+    assert!(start.elapsed() < Duration::from_secs(12), "the last was refused after {:?}", start.elapsed());
+}
+
 /// The node has each key in hand, and could work out every one of these errors by itself.
 #[test]
 fn trap_13_an_error_reveals_state_and_so_waits_like_a_read() {
