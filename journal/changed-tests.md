@@ -220,3 +220,5 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: the majority commits (bug 176) | A node does not count as waiting while all its threads are in bodies that have overrun the time limit | The old check was wrong, by reading: the test's own bodies held the thread. The excuse begins only past the time limit, needs every thread, and ends with the body. The other nodes still count |
 | `nor_by_a_command_that_first_adds_something_and_then_removes_more` | It was expected to fail (bug 183). It now tells the tree that the cluster is full, since only then is the split put off. A new test goes through a full cluster | Not yet judged |
 | `a_script_that_reads_a_large_hash_waits_for_no_writer` | It was expected to fail (bug 157), and now has a second script too. A new test is expected to fail, for what is left of that | Not yet judged |
+| `a_key_with_many_seconds_to_live_is_not_about_to_expire` (bugs 167, 185) | The function that it called is gone. It is in the simulator now, and times a rival behind a turn: on a key with 50 s to live, and on one with 1.5 s | Not yet read by a second reader |
+| `and_then_retry_on_another_connection`, `a_loop_may_wait_in_vain_for_an_item` (bugs 70, 168) | They were expected failures, and are ordinary tests now, with more cases. They allow 2 failures and 1, where they allowed 8 | Not yet read by a second reader |

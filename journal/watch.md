@@ -36,6 +36,7 @@ for that one. So it was bounded but slow. It now goes [straight to the token](#k
 
 Clients with a pool may retry on another connection. So a node also remembers, for a second, the keys on which
 an `EXEC` failed. That is why there is well under one retry a commit: most first attempts queue at once.
+It remembers them [for longer](bugs/70-watch-loops-lose-for-ever.md) where failures keep going without a retry on their own connections.
 
 ## What may a turn reveal?
 A body is handed objects whose last write is not durable yet, and its turn can be revoked before it hears so.
@@ -91,7 +92,7 @@ But one run of the body never waits for longer, and others get in between two ru
 **A slower client cannot have a bound.** Its `EXEC` succeeds only if no write commits between its `WATCH` and that `EXEC`. A writer that comes just after the `WATCH` must therefore wait
 for as long as the client thinks. So either writers wait for over 500 ms, or a client that thinks for longer may lose every time. We keep the 500 ms.
 No design gets round that. The write is acknowledged between the `WATCH`'s reply and the `EXEC`, so strict serializability can order it neither before the one nor after the other.
-The same goes for "at most once" and a client that takes over 200 ms. That is why one or two of 3,000 loops in one Python process fail twice. In the run that we traced, the client's own event loop
+The same goes for "at most once" and a client that takes over 200 ms. That is why one or two of 3,000 loops in one Python process [fail twice](bugs/186-slow-second-attempt-fails.md). In the run that we traced, the client's own event loop
 stood still for 431 ms, from before the first turn's `OK` until it could send its `GET`. The audit's own traces found a stall of over 500 ms in each such loop.
 Turns that grew to 4 s were tried, and [taken out again](bugs/70-watch-loops-lose-for-ever.md).
 
@@ -129,6 +130,10 @@ A command on other keys used to run beside the turn, so as not to cost it its ke
 
 A turn that has failed for want of a key is given up, and the next is pinned. To keep it [gave no "at most once"](bugs/139-watch-loop-keeps-a-borrowed-turn.md): a run keeps only what it has read itself, and in the mode in which that was fetched.
 So a prompt loop with a new key in each attempt fails twice, where it failed 8 times.
+
+### Pops that wait
+A turn that holds a list keeps out the push that its pop waits for. So after an attempt whose pop found nothing, the turn declares only the watched keys, and commands on other keys run beside it.
+That is to hold and wait, so the turn is pinned: whoever waits for the token's holder claims nothing, and so closes no cycle. The wait for an item counts as the client's own time. [Bug 168](bugs/168-pop-that-waits-ends-a-turn.md) has the corners.
 
 ### An `EXEC` that is sent again
 `TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.

@@ -218,6 +218,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [192](192-spop-of-many-large-members.md) | `SPOP` of many large members is very slow, or refused | fixed |
 | [193](193-interrupted-follow-loses-a-value.md) | After Ctrl-C, Python's `follow` loses the last value | fixed |
 | [194](194-walks-queue-to-be-refused.md) | On a node that is cut off, `SCAN` and `KEYS` are refused eight at a time | fixed |
+| [185](185-key-expires-in-a-turn.md) | A `WATCH` loop still fails twice if a key that it reads expires in its turn | fixed |
+| [186](186-slow-second-attempt-fails.md) | A `WATCH` loop fails twice if its second attempt takes over 200 ms | open |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

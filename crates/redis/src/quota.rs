@@ -16,7 +16,7 @@ pub struct Quota {
 }
 
 /// What a node's `WATCH` turns may store unasked, past the memory limit. Other transactions are first refused, and then
-/// try again under a quota. But a refusal would end a turn.
+/// try again under a quota. But that would use up a turn's free replies.
 pub struct TurnQuota {
     placeholders: Quota,
     scripts: Quota,

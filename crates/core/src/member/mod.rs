@@ -480,6 +480,8 @@ impl LocalMember {
             } else if matches!(txn.hold, Hold::Reported) {
                 let place = self.finish(cx, id, Ok(()));
                 self.places.leave(&place);
+            } else if txn.has_refused_writes() && !self.memory_full {
+                self.proceed(cx, id);
             } else {
                 txn.resume_confirmed(cx);
             }

@@ -2,9 +2,10 @@
 //!
 //! The transaction ends its turn with a record that writes nothing, and fails when that is acknowledged. If the record
 //! is lost, the values may have been old or never durable, and the transaction runs again.
+//! A confirmation that is refused for memory has such a record too, but keeps its turn, and its body goes on without the writes.
 
 use super::LocalMember;
-use super::txn::{Hold, RunState, Txn};
+use super::txn::{Hold, Run, RunState, Txn};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{Failure, RunId, TxnId};
@@ -62,6 +63,11 @@ impl LocalMember {
 }
 
 impl Txn {
+    /// For one whose confirmation is acknowledged.
+    pub fn has_refused_writes(&self) -> bool {
+        matches!(&self.run, Some(Run { state: RunState::NeedsConfirmation(writes), .. }) if !writes.is_empty())
+    }
+
     /// For a new session. The last hub may have been cut off, and have weighed old values.
     pub fn forget_what_was_weighed(&mut self, cx: &mut Context) {
         if self.run.as_ref().is_some_and(|run| matches!(run.state, RunState::NeedsTooMuch)) {

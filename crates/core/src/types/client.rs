@@ -181,6 +181,7 @@ pub enum Step {
     /// It is about to reveal what it has read, and keeps its turn meanwhile. `Resume` comes once all of that
     /// is durable, and was still current at some moment after this step. `writes`, which are among `read`,
     /// are committed with it, at most once, and stand whatever becomes of the transaction.
+    /// If a full cluster refuses them, `Resume` brings the objects as they were.
     Confirm { read: Vec<ObjectId>, writes: Vec<(ObjectId, Value)> },
     /// It returned. A body that failed or panicked finishes with no writes: its error reveals state, so it
     /// commits like any reader. `writes` may name objects that it was not given, each once.

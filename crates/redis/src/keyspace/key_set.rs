@@ -18,6 +18,14 @@ pub enum Declared<'a> {
     Part(PartId),
 }
 
+impl<'a> FromIterator<(&'a [u8], Mode)> for KeySet {
+    fn from_iter<I: IntoIterator<Item = (&'a [u8], Mode)>>(keys: I) -> KeySet {
+        let mut set = KeySet::default();
+        keys.into_iter().for_each(|(key, mode)| set.add(key, mode));
+        set
+    }
+}
+
 impl KeySet {
     pub fn add(&mut self, key: &[u8], mode: Mode) {
         match self.keys.get_mut(key) {

@@ -39,10 +39,7 @@ impl Session {
         let Blocked { hung_up, .. } = &Blocked { service: self.service.clone(), hung_up: Cancel::new() };
         let until = timeout.map(|timeout| self.service.clock.now() + timeout);
         let answer = loop {
-            if !only_looks {
-                // Its own turn could keep out the push that it waits for.
-                self.watch.end_turn();
-            }
+            let sleeps_in_turn = !only_looks && self.watch.keeps_list(&batch.jobs[0], until);
             let wait = Arc::new(Wait::new(until, only_looks, hung_up.clone()));
             // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
             let listen = async {
@@ -54,7 +51,17 @@ impl Session {
                 std::future::pending().await
             };
             let batch = Batch { wait: Some(wait.clone()), ..batch.clone() };
-            let answer = or(listen, self.run_some(&batch, &mut 1, &mut Vec::new())).await.pop();
+            let pop = async {
+                while let Some(until) = until.filter(|&until| sleeps_in_turn && batch.clock.now() < until) {
+                    wait.fall_asleep();
+                    batch.clock.sleep(until.saturating_sub(batch.clock.now())).await;
+                }
+                self.run_some(&batch, &mut 1, &mut Vec::new()).await
+            };
+            let answer = or(listen, pop).await.pop();
+            if wait.has_slept() || matches!(answer, Some(Answer::Reply(Reply::NilArray))) {
+                self.watch.saw_no_item();
+            }
             match answer {
                 Some(Answer::Reply(Reply::NilArray)) if only_looks => only_looks = false,
                 Some(answer) => break answer,

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const MEMORY: Duration = Duration::from_secs(1);
+/// For a key on which loops keep failing, and do not retry on their own connections.
+const LONGEST_MEMORY: Duration = Duration::from_secs(64);
 const MOST_KEYS: usize = 1024;
 const LARGEST_CLAIM: usize = 8 << 10;
 
@@ -32,6 +34,8 @@ pub struct Claim {
     pub grip: Grip,
     /// Whether it wrote before its `MULTI`.
     pub has_written: bool,
+    /// Whether it waited for an item. Then the keys are only those that it watched.
+    pub has_waited: bool,
 }
 
 struct Failure {
@@ -39,34 +43,64 @@ struct Failure {
     claim: Claim,
     /// Until when some loop on this key is owed [`Grip::Pinned`]. A later failure of another loop must not hide that.
     pinned_until: Duration,
+    /// How many failures on this key have had no retry on their own connections, and since when some have not.
+    unclaimed: usize,
+    unclaimed_since: Duration,
+}
+
+impl Failure {
+    /// Whether it still earns a `WATCH` a turn. Those failures may all be of one loop, which backs off for longer each time.
+    fn is_recent(&self, now: Duration) -> bool {
+        let span = if self.unclaimed > 0 { self.at - self.unclaimed_since } else { Duration::ZERO };
+        now < self.at + (4 * span).clamp(MEMORY, LONGEST_MEMORY)
+    }
 }
 
 impl Contention {
+    /// Returns the keys under which it has noted this failure.
     pub fn note<'a>(
         &self,
         now: Duration,
         read_only: bool,
         watched: impl Iterator<Item = &'a Arg>,
         claim: &Claim,
-    ) {
+    ) -> Vec<Arg> {
         let mut recent = self.recent[usize::from(read_only)].lock();
-        recent.retain(|_, failure| now < failure.at + MEMORY);
+        let longest = if recent.len() < MOST_KEYS { LONGEST_MEMORY } else { MEMORY };
+        recent.retain(|_, failure| now < failure.at + if failure.unclaimed > 0 { longest } else { MEMORY });
         if claim.keys.weight() > LARGEST_CLAIM || recent.len() >= MOST_KEYS {
-            return;
+            return Vec::new();
         }
-        for key in watched {
+        let watched = Vec::from_iter(watched.cloned());
+        for key in &watched {
+            let last = recent.get(key);
             let pinned_until = match claim.grip {
                 Grip::Pinned => now + MEMORY,
-                _ => recent.get(key).map_or(Duration::ZERO, |failure| failure.pinned_until),
+                _ => last.map_or(Duration::ZERO, |last| last.pinned_until),
             };
-            recent.insert(key.clone(), Failure { at: now, claim: claim.clone(), pinned_until });
+            let (unclaimed, unclaimed_since) = match last {
+                Some(last) if last.unclaimed > 0 => (last.unclaimed + 1, last.unclaimed_since.min(now)),
+                _ => (1, now),
+            };
+            let failure = Failure { at: now, claim: claim.clone(), pinned_until, unclaimed, unclaimed_since };
+            recent.insert(key.clone(), failure);
+        }
+        watched
+    }
+
+    /// The connection whose failure was `noted` has begun another attempt.
+    pub fn note_retry(&self, read_only: bool, noted: &[Arg]) {
+        for key in noted {
+            if let Some(failure) = self.recent[usize::from(read_only)].lock().get_mut(key) {
+                failure.unclaimed = failure.unclaimed.saturating_sub(1);
+            }
         }
     }
 
     /// The strongest that any of these keys has earned.
     pub fn claim_for(&self, now: Duration, read_only: bool, keys: &[Arg]) -> Option<Claim> {
         let recent = self.recent[usize::from(read_only)].lock();
-        let known = keys.iter().filter_map(|key| recent.get(key)).filter(|failure| now < failure.at + MEMORY);
+        let known = keys.iter().filter_map(|key| recent.get(key)).filter(|failure| failure.is_recent(now));
         let claims = known.map(|Failure { claim, pinned_until, .. }| Claim {
             grip: if now < *pinned_until { Grip::Pinned } else { claim.grip },
             ..claim.clone()

@@ -40,9 +40,13 @@ impl Wait {
         self.began.notify_one();
     }
 
+    pub fn has_slept(&self) -> bool {
+        self.has_slept.load(SeqCst)
+    }
+
     /// A pop that finds its item at once is like any other command.
     pub fn may_take(&self) -> harbor::Result<()> {
-        match self.has_slept.load(SeqCst) && self.is_behind.load(SeqCst) {
+        match self.has_slept() && self.is_behind.load(SeqCst) {
             true => Err(harbor::Error::abort(Behind)),
             false => Ok(()),
         }

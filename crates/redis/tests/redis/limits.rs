@@ -47,8 +47,31 @@ fn a_full_cluster_lets_large_items_be_removed_or_shrunk() {
 /// In each command, `#` stands for the number of the attempt.
 #[test]
 fn a_watch_loop_keeps_its_turn_in_a_full_cluster() {
+    assert_bounded_when_full([&["INCR", "b"], &["EVAL_RO", "return #", "0"], &["WATCH", "k#"]]);
+}
+
+#[test]
+fn also_if_a_command_is_refused_for_memory() {
+    let script = "redis.call('INCR', 'b') return redis.call('SET', 'new', 1)";
+    assert_bounded_when_full([&["SET", "new", "1"], &["COPY", "hot", "new"], &["EVAL", script, "0"]]);
+}
+
+/// A failed `EXEC` earns the turn. What is refused leaves no trace in it, and takes no neighbour with it.
+#[test]
+fn a_turn_goes_on_without_the_writes_that_were_refused() {
+    let (_cluster, mut client) = full_cluster(|client| client.converse("MSET hot 100 b 100 -> +OK"));
+    client.converse("WATCH hot -> +OK\nINCR hot -> :101");
+    assert_eq!(client.exec(&["INCR hot", "INCR b"]), "*-1");
+    client.converse("WATCH hot -> +OK");
+    let replies = client.pipeline(&["INCR b", "APPEND b 0000", "APPEND hot 0000", "INCR b"]);
+    assert_eq!(Vec::from_iter(replies.iter().map(|reply| &reply[..4])), [":101", "-OOM", "-OOM", ":102"]);
+    assert_ne!(client.exec(&["INCR hot"]), "*-1");
+    client.converse("INCR hot -> :103\nINCR b -> :103");
+}
+
+/// For loops that send one of these commands before each `MULTI`, beside a busy writer.
+fn assert_bounded_when_full(commands: [&[&str]; 3]) {
     let (cluster, _) = full_cluster(|client| client.converse("MSET hot 1000000000 b 100 -> +OK"));
-    let commands: [&[&str]; 3] = [&["INCR", "b"], &["EVAL_RO", "return #", "0"], &["WATCH", "k#"]];
     let (mut writer, is_over) = (cluster.client(0), AtomicBool::new(false));
     let failures = std::thread::scope(|scope| {
         scope.spawn(|| {

@@ -179,6 +179,41 @@ fn a_client_may_think_for_longer_than_a_first_turn_lasts() {
 }
 
 #[test]
+fn a_client_that_thinks_for_so_long_fails_only_once() {
+    expect_failure(186, "it lost", || assert_bounded(1, Loop { think_ms: 250, ..PLAIN }));
+}
+
+#[test]
+fn none_of_3000_prompt_loops_on_one_key_fails_twice() {
+    let most = simulate(Setup::new(9), ms(600_000), async |handle| {
+        let (most, running) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(3000)));
+        let mut clients = Vec::new();
+        for number in 0..running.get() {
+            clients.push(Client::log_in_at(&handle, number % 9, "writer").await);
+        }
+        for mut client in clients {
+            let (most, running) = (most.clone(), running.clone());
+            handle.spawn(async move {
+                for failures in 0.. {
+                    most.update(|most| most.max(failures));
+                    client.ask("WATCH hot").await;
+                    client.ask("GET hot").await;
+                    if client.ask("MULTI; INCR hot; EXEC").await != Reply::Nil {
+                        break;
+                    }
+                }
+                running.update(|count| count - 1);
+            });
+        }
+        while running.get() > 0 {
+            handle.sleep(ms(100)).await;
+        }
+        most.get()
+    });
+    assert_eq!(most, 1);
+}
+
+#[test]
 fn also_on_a_new_connection_each_time_or_on_a_large_collection() {
     assert_bounded(BOUND, Loop { think_ms: 450, reconnects: true, ..PLAIN });
     assert_bounded(BOUND, Loop { think_ms: 450, ..LARGE });
@@ -203,9 +238,34 @@ fn a_client_may_back_off_for_over_a_second() {
 
 #[test]
 fn and_then_retry_on_another_connection() {
-    expect_failure(70, "it lost", || {
-        assert_bounded(BOUND, Loop { back_off_ms: 1100, reconnects: true, ..PLAIN })
-    });
+    for back_off_ms in [1100, 5000] {
+        assert_bounded(2, Loop { back_off_ms, reconnects: true, ..PLAIN });
+    }
+}
+
+/// Whether a new connection's `WATCH` takes a turn, 2 s after the last of two failures that were 2 s apart.
+fn is_remembered(reconnects: bool) -> bool {
+    simulate(Setup::new(1), ms(60_000), async move |handle| {
+        for _ in 0..2 {
+            let mut client = Client::log_in(&handle, "writer").await;
+            assert_eq!(client.ask("WATCH hot; INCR hot; MULTI; INCR hot; EXEC").await, Reply::Nil);
+            if !reconnects {
+                assert_ne!(client.ask("WATCH hot; MULTI; INCR hot; EXEC").await, Reply::Nil);
+            }
+            handle.sleep(ms(2000)).await;
+        }
+        let (mut client, mut writer) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        client.ask("WATCH hot").await;
+        let began = handle.now();
+        writer.ask("INCR hot").await;
+        handle.now() - began > ms(100)
+    })
+}
+
+#[test]
+fn a_failure_is_soon_forgotten_if_its_own_connection_has_retried() {
+    assert_eq!([false, true].map(is_remembered), [false, true]);
 }
 
 /// The first node still remembers the failure when the loop comes round to it.
@@ -582,9 +642,74 @@ fn a_pop_that_only_looks_does_not_use_its_token_up() {
 
 #[test]
 fn a_loop_may_wait_in_vain_for_an_item() {
-    expect_failure(168, "it lost", || {
-        assert_bounded(BOUND, Loop { before: &["WATCH hot", "BLPOP none 0.005"], ..PLAIN })
-    });
+    assert_bounded(1, Loop { before: &["WATCH hot", "BLPOP none 0.005"], ..PLAIN });
+    assert_bounded(1, Loop { before: &["WATCH hot", "BLPOP none# 0.005"], reconnects: true, ..PLAIN });
+    assert_bounded(BOUND, Loop { before: &["WATCH hot", "BLPOP none 0.3"], ..PLAIN });
+}
+
+#[test]
+fn also_on_a_list_that_its_turn_holds() {
+    assert_bounded(1, Loop { before: &["WATCH hot none", "BLPOP none 0.005"], ..PLAIN });
+    assert_bounded(1, Loop { before: &["WATCH hot", "EXISTS hot none", "BLPOP none 0.005"], ..PLAIN });
+}
+
+/// The failures of a loop on `hot` that sends `first`, and then waits for an item, which comes after 30 ms.
+/// So many rivals keep writing both `hot` and the list.
+fn failures_with_a_producer(first: &'static str, rivals: usize) -> usize {
+    simulate(Setup::new(3), ms(60_000), async move |handle| {
+        for _ in 0..rivals {
+            let mut rival = Client::log_in(&handle, "writer").await;
+            handle.spawn(async move {
+                loop {
+                    rival.ask("MULTI; INCR hot; LREM jobs 0 none; EXEC").await;
+                }
+            });
+        }
+        let mut client = Client::log_in(&handle, "writer").await;
+        for failures in 0..=BOUND {
+            client.ask("WATCH hot").await;
+            client.ask(first).await;
+            let (mut producer, clock) = (Client::log_in_at(&handle, 1, "writer").await, handle.clone());
+            handle.spawn(async move {
+                clock.sleep(ms(30)).await;
+                producer.ask("RPUSH jobs a").await;
+            });
+            assert_eq!(client.ask("BLMOVE jobs taken LEFT LEFT 5").await, Reply::Text("a".into()));
+            if client.ask("MULTI; INCR hot; DEL taken; EXEC").await != Reply::Nil {
+                return failures;
+            }
+        }
+        BOUND + 1
+    })
+}
+
+#[test]
+fn a_loop_may_wait_for_an_item_that_comes() {
+    for first in ["PING", "LLEN jobs", "GET hot; LLEN jobs; GET hot"] {
+        assert_eq!(failures_with_a_producer(first, 1), 1, "after {first}");
+    }
+    assert_eq!(failures_with_a_producer("PING", 20), 1);
+}
+
+#[test]
+fn also_after_a_command_on_both_the_list_and_a_watched_key() {
+    let failures = failures_with_a_producer("EXISTS hot jobs", 1);
+    expect_failure(168, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
+}
+
+/// The turn has found the list, so a pop beside it would wait for it.
+#[test]
+fn a_loop_may_pop_what_its_script_has_pushed() {
+    const PUSH: &str = r#"EVAL "return redis.call('RPUSH', 'jobs', 'a')" 0"#;
+    assert_bounded(1, Loop { before: &["WATCH hot", "BLPOP none 0.005", PUSH, "BLPOP jobs 0"], ..PLAIN });
+}
+
+#[test]
+fn a_pop_that_waits_for_long_keeps_no_writer_out_for_long() {
+    for before in [&["WATCH hot", "BLPOP none 1.5"], &["WATCH hot none", "BLPOP none 1.5"]] {
+        let (_, waited) = contend(0, Loop { before, ..PLAIN });
+        assert!(waited < ms(550), "the writer waited for {waited:?}");
+    }
 }
 
 /// The failures of a loop on `hot` that sends `between` before its `MULTI`, beside a busy writer.
@@ -615,4 +740,68 @@ fn failures_after(preparation: &'static str, between: &'static str, block: &'sta
 fn a_loop_fails_once_though_a_key_that_it_reads_expires() {
     assert_eq!(failures_after("SET lease 1 PX 40", "GET lease", "INCR hot"), 1);
     assert_eq!(failures_after("SET lease 1 PX 90", "PING", "INCR hot; GET lease"), 1);
+}
+
+/// Whether a loop that reads `lease` fails again, if that is given 100 ms to live so long after its first failure.
+fn fails_again_on_a_lease(user: &'static str, first_life: &'static str, back_off_ms: u64) -> bool {
+    simulate(Setup::new(1), ms(60_000), async move |handle| {
+        let (mut client, mut rival) =
+            (Client::log_in(&handle, user).await, Client::log_in(&handle, "writer").await);
+        rival.ask(&format!("SET lease 1 {first_life}")).await;
+        client.ask("WATCH hot; GET lease").await;
+        rival.ask("INCR hot").await;
+        assert_eq!(client.ask("MULTI; GET hot; EXEC").await, Reply::Nil);
+        handle.sleep(ms(back_off_ms)).await;
+        rival.ask("PEXPIRE lease 100").await;
+        handle.spawn(async move {
+            loop {
+                rival.ask("INCR hot").await;
+            }
+        });
+        client.ask("WATCH hot").await;
+        handle.sleep(ms(120)).await;
+        assert_eq!(client.ask("GET lease").await, Reply::Nil);
+        client.ask("MULTI; GET hot; EXEC").await == Reply::Nil
+    })
+}
+
+#[test]
+fn also_if_it_had_no_expiry_in_the_failed_attempt_or_a_late_one() {
+    assert!(!fails_again_on_a_lease("writer", "", 0));
+    assert!(!fails_again_on_a_lease("writer", "PX 3100", 3000));
+}
+
+#[test]
+fn also_if_its_user_is_read_only() {
+    assert!(!fails_again_on_a_lease("viewer", "PX 1000", 0));
+}
+
+/// For how long `command` waits, while a loop has a turn after an attempt that sent `between`.
+fn wait_behind_a_turn(lease: &'static str, between: &'static str, command: &'static str) -> Duration {
+    simulate(Setup::new(1), ms(60_000), async move |handle| {
+        let (mut client, mut other) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        other.ask(lease).await;
+        let attempt = format!("WATCH hot; {between}; SET hot 0; MULTI; INCR hot; EXEC");
+        assert_eq!(client.ask(&attempt).await, Reply::Nil);
+        client.ask("WATCH hot").await;
+        let began = handle.now();
+        other.ask(command).await;
+        handle.now() - began
+    })
+}
+
+/// A script may find more keys than a turn can declare.
+#[test]
+fn a_turn_does_not_declare_the_expiring_keys_that_a_script_has_found() {
+    const FINDS: &str = r#"EVAL "return redis.call('GET', 'lease')" 0"#;
+    assert!(wait_behind_a_turn("SET lease 1 PX 1500", FINDS, "SET lease 2") < ms(100));
+    assert!(wait_behind_a_turn("SET lease 1 PX 1500", "GET lease", "SET lease 2") > ms(100));
+}
+
+/// Loops that only read such a key would otherwise take turns at it for all its life.
+#[test]
+fn a_key_with_many_seconds_to_live_is_not_about_to_expire() {
+    assert!(wait_behind_a_turn("SET lease 1 PX 50000", "GET lease", "WATCH lease") < ms(100));
+    assert!(wait_behind_a_turn("SET lease 1 PX 1500", "GET lease", "WATCH lease") > ms(100));
 }
