@@ -212,14 +212,14 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [182](182-lua-still-differs.md) | Scripts still differ from Redis's in two corners, and lack a few functions | fixed |
 | [183](183-full-cluster-refuses-a-mixed-hset.md) | A full cluster refuses an `HSET` that shrinks an overfull hash, if an early field grows | fixed |
 | [184](184-unseen-move-of-blocks.md) | Where the kernel will not say where a file's blocks are, a defragmented log still loses writes | fixed |
+| [185](185-key-expires-in-a-turn.md) | A `WATCH` loop still fails twice if a key that it reads expires in its turn | fixed |
+| [186](186-slow-second-attempt-fails.md) | A `WATCH` loop fails twice if its second attempt takes over 200 ms | open |
 | [187](187-cut-off-after-its-order.md) | A node that is cut off just after its order forces a start alone | fixed |
 | [188](188-restore-crowds-a-slow-link.md) | A restore crowds itself off a very slow link | fixed |
 | [189](189-abort-denies-itself.md) | `restore --abort` says that there was nothing to abort, if its first answer is lost | fixed |
 | [192](192-spop-of-many-large-members.md) | `SPOP` of many large members is very slow, or refused | fixed |
 | [193](193-interrupted-follow-loses-a-value.md) | After Ctrl-C, Python's `follow` loses the last value | fixed |
 | [194](194-walks-queue-to-be-refused.md) | On a node that is cut off, `SCAN` and `KEYS` are refused eight at a time | fixed |
-| [185](185-key-expires-in-a-turn.md) | A `WATCH` loop still fails twice if a key that it reads expires in its turn | fixed |
-| [186](186-slow-second-attempt-fails.md) | A `WATCH` loop fails twice if its second attempt takes over 200 ms | open |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
