@@ -24,8 +24,11 @@ Each transaction keeps its bound on retries.
 
 **Test.** In `crates/sim/src/random/redis/expiry.rs`, these failed before: `a_script_that_names_its_keys_by_the_time_sees_no_later_write`, `nor_of_a_key_that_is_written_all_the_time`,
 `nor_in_a_watch_loop_which_keeps_its_bound` and `nor_does_one_that_follows_leases_which_end_in_quick_succession`. `a_script_may_wait_for_its_time_for_longer_than_a_body_may_run` guards the fix itself.
+On three real nodes 20 ms apart, 24 clients ran such scripts, each reading one of 13 keys that others kept writing. 74 of 403 saw a later write before, and none of 524 does.
+Under 9 kills and pauses, none of 1,997 was behind, early or applied twice.
 
 **Review.** Not yet attacked.
 
 **Cost.** Such a job makes its trips three times as a rule, and then sleeps for as long as one pass. If a key that it read is written during the sleep, it loses the run, and at worst ends with the priority token.
-It then keeps its keys and the token while it sleeps. On simulated nodes 40 ms apart, one with 41 trips and a key that is written all the time took 32 s. No format changes.
+It then keeps its keys and the token while it sleeps. On simulated nodes 40 ms apart, one with 41 trips and a key that is written all the time took 32 s.
+Among those 24 clients the longest took 40 s, for 6 s before, and 63 s under faults. Keeping the turn during the sleep might spare them the token. That was not tried. No format changes.

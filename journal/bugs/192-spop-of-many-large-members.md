@@ -14,6 +14,7 @@
 The limits of a transaction still hold: a sample reads every leaf that it draws from, and a pop writes what is left of those.
 
 **Test.** `removing_many_large_entries_takes_few_trips` in `crates/harbor/src/tree/tests.rs` and `many_large_members_can_be_drawn_and_popped` in `crates/redis/tests/redis/sets.rs` failed before.
+The first case now takes 0.4 s, and the second is answered.
 
 **Review.** Not yet attacked.
 
