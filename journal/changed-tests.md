@@ -222,3 +222,5 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_script_that_reads_a_large_hash_waits_for_no_writer` | It was expected to fail (bug 157), and now has a second script too. A new test is expected to fail, for what is left of that | Not yet judged |
 | `a_key_with_many_seconds_to_live_is_not_about_to_expire` (bugs 167, 185) | The function that it called is gone. It is in the simulator now, and times a rival behind a turn: on a key with 50 s to live, and on one with 1.5 s | Not yet read by a second reader |
 | `and_then_retry_on_another_connection`, `a_loop_may_wait_in_vain_for_an_item` (bugs 70, 168) | They were expected failures, and are ordinary tests now, with more cases. They allow 2 failures and 1, where they allowed 8 | Not yet read by a second reader |
+| Random runs: when a scan is stuck (bug 175) | All scans had 120 s together. Now each walk has 120 s from its last new object, and longer only while pages get from node to node, up to 120 s for each hop that a page can make | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. It has no second reader yet |
+| The expected failures of bugs 169, 170 and 175 | They are ordinary tests now | The same steps and limits |

@@ -25,7 +25,7 @@ again, across the same cut. Each of those views also told a cut-off node that it
 - One node that reaches only the leader would leave nobody else fit. So a few nodes that miss over two thirds of the sample are *given up*: they are cut off, and say so.
 - While links are dead, the probe is repeated every 4 s. So a view improves when the network has, and not before.
 - One that finds a member parted from its hub ends the view. While a recovery waits for absentees, a probe also [names the best leader](simulator-bugs.md#bug-21-leaders-that-kept-giving-way).
-- The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`fallback.rs`). Between a member and its hub, that is [an open bug](bugs/169-link-loses-large-packets.md).
+- The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`fallback.rs`). Between a member and its hub, such a link gets [a detour](#detours).
 
 ## Routes
 All that rests on a leader that reaches everybody, and [there may be none](bugs/135-no-leader-reaches-everybody.md). But two nodes that each reach a majority have a neighbour in common. From format 28 on:
@@ -34,9 +34,18 @@ All that rests on a leader that reaches everybody, and [there may be none](bugs/
 - Every packet between the two then goes that way, probes included. So the rules above hold as they are, except that the relayed member gets no role.
 - To the parts, a route is a link that may lose packets. They keep their numbers, and data is within the credits of each hop as well as its own.
 - A route closes when it brings nothing for 1.6 s, when the node between is down, or is not admitted and the majority can do without it, or when a test shows that the link is back.
+- A node on a route cannot relay. If it is pinged, the leader has all its followers [call the missing](bugs/170-route-found-late-in-a-large-cluster.md).
 - The coordinator of a cold start opens routes in the same way. While it waits, it asks those whom it hears to tell it of others.
 
 Routes between any two nodes would keep the roles spread. We did not build them: each pair would have to find its own way, and one loss between role holders ends a view.
+
+## Detours
+A link may pass calls, and lose [large packets](bugs/169-link-loses-large-packets.md) or [many of any size](bugs/190-link-loses-many-packets.md). Only a member that waits for its hub can see that. From format 28 on:
+- Its link *stalls* when a probe has been out for 1.2 s, and no large values are moving. It then tests one of eight other nodes every 0.4 s, and pings the hub on the control lane.
+- It takes a *detour* if a test has come back, the hub has answered a ping, and its session or its connection is lost anyway. So a slow link finishes its transfer, and a dead one is left to the leader.
+- Only the data lane goes that way. The hub answers by the way that the member's newest packet came.
+- A detour ends if its first hop breaks, if a probe has been out for 3.6 s, if the member gets another hub, or once it has lasted a minute and the member is idle.
+- After three stalls in a row that together last a lease, the member refuses what has waited that long.
 
 ## Measured
 The simulator: 3 to 150 nodes, nine shapes of cut, 4 to 12 seeds each, reroutes on in half. All nodes write in turn for 30 s. The table has the worst run on 9 to 60 nodes: the
@@ -78,6 +87,6 @@ that had paused twice, the one pause of two halves took up to 7.5 s in the simul
 - **The one pause is 3.3 s,** of which 2.8 go to noticing, unless reroutes carry the link until TCP breaks it. A probe at the first doubt could save about a second,
   but would open thousands of connections whenever data queues. Not built.
 - If only the leader reaches everybody, it holds every role and all the data. That serves, but at one hub's speed, and a large cluster's data may not fit.
-- A member that has lost only the leader [gets another](bugs/125-member-cut-from-the-leader.md) if some node reaches more than that leader does. If none does, it gets a [route](#routes). In a cluster of over 64, finding one may outlast the lease if the two have few neighbours in common.
+- A member that has lost only the leader [gets another](bugs/125-member-cut-from-the-leader.md) if some node reaches more than that leader does. If none does, it gets a [route](#routes).
 - A plain member that cannot reach its hub asks for a probe only once a transaction of its own waits, or it cannot attach.
 - If the only node between two halves restarts, there is no majority until a coordinator opens routes or starts cold, and the latter needs [the coordinator to reach everybody](views.md#limits), if only by routes.

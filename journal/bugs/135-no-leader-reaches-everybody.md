@@ -32,4 +32,4 @@ And a leader gave way again and again to a node that lost each election: one tha
 
 **Cost.** New messages in format 28, and the fix works only from that format on. In format 27 one dead link to the leader is still enough for a member to refuse.
 A relayed member pays a second hop, and the node between carries its data. It gets no role. A node with no leader opens up to 16 more connections, or one to each member in a cluster of up to 64, in either format. The first start of a new cluster has no routes, since it has no format yet.
-In a larger cluster, a member that has very few neighbours in common with the leader may take longer than the lease to find one: that is [bug 170](170-route-found-late-in-a-large-cluster.md).
+In a larger cluster, a member that has very few neighbours in common with the leader could take longer than the lease to find one: that was [bug 170](170-route-found-late-in-a-large-cluster.md).

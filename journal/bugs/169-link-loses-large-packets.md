@@ -1,6 +1,6 @@
 # 169. A link that loses large packets leaves a member's request unanswered
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fixes for elections, at c35bcdd5. 86b2857 does the same.
 
@@ -8,15 +8,18 @@
 
 **Cause.** The connection stuck, broke, and was made again. Attaching takes only small packets, so the lease was renewed and the request sent again, for ever. A probe's calls are small too, so no link seemed dead.
 
-**Tried.** A member that had lost messages to its hub tested the link with 10 kB each way, and ignored the hub while that was overdue. Meanwhile it tested every peer. The link was then plainly dead, and the script got its `OK` within 8 s.
-**That fix is undone** (it was f3934fe), since it caused a worse bug: see the review. The next to try is to test only after a large frame to the same process has twice gone unacknowledged, on the data lane, and never to ignore a vote.
+**Tried.** A member that had lost messages to its hub tested the link with 10 kB each way, and ignored the hub while that was overdue. Meanwhile it tested every peer.
+**That fix is undone** (it was f3934fe), since it caused a worse bug: see the review.
 
-**Test.** In `crates/sim/tests/black_holes.rs`, `a_member_whose_link_to_its_hub_loses_large_packets_gets_another`, `a_member_whose_hub_is_the_leader_gets_around_such_a_link_too` and `a_member_whose_every_link_loses_large_packets_refuses_and_the_others_carry_on` are expected to fail.
-Beside them, one guards against what the first fix broke.
+**Fix.** A member whose probe of its hub is overdue tests ways through other nodes, with a few bytes each. Once its session is lost anyway, it takes a *detour* by one that has answered (`member/stalls.rs`).
+Only the data lane goes that way, nobody is ignored, and no view ends. It works around a hop of a route too. [The journal](../partial-partitions.md#detours) has the rules.
+If no way carries the request, the member refuses it, once three stalls in a row have lasted as long as the lease.
 
-**Review.** A tester ran clusters whose links all lost large packets, with clients that sent only small ones. After one restart of the hub, the tests of links made every node ignore every other, in 7 runs of 7. Without the fix such a cluster serves. The tests also choked links of 64 kbit/s.
-The tester saw the bug itself on a route too, whose second hop lost large packets.
+**Test.** `crates/sim/tests/black_holes.rs`. Its first three tests were expected to fail. Five new ones fail without the fix too: they lose the node between in six ways, spoil a route's hop, and leave no way at all.
+One guards against what the first fix broke.
 
-**Cost.** None.
+**Review.** Of the first fix: a tester ran clusters whose links all lost large packets, with clients that sent only small ones. After one restart of the hub, the tests of links made every node ignore every other, in 7 runs of 7.
+They also choked links of 64 kbit/s. The tester saw the bug itself on a route too, whose second hop lost large packets. The detours are not yet attacked.
 
-**Known issue.** If the link between a member and its hub loses large packets and passes small ones, as with a wrong MTU, a large request at that member is never answered, and `status` shows nothing. Mend the MTU, or send that request to another node.
+**Cost.** Changes to two messages of format 28, and detours work only from that format on. The first large request waits about 3 s. A member on a detour pays a second hop, and probes its hub every 0.4 s.
+Where no way carries a request, its refusal may take two leases, and small requests that wait behind it are refused with it.

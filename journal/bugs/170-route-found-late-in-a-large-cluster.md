@@ -1,6 +1,6 @@
 # 170. In a large cluster, a member may refuse before it has found a route
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the fix of [bug 135](135-no-leader-reaches-everybody.md), whose cost names the case.
 
@@ -8,12 +8,12 @@
 
 **Cause.** In a cluster of over 64, a stranded member asks the same 16 others for as long as it hears of any other that is stranded (`views/stranded.rs`). And a probe calls only a sample, which may lack the node between.
 
-**Tried.** Nothing yet. Asking everybody would open all the links of a large cluster that has no leader. The leader could instead try a follower that has heard one stranded member for all the others, or add it to the probe.
+**Fix.** A member that reaches a majority, and few followers, has many neighbours that are stranded too. Some of those soon get routes, and tell the leader when they are asked, though they cannot relay.
+On that news the leader has all its direct followers call the nodes that it takes for dead, and opens a route for each reply (`views/leader/mod.rs::search`).
+Trying one follower for all the missing was not enough: it failed where each member had a neighbour of its own.
 
-**Test.** `two_large_halves_find_the_only_node_between_them_within_the_lease` in `crates/sim/tests/relays.rs` is expected to fail.
+**Test.** In `crates/sim/tests/relays.rs`, `two_large_halves_find_the_only_node_between_them_within_the_lease` was expected to fail. Two new tests beside it have other sizes and shapes. The first passed once on 601 nodes too, and the second on 300.
 
-**Review.** None yet.
+**Review.** Not yet attacked.
 
-**Cost.** None.
-
-**Known issue.** In a partial partition of a cluster of over 64 nodes, a member that has very few neighbours in common with the leader may refuse for half a minute or more, though it reaches a majority. Retry, or use another node.
+**Cost.** One new message in format 28. In a search, each follower dials every missing node once. That happens at most every 4 s, and only while some members have routes and others still look for one.

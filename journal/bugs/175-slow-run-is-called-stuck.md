@@ -1,6 +1,6 @@
 # 175. The simulator calls a run stuck while it gets on slowly
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A random run: seed 11300888 of `--waiting`, at d0c39a45 and at ba04afe3.
 
@@ -11,13 +11,13 @@ But its Redis clients push items of 5,000 bytes, and read the whole list under t
 - That the open transactions get fewer. A Redis client sends more as it is answered, and again when it times out. In the last 120 s the clients' actions fell from 18 to 5, while the open transactions rose from 20 to 26.
 - That 120 s are ample. One scan of that data takes longer, and several shared the links with the log. With only the first mended, the seed still failed, as stuck in a later wait or in a scan.
 
-**Tried.** The first is mended: a run also gets on while the Redis clients' actions get fewer. Nothing adds to those meanwhile, so a run that is stuck is still found.
-For the second, a wait was made as long as a link takes to carry the data eight times, and the seed passed. That is undone, since a second reader judged it looser than the old limit. A check as strict would have to see each scan's own progress.
+**Fix.** For the first, a run also gets on while the Redis clients' actions get fewer. Nothing adds to those meanwhile, so a run that is stuck is still found.
+For the second, the check now sees the scans' own progress. A walk is stuck after 120 s with no new object, unless a page has got from one node to the next in that time. That excuse ends when one page could have made all its hops.
+A longer wait for everything was tried first, and undone, since a second reader judged it looser than the old limit.
 
-**Test.** In `crates/sim/src/random/trial.rs`, `redis_clients_that_get_on_slowly_are_not_stuck` fails without the first mend. `nor_is_a_scan_of_megabytes_through_a_tiny_window` is expected to fail.
+**Test.** In `crates/sim/src/random/trial.rs`, `redis_clients_that_get_on_slowly_are_not_stuck` fails without the first mend, and `nor_is_a_scan_of_megabytes_through_a_tiny_window` without the second.
+`but_a_scan_that_gets_no_page_is` shows that the check can still fail. The seed itself has passed since other fixes changed its run, so it shows nothing now.
 
-**Review.** See [the changed tests](../changed-tests.md).
+**Review.** See [the changed tests](../changed-tests.md). The second mend has no second reader yet.
 
-**Cost.** None.
-
-**Known issue.** `harbor sim` may call a rare seed stuck, such as 11300888 of `--waiting`, if it draws a tiny window and its clients then store megabytes. The cluster is only slow. Real clusters are not affected.
+**Cost.** One more rare event is counted. A single hop that takes over 120 s would still be called stuck; no seed is known to have one.

@@ -15,4 +15,4 @@
 
 **Review.** Only read: the heartbeat, a hub that has fenced its member, a paused member, and format 27. Nothing was found. A node with waiters now sends a ping that one without does not, which the count of an idle waiter's messages leaves out.
 
-**Cost.** Two new messages, `PingHub` and `StillAttached`, in format 28: the fix works only from that format on. A node that has any waiters, however many, exchanges one pair with its hub every 1.2 s, and so opens a control link to it. Like other heartbeats, they are not in the counters of messages.
+**Cost.** Two new messages, `PingHub` and `IsAttached`, in format 28: the fix works only from that format on. A node that has any waiters, however many, exchanges one pair with its hub every 1.2 s, and so opens a control link to it. Like other heartbeats, they are not in the counters of messages.

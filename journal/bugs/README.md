@@ -196,13 +196,13 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [166](166-full-cluster-ends-a-turn.md) | In a full cluster, a `WATCH` loop that writes before `MULTI` loses for ever | fixed |
 | [167](167-expired-key-costs-a-turn.md) | A `WATCH` loop that reads an expired key fails twice | fixed |
 | [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | open |
-| [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | open |
-| [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | open |
+| [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
+| [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
 | [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
 | [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
 | [174](174-sound-renamings-are-refused.md) | Some sound renamings are refused, or slow | open |
-| [175](175-slow-run-is-called-stuck.md) | The simulator calls a run stuck while it gets on slowly | open |
+| [175](175-slow-run-is-called-stuck.md) | The simulator calls a run stuck while it gets on slowly | fixed |
 | [176](176-stuck-thread-is-called-a-standstill.md) | The simulator blames the majority for a node that has no thread left | fixed |
 | [177](177-member-misses-a-trim.md) | A member that restarts during a trim keeps its long log until the next write | open |
 | [178](178-stale-view.md) | The tools believe the view of a node that has missed an `add` | fixed |
@@ -220,6 +220,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [192](192-spop-of-many-large-members.md) | `SPOP` of many large members is very slow, or refused | fixed |
 | [193](193-interrupted-follow-loses-a-value.md) | After Ctrl-C, Python's `follow` loses the last value | fixed |
 | [194](194-walks-queue-to-be-refused.md) | On a node that is cut off, `SCAN` and `KEYS` are refused eight at a time | fixed |
+| [190](190-link-loses-many-packets.md) | A link that loses many packets makes a member refuse | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

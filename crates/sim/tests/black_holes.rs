@@ -1,8 +1,7 @@
-//! Links that pass small packets, and lose large ones.
+//! Links that are not dead, but lose large packets, or many of any size.
 
-use harbor_core::NodeId;
-use harbor_known_bugs::expect_failure;
-use harbor_sim::{Outcome, Story, Txn, ms, txn};
+use harbor_core::{NodeId, Rare};
+use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
 
 fn chart() -> Txn {
     txn().add("chart", 1).padded_to(5000)
@@ -32,59 +31,50 @@ fn expect_recovery(story: &mut Story, member: NodeId, case: &str) {
 
 #[test]
 fn a_member_whose_link_to_its_hub_loses_large_packets_gets_another() {
-    expect_failure(169, "no answer", || {
-        for nodes in [3, 5, 40] {
-            for (out, back) in [(true, true), (true, false), (false, true)] {
-                let mut story = Story::new(nodes);
-                let (leader, root) = (story.leader().unwrap(), story.view().root);
-                let member = story.nodes().into_iter().rfind(|node| ![leader, root].contains(node)).unwrap();
-                let hub = story.hub_of(member);
-                story.commit(hub, chart());
-                if out {
-                    story.lose_large_packets(member, hub);
-                }
-                if back {
-                    story.lose_large_packets(hub, member);
-                }
-                expect_recovery(&mut story, member, &format!("{nodes} nodes, out: {out}, back: {back}"));
+    for nodes in [3, 5, 40] {
+        for (out, back) in [(true, true), (true, false), (false, true)] {
+            let mut story = Story::new(nodes);
+            let (leader, root) = (story.leader().unwrap(), story.view().root);
+            let member = story.nodes().into_iter().rfind(|node| ![leader, root].contains(node)).unwrap();
+            let hub = story.hub_of(member);
+            story.commit(hub, chart());
+            if out {
+                story.lose_large_packets(member, hub);
             }
+            if back {
+                story.lose_large_packets(hub, member);
+            }
+            expect_recovery(&mut story, member, &format!("{nodes} nodes, out: {out}, back: {back}"));
         }
-    });
+    }
 }
 
 #[test]
 fn a_member_whose_hub_is_the_leader_gets_around_such_a_link_too() {
-    expect_failure(169, "no answer", || {
-        let mut story = Story::new(6);
-        story.nodes().chunks(2).for_each(|pair| _ = story.partition(&pair[..1], &pair[1..]));
-        story.nodes().into_iter().for_each(|node| _ = story.commit(node, chart()));
-        let leader = story.leader().unwrap();
-        let member = story.nodes().into_iter().rfind(|node| node.0 / 2 != leader.0 / 2).unwrap();
-        assert_eq!(story.hub_of(member), leader);
-        lose_both_ways(&mut story, member, leader);
-        expect_recovery(&mut story, member, "the leader");
-    });
+    let mut story = Story::new(6);
+    story.nodes().chunks(2).for_each(|pair| _ = story.partition(&pair[..1], &pair[1..]));
+    story.nodes().into_iter().for_each(|node| _ = story.commit(node, chart()));
+    let leader = story.leader().unwrap();
+    let member = story.nodes().into_iter().rfind(|node| node.0 / 2 != leader.0 / 2).unwrap();
+    assert_eq!(story.hub_of(member), leader);
+    lose_both_ways(&mut story, member, leader);
+    expect_recovery(&mut story, member, "the leader");
 }
 
 #[test]
 fn a_member_whose_every_link_loses_large_packets_refuses_and_the_others_carry_on() {
-    expect_failure(169, "no answer", || {
-        for nodes in [5, 40] {
-            let mut story = Story::new(nodes);
-            let (member, view) = (story.plain_members()[0], story.view());
-            story.nodes().into_iter().for_each(|node| lose_both_ways(&mut story, member, node));
-            for _ in 0..3 {
-                let ticket = story.submit(member, chart());
-                assert!(
-                    story.happens_within(ms(20_000), |story| story.outcome(ticket).is_some()),
-                    "no answer"
-                );
-                assert_ne!(story.outcome(ticket), Some(Outcome::Committed));
-                story.commit(view.root, chart());
-            }
-            assert!(story.view().id.0 <= view.id.0 + 1);
+    for nodes in [5, 40] {
+        let mut story = Story::new(nodes);
+        let (member, view) = (story.plain_members()[0], story.view());
+        story.nodes().into_iter().for_each(|node| lose_both_ways(&mut story, member, node));
+        for _ in 0..3 {
+            let ticket = story.submit(member, chart());
+            assert!(story.happens_within(ms(20_000), |story| story.outcome(ticket).is_some()), "no answer");
+            assert_ne!(story.outcome(ticket), Some(Outcome::Committed));
+            story.commit(view.root, chart());
         }
-    });
+        assert!(story.view().id.0 <= view.id.0 + 1);
+    }
 }
 
 /// The first fix of bug 169 broke this.
@@ -103,4 +93,130 @@ fn small_transactions_go_on_over_such_links_after_the_hub_has_restarted() {
             .filter(|&&node| node != hub)
             .for_each(|&node| _ = story.commit(node, txn().add("berth", 1)));
     }
+}
+
+/// A member that the view does not need, and its hub.
+fn member_and_hub(story: &Story) -> (NodeId, NodeId) {
+    let (view, leader) = (story.view(), story.leader().unwrap());
+    let member = story.nodes().into_iter().rfind(|&node| node != leader && !view.needs(node)).unwrap();
+    (member, story.hub_of(member))
+}
+
+#[test]
+fn the_first_large_request_commits_and_no_view_ends() {
+    for (out, back) in [(true, true), (true, false), (false, true)] {
+        let mut story = Story::new(5);
+        let ((member, hub), view) = (member_and_hub(&story), story.view().id);
+        story.commit(hub, chart());
+        if out {
+            story.lose_large_packets(member, hub);
+        }
+        if back {
+            story.lose_large_packets(hub, member);
+        }
+        story.commit(member, chart());
+        assert_eq!((story.view().id, story.reached(Rare::DetourTaken)), (view, 1));
+    }
+}
+
+#[test]
+fn a_detour_outlasts_the_loss_of_the_node_between() {
+    for victim in (0..5).map(NodeId) {
+        for fault in ["kill", "power", "first hop", "second hop", "large, first hop", "large, second hop"] {
+            let mut story = Story::new(5);
+            let (member, hub) = member_and_hub(&story);
+            if [member, hub].contains(&victim) {
+                continue;
+            }
+            lose_both_ways(&mut story, member, hub);
+            story.commit(member, chart());
+            match fault {
+                "kill" => story.kill(victim),
+                "power" => story.cut_power(victim),
+                "first hop" => _ = story.partition(&[member], &[victim]),
+                "second hop" => _ = story.partition(&[hub], &[victim]),
+                "large, first hop" => lose_both_ways(&mut story, member, victim),
+                _ => lose_both_ways(&mut story, hub, victim),
+            }
+            let ticket = story.submit(member, chart());
+            assert_eq!(story.wait_for(ticket).outcome, Outcome::Committed, "{fault}, {victim:?}");
+        }
+    }
+}
+
+#[test]
+fn a_member_gets_around_a_route_whose_second_hop_loses_large_packets() {
+    for via in (0..6).map(NodeId) {
+        let mut story = Story::new(6);
+        story.nodes().chunks(2).for_each(|pair| _ = story.partition(&pair[..1], &pair[1..]));
+        story.nodes().into_iter().for_each(|node| _ = story.commit(node, chart()));
+        let leader = story.leader().unwrap();
+        let member = NodeId(leader.0 ^ 1);
+        if ![leader, member].contains(&via) {
+            lose_both_ways(&mut story, via, member);
+            story.commit(member, chart());
+        }
+    }
+}
+
+#[test]
+fn an_idle_member_ends_its_detour() {
+    let mut story = Story::new(5);
+    let (member, hub) = member_and_hub(&story);
+    lose_both_ways(&mut story, member, hub);
+    story.commit(member, chart());
+    story.run_for(ms(65_000));
+    let before = story.reached(Rare::PacketRelayed);
+    story.commit(member, txn().add("berth", 1));
+    story.run_for(ms(5000));
+    assert_eq!(story.reached(Rare::PacketRelayed), before);
+}
+
+#[test]
+fn a_large_request_is_answered_though_no_way_carries_it() {
+    for nodes in [2, 3, 5] {
+        for (out, back) in [(true, true), (true, false), (false, true)] {
+            let mut story = Story::new(nodes);
+            let member = story.nodes().into_iter().rfind(|&node| !story.view().needs(node)).unwrap();
+            story.commit(story.hub_of(member), chart());
+            for node in story.nodes() {
+                if out {
+                    story.lose_large_packets(member, node);
+                }
+                if back {
+                    story.lose_large_packets(node, member);
+                }
+            }
+            let ticket = story.submit(member, chart());
+            let is_answered = story.happens_within(ms(20_000), |story| story.outcome(ticket).is_some());
+            assert!(is_answered, "{nodes} nodes, out: {out}, back: {back}: no answer");
+        }
+    }
+}
+
+/// All nodes write in turn for a minute.
+fn expect_no_refusal(nodes: u16, seed: u64, (a, b): (u16, u16), loss: f64) {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(nodes.into()).seed(seed) });
+    story.lose_packets(NodeId(a), NodeId(b), loss);
+    let tickets = Vec::from_iter((0..600).map(|number| {
+        story.run_for(ms(100));
+        story.submit(NodeId(number % nodes), txn().add(&format!("berth {}", number % 7), 1))
+    }));
+    for ticket in tickets {
+        let outcome = story.wait_for(ticket).outcome;
+        assert_eq!(outcome, Outcome::Committed, "{nodes} nodes, seed {seed}, {loss} between {a} and {b}");
+    }
+}
+
+#[test]
+fn nobody_refuses_whichever_link_loses_half_its_packets() {
+    for seed in [0, 137] {
+        (0..5).for_each(|a| (0..a).for_each(|b| expect_no_refusal(5, seed, (b, a), 0.5)));
+    }
+}
+
+/// The leader's probe then more often finds nothing wrong. Node 1 is the hub.
+#[test]
+fn nor_if_the_link_to_a_hub_loses_fewer() {
+    (0..60).for_each(|seed| expect_no_refusal(3, seed, (1, 2), 0.3));
 }

@@ -246,13 +246,37 @@ fn all_serve_again_after_any_restarts_whichever_links_are_dead() {
     }
 }
 
-/// No probe calls the node between, and each member of the far half must find it for itself.
+/// No probe calls the node between, and few members of the far half ask it.
 #[test]
 fn two_large_halves_find_the_only_node_between_them_within_the_lease() {
-    harbor_known_bugs::expect_failure(170, "refuse", || {
-        let mut story = Story::with(Setup { thorough: false, ..Setup::new(81) });
-        let others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != NodeId(41)));
-        story.partition(&others[..40], &others[40..]);
-        expect_all_serve(&mut story, "two halves");
-    });
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(81) });
+    let others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != NodeId(41)));
+    story.partition(&others[..40], &others[40..]);
+    expect_all_serve(&mut story, "two halves");
+}
+
+#[test]
+fn so_do_halves_of_any_size_whichever_node_is_between() {
+    for (nodes, middle) in [(65, 0), (65, 33), (81, 80), (151, 77), (301, 200)] {
+        let mut story = Story::with(Setup { thorough: false, ..Setup::new(nodes) });
+        let mut others = Vec::from_iter(story.nodes().into_iter().filter(|node| node.0 != middle));
+        fastrand::Rng::with_seed(1).shuffle(&mut others);
+        story.partition(&others[..nodes / 2], &others[nodes / 2..]);
+        expect_all_serve(&mut story, &format!("node {middle} of {nodes}"));
+    }
+}
+
+/// The halves are joined by many links, but no node has more than one of them.
+#[test]
+fn so_do_halves_in_which_each_member_has_a_neighbour_of_its_own() {
+    for nodes in [66, 80, 150] {
+        let mut story = Story::with(Setup { thorough: false, ..Setup::new(nodes) });
+        let mut all = story.nodes();
+        fastrand::Rng::with_seed(1).shuffle(&mut all);
+        let (near, far) = all.split_at(nodes / 2);
+        for (&node, neighbour) in near.iter().zip(far) {
+            story.partition(&[node], &Vec::from_iter(far.iter().copied().filter(|other| other != neighbour)));
+        }
+        expect_all_serve(&mut story, &format!("{nodes} nodes"));
+    }
 }

@@ -10,8 +10,10 @@
 //! | [`probes`] | which of the links that the view depends on are being watched |
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
 //! | [`routes`], [`relays`] | the way through a third node, between the leader and members whose links to it are dead |
+//! | [`detours`] | the same for the data of a member whose link to its hub stalls |
 
 mod context;
+mod detours;
 mod flow;
 mod health;
 mod outbox;
@@ -126,7 +128,14 @@ impl Links {
     pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) {
         if let Body::Control(message) = &packet.body {
             cx.outbox.routes.hear_directly(from, message);
+        } else if !cx.outbox.detours.by_peer.is_empty() {
+            relays::follow(cx, from, packet, None);
         }
+    }
+
+    /// If the hub answers, `via` becomes the tested way.
+    pub fn test_detour(cx: &mut LinkContext, hub: NodeId, via: NodeId) {
+        relays::test(cx, hub, via);
     }
 
     /// Passes it on, or returns the packet inside and its sender.

@@ -6,6 +6,7 @@
 //! Invariant: whatever the parts send, no packet on the data lane is longer than `Limits::frame_bytes`, and
 //! no more than `Limits::queue_bytes` of them are on their way over one link. The rest waits here.
 
+use super::detours::Detours;
 use super::flow::Flow;
 use super::health::Health;
 use super::pace::Pace;
@@ -59,6 +60,7 @@ pub(crate) struct Outbox {
     pub health: Health,
     pub pace: Pace,
     pub routes: Routes,
+    pub detours: Detours,
 }
 
 impl Outbox {
@@ -82,6 +84,7 @@ impl Outbox {
             health: Health::default(),
             pace: Pace::default(),
             routes: Routes::default(),
+            detours: Detours::default(),
         }
     }
 
@@ -90,6 +93,7 @@ impl Outbox {
         (self.view, self.generation, self.pace) = (view.id, generation, Pace::new(view));
         self.generations.clear();
         self.health.enter_view();
+        self.detours.enter_view();
         (self.outgoing, self.waiting, self.used, self.to_self, self.expected, self.begun) =
             Default::default();
     }

@@ -1,7 +1,7 @@
 //! How a member whose transactions sleep finds out that it has lost its hub.
 //!
 //! It expects no message, so silence would tell it nothing. So the node pings its hub on the control lane, as often for one
-//! waiter as for a million. The hub answers while the member is attached. Without answers the [lease](super::lease) runs.
+//! waiter as for a million. The hub says whether the member is attached. Without a yes the [lease](super::lease) runs.
 
 use crate::context::Context;
 use crate::types::messages::ControlMessage;

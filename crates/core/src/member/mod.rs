@@ -17,6 +17,7 @@
 //! | [`read_ahead`] | which discovery has followed which |
 //! | [`scans`] | the pages of scans that it has asked for |
 //! | [`heartbeat`] | whether the hub still answers, while transactions sleep |
+//! | [`stalls`] | whether the link to the hub gets anything done, and the way around it |
 //! | [`lease`] | when to give up on a cluster that shows no sign of working |
 //!
 //! Invariant: a transaction has at most one record that may yet be accepted. It is run again only once the
@@ -36,6 +37,7 @@ mod running;
 mod scans;
 mod session;
 mod snapshots;
+mod stalls;
 mod timing;
 mod txn;
 mod waiting;
@@ -61,6 +63,7 @@ use lease::Lease;
 use read_ahead::ReadAhead;
 use scans::Asker;
 use session::{Session, SessionStage};
+use stalls::Stalls;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use txn::{Hold, Txn};
@@ -88,6 +91,7 @@ pub(crate) struct LocalMember {
     stepped_back: Map<TxnId, Box<Txn>>,
     suspended: Suspended,
     heartbeat: HubHeartbeat,
+    stalls: Stalls,
     lease: Lease,
     /// They share the session and the lease with the transactions.
     scans: Asker,
@@ -192,9 +196,10 @@ impl LocalMember {
     }
 
     /// There is no session until the view is live.
-    pub fn enter(&mut self, cx: &Context, view: &View) {
-        self.hub = view.cell_of(cx.me).map(|cell| view.cells[cell].hub);
+    pub fn enter(&mut self, cx: &mut Context, view: &View) {
+        let former = std::mem::replace(&mut self.hub, view.cell_of(cx.me).map(|cell| view.cells[cell].hub));
         self.heartbeat = HubHeartbeat::new(cx, view, self.hub);
+        self.stalls.enter(cx, view, self.hub, former);
         self.extensions = Extensions::new(view);
         self.session.leave_view();
         self.tells_of_orphans = view.format >= Format::FIXES;
@@ -218,13 +223,32 @@ impl LocalMember {
     }
 
     /// `peer` has answered a ping.
-    pub fn hear_from_hub(&mut self, peer: NodeId) {
-        self.heartbeat.hear_answer(peer);
+    pub fn hear_from_hub(&mut self, peer: NodeId, is_attached: bool) {
+        if is_attached {
+            self.heartbeat.hear_answer(peer);
+        }
+        if self.hub == Some(peer) {
+            self.stalls.hear_answer(is_attached);
+        }
+    }
+
+    pub fn hear_echo(&mut self, peer: NodeId) {
+        if self.hub == Some(peer) {
+            self.stalls.hear_echo();
+        }
     }
 
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
-        if self.session.hub() == Some(peer) && self.session.restart(cx) {
+        if self.hub != Some(peer) {
+            return;
+        }
+        if self.session.restart(cx) {
             self.lose_session(cx);
+        }
+        self.stalls.end_stall(cx, peer);
+        if self.stalls.is_hopeless(cx) {
+            self.give_up(cx);
+            self.scans.give_up(cx);
         }
     }
 
@@ -297,7 +321,7 @@ impl LocalMember {
         }
         let alarm = if self.suspended.is_empty() { Time::NEVER } else { self.wake_those_due(cx) };
         let ping = self.heartbeat.tick(cx, !self.suspended.is_empty());
-        let check_timeouts = self.check_timeouts(cx, node);
+        let check_timeouts = self.check_timeouts(cx, node).min(self.watch_link(cx));
         self.share_out_budget(cx);
         while let Some((id, bounds, place)) = self.places.next(cx) {
             self.open(cx, id, bounds, place);
@@ -313,6 +337,16 @@ impl LocalMember {
             self.scans.give_up(cx);
         }
         self.scans.follow(cx, self.session.id().filter(|_| node.has_caught_up));
+        wake
+    }
+
+    /// Returns when it next needs a call.
+    fn watch_link(&mut self, cx: &mut Context) -> Time {
+        let Some(hub) = self.hub else { return Time::NEVER };
+        let (wake, is_lost) = self.stalls.tick(cx, hub, &self.session, self.places.is_idle());
+        if is_lost {
+            self.link_broken(cx, hub);
+        }
         wake
     }
 
@@ -368,19 +402,23 @@ impl LocalMember {
             self.test_cluster(cx, node.is_led);
         }
         if self.lease.has_run_out() {
-            // Each gets the whole time: it may have been submitted just as the fault ended.
-            let limit = cx.settings.timing.give_up_after;
-            self.fail_open(cx, Failure::Unavailable, |txn| now - txn.patient_since() >= limit);
-            self.fail_waiting(cx, Failure::Unavailable, |_, bounds| now - bounds.submitted >= limit);
-            self.give_up_on_suspended(cx);
+            self.give_up(cx);
         }
         cx.now + interval
+    }
+
+    /// Each transaction gets the whole time: it may have been submitted just as the fault ended.
+    fn give_up(&mut self, cx: &mut Context) {
+        let (now, limit) = (cx.now, cx.settings.timing.give_up_after);
+        self.fail_open(cx, Failure::Unavailable, |txn| now - txn.patient_since() >= limit);
+        self.fail_waiting(cx, Failure::Unavailable, |_, bounds| now - bounds.submitted >= limit);
+        self.give_up_on_suspended(cx);
     }
 
     fn test_cluster(&mut self, cx: &mut Context, is_led: bool) {
         self.session.test_cluster(cx);
         let Some(hub) = self.hub else { return };
-        cx.probe(hub);
+        self.stalls.probe(cx, hub);
         if hub != cx.me && cx.now - cx.outbox.health.heard_at(hub) > cx.settings.timing.longest_round_trip() {
             cx.miss_hub();
         }

@@ -11,7 +11,7 @@ use super::loading::Loading;
 use super::lookout;
 use super::prober::Prober;
 use super::requests::LeaderRequests;
-use super::stranded::Stranded;
+use super::stranded::{self, Stranded};
 use crate::table::Map;
 use crate::types::membership::Member;
 use crate::types::messages::{
@@ -181,6 +181,9 @@ impl Control {
                     cx.send(node, ControlMessage::ColdStart(ColdMessage::Census(cx.me())));
                 }
             }
+            ControlMessage::LookFor(nodes) if self.leader(cx.node.me, cx.now) == Some(from) => {
+                nodes.iter().for_each(|&node| cx.send(node, ControlMessage::Call(stranded::NONCE)))
+            }
             ControlMessage::TooFewDisks if self.leader(cx.node.me, cx.now) == Some(from) => {
                 self.lacks_disks_until = cx.now + 2 * cx.timeouts.slow_heartbeat;
             }
@@ -230,6 +233,7 @@ impl Control {
         let is_leaderless = match message {
             ControlMessage::Raft(message, _) => message.kind == RaftKind::PreVote,
             ControlMessage::ColdStart(ColdMessage::Present(_) | ColdMessage::Census(_)) => true,
+            ControlMessage::Reply { nonce: stranded::NONCE, .. } => true,
             _ => is_ping,
         };
         if !is_leaderless || self.leader.is_some() {

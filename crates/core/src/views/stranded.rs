@@ -2,7 +2,10 @@
 //! the leader then gives way to a node with better links, or opens a route by way of that member.
 //! If there has been no leader for a while, each coordinator of a cold start that has asked is told, and does the latter.
 //!
-//! Both work on a disk that is empty or old, and so does not show the format.
+//! In a large cluster it asks only a few, and may miss the one follower that would do. Then most of its neighbours are
+//! stranded too, so it soon meets one that has got a route. On hearing that, the leader has all its followers *search*.
+//!
+//! Asking and telling work on a disk that is empty or old, and so does not show the format.
 
 use super::context::ControlContext;
 use crate::types::messages::{ClusterState, ControlMessage};
@@ -15,6 +18,8 @@ const ASKED_AT_ONCE: usize = 4;
 /// unless this node seems to be the only one that asks.
 const LARGE: usize = 64;
 const ROUNDS_IF_LARGE: usize = 4;
+/// Of the calls of a search.
+pub(super) const NONCE: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(super) struct Stranded {

@@ -33,6 +33,10 @@ struct Walk {
     scan: Scan,
     asked: ScanId,
     asked_at: Time,
+    /// When it began, or last got an object beyond all that it had.
+    moved_at: Time,
+    /// The highest that it has.
+    reached: Option<ObjectId>,
     /// When the snapshot was asked for, or this page of a live walk.
     since: Micros,
     found: BTreeMap<ObjectId, Value>,
@@ -55,6 +59,11 @@ impl Snapshots {
         !self.walks.is_empty()
     }
 
+    /// When the walk that has longest stood still began, or last got further.
+    pub fn stands_since(&self) -> Option<Time> {
+        self.walks.iter().map(|walk| walk.moved_at).min()
+    }
+
     /// Perhaps begins a walk or two, on any nodes, cut off or not.
     pub fn begin_some(&mut self, world: &mut World<Job>, clients: &Clients, nodes: &[NodeId]) {
         while self.rng.bool() {
@@ -75,6 +84,8 @@ impl Snapshots {
                 scan,
                 asked,
                 asked_at: world.now(),
+                moved_at: world.now(),
+                reached: None,
                 since,
                 found: BTreeMap::new(),
             });
@@ -104,6 +115,10 @@ impl Snapshots {
 
     fn take(&mut self, mut walk: Walk, page: Page, world: &mut World<Job>, clients: &mut Clients) {
         let now = clients.micros(world.now());
+        let reached = page.objects.iter().map(|&(object, _)| object).max();
+        if reached > walk.reached {
+            (walk.reached, walk.moved_at) = (reached, world.now());
+        }
         let is_part = |(id, value): &&(_, Value)| world.was_written_by_real(*id) && holds_part(value);
         self.parts_seen += page.objects.iter().filter(is_part).count();
         for (object, value) in page.objects.into_iter().filter(|(id, _)| !world.was_written_by_real(*id)) {

@@ -320,8 +320,6 @@ impl Trial {
     }
 
     /// By when the cluster must have done what it has promised, now that the faults have stopped.
-    ///
-    /// A link carries one window in a round trip. The log, a standby and several scans may each send all the data over one.
     fn deadline(&self) -> Time {
         self.world.now() + Duration::from_secs(120).max(300 * self.settings.timing.suspect_after)
     }
@@ -433,9 +431,18 @@ impl Trial {
         assert_eq!(self.snapshots.parts_seen, 0, "parts of collections are left, though all were deleted");
     }
 
+    /// Megabytes through a tiny window take longer than the deadline. But then each walk gets new objects meanwhile, or
+    /// pages get from node to node, which one page does at most once for each shard and once for its hub.
     fn finish_scans(&mut self) {
-        let ended = self.run_until(self.deadline(), ms(2), |trial| !trial.snapshots.is_walking());
-        assert!(ended, "stuck: a scan got no answer\n{}", self.world.describe());
+        let hops = |trial: &Trial| trial.world.counters().times(harbor_core::Rare::PageReachesNextNode);
+        let (span, mut before) = (self.deadline() - self.world.now(), hops(self));
+        while !self.run_until(self.deadline(), ms(2), |trial| !trial.snapshots.is_walking()) {
+            let stood = self.world.now() - self.snapshots.stands_since().expect("a walk is left");
+            let most_hops = self.world.view().map_or(0, |view| view.shards.len() as u32 + 1);
+            let is_on_its_way = hops(self) > before && stood < span * (most_hops + 1);
+            assert!(stood < span || is_on_its_way, "stuck: a scan got no answer\n{}", self.world.describe());
+            before = hops(self);
+        }
     }
 
     fn take_census(&mut self) -> bool {
@@ -609,7 +616,18 @@ mod tests {
         trial.settle("large writes");
         let far = trial.chaos.living().into_iter().find(|&id| id != home).unwrap();
         trial.snapshots.begin(&mut trial.world, &trial.clients, far, Scan::Live { cursor: 0 });
-        harbor_known_bugs::expect_failure(175, "stuck", || trial.finish_scans());
+        trial.finish_scans();
+    }
+
+    #[test]
+    #[should_panic(expected = "stuck: a scan")]
+    fn but_a_scan_that_gets_no_page_is() {
+        let mut trial = Trial::new(1, Skew::None, |setup| *setup = Setup::new(3));
+        trial.found();
+        let node = trial.chaos.living()[0];
+        trial.snapshots.begin(&mut trial.world, &trial.clients, node, Scan::Live { cursor: 0 });
+        trial.world.pause(node);
+        trial.finish_scans();
     }
 
     /// Bug 176.

@@ -298,6 +298,13 @@ impl<B: Body> World<B> {
         }
     }
 
+    /// That link loses this share of its packets, each way. They are sent again, as by TCP.
+    pub fn lose_packets(&mut self, a: NodeId, b: NodeId, share: f64) {
+        for ends in Ends::both_lanes(a, b).into_iter().chain(Ends::both_lanes(b, a)) {
+            self.network.set_loss(ends, share);
+        }
+    }
+
     /// Whether a hold is keeping something back now.
     pub fn is_holding(&self, from: NodeId, to: NodeId) -> bool {
         Ends::both_lanes(from, to).into_iter().any(|ends| self.network.holds_packets(ends))

@@ -104,6 +104,11 @@ struct Link<P> {
     hold: Hold<P>,
     /// Such a packet never gets through, and blocks the connection as a cut does.
     sticks_at: Option<Trigger<P>>,
+    /// The chance that a packet is lost, each time that it is sent.
+    loss: f64,
+    lost_since: Option<Time>,
+    /// When a packet last got through. Those that waited behind it went in the same segment.
+    passed_at: Time,
 }
 
 enum Item<P> {
@@ -166,6 +171,28 @@ impl<P: Debug> Network<P> {
         self.enqueue(link, now + delay, Item::Packet(packet));
     }
 
+    /// Draws the fate of the next packet on a lossy link. It needs its acknowledgement too. TCP doubles its wait after each loss, and gives up in the end.
+    fn is_lost(&mut self, now: Time, index: usize) -> bool {
+        let link = &mut self.links[index];
+        let is_due = matches!(link.in_flight.front(), Some((at, Item::Packet(_))) if link.passed_at < *at && *at <= now);
+        if link.loss == 0.0 || !is_due {
+            return false;
+        }
+        let (at, _) = link.in_flight.front_mut().expect("a packet is due");
+        let since = *link.lost_since.get_or_insert(now);
+        if now - since >= self.model.timeout {
+            let ends = link.ends;
+            link.lost_since = None;
+            self.reset(now, ends);
+        } else if self.rng.f64() >= (1.0 - link.loss).powi(2) {
+            *at = (now + (now - since) + self.model.retransmit).min(since + self.model.timeout);
+        } else {
+            (link.lost_since, link.passed_at) = (None, now);
+            return false;
+        }
+        true
+    }
+
     pub fn next_at(&self) -> Time {
         self.agenda.next_at()
     }
@@ -182,6 +209,7 @@ impl<P: Debug> Network<P> {
         }
         let arrival = match self.is_blocked(self.links[link].ends) || self.links[link].is_stuck() {
             true => self.wait_or_time_out(now, link),
+            false if self.is_lost(now, link) => None,
             false => self.deliver_head(now, link),
         };
         if let (None, Some(&(at, _))) = (self.links[link].blocked_since, self.links[link].in_flight.front()) {
@@ -243,6 +271,9 @@ impl<P: Debug> Network<P> {
                 blocked_since: None,
                 hold: Hold::No,
                 sticks_at: None,
+                loss: 0.0,
+                lost_since: None,
+                passed_at: Time(0),
             });
             self.links.len() - 1
         })
@@ -390,6 +421,11 @@ impl<P: Debug> Network<P> {
     pub fn stick_at(&mut self, ends: Ends, trigger: Trigger<P>) {
         let link = self.link(ends);
         self.links[link].sticks_at = Some(trigger);
+    }
+
+    pub fn set_loss(&mut self, ends: Ends, loss: f64) {
+        let link = self.link(ends);
+        self.links[link].loss = loss;
     }
 
     pub fn holds_packets(&self, ends: Ends) -> bool {

@@ -79,12 +79,14 @@ pub(crate) enum ControlMessage {
     HubIsSilent(ViewId),
     /// To the leader: my load of the log has got further. While no view is live, the leader passes it on to all.
     LoadGoesOn,
-    /// From a member whose transactions sleep, to its hub: am I still attached?
+    /// From a member whose transactions sleep or whose link stalls, to its hub: am I still attached?
     PingHub,
-    /// The answer. A member that is not attached gets none.
-    StillAttached,
+    /// The answer.
+    IsAttached(bool),
     /// To the leader, or to the coordinator of a cold start: that node looks for a leader, and I hear it.
     IsStranded(NodeId),
+    /// From the leader: call these nodes, which I take for dead, and tell me of any that replies.
+    LookFor(Arc<BTreeSet<NodeId>>),
     Relayed(RelayedPacket),
     /// Over a link that a route goes around: does it work again?
     TestLink,

@@ -16,9 +16,20 @@ pub(crate) struct MessagePart {
 pub(crate) struct RelayedPacket {
     pub from: NodeId,
     pub to: NodeId,
-    /// Its sender has chosen this route, and wants to be answered by it.
-    pub is_from_opener: bool,
+    pub kind: RelayKind,
     pub packet: ByteBuf,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum RelayKind {
+    /// Its sender has chosen this way, and wants to be answered by it: on both lanes, or on the data lane alone.
+    Route,
+    Detour,
+    /// It goes by the way that its receiver has chosen.
+    Answer,
+    /// These two hold no packet.
+    Test,
+    TestPassed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
 use detector::{FailureDetector, Peer, Standing};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use view_changer::ViewChanger;
@@ -49,6 +49,7 @@ pub(super) struct Leader {
     is_heir: bool,
     /// Nodes that it takes for dead, each with a follower that has just heard it.
     stranded: BTreeMap<NodeId, NodeId>,
+    next_search: Time,
 }
 
 impl Leader {
@@ -124,6 +125,8 @@ impl Leader {
             ControlMessage::IsStranded(node) if self.detector.peers.get(&node).is_some_and(Peer::is_down) => {
                 if cx.node.outbox.routes.via(from).is_none() {
                     self.stranded.insert(node, from);
+                } else {
+                    self.search(cx);
                 }
                 if !self.is_heir {
                     self.view_changer.hear_of_stranded_member(cx.now);
@@ -293,6 +296,20 @@ impl Leader {
         stranded.retain(|node, via| peers.get(node).is_some_and(Peer::is_down) && can_relay(*via));
         stranded.iter().for_each(|(&node, &via)| routes.open(cx.node.now, node, via));
         self.detector.heartbeat(cx, group, |node, _| stranded.contains_key(&node));
+    }
+
+    /// A node on a route has heard a stranded one, and cannot relay for it. Only calls that find somebody open a link.
+    fn search(&mut self, cx: &mut ControlContext) {
+        if cx.now < self.next_search {
+            return;
+        }
+        self.next_search = cx.now + cx.timeouts.calm;
+        let missing = Arc::new(BTreeSet::from_iter(self.peers_where(Peer::is_down)));
+        for node in self.peers_where(Peer::is_up) {
+            if node != cx.node.me && cx.node.outbox.routes.via(node).is_none() {
+                cx.send(node, ControlMessage::LookFor(missing.clone()));
+            }
+        }
     }
 
     /// A member that hears a leader takes it that a majority works, unless it is told this.

@@ -1,0 +1,134 @@
+//! A link to the hub that is not dead, and yet gets nothing done: it loses large packets, say, or half of all.
+//!
+//! Calls and heartbeats pass over such a link, so the leader sees nothing wrong. The member does: its probe is overdue.
+//! That is a *stall*. It then tests ways through other nodes, and takes a *detour* by one that answers.
+//!
+//! Invariant: it leaves the usual way only when its session or its connection is lost anyway. So a link that is merely slow finishes its transfer.
+//!
+//! If no way is better, small packets still get through between the stalls, and renew the [lease](super::lease). So after
+//! a streak of stalls the member gives up as if that had run out.
+
+use super::session::Session;
+use crate::context::Context;
+use crate::link::Links;
+use crate::types::messages::ControlMessage;
+use crate::types::view::View;
+use crate::types::{Format, NodeId, Rare, Time};
+
+/// So many nodes are tested, in turn. A cluster in trouble must not open every link that it has.
+const WAYS: usize = 8;
+/// A detour is dropped if a probe has been out for so many of the longest round trips.
+const PATIENCE: u32 = 3;
+/// An idle member goes back to the usual way once a detour has lasted for so many.
+const TERM: u32 = 50;
+const STALLS_IN_A_STREAK: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Stalls {
+    /// The next to be tested comes first.
+    ways: Vec<NodeId>,
+    /// When the first probe went that no echo has followed.
+    probed: Option<Time>,
+    /// Whether the member is attached, if the hub has since said so on the control lane.
+    answer: Option<bool>,
+    next_look: Time,
+    chosen_at: Time,
+    streak: Streak,
+}
+
+/// Stalls that have followed each other within a lease.
+#[derive(Default)]
+struct Streak {
+    count: u32,
+    began: Time,
+    ended: Time,
+}
+
+impl Stalls {
+    /// A node that the view needs takes no detour: a stall of its own ends the view.
+    pub fn enter(&mut self, cx: &mut Context, view: &View, hub: Option<NodeId>, former: Option<NodeId>) {
+        let others = view.members.iter().map(|member| member.id).filter(|&id| id != cx.me && Some(id) != hub);
+        let step = view.members.len().div_ceil(WAYS + 2).max(1);
+        let mut ways = Vec::from_iter(others.skip(usize::from(cx.me.0) % step).step_by(step));
+        ways.retain(|_| view.format >= Format::FIXES && !view.needs(cx.me));
+        if let Some(former) = former {
+            self.end_stall(cx, former);
+            let is_kept = |via: &NodeId| hub == Some(former) && ways.contains(via);
+            cx.outbox.detours.choose(former, cx.outbox.detours.via(former).filter(is_kept));
+        }
+        *self = Stalls { ways, chosen_at: self.chosen_at, ..Stalls::default() };
+    }
+
+    pub fn probe(&mut self, cx: &mut Context, hub: NodeId) {
+        if self.probed.is_none() {
+            (self.probed, self.answer, cx.outbox.detours.tested) = (Some(cx.now), None, None);
+        }
+        cx.probe(hub);
+    }
+
+    pub fn hear_echo(&mut self) {
+        self.probed = None;
+    }
+
+    pub fn hear_answer(&mut self, is_attached: bool) {
+        self.answer = Some(is_attached);
+    }
+
+    /// A link that is plainly dead is for the leader to mend.
+    fn better_way(&self, cx: &Context) -> Option<NodeId> {
+        cx.outbox.detours.tested.filter(|_| self.answer.is_some())
+    }
+
+    /// The echo may be behind large values that are still moving.
+    fn overdue_at(&self, cx: &Context, hub: NodeId, round_trips: u32) -> Time {
+        let patience = cx.settings.timing.longest_round_trip() * round_trips;
+        self.probed.map_or(Time::NEVER, |at| at.max(cx.outbox.busy_at(hub)) + patience)
+    }
+
+    /// Messages are lost anyway. If the link is stalled, it takes the best way that it knows.
+    pub fn end_stall(&mut self, cx: &mut Context, hub: NodeId) {
+        let Some(began) = self.probed.filter(|_| cx.now >= self.overdue_at(cx, hub, 1)) else { return };
+        if self.streak.count == 0 || began - self.streak.ended >= cx.settings.timing.give_up_after {
+            self.streak = Streak { began, ..Streak::default() };
+        }
+        (self.streak.count, self.streak.ended) = (self.streak.count.saturating_add(1), cx.now);
+        let via = self.better_way(cx);
+        if via.is_some() {
+            cx.reached(Rare::DetourTaken);
+        }
+        cx.outbox.detours.choose(hub, via);
+        (self.probed, self.chosen_at) = (None, cx.now);
+    }
+
+    /// Whether the stall that has just ended makes a streak as long as the lease.
+    pub fn is_hopeless(&self, cx: &Context) -> bool {
+        let Streak { count, began, ended } = self.streak;
+        ended == cx.now && count >= STALLS_IN_A_STREAK && ended - began >= cx.settings.timing.give_up_after
+    }
+
+    /// Returns when it next needs a call, and whether to start afresh with the hub.
+    pub fn tick(&mut self, cx: &mut Context, hub: NodeId, session: &Session, is_idle: bool) -> (Time, bool) {
+        let (overdue_at, is_on_detour) = (self.overdue_at(cx, hub, 1), cx.outbox.detours.via(hub).is_some());
+        let due = if is_on_detour { self.next_look } else { self.next_look.max(overdue_at) };
+        if cx.now < due {
+            return (due, false);
+        }
+        self.next_look = cx.now + cx.settings.timing.probe_period();
+        let is_spent = cx.now - self.chosen_at >= cx.settings.timing.longest_round_trip() * TERM;
+        if is_idle && is_spent && self.probed.is_none() {
+            cx.outbox.detours.choose(hub, None);
+        }
+        let is_fenced = session.hub().is_some() && (session.id().is_none() || self.answer == Some(false));
+        let has_better_way = cx.now >= overdue_at && is_fenced && self.better_way(cx).is_some();
+        if has_better_way || is_on_detour && cx.now >= self.overdue_at(cx, hub, PATIENCE) {
+            return (self.next_look, true);
+        }
+        self.probe(cx, hub);
+        if let Some(&via) = self.ways.first().filter(|_| cx.now >= overdue_at) {
+            self.ways.rotate_left(1);
+            Links::test_detour(&mut cx.for_links(), hub, via);
+            cx.send_control(hub, ControlMessage::PingHub);
+        }
+        (self.next_look, false)
+    }
+}
