@@ -23,5 +23,6 @@ pub use node::{Boot, Node};
 pub use types::ids::{Epoch, Incarnation, NodeId, ObjectId, Time, Value, ViewId};
 pub use types::packet::{Lane, MessageKind, Packet};
 pub use types::settings::Settings;
+pub use types::signer::Signer;
 pub use types::{Effect, Format, Rare};
 pub use types::{client, disk, ids, inspect, planted, quorum, scan, settings, wire};

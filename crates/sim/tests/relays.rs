@@ -280,3 +280,23 @@ fn so_do_halves_in_which_each_member_has_a_neighbour_of_its_own() {
         expect_all_serve(&mut story, &format!("{nodes} nodes"));
     }
 }
+
+#[test]
+fn signed_packets_go_by_routes() {
+    let mut story = Story::with(Setup { key_of: Some(|node| node), ..Setup::new(6) });
+    cut_in_pairs(&mut story);
+    expect_all_serve(&mut story, "signed");
+    assert!(story.reached(Rare::PacketRelayed) > 0 && story.reached(Rare::PacketLacksProof) == 0);
+}
+
+/// To its receiver, each relayed packet looks as if node 2 had made it up.
+#[test]
+fn a_relayed_packet_counts_only_with_its_senders_key() {
+    let mut story = Story::with(Setup { key_of: Some(|_| NodeId(2)), ..Setup::new(6) });
+    cut_in_pairs(&mut story);
+    story.run_for(ms(20_000));
+    let node = stranded(&story);
+    let ticket = story.submit(node, txn().add("berth", 1));
+    assert_ne!(story.wait_for(ticket).outcome, Outcome::Committed);
+    assert!(story.reached(Rare::PacketLacksProof) > 0);
+}

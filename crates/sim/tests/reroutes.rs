@@ -72,3 +72,17 @@ fn a_cluster_that_falls_quiet_takes_no_reroute() {
     story.run_for(ms(1000));
     assert_eq!(story.reached(Rare::PacketsRerouted), 0);
 }
+
+#[test]
+fn a_copy_counts_only_with_its_senders_key() {
+    let (own, other): (fn(_) -> _, fn(_) -> _) = (|node| node, |node: NodeId| NodeId(node.0 + 1));
+    for (key_of, is_taken) in [(own, true), (other, false)] {
+        let setup = cast::port().with(|settings| {
+            (settings.timing.epoch_interval, settings.timing.reroute_after) = (ms(5), Some(ms(20)));
+        });
+        let mut story = Story::with(harbor_sim::Setup { key_of: Some(key_of), ..setup });
+        let link = links(&story)[0];
+        assert_eq!(longest_wait(&mut story, link) < STALL, is_taken);
+        assert_eq!(story.counters().rerouted > 0, is_taken);
+    }
+}

@@ -11,6 +11,7 @@
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
 //! | [`routes`], [`relays`] | the way through a third node, between the leader and members whose links to it are dead |
 //! | [`detours`] | the same for the data of a member whose link to its hub stalls |
+//! | [`proofs`] | (no state) the signatures on what a third node brings |
 
 mod context;
 mod detours;
@@ -19,6 +20,7 @@ mod health;
 mod outbox;
 mod pace;
 mod probes;
+mod proofs;
 mod relays;
 mod reroutes;
 mod routes;
@@ -37,7 +39,9 @@ use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{Incarnation, NodeId, Time};
 use probes::Probes;
+use proofs::{Statement, Subject};
 use reroutes::Reroutes;
+use serde_bytes::Bytes;
 use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
@@ -200,19 +204,29 @@ impl Links {
         Reroute { from, kind, .. }: Reroute,
     ) -> Option<Received> {
         let timeout = self.reroute_timeout(cx, from)?;
-        match kind {
+        let is_next = |number| cx.outbox.compare(from, sender, number) == Some(Ordering::Equal);
+        let (number, messages) = match kind {
             RerouteKind::Ask { number } => {
                 self.reroutes.answer(cx, timeout, from, via, number);
-                None
+                return None;
             }
-            RerouteKind::Copy { number, messages } => {
-                (cx.outbox.compare(from, sender, number) == Some(Ordering::Equal)).then(|| {
-                    cx.counters.rerouted += 1;
-                    self.reroutes.note_copy(from);
-                    unpack(cx, from, sender, number, messages)
-                })
+            RerouteKind::Copy { number, messages } if is_next(number) && !cx.outbox.signs_copies => {
+                (number, messages)
             }
-        }
+            RerouteKind::SignedCopy { number, messages, proof } if is_next(number) => {
+                let subject = Subject::Copy { sender, view: cx.outbox.view(), number };
+                if !(Statement { via, to: cx.me, subject, bytes: Bytes::new(&messages) })
+                    .is_from(cx, from, &proof)
+                {
+                    return None;
+                }
+                (number, postcard::from_bytes(&messages).ok()?)
+            }
+            RerouteKind::Copy { .. } | RerouteKind::SignedCopy { .. } => return None,
+        };
+        cx.counters.rerouted += 1;
+        self.reroutes.note_copy(from);
+        Some(unpack(cx, from, sender, number, messages))
     }
 
     /// `None` unless the link to that peer may be rerouted.

@@ -21,8 +21,9 @@ use crate::types::messages::{ControlMessage, Message, MessagePart, ProbeMessage}
 use crate::types::packet::{Body, Packet};
 use crate::types::planted::Bug;
 use crate::types::settings::{HEADER_BYTES, Settings, Timing};
+use crate::types::signer::Signer;
 use crate::types::view::View;
-use crate::types::{Effect, Incarnation, NodeId, Time, ViewId, wire};
+use crate::types::{Effect, Format, Incarnation, NodeId, Time, ViewId, wire};
 use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,7 +41,7 @@ struct Outgoing {
 
 pub(crate) struct Outbox {
     me: NodeId,
-    incarnation: Incarnation,
+    pub(super) incarnation: Incarnation,
     generation: Generation,
     view: ViewId,
     outgoing: Map<NodeId, Outgoing>,
@@ -61,6 +62,9 @@ pub(crate) struct Outbox {
     pub pace: Pace,
     pub routes: Routes,
     pub detours: Detours,
+    pub signer: Option<Box<dyn Signer>>,
+    /// Whether copies are signed in this view.
+    pub(super) signs_copies: bool,
 }
 
 impl Outbox {
@@ -85,6 +89,8 @@ impl Outbox {
             pace: Pace::default(),
             routes: Routes::default(),
             detours: Detours::default(),
+            signer: None,
+            signs_copies: false,
         }
     }
 
@@ -94,6 +100,7 @@ impl Outbox {
         self.generations.clear();
         self.health.enter_view();
         self.detours.enter_view();
+        self.signs_copies = self.signer.is_some() && view.format >= Format::FIXES;
         (self.outgoing, self.waiting, self.used, self.to_self, self.expected, self.begun) =
             Default::default();
     }

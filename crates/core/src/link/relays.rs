@@ -9,10 +9,12 @@
 //! keep their numbers, so a gap is noticed as on any link. `journal/partial-partitions.md` has the reasons.
 
 use super::context::LinkContext;
+use super::proofs::{Statement, Subject};
 use super::routes::Route;
 use crate::types::messages::{ControlMessage, RelayKind, RelayedPacket};
 use crate::types::packet::{Body, Lane, Packet};
 use crate::types::{Effect, NodeId, Rare, wire};
+use serde_bytes::Bytes;
 use std::cmp::Ordering;
 
 /// A route is forgotten if it brings nothing for so many timeouts. Its opener tests the link as often.
@@ -34,7 +36,9 @@ pub(super) fn receive(
         }
         return None;
     }
-    if [cx.me, hop].contains(&from) {
+    let statement =
+        Statement { via: hop, to, subject: Subject::Relayed(kind), bytes: Bytes::new(&relayed.packet) };
+    if [cx.me, hop].contains(&from) || !statement.is_from(cx, from, &relayed.proof) {
         return None;
     }
     match kind {
@@ -76,7 +80,7 @@ pub(super) fn test(cx: &mut LinkContext, to: NodeId, via: NodeId) {
 
 fn signal(cx: &mut LinkContext, to: NodeId, via: NodeId, kind: RelayKind) {
     if way(cx, via, Lane::Data).is_none() {
-        send(cx, via, Lane::Data, RelayedPacket { from: cx.me, to, kind, packet: Default::default() });
+        start(cx, to, via, Lane::Data, kind, Vec::new());
     }
 }
 
@@ -118,7 +122,7 @@ fn relay(cx: &mut LinkContext, to: NodeId, packet: &Packet) {
     let mut bytes = Vec::new();
     wire::append(&mut bytes, packet);
     cx.reached(Rare::PacketRelayed);
-    send(cx, via, packet.lane(), RelayedPacket { from: cx.me, to, kind, packet: bytes.into() });
+    start(cx, to, via, packet.lane(), kind, bytes);
 }
 
 /// Also tests the link itself, if that is due.
@@ -130,6 +134,11 @@ fn take_route(cx: &mut LinkContext, to: NodeId) -> (NodeId, RelayKind) {
         cx.effects.push(Effect::Send(to, cx.outbox.control(ControlMessage::TestLink)));
     }
     way
+}
+
+fn start(cx: &mut LinkContext, to: NodeId, via: NodeId, lane: Lane, kind: RelayKind, packet: Vec<u8>) {
+    let proof = Statement { via, to, subject: Subject::Relayed(kind), bytes: Bytes::new(&packet) }.sign(cx);
+    send(cx, via, lane, RelayedPacket { from: cx.me, to, kind, packet: packet.into(), proof });
 }
 
 fn send(cx: &mut LinkContext, hop: NodeId, lane: Lane, relayed: RelayedPacket) {

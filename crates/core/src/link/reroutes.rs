@@ -10,12 +10,14 @@
 //! be lost.
 
 use super::context::LinkContext;
+use super::proofs::{Statement, Subject};
 use crate::types::Rare;
 use crate::types::batch::Batch;
 use crate::types::membership::Member;
 use crate::types::packet::{Body, Reroute, RerouteKind};
 use crate::types::view::View;
-use crate::types::{NodeId, Time};
+use crate::types::{NodeId, Time, wire};
+use serde_bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,7 +73,7 @@ impl Reroutes {
         let trail = self.sent.entry(to).or_default();
         trail.packets.push_back((cx.now, number, messages.clone()));
         if let Some((via, _)) = trail.copying {
-            send(cx, via, to, RerouteKind::Copy { number, messages: messages.clone() });
+            send_copy(cx, via, to, number, messages);
         }
     }
 
@@ -98,7 +100,7 @@ impl Reroutes {
         if trail.copying.replace((via, until)).is_none_or(|(former, _)| former != via) {
             cx.reached(Rare::PacketsRerouted);
             for (_, number, messages) in trail.packets.range(start..) {
-                send(cx, via, asker, RerouteKind::Copy { number: *number, messages: messages.clone() });
+                send_copy(cx, via, asker, *number, messages);
             }
         }
     }
@@ -168,6 +170,17 @@ fn pick_a_way(cx: &mut LinkContext, view: &View, peer: NodeId, silent: &[NodeId]
     let (best, rest): (Vec<_>, Vec<_>) =
         hubs.partition(|hub| !silent.contains(hub) && ends.map(site).contains(&site(*hub)));
     cx.rng.choice(if best.is_empty() { rest } else { best }).expect("there are three hubs")
+}
+
+fn send_copy(cx: &mut LinkContext, via: NodeId, to: NodeId, number: u64, messages: &Arc<Batch>) {
+    if !cx.outbox.signs_copies {
+        return send(cx, via, to, RerouteKind::Copy { number, messages: messages.clone() });
+    }
+    let mut bytes = Vec::new();
+    wire::append(&mut bytes, messages);
+    let subject = Subject::Copy { sender: cx.outbox.incarnation, view: cx.outbox.view(), number };
+    let proof = Statement { via, to, subject, bytes: Bytes::new(&bytes) }.sign(cx);
+    send(cx, via, to, RerouteKind::SignedCopy { number, messages: bytes.into(), proof });
 }
 
 fn send(cx: &mut LinkContext, via: NodeId, to: NodeId, kind: RerouteKind) {

@@ -17,6 +17,7 @@ mod rare;
 pub(crate) mod recovery_point;
 pub mod scan;
 pub mod settings;
+pub(crate) mod signer;
 pub(crate) mod view;
 pub mod wire;
 

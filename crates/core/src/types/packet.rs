@@ -8,6 +8,7 @@ use super::messages::{
     ToStandby,
 };
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use std::sync::Arc;
 
 /// Goes from one role holder to another by way of a third.
@@ -27,6 +28,12 @@ pub(crate) enum RerouteKind {
     Copy {
         number: u64,
         messages: Arc<Batch>,
+    },
+    /// From `Format::FIXES` on, nodes that have a [`Signer`](crate::Signer) take no other copy. The messages are encoded.
+    SignedCopy {
+        number: u64,
+        messages: ByteBuf,
+        proof: ByteBuf,
     },
 }
 

@@ -61,6 +61,7 @@ rare_events! {
     LinkWaitsForCredit: "link: a link waits for credit",
     MessageCameInParts: "link: a message came in parts",
     PacketRelayed: "link: a packet is relayed around a dead link",
+    PacketLacksProof: "link: a packet that a third node brought lacks proof of its sender",
     PacketsRerouted: "link: packets are rerouted",
     CheckpointFinished: "log: a checkpoint finished",
     FetchTimedOut: "log: a fetch timed out",

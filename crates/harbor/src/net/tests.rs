@@ -370,6 +370,28 @@ fn a_node_without_the_right_certificate_is_refused() {
     assert!(impostor.refusal().contains("another node's certificate") && b.heard.is_empty());
 }
 
+#[test]
+fn only_its_own_key_signs_for_a_node() {
+    use harbor_core::Signer;
+    let (mut ours, mut theirs) = (cluster(), cluster());
+    let _certificates = (with_tls(&mut ours), with_tls(&mut theirs));
+    let load = |config: &Config, cluster, id| {
+        tls::Signatures::load(config.tls.as_ref().unwrap(), cluster, NodeId(id)).unwrap()
+    };
+    let mut receiver = load(&ours, ours.cluster, 1);
+    let proof = load(&ours, ours.cluster, 0).sign(b"vote");
+    assert!(receiver.is_signed_by(NodeId(0), b"vote", &proof));
+    assert!(
+        !receiver.is_signed_by(NodeId(0), b"veto", &proof) && !receiver.is_signed_by(NodeId(0), b"vote", &[])
+    );
+    // Another node, another authority, and another cluster under the same authority.
+    for forger in
+        [load(&ours, ours.cluster, 1), load(&theirs, ours.cluster, 0), load(&ours, theirs.cluster, 0)]
+    {
+        assert!(!receiver.is_signed_by(NodeId(0), b"vote", &forger.sign(b"vote")));
+    }
+}
+
 /// Node 0 sends packet 7 to node 1 by way of someone who listens in. Returns all that node 0 said.
 fn overhear(config: &Config) -> Vec<u8> {
     let (tap, mut tapped) = (TcpListener::bind("127.0.0.1:0").unwrap(), config.clone());

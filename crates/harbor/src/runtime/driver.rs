@@ -84,6 +84,9 @@ impl Driver {
         let on_finished = move |batch| for_disk.post(Input::Disk(batch));
         let disk = Disk::new(directory, config.shares_flushes(id)?, epoll, on_finished);
         let mut node = Node::new(clock.now(), settings, Boot { incarnation, seed, files });
+        if let Some(tls) = &config.tls {
+            node.sign_with(Box::new(crate::tls::Signatures::load(tls, config.cluster, id)?));
+        }
         if disk.device_id().is_some() {
             node.shares_device(id, incarnation);
         }

@@ -2,10 +2,13 @@
 //!
 //! A cluster has an authority of its own. Node 7's certificate carries the name `node-7.harbor`, and a peer
 //! that claims to be node 7 must show it. It also carries the node's hosts, which is what clients check.
+//! A packet that comes by way of a third node must bear its sender's signature, and that certificate.
 
 mod short_chains;
+mod signatures;
 
 pub use rustls;
+pub(crate) use signatures::Signatures;
 
 use crate::config::{Config, NodeConfig, Tls, host_of};
 use crate::error::{Error, Result};

@@ -48,6 +48,22 @@ fn transfers_over_tls_and_delay_keep_their_sum_through_a_restart() {
 }
 
 #[test]
+fn signed_packets_go_around_dead_links() {
+    let cluster = Cluster::start(4, |config, dir| {
+        config.test_cluster = true;
+        config.tls = Some(tls::generate(config, &dir.path().join("tls")).unwrap());
+    });
+    for node in &cluster.nodes {
+        node.internal()
+            .inject(Fault::Sever { nodes: vec![node.id()], from: vec![NodeId(node.id().0 ^ 1)] })
+            .unwrap();
+    }
+    for node in &cluster.nodes {
+        eventually(|| node.atomically(|tx| add(tx, "n", 1)).is_ok());
+    }
+}
+
+#[test]
 fn a_token_sent_to_every_node_at_once_takes_effect_once() {
     let cluster = Cluster::start(5, |_, _| {});
     let send = |node: &Harbor| {

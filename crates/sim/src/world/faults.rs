@@ -1,5 +1,6 @@
 //! All that can be done to a world's processes, disks, clocks and links.
 
+use super::keys::NodeKey;
 use super::legacy::Legacy;
 use super::network::Ends;
 use super::threads::Threads;
@@ -53,6 +54,7 @@ impl<B: Body> World<B> {
         let threads = Threads::new(self.setup.threads, self.setup.settings.has_planted(Bug::WaitOnThreads));
         let event_loop = EventLoop::new(Pacer::new(&settings.timing, self.setup.fixed_intervals));
         settings.prefers_roles = self.setup.prefer_roles.contains(&id);
+        let key = self.setup.key_of.map(|key_of| NodeKey(key_of(id)));
         let machine = self.machine_mut(id);
         settings.id = id;
         if let Some(members) = &machine.joins {
@@ -60,8 +62,12 @@ impl<B: Body> World<B> {
         }
         machine.life += 1;
         machine.stopped = None;
+        let mut node = Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount() });
+        if let Some(key) = key {
+            node.sign_with(Box::new(key));
+        }
         machine.process = Some(Process {
-            node: Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount() }),
+            node,
             incarnation,
             started_at: now,
             hosted: Default::default(),

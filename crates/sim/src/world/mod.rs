@@ -10,6 +10,7 @@ mod devices;
 mod disk;
 mod faults;
 mod hosting;
+mod keys;
 mod legacy;
 mod look;
 mod machines;

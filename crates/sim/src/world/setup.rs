@@ -20,6 +20,8 @@ pub struct Setup {
     pub disk: DiskModel,
     /// The nodes of a rack keep their files on one device, so a hub flushes for its members.
     pub shared_devices: bool,
+    /// Whose key each node holds, if they sign what third nodes pass on, as with TLS.
+    pub key_of: Option<fn(NodeId) -> NodeId>,
     /// What each rack runs on. With `None`, every node has an ideal machine, which charges nothing.
     pub machines: Option<MachineModel>,
     /// Keeps the batch intervals from stretching on a busy machine, as setting one by hand does.
@@ -51,6 +53,7 @@ impl Setup {
             network: NetworkModel::default(),
             disk: DiskModel::default(),
             shared_devices: false,
+            key_of: None,
             machines: None,
             fixed_intervals: false,
             loop_time: Duration::from_micros(10),

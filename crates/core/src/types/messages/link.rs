@@ -18,6 +18,8 @@ pub(crate) struct RelayedPacket {
     pub to: NodeId,
     pub kind: RelayKind,
     pub packet: ByteBuf,
+    /// From its sender's [`Signer`](crate::Signer), or empty.
+    pub proof: ByteBuf,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
