@@ -224,3 +224,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `and_then_retry_on_another_connection`, `a_loop_may_wait_in_vain_for_an_item` (bugs 70, 168) | They were expected failures, and are ordinary tests now, with more cases. They allow 2 failures and 1, where they allowed 8 | Not yet read by a second reader |
 | Random runs: when a scan is stuck (bug 175) | All scans had 120 s together. Now each walk has 120 s from its last new object, and longer only while pages get from node to node, up to 120 s for each hop that a page can make | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. It has no second reader yet |
 | The expected failures of bugs 169, 170 and 175 | They are ordinary tests now | The same steps and limits |
+| `a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead` (bug 169) | It asked for a refusal, and the waiter now gets its item by a detour. It is two tests: the same fault must end in a commit, and with the data lanes from all nodes held, in the same refusal | The same steps and limits. It has no second reader yet |

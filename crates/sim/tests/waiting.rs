@@ -424,7 +424,7 @@ fn a_waiter_whose_node_has_lost_its_hub_is_woken_or_told() {
 }
 
 #[test]
-fn a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead() {
+fn a_waiter_gets_its_item_by_a_detour_if_only_the_data_lane_from_its_hub_is_dead() {
     let mut story = Story::with(port());
     let (hub, [crane, ship]) = cell(&story, 3);
     let pop = suspend_one(&mut story, crane, txn().take("jobs"));
@@ -432,8 +432,22 @@ fn a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead() {
     story.hold(hub, crane, Lane::Data);
     story.commit(ship, txn().add("jobs", 1));
     assert!(story.happens_within(MINUTE, |story| story.outcome(pop).is_some()), "it sleeps beside an item");
-    assert_eq!(story.outcome(pop), Some(Outcome::Failed(Failure::Unavailable)));
+    story.expect_commit(pop);
     story.release(hub, crane);
+    story.expect("jobs", 0);
+}
+
+#[test]
+fn a_waiter_is_told_if_only_the_data_lanes_to_its_node_are_dead() {
+    let mut story = Story::with(port());
+    let (_, [crane, ship]) = cell(&story, 3);
+    let pop = suspend_one(&mut story, crane, txn().take("jobs"));
+    story.run_for(ms(5000));
+    story.nodes().into_iter().for_each(|node| story.hold(node, crane, Lane::Data));
+    story.commit(ship, txn().add("jobs", 1));
+    assert!(story.happens_within(MINUTE, |story| story.outcome(pop).is_some()), "it sleeps beside an item");
+    assert_eq!(story.outcome(pop), Some(Outcome::Failed(Failure::Unavailable)));
+    story.nodes().into_iter().for_each(|node| story.release(node, crane));
     story.expect("jobs", 1);
 }
 
