@@ -217,11 +217,11 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [187](187-cut-off-after-its-order.md) | A node that is cut off just after its order forces a start alone | fixed |
 | [188](188-restore-crowds-a-slow-link.md) | A restore crowds itself off a very slow link | fixed |
 | [189](189-abort-denies-itself.md) | `restore --abort` says that there was nothing to abort, if its first answer is lost | fixed |
+| [190](190-link-loses-many-packets.md) | A link that loses many packets makes a member refuse | fixed |
+| [191](191-relay-speaks-for-another.md) | A node that relays can speak for any other | fixed |
 | [192](192-spop-of-many-large-members.md) | `SPOP` of many large members is very slow, or refused | fixed |
 | [193](193-interrupted-follow-loses-a-value.md) | After Ctrl-C, Python's `follow` loses the last value | fixed |
 | [194](194-walks-queue-to-be-refused.md) | On a node that is cut off, `SCAN` and `KEYS` are refused eight at a time | fixed |
-| [190](190-link-loses-many-packets.md) | A link that loses many packets makes a member refuse | fixed |
-| [191](191-relay-speaks-for-another.md) | A node that relays can speak for any other | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
