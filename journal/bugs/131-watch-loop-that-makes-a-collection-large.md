@@ -12,8 +12,10 @@
 A turn that finds a collection overfull is pinned, as for a large one. So is the turn of a loop whose failed block had over 1,024 arguments or 128 KiB. That mends the case above, and every loop whose blocks are about alike.
 
 What is left is a block that adds more than a root can take, where the failed one was small, or a command that gathers as much from many small collections. No limit on a root would end that, since a block may write more than an object holds.
-To pin every turn on any collection would do, but then all such loops would go one at a time in the whole cluster, to save a few retries.
-So would an [extension](../extensions.md) that is never passed up, for objects that are new. But it would skip every window on wide requests, which keep a node's polls short. Neither is built.
+Two more mends were built, and undone. With either, `also_if_that_block_is_far_larger` passes.
+- **To pin every turn.** All loops that fail then go one at a time in the whole cluster, to save one retry. In the simulator, 600 clients on 200 small hashes ended 62,303 loops in 5 s, for 76,261, and the longest took 5.0 s, for 0.14.
+- **To let a turn ask for an [extension](../extensions.md) in its first run.** That is no bound. A hub passes an extension up if the turn's values weigh over a few KiB, if it is wide, or if it is late.
+  One that is never passed up would skip every window on wide requests, which keep a node's polls short.
 
 **Test.** In `crates/sim/src/random/redis/watch_bound.rs`, `and_if_its_own_block_makes_it_large` failed before, and passes. `a_loop_fails_once_if_only_its_second_block_makes_a_collection_large` fails too if the split is not put off.
 `or_makes_another_collection_large_and_by_much` fails without the rule on large blocks, and `loops_that_keep_pushing_to_one_list_fail_once_each` without that on overfull collections. Eight new seeds of each model test in `crates/harbor/src/tree/tests.rs` put splits off.

@@ -9,7 +9,7 @@
 **Cause.** A pop that found nothing ended its connection's turn, which could otherwise keep out the push that it waits for. A command that was refused with `-OOM` ended the turn too.
 
 **Tried.** Both are mended, but for the corners below.
-- After an attempt whose pop found nothing, the turn is pinned and holds only the watched keys. The pop [waits beside it](../watch.md#pops-that-wait).
+- After an attempt whose pop found nothing, the turn is pinned and holds only the watched keys, for reading. The pop [waits beside it](../watch.md#pops-that-wait).
 - If a turn holds the list all the same, a pop that times out before the turn would sleeps inside it.
 - A confirmation that a full cluster refuses keeps its turn. `Tx::commit_retaining` then fails with `OutOfMemory`, and the run goes on without those writes.
 
@@ -17,15 +17,18 @@ What is left is a turn that holds the list, and a pop that would outlast it. A s
 A run cannot give back one object and keep the rest, so that turn ends. The same costs one more failure if a loop's pop finds nothing for the first time in its second attempt.
 And with 3,000 rivals that each write both the list and the watched key, a pop beside the turn did not get its item in time. By reading, they fill the list's share of places while they wait for the turn. With 20 it does.
 So a pop goes beside the turn only once one has had to wait: a loop whose pops find their items would otherwise lose its bound in such a storm.
+A watched key that is missing needs a placeholder, and so is held for writing. A rival that reads it, and writes what the loop then wants beside its turn, closes a cycle that only the turn's timer ends.
+In a simulated crowd that kept deleting its keys, such a loop failed 3 times, and one attempt of others took 2.1 s.
 
 A turn also still ends at two [published limits](../../docs/redis.md#limits): if a reply must wait for room, or in a full cluster if a placeholder is over its quota.
 
 **Test.** In `crates/sim/src/random/redis/watch_bound.rs`, `a_loop_may_wait_in_vain_for_an_item`, `also_on_a_list_that_its_turn_holds` and `a_loop_may_wait_for_an_item_that_comes` each lost 9 times before.
 So did `also_if_a_command_is_refused_for_memory` in `crates/redis/tests/redis/limits.rs`, in each of three ways. `a_turn_goes_on_without_the_writes_that_were_refused` is beside it.
-`also_after_a_command_on_both_the_list_and_a_watched_key` is expected to fail.
+`nor_do_they_if_they_wait_for_items` has a crowd of such loops. `also_after_a_command_on_both_the_list_and_a_watched_key` is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** Not yet attacked by a second reader. The first fix held the watched keys for writing, and in a mixed crowd its author found that cycle on any key.
+`a_pop_beside_a_turn_waits_for_nobody_who_waits_for_that_turn` failed first. Loops with such pops and refusals ran on three processes in a full cluster through 58 faults, and their counters stayed exact.
 
 **Cost.** The turns of such loops go one at a time in the whole cluster, and hold their keys while the pop waits, as for a client that thinks. A pop that sleeps inside a turn keeps pushes out, and so may time out while one waits. No format has changed.
 
-**Known issue.** A `WATCH` loop has no bound on its failures if, in each attempt, a blocking pop with a timeout of over 500 ms waits for a list that the attempt has used in a script, or in one command with a watched key, or that thousands of others write together with a watched key. Pop before the `WATCH`.
+**Known issue.** A `WATCH` loop has no bound on its failures if, in each attempt, a blocking pop with a timeout of over 500 ms waits for a list that the attempt has used in a script, or in one command with a watched key, or that others write in one block with a watched key, if they are thousands or that key is missing. Pop before the `WATCH`.

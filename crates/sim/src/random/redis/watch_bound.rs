@@ -600,6 +600,34 @@ fn loops_that_write_each_other_s_keys_before_multi_do_not_block_each_other() {
     assert_crowd_is_bounded(&["INCR B", "WATCH A", "MULTI; SET A 0; EXEC"]);
 }
 
+/// After such a pop, their commands on each other's keys run beside their turns.
+#[test]
+fn nor_do_they_if_they_wait_for_items() {
+    assert_crowd_is_bounded(&["WATCH A", "blpop none 0.005", "INCR B", "MULTI; SET A 0; EXEC"]);
+    assert_crowd_is_bounded(&["WATCH A", "INCR B; GET A; blpop none 0.005", "MULTI; SET A 0; INCR B; EXEC"]);
+}
+
+/// The rival reads the watched key and writes the list. Queued behind the turn, it would keep the pop out.
+#[test]
+fn a_pop_beside_a_turn_waits_for_nobody_who_waits_for_that_turn() {
+    for watch in ["WATCH hot", "WATCH cold; WATCH hot"] {
+        let waited = simulate(Setup::new(1), ms(60_000), async move |handle| {
+            let (mut client, mut rival) =
+                (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+            rival.ask("MSET hot 0 cold 0").await;
+            let attempt = format!("{watch}; BLPOP jobs 0.005; INCR hot; MULTI; INCR hot; EXEC");
+            assert_eq!(client.ask(&attempt).await, Reply::Nil);
+            client.ask(watch).await;
+            handle.spawn(async move { _ = rival.ask("MULTI; GET hot; RPUSH jobs a; EXEC").await });
+            handle.sleep(ms(10)).await;
+            let began = handle.now();
+            assert_ne!(client.ask("BLPOP jobs 5").await, Reply::Nil);
+            handle.now() - began
+        });
+        assert!(waited < ms(100), "it waited for {waited:?}");
+    }
+}
+
 #[test]
 fn a_loop_fails_once_though_its_first_turn_is_on_another_loop_s_keys() {
     assert_crowd_is_bounded(&["WATCH A", "GET A", "MULTI; SET A 0; INCR B; EXEC"]);
