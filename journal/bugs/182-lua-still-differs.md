@@ -17,5 +17,6 @@
 So did `the_corners_of_lua_s_library` and `cjson_has_the_same_settings` in `against_redis.rs`, which compare with Redis.
 
 **Review.** Not yet attacked.
+A tester found that `redis.sha1hex` refused what is no string, where Redis hashes the empty one. That is mended too, and two more lines of `scripts.lua` compare it with Redis.
 
 **Cost.** None.

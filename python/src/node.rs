@@ -134,6 +134,8 @@ pub fn log_to_stderr(level: &str) -> PyResult<()> {
         .with_max_level(level)
         .with_target(false)
         .with_writer(std::io::stderr)
+        // To report a failed write on stderr would panic.
+        .log_internal_errors(false)
         .try_init();
     Ok(())
 }

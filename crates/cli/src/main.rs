@@ -9,6 +9,7 @@ use harbor::Format;
 #[cfg(feature = "bench")]
 use harbor_bench::{benchmark, demo, html, sim};
 use profile::MemoryProfile;
+use std::io::Write;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
@@ -91,7 +92,8 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("harbor: {error:#}");
+            // The exit code must be right even if this cannot be written.
+            _ = writeln!(std::io::stderr(), "harbor: {error:#}");
             // A service manager must not restart it unasked, or two machines would replace each other for ever.
             if error.downcast_ref().is_some_and(harbor::Error::is_replaced) {
                 3.into()

@@ -87,7 +87,11 @@ pub fn run(args: NodeArgs) -> Result<()> {
 }
 
 fn start_logging(level: LevelFilter) {
-    let logs = tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr);
+    // A line that cannot be written is dropped. To report that on stderr would panic.
+    let logs = tracing_subscriber::fmt()
+        .with_max_level(level)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
     if std::io::stderr().is_terminal() {
         logs.with_target(false).init();
     } else {

@@ -1,6 +1,6 @@
 //! A node whose wall clock is wrong.
 
-use crate::support::{Cluster, eventually};
+use crate::support::{Cluster, connect, eventually};
 use std::process::Command;
 
 /// A library that moves the wall clock of the process that preloads it.
@@ -15,14 +15,52 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }"#;
 
-#[test]
-fn a_token_applies_once_though_a_clock_is_an_hour_out() {
-    let cluster = Cluster::up("--nodes 3");
-    let (source, library) = (cluster.scratch("shift.c"), cluster.scratch("shift.so"));
-    std::fs::write(&source, SHIFT).unwrap();
+/// And one that sets it back by a second whenever it is read.
+const SLIP: &str = r#"
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    static _Atomic long readings;
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec -= readings++;
+    return result;
+}"#;
+
+fn compile(cluster: &Cluster, code: &str) -> String {
+    let (source, library) = (cluster.scratch("clock.c"), cluster.scratch("clock.so"));
+    std::fs::write(&source, code).unwrap();
     assert!(
         Command::new("cc").args(["-shared", "-fPIC", "-o", &library, &source]).status().unwrap().success()
     );
+    library
+}
+
+#[test]
+fn time_runs_on_in_a_script_though_the_clock_steps_back() {
+    let cluster = Cluster::up("--nodes 1");
+    let library = compile(&cluster, SLIP);
+    cluster.run("cluster down");
+    assert!(
+        cluster
+            .command("cluster start --node 0")
+            .env("LD_PRELOAD", library)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    let script = "local function now() local t = redis.call('TIME') return t[1] * 1e6 + t[2] end
+                  local began = now() while now() - began < 10000 do end return 1";
+    eventually(|| cluster.redis::<()>(0, "SET berth:1 Aurora"));
+    let mut connection = connect(&cluster.resp_address(0)).unwrap();
+    assert_eq!(redis::cmd("EVAL").arg(script).arg(0).query::<i64>(&mut connection).unwrap(), 1);
+}
+
+#[test]
+fn a_token_applies_once_though_a_clock_is_an_hour_out() {
+    let cluster = Cluster::up("--nodes 3");
+    let library = compile(&cluster, SHIFT);
     cluster.run("cluster down");
     for (node, shift) in [(0, "0"), (1, "-3600"), (2, "3600")] {
         let mut start = cluster.command(&format!("cluster start --node {node}"));

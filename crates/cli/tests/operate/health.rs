@@ -1,7 +1,10 @@
 //! `status`, `/ready` and `write-off` go by evidence that a majority works now.
 
-use crate::support::{Cluster, eventually, expect};
+use crate::support::{Cluster, eventually, expect, signal};
 use harbor::{Harbor, NodeId};
+use rustix::process::Signal;
+use std::fs::File;
+use std::process::Command;
 use std::sync::mpsc;
 
 #[test]
@@ -85,4 +88,21 @@ fn idle_nodes_with_no_majority_are_not_ready_and_a_write_off_starts_them() {
     assert_eq!(cluster.json("status")["health"], "unavailable");
     cluster.run(&format!("cluster write-off --node {dead}"));
     assert_eq!(eventually(|| cluster.redis::<String>(idle as u16, "GET berth:1")), "Aurora");
+}
+
+#[test]
+fn a_node_whose_log_cannot_be_written_serves_and_stops() {
+    let cluster = Cluster::only_a_file(1);
+    let mut node = Command::new(env!("CARGO_BIN_EXE_harbor"))
+        .args(["node", "--id", "0", "--die-with", &std::process::id().to_string(), "--config"])
+        .arg(cluster.dir().join("cluster.toml"))
+        .stderr(File::options().write(true).open("/dev/full").unwrap())
+        .spawn()
+        .unwrap();
+    eventually(|| {
+        assert_eq!(node.try_wait().unwrap(), None);
+        cluster.redis::<()>(0, "SET berth:1 Aurora")
+    });
+    signal(node.id().into(), Signal::TERM);
+    assert!(eventually(|| node.try_wait().unwrap().ok_or("it still runs")).success());
 }

@@ -355,7 +355,8 @@ impl Driver {
             return;
         }
         if let Err(reason) = &why {
-            tracing::error!("the node stops: {reason}");
+            // The program's own subscriber may be what has panicked.
+            _ = catch_unwind(|| tracing::error!("the node stops: {reason}"));
         }
         self.resources = Err(why);
         self.workers.drop_own_calls();

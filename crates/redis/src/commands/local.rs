@@ -35,7 +35,7 @@ pub fn time(_: &[Arg]) -> Outcome {
     time_from(0)
 }
 
-/// The clock runs on within a transaction, but is never behind that one's time.
+/// The clock's time, unless that is before `unix_millis`.
 pub fn time_from(unix_millis: i64) -> Outcome {
     let earliest = Duration::from_millis(unix_millis.max(0) as u64);
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(earliest);

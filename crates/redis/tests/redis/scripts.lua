@@ -27,6 +27,8 @@ return {{double = 1.5}, {map = {a = 1}}, {set = {b = true}}}
 return {redis.call('echo', 0.1), redis.call('echo', 1e15), redis.call('echo', 1e17), redis.call('echo', -3), redis.call('echo', 2^-20)}
 return {redis.sha1hex(''), redis.sha1hex(ARGV[2]), ARGV[1] + 1, #KEYS}
 return redis.sha1hex()
+return {redis.sha1hex(nil), redis.sha1hex({}), redis.sha1hex(true), redis.sha1hex(1.5)}
+return redis.sha1hex('a', 'b')
 #!lua flags=no-writes NEWLINE return redis.call('set', 'a', 1)
 return string.find('a', '[')
 return string.find('a', '(a')
