@@ -45,7 +45,7 @@ A link may pass calls, and lose [large packets](bugs/169-link-loses-large-packet
 - It takes a *detour* if a test has come back, the hub has answered a ping, and its session or its connection is lost anyway. So a slow link finishes its transfer, and a dead one is left to the leader.
 - Only the data lane goes that way. The hub answers by the way that the member's newest packet came.
 - A detour ends if its first hop breaks, if a probe has been out for 3.6 s, if the member gets another hub, or once it has lasted a minute and the member is idle.
-- After three stalls in a row that together last a lease, the member refuses what has waited that long.
+- After three stalls in a row that together last a lease, the member refuses what has waited that long. While the stalls go on, it then tries only one detour a minute.
 
 ## Measured
 The simulator: 3 to 150 nodes, nine shapes of cut, 4 to 12 seeds each, reroutes on in half. All nodes write in turn for 30 s. The table has the worst run on 9 to 60 nodes: the

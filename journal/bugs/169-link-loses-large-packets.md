@@ -19,7 +19,11 @@ If no way carries the request, the member refuses it, once three stalls in a row
 One guards against what the first fix broke.
 
 **Review.** Of the first fix: a tester ran clusters whose links all lost large packets, with clients that sent only small ones. After one restart of the hub, the tests of links made every node ignore every other, in 7 runs of 7.
-They also choked links of 64 kbit/s. The tester saw the bug itself on a route too, whose second hop lost large packets. The detours are not yet attacked.
+They also choked links of 64 kbit/s. The tester saw the bug itself on a route too, whose second hop lost large packets.
+Of the detours, by their author on real nodes: a member all of whose links lost large packets got a turn by each detour, and its hub waited twice as long for each, so that others waited 4 s.
+A hub now forgets that doubling when the link loses messages or the way changes, and a member takes only three detours in a streak (`a_member_whose_every_detour_fails_does_not_keep_holding_the_others_up`).
+Links of 64 kbit/s to 1 Mbit/s did as well as before. Nobody else has attacked them yet.
 
 **Cost.** Changes to two messages of format 28, and detours work only from that format on. The first large request waits about 3 s. A member on a detour pays a second hop, and probes its hub every 0.4 s.
 Where no way carries a request, its refusal may take two leases, and small requests that wait behind it are refused with it.
+If it is the hub whose every link loses large packets, no detour helps. As before, views end until it has lost its roles, and members may refuse for 15 s meanwhile.

@@ -220,3 +220,25 @@ fn nobody_refuses_whichever_link_loses_half_its_packets() {
 fn nor_if_the_link_to_a_hub_loses_fewer() {
     (0..60).for_each(|seed| expect_no_refusal(3, seed, (1, 2), 0.3));
 }
+
+/// Each detour gets it a turn that it cannot end, and its hub waits twice as long for each.
+#[test]
+fn a_member_whose_every_detour_fails_does_not_keep_holding_the_others_up() {
+    let mut story = Story::new(5);
+    let (member, hub) = member_and_hub(&story);
+    story.nodes().into_iter().for_each(|node| lose_both_ways(&mut story, member, node));
+    let mut tickets = Vec::new();
+    for _ in 0..1000 {
+        if story.open_txns(member).is_empty() {
+            story.submit(member, chart());
+        }
+        tickets.push(story.submit(hub, chart()));
+        story.run_for(ms(50));
+    }
+    let waits = tickets.into_iter().map(|ticket| {
+        let ended = story.expect_commit(ticket);
+        ended.ended_at - ended.submitted_at
+    });
+    let longest = waits.max().unwrap();
+    assert!(longest < ms(1000), "the hub waited {longest:?}");
+}

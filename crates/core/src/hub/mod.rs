@@ -256,6 +256,7 @@ impl Hub {
 
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
         if let Some(member_index) = self.sessions.member_index_of(peer) {
+            self.sessions.note_loss(member_index);
             self.fence(cx, member_index);
         }
     }

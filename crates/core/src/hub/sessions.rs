@@ -40,6 +40,8 @@ struct MemberSession {
     debts: Debts,
     owes_since: Time,
     doublings: u32,
+    /// The way by which it attached. Another has yet to show that it is slow.
+    detour: Option<NodeId>,
     last_silence: Time,
     /// Its requests that have been let in, and whose turns are not over.
     open_turns: usize,
@@ -128,6 +130,10 @@ impl SessionTable {
         let member = self.at_mut(member_index);
         if member.accepted.incarnation != incarnation {
             member.accepted = AcceptedRecords::new(incarnation);
+        }
+        let detour = cx.outbox.detours.via(member.id);
+        if std::mem::replace(&mut member.detour, detour) != detour {
+            member.doublings = 0;
         }
         member.attached = true;
         let (accepted, durable) = (Box::new(member.accepted.clone()), Box::new(member.durable.clone()));
@@ -279,6 +285,11 @@ impl SessionTable {
 
     pub fn needs_watching(&self) -> bool {
         self.members.iter().any(|member| member.debts.any() || member.attached && member.open_turns > 0)
+    }
+
+    /// Its link has lost messages. So that was not merely slow, and a longer wait would only hold the others up.
+    pub fn note_loss(&mut self, member_index: MemberIndex) {
+        self.at_mut(member_index).doublings = 0;
     }
 
     /// The members that owe something, and do not answer.

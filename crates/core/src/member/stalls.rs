@@ -32,6 +32,7 @@ pub(super) struct Stalls {
     /// Whether the member is attached, if the hub has since said so on the control lane.
     answer: Option<bool>,
     next_look: Time,
+    /// When it last took a detour.
     chosen_at: Time,
     streak: Streak,
 }
@@ -74,9 +75,21 @@ impl Stalls {
         self.answer = Some(is_attached);
     }
 
-    /// A link that is plainly dead is for the leader to mend.
+    /// A link that is plainly dead is for the leader to mend. And each detour in vain may cost the others a turn that
+    /// never ends, so in a long streak it seldom tries one.
     fn better_way(&self, cx: &Context) -> Option<NodeId> {
-        cx.outbox.detours.tested.filter(|_| self.answer.is_some())
+        let is_in_vain =
+            self.streak_goes_on(cx) && self.streak.count >= STALLS_IN_A_STREAK && !self.is_term_over(cx);
+        cx.outbox.detours.tested.filter(|_| self.answer.is_some() && !is_in_vain)
+    }
+
+    fn streak_goes_on(&self, cx: &Context) -> bool {
+        let is_soon = |at: Time| at - self.streak.ended < cx.settings.timing.give_up_after;
+        self.streak.count > 0 && self.probed.is_some_and(is_soon)
+    }
+
+    fn is_term_over(&self, cx: &Context) -> bool {
+        cx.now - self.chosen_at >= cx.settings.timing.longest_round_trip() * TERM
     }
 
     /// The echo may be behind large values that are still moving.
@@ -88,16 +101,17 @@ impl Stalls {
     /// Messages are lost anyway. If the link is stalled, it takes the best way that it knows.
     pub fn end_stall(&mut self, cx: &mut Context, hub: NodeId) {
         let Some(began) = self.probed.filter(|_| cx.now >= self.overdue_at(cx, hub, 1)) else { return };
-        if self.streak.count == 0 || began - self.streak.ended >= cx.settings.timing.give_up_after {
+        let via = self.better_way(cx);
+        if !self.streak_goes_on(cx) {
             self.streak = Streak { began, ..Streak::default() };
         }
         (self.streak.count, self.streak.ended) = (self.streak.count.saturating_add(1), cx.now);
-        let via = self.better_way(cx);
         if via.is_some() {
+            self.chosen_at = cx.now;
             cx.reached(Rare::DetourTaken);
         }
         cx.outbox.detours.choose(hub, via);
-        (self.probed, self.chosen_at) = (None, cx.now);
+        self.probed = None;
     }
 
     /// Whether the stall that has just ended makes a streak as long as the lease.
@@ -114,8 +128,7 @@ impl Stalls {
             return (due, false);
         }
         self.next_look = cx.now + cx.settings.timing.probe_period();
-        let is_spent = cx.now - self.chosen_at >= cx.settings.timing.longest_round_trip() * TERM;
-        if is_idle && is_spent && self.probed.is_none() {
+        if is_idle && self.is_term_over(cx) && self.probed.is_none() {
             cx.outbox.detours.choose(hub, None);
         }
         let is_fenced = session.hub().is_some() && (session.id().is_none() || self.answer == Some(false));
