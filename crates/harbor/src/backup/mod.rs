@@ -28,6 +28,7 @@ pub(crate) mod save;
 
 pub use attempt::Obstacle;
 pub use draft::Draft;
+pub(crate) use file::read_backup;
 pub use file::{Contents, Reader, verify};
 pub use restore::Restore;
 pub use save::MAX_ATTEMPTS;

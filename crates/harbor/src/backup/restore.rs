@@ -1,7 +1,7 @@
 //! Loading a backup through one node.
 
 use super::attempt::{self, Attempt, Obstacle, take_roots};
-use super::file::{Contents, Reader, verify};
+use super::file::{Contents, read_backup, verify};
 use super::order::RestoreOrder;
 use crate::api::{Entry, Harbor};
 use crate::error::{Error, Result};
@@ -72,9 +72,7 @@ impl<'a> Restore<'a> {
 
     /// [Writes](Restore::write) all of a file, whose [id](Contents::id) must be that of this restore.
     pub fn load(&self, file: impl AsRef<Path>) -> Result<()> {
-        let mut reader = Reader::open(file)?;
-        reader.try_for_each(|entries| self.write(entries?))?;
-        reader.must_have_been(self.id)
+        read_backup(file.as_ref(), self.id)?.try_for_each(|entries| self.write(entries?))
     }
 
     /// Writes in as few transactions as their limits allow, even past `memory_limit_mb`. It fails once the restore

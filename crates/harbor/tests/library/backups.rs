@@ -32,6 +32,24 @@ fn a_backup_of_three_nodes_is_restored_into_one_only_if_that_is_empty_or_may_be_
 }
 
 #[test]
+fn nothing_is_restored_from_a_file_that_was_replaced_after_it_was_checked() {
+    let (old, new, dir) = (one_node(), one_node(), tempfile::tempdir().unwrap());
+    let (old, new) = (&old.nodes[0], &new.nodes[0]);
+    let [nightly, copy] = ["nightly", "copy"].map(|name| dir.path().join(name));
+    old.atomically(|tx| add(tx, "ship:1", 7)).unwrap();
+    let saved = old.admin().save_backup(&nightly).unwrap();
+    std::fs::copy(&nightly, &copy).unwrap();
+    let restore = new.admin().restore(saved.id);
+    restore.begin().unwrap();
+
+    old.atomically(|tx| add(tx, "ship:2", 7)).unwrap();
+    old.admin().save_backup(&nightly).unwrap();
+    assert!(restore.load(&nightly).unwrap_err().to_string().contains("replaced"));
+    new.admin().restore_backup(&copy, false).unwrap();
+    assert_eq!(["ship:1", "ship:2"].map(|key| read(new, key)), [Some(7), None]);
+}
+
+#[test]
 fn a_backup_that_fails_leaves_the_last_one_and_nothing_else() {
     let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
     let (file, node) = (dir.path().join("backup"), &cluster.nodes[0]);

@@ -4,7 +4,7 @@ use super::{RETRY_PAUSE, TIMEOUT};
 use crate::backup::attempt::{self, Attempt, take_roots};
 use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
-use crate::backup::{Contents, Obstacle, Reader};
+use crate::backup::{Contents, Obstacle, read_backup};
 use crate::http::Client;
 use crate::{Entry, Error, Harbor, NodeId};
 use anyhow::{Context, Result, bail};
@@ -113,14 +113,13 @@ async fn load(client: &Client, file: &Path, id: u64, attempt: Attempt, progress:
         let (bytes, take, progress) = (entries.iter().map(Entry::size).sum(), &take, &progress);
         (bytes, async move { take(RestoreStep::WriteIn(attempt, entries)).await.map(|()| progress(bytes)) })
     };
-    let (mut reader, mut roots) = (Reader::open(file)?, Vec::new());
-    let writes = (&mut reader).map(|entries| {
+    let mut roots = Vec::new();
+    let writes = read_backup(file, id)?.map(|entries| {
         let mut entries = entries?;
         roots.extend(take_roots(&mut entries));
         Ok(write(entries))
     });
     run_paced(writes, PACE).await?;
-    reader.must_have_been(id)?;
     run_paced(frames(roots).map(|entries| Ok(write(entries))), PACE).await?;
     take(RestoreStep::FinishAttempt(attempt)).await
 }
