@@ -64,6 +64,9 @@ It leaves out changes of membership, which have [a model of their own](founding.
 Nine weakened rules are each caught, in 5 to 14 steps: sparing one more at a start or in a recovery, a quorum of k + f, no recorded group number, a write-off that does not count as a loss,
 no seal, a restarted disk that is trusted, a tail that is not logged again, and a recovery point for an old view. For the first, the checker's shortest path is the table above, on three members.
 
+A recovery also refuses if over f members report a lost disk. `model/marks.rs` has the marks by which one node decides that, through four views in which it joins, stops and is emptied at any step: 1,006,066 states.
+A disk that lacks what its node acknowledged always shows. A first disk never counts as lost, unless it is a founder's whose first process saved nothing. Eight changed rules are each caught, among them those of bugs 147 and 148. It leaves out damage, and disks that are put back.
+
 In the random runs a blackout may leave nodes down or written off, and the last one demands service without them, with f disks wiped or put back. The audit's blackouts do the same on real processes.
 
 ## Limits

@@ -11,9 +11,10 @@ The cluster should have refused. It served, without an acknowledged write. This 
 But a node stays on that list while it stores epochs, until the next recovery point. And an emptied disk has Raft's files a moment after its start.
 
 **Fix.** Raft's log knows whether a disk is a node's first: the process that first saves it there is the node's first, or the node is not yet placed in any view (`ClusterState::is_new`).
-The disk records that in the same write, and forgets it once the node has caught up. Only such a disk is excused. The model checker has no marks on disks, so it is unchanged.
+The disk records that in the same write, and forgets it once the node has caught up. Only such a disk is excused.
 
 **Test.** `a_member_that_never_reported_counts_as_a_lost_disk_though_it_is_started_twice` in `crates/sim/tests/log/recovery.rs`. Without the fix the write is gone.
+[A model of the marks](../cold-start.md#how-we-know) holds with this rule, and finds this bug and [the next](148-new-member-counts-as-lost.md) without it.
 
 **Review.** A tester ran 22 times with three disks of five emptied, one of them started twice. All refused. That is weak evidence, since it was not confirmed that the member was `unheard`.
 

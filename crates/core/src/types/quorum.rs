@@ -31,3 +31,15 @@ pub fn early_votes(members: usize, others: usize) -> usize {
 pub fn may_hide_growth(members: usize, joiners: usize) -> bool {
     members / 2 < largest_minority(members + joiners)
 }
+
+/// Whether an empty disk on which a node first saves Raft's log is the first that can have stored an epoch for it: the
+/// process is of its first `generation`, or the node is not yet placed in any view.
+pub fn is_first_disk(generation: u64, is_placed: bool) -> bool {
+    generation <= 1 || !is_placed
+}
+
+/// Whether a disk without a birth mark lacks nothing that its node has acknowledged. A [first disk](is_first_disk) does
+/// not, however late it is marked. But if the node has reported to a recovery, it had a mark.
+pub fn has_lost_nothing(is_first_disk: bool, has_reported: bool) -> bool {
+    is_first_disk && !has_reported
+}

@@ -4,11 +4,16 @@
 mod cluster;
 mod elections;
 mod growth;
+mod marks;
 
 use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
 use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
 use growth::{Growth, ONE_CLUSTER, STARTS_WITHOUT_JOINER};
-use harbor_core::quorum::{early_votes, has_heard_enough, largest_minority, may_hide_growth, write_quorum};
+use harbor_core::quorum::{
+    early_votes, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority, may_hide_growth,
+    write_quorum,
+};
+use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const RULES: Rules = Rules {
@@ -209,6 +214,44 @@ fn each_rule_of_elections_is_needed_and_none_can_be_stricter() {
         (ALL_SERVE, Elections { copies_count: false, ..ELECTIONS }),
     ] {
         let path = elections.checker().spawn_bfs().join().discovery(property);
+        println!("{:?}", path.expect("the changed rule went unnoticed").into_actions());
+    }
+}
+
+const MARKS: Marks =
+    Marks { is_first_disk, has_lost_nothing, judges_once: true, saves_new: true, awaits_birth: true };
+
+#[test]
+fn a_lost_disk_always_shows_and_a_first_disk_never_counts_as_one() {
+    let checker = MARKS.checker().spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    [LOSS_SHOWS, NO_FALSE_LOSS].into_iter().for_each(|property| checker.assert_no_discovery(property));
+    checker.assert_any_discovery(EMPTIED_JOINER_IS_NEW);
+    checker.assert_any_discovery(LOSS_IS_MENDED);
+}
+
+#[test]
+fn each_rule_of_the_marks_is_needed() {
+    for (property, marks) in [
+        // Bug 147: any disk is excused whose node no recovery point has heard.
+        (LOSS_SHOWS, Marks { has_lost_nothing: |_, has_reported| !has_reported, ..MARKS }),
+        (
+            LOSS_SHOWS,
+            Marks {
+                is_first_disk: |generation, is_placed| is_first_disk(generation - 1, is_placed),
+                ..MARKS
+            },
+        ),
+        // Bug 148: a disk that is marked late lacks all that came before.
+        (NO_FALSE_LOSS, Marks { has_lost_nothing: |_, _| false, ..MARKS }),
+        (NO_FALSE_LOSS, Marks { is_first_disk: |generation, _| is_first_disk(generation, true), ..MARKS }),
+        (NO_FALSE_LOSS, Marks { is_first_disk: |_, is_placed| !is_placed, ..MARKS }),
+        (NO_FALSE_LOSS, Marks { judges_once: false, ..MARKS }),
+        (NO_FALSE_LOSS, Marks { saves_new: false, ..MARKS }),
+        (NO_FALSE_LOSS, Marks { awaits_birth: false, ..MARKS }),
+    ] {
+        let checker = marks.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+        let path = checker.spawn_bfs().join().discovery(property);
         println!("{:?}", path.expect("the changed rule went unnoticed").into_actions());
     }
 }

@@ -1,8 +1,9 @@
 //! What the nodes agree on, and the entries that change it. An entry that makes no sense changes nothing.
 
 use super::voters::VoterChange;
-use crate::types::membership::{Command, Generation, Member};
+use crate::types::membership::{Command, Member};
 use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
+use crate::types::quorum::is_first_disk;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Placement, View};
 use crate::types::{Format, Incarnation, NodeId, ViewId};
@@ -71,7 +72,7 @@ impl ClusterState {
     /// Whether no process of that node, before its newest, can have stored an epoch that counts.
     pub fn is_new(&self, node: NodeId) -> bool {
         let is_placed = self.is_member(node) || Member::find(self.view_members(), node).is_some();
-        self.generations.newest(node) <= Generation(1) || !is_placed
+        is_first_disk(self.generations.newest(node).0, is_placed)
     }
 
     /// Once true, it stays so: such an id is never added again. Even an old log is therefore right about it.
