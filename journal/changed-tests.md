@@ -213,7 +213,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node` (bug 135) | In format 28, routes reach the absentees before the recovery misses them. So the story runs in format 27 with its old assertions, and in 28, where now nobody at all may refuse | As strict, by reading. The old story wanted a wait that routes now prevent. Its set-up is the same, and in 28 it allows less. But only format 27 still shows that a successor assigns again |
 | The expected failures of bugs 90, 133 and 135 | They are ordinary tests now. That of 135 has moved to `relays.rs`. That of 133 renews its fault every 10 ms, and ends at the handover | Those of 90 and 135 are stricter, by reading: they also want the value, and a commit. **That of 133 was weaker:** it would pass if the slow hub got a role back. It has its old steps and its check after 8 s again, and passes |
 | The model of elections (bug 90) | A member may be marked as behind, and the coordinator's count replaces `empty_abstains`. `NO_EMPTY_VOTE` now forbids every such vote that a majority does not need | Stricter where a member is missing, but **was weaker** where none is: an empty disk could get the vote in place of a marked one, which the old property forbade. The model now puts empty disks last, as the code does, and checks both. It fails in the other order. It does not have the votes that follow a failed election |
-| Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again. And a log that is over it may first go on shrinking at the designed pace, but not stand still: in seed 7001095 it had been trimmed 0.1 s before, and its free segments were being removed. No run that passed before is changed | The old check was wrong twice. By its trace, the node of 910187 was killed while the hub's disk hung, and could trim no more. And free segments go slowly by design. But the wait **was weaker:** it also excused a log that was not yet trimmed. Now only free segments get time (`check_trimmed`). A node that is down stays unweighed |
+| Random runs: the log's budget | It is checked once a run has settled, and now only on nodes that run. In seed 910187 of `--hung-disks`, a node was killed amid a burst, removed, and never started again. And a log that is over it may first go on shrinking at the designed pace, but not stand still: in seed 7001095 it had been trimmed 0.1 s before, and its free segments were being removed. No run that passed before is changed | The old check was wrong twice. By its trace, the node of 910187 was killed while the hub's disk hung, and could trim no more. And free segments go slowly by design. But the wait **was weaker:** it also excused a log that was not yet trimmed. Now only free segments get time (`check_trimmed`). A node that is down stayed unweighed, until bug 177 |
 | `every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members` | Its set-up is shared with the tests of bug 117. It had no row | As strict, by reading. The same steps and settings |
 | Random runs: standbys (bug 122) | After each episode, a standby must equal its home at the same epoch. It had no row | Stricter, by reading. The check draws nothing, and takes no time |
 | Random runs: when a run is stuck (bug 175) | It also gets on while the Redis clients' actions get fewer. A longer wait, where a link takes over 15 s to carry the data, was tried too | The old check was wrong: that seed's links need over 270 s to carry its data once. The actions only fall, so a run that is stuck is still found, by reading. The longer wait **was looser,** and is undone |
@@ -225,3 +225,5 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: when a scan is stuck (bug 175) | All scans had 120 s together. Now each walk has 120 s from its last new object, and longer only while pages get from node to node, up to 120 s for each hop that a page can make | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. It has no second reader yet |
 | The expected failures of bugs 169, 170 and 175 | They are ordinary tests now | The same steps and limits |
 | `a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead` (bug 169) | It asked for a refusal, and the waiter now gets its item by a detour. It is two tests: the same fault must end in a commit, and with the data lanes from all nodes held, in the same refusal | The same steps and limits. It has no second reader yet |
+| Random runs: the log of a node that is down (bug 177) | It is weighed again. It may be over the budget only by a burst that a running node has had too, and two segments | Not yet checked by a second reader. It draws nothing, and the limit for nodes that run is the same |
+| The expected failures of bugs 156, 177, and 171's disk | They are ordinary tests now. That of 156 shares its load with new tests, with the same draws | Not yet checked by a second reader |

@@ -15,6 +15,7 @@ Every epoch waits for every hub. In `limp.toml` one hub's links turn 30 ms slowe
 - No node is judged during a recovery, or for 0.8 s after.
 - A role may itself be the cause. So after the second handover in a row the next waits 4 s, and then 12, 28 and 60.
 - Each answer to a heartbeat says how long the node's disk takes. No commit waits for any one disk, but a view change waits for a role holder's, so that verdict can take its time.
+  Bulk work excuses a disk only by as much as it delays the node's answers. [While most disks take over a second](bugs/156-slow-disks-end-views.md), none is judged.
 
 | Not built | Why |
 |---|---|

@@ -69,7 +69,7 @@ The reading that found [the bugs](bugs/README.md) also suspected things that it 
 | Suspected | Verdict |
 |---|---|
 | An uncertain epoch on just k nodes, one of whose reads hang, stalls every recovery | Real: [bug 155](bugs/155-hung-read-stalls-recovery.md) |
-| Disks that all take 2.2 s for a write end view after view | Real, and open: [bug 156](bugs/156-slow-disks-end-views.md) |
+| Disks that all take 2.2 s for a write end view after view | Real, and fixed: [bug 156](bugs/156-slow-disks-end-views.md) |
 | `EVAL_RO` on a large hash waits for a writer | Real, and open: [bug 157](bugs/157-reader-of-large-collection-waits.md) |
 | Long bodies on other nodes exhaust a shutdown's patience | Real: [bug 158](bugs/158-shutdown-gives-up-in-a-queue.md) |
 | An overfull list cannot be renamed to a very long key | Real: [bug 159](bugs/159-overfull-collection-cannot-be-renamed.md) |

@@ -18,9 +18,9 @@ On three real nodes with one hub, in a debug build at a load of over 100, no vie
 None ended on nine nodes with seven hubs either, at three such loads. [The runs at the published limits](../large-values.md#at-the-published-limits) were not repeated.
 
 **Review.** A tester of the fixes for elections found that on five real nodes a slow hub still kept its roles, if it wrote 4 MB three times a second. A trace showed its round trips steady, but not its lateness, which is measured against the other nodes.
-Steadiness now goes by the round trip (`a_slow_link_lags_in_bulk_though_the_other_nodes_are_late_now_and_then`). And up to eight later answers no longer break a run of equal ones
+Steadiness now goes by the round trip (`a_slow_link_lags_in_bulk_though_the_other_nodes_are_late_now_and_then`, which fails if it goes by the lateness). And up to eight later answers no longer break a run of equal ones
 (`a_hub_with_slow_links_hands_over_though_its_large_writes_also_make_it_late_by_turns`, which failed first). That repair has no second reader yet.
 Another tester's slow hub then handed over in 2 to 5 s, 4 times of 4. With no fault, 50 s of large writes ended no view.
 
 **Cost.** No format changes. By reading, a role holder whose own traffic keeps a steady queue of over 20 ms on its link may now hand over in vain, up to once a minute.
-A node that is late only by turns, and never pauses in its bulk work, still keeps its role: it looks just like a sound one under that load. A slow disk is excused during bulk work as before. Both are [bug 171](171-slow-disk-or-processor-under-large-writes.md).
+A node that is late only by turns, and never pauses in its bulk work, still keeps its role: it looks just like a sound one under that load. A slow disk was still excused during bulk work. Both are [bug 171](171-slow-disk-or-processor-under-large-writes.md).

@@ -1,6 +1,6 @@
 # 156. Where every disk takes about 2.4 s for a write, views keep changing and transactions fail
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the core, as a lead.
 
@@ -8,14 +8,16 @@
 
 **Cause.** A disk counts as hung once a write has been out for 2.4 s ([bug 76](76-hung-disk-keeps-its-role.md)). That spares the view only if most disks do so at the same moment. Near that limit they take turns, so a role holder is often among few.
 The new view needs several writes, one after another, which outlasts the clients' 8 s.
+Two more rules had the same flaw. A slow holder was judged by the age of its write against the others' at that instant, and the leader's own disk counted as quick. And a hub asked for a view once an epoch had taken 4 s.
 
-**Tried.** With the rule switched off nothing fails. Nor did anything with writes of up to 1.8 s, or with all writes exactly alike, up to 3 s. Three nodes changed views from 2.0 to 2.3 s on.
-No fix is built. The leader would have to compare a holder's disk with the others' recent writes, and members tell it only whether theirs hangs now. A longer limit only moves the trouble, and leaves a hung hub in place for longer.
+**Fix.** The leader compares disks (`views/leader/detector.rs`). One counts as slow for 12 s after a write of its has been out for 1.2 s, to the log or to Raft's files. While most are slow, none counts as late, and one that says that it hangs keeps its standing for another 2.4 s.
+A hub waits for an epoch for at least twice as long as its own last write took. A node still says truly that its disk hangs, and none says that it serves while most do. Who may vote or count is unchanged.
 
-**Test.** `disks_that_are_all_about_as_slow_as_a_hung_one_fail_no_transaction` in `crates/sim/tests/health.rs` is expected to fail. The test after it is the control.
+**Test.** In `crates/sim/tests/health.rs`, these failed without the fix: `disks_that_are_all_about_as_slow_as_a_hung_one_fail_no_transaction`, `they_end_no_view_whether_they_take_turns_at_hanging_or_hang_together`,
+`nor_do_disks_that_all_take_four_seconds` and `a_failover_on_such_disks_takes_one_view`. `a_disk_that_really_hangs_among_them_still_loses_its_role` guards the other side.
+In the simulator, 1 to 30 nodes ran for a minute with each of seven ranges of write times, from 0.1 to 4.5 s. No view ended. With writes of up to 3 s no transaction failed, and with up to 3.5 s one did.
 
-**Review.** None yet.
+**Review.** Not yet attacked.
 
-**Cost.** None.
-
-**Known issue.** While all disks take 2 s or more for each write, views may keep changing, and transactions may get `Unknown` or `Unavailable`. It ends when the disks recover. For disks that are that slow, raise `suspect_after_ms` and `give_up_after_ms`.
+**Cost.** While most disks are slow, and for 12 s after, a role holder whose disk really hangs loses its role after 4.8 s, not 2.4. No format changes, though an answer to a heartbeat now counts Raft's write too.
+A commit may wait for two writes, and a failover for several. Where that outlasts `give_up_after_ms`, clients still get `Unknown`, as they would with no rule at all.

@@ -1,19 +1,19 @@
 # 177. A member that restarts during a trim keeps its long log until the next write
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the fix of [bug 163](163-idle-logs-keep-a-burst.md).
 
 **How it showed.** In the simulator, a member restarted at the end of a burst. It kept 832 kB of log for one counter through three idle minutes, where its peer kept 224. The next write trimmed it. No data is at risk, and the log does not grow meanwhile.
 
-**Cause.** By reading, a member hears where the log starts only with an epoch or a new view. The epochs of the trim were over before it was back, and an idle hub makes no more.
+**Cause.** A member hears where the log starts only with an epoch or a new view. The epochs of the trim were over before it was back, and an idle hub makes no more.
+So it was for one that had been cut off, paused, or behind with a slow disk.
 
-**Tried.** Nothing yet. A hub could make one empty epoch when it greets a member after a trim.
+**Fix.** A hub notes which log start it has sent to each member (`log/fanout/member_stream.rs`). If one that answers has missed a trim, and the log has been far over its budget in this view, the hub makes one more epoch.
 
-**Test.** `so_does_a_member_that_was_away_during_the_trim` in `crates/sim/tests/log/log.rs` is expected to fail.
+**Test.** `so_does_a_member_that_was_away_during_the_trim` and `and_one_that_was_only_cut_off_or_slow_and_then_the_cluster_rests` in `crates/sim/tests/log/log.rs` fail without the fix.
+The random runs [weigh the log of a node that is down](../changed-tests.md#since-86b2857) again.
 
-**Review.** None yet.
+**Review.** Not yet attacked.
 
-**Cost.** None.
-
-**Known issue.** A node that restarts just as the log is trimmed may keep its longer log for as long as the cluster is idle. Any write frees that space.
+**Cost.** One empty epoch when such a member comes back to an idle cluster. No format changes.

@@ -183,7 +183,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [153](153-declared-body-meets-an-expired-key.md) | A declared body is run again because a key that it reads has expired | fixed |
 | [154](154-keys-that-keep-expiring-cost-retries.md) | A body whose keys keep expiring while it waits has over 8 retries | open |
 | [155](155-hung-read-stalls-recovery.md) | One disk whose reads hang can stall every recovery | fixed |
-| [156](156-slow-disks-end-views.md) | Where every disk takes about 2.4 s for a write, views keep changing and transactions fail | open |
+| [156](156-slow-disks-end-views.md) | Where every disk takes about 2.4 s for a write, views keep changing and transactions fail | fixed |
 | [157](157-reader-of-large-collection-waits.md) | A script that only reads a large collection waits for writers | open |
 | [158](158-shutdown-gives-up-in-a-queue.md) | `shutdown` gives up on a transaction that is queued behind other nodes' long bodies | fixed |
 | [159](159-overfull-collection-cannot-be-renamed.md) | An overfull collection cannot be renamed or copied to a very long key | fixed |
@@ -199,12 +199,15 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
+| [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | open |
+| [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | open |
+| [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow processor keeps its roles while its large writes never pause | open |
 | [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
 | [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
 | [174](174-sound-renamings-are-refused.md) | Some sound renamings are refused, or slow | open |
 | [175](175-slow-run-is-called-stuck.md) | The simulator calls a run stuck while it gets on slowly | fixed |
 | [176](176-stuck-thread-is-called-a-standstill.md) | The simulator blames the majority for a node that has no thread left | fixed |
-| [177](177-member-misses-a-trim.md) | A member that restarts during a trim keeps its long log until the next write | open |
+| [177](177-member-misses-a-trim.md) | A member that restarts during a trim keeps its long log until the next write | fixed |
 | [178](178-stale-view.md) | The tools believe the view of a node that has missed an `add` | fixed |
 | [179](179-forced-by-a-cut-off-node.md) | `force-start` gives its order to a node that is cut off | fixed |
 | [180](180-write-off-tries-three-nodes.md) | `write-off` tries only the three highest ids | fixed |

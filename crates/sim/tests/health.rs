@@ -3,9 +3,9 @@
 use harbor_core::planted::Bug;
 use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId};
-use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
+use harbor_sim::{DiskTrouble, Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 const HUNG: Option<DiskTrouble> = Some(DiskTrouble::Slow(Duration::from_hours(1)));
@@ -374,7 +374,7 @@ fn a_recovery_goes_on_without_an_uncertain_epoch_whose_holder_cannot_read_it() {
 /// Each write takes 2.2 to 2.5 s, and a disk counts as hung at 2.4.
 #[test]
 fn disks_that_are_all_about_as_slow_as_a_hung_one_fail_no_transaction() {
-    harbor_known_bugs::expect_failure(156, "transactions failed", || commit_on_slow_disks(Setup::new(9)));
+    commit_on_slow_disks(Setup::new(9));
 }
 
 #[test]
@@ -382,18 +382,82 @@ fn nor_would_they_if_none_counted_as_hung() {
     commit_on_slow_disks(Setup::new(9).with(|settings| settings.planted = Some(Bug::HideHungDisk)));
 }
 
-fn commit_on_slow_disks(setup: Setup) {
-    let (mut story, mut dice) = (Story::with(setup), fastrand::Rng::with_seed(1));
-    let (nodes, mut tickets) = (story.nodes(), Vec::new());
-    for &client in nodes.iter().cycle().take(240) {
+#[test]
+fn they_end_no_view_whether_they_take_turns_at_hanging_or_hang_together() {
+    for nodes in [2, 3, 5, 9] {
+        for millis in [100..=3000, 2000..=3000, 2350..=2600] {
+            let mut story = Story::new(nodes);
+            let view = story.view().id;
+            let tickets = load_slow_disks(&mut story, millis.clone(), None, 160);
+            story.run_for(ms(10_000));
+            assert_eq!(
+                (failures(&story, &tickets), story.view().id),
+                (0, view),
+                "{nodes} nodes, {millis:?} ms"
+            );
+        }
+    }
+}
+
+/// A commit takes two writes, so some outlast their clients' patience. A new view would take longer still.
+#[test]
+fn nor_do_disks_that_all_take_four_seconds() {
+    let mut story = Story::new(9);
+    let view = story.view().id;
+    load_slow_disks(&mut story, 3500..=4500, None, 240);
+    story.run_for(ms(10_000));
+    assert_eq!(story.view().id, view);
+}
+
+#[test]
+fn a_failover_on_such_disks_takes_one_view() {
+    for nodes in [3, 5, 9] {
+        let mut story = Story::new(nodes);
+        let view = story.view();
+        story.kill(view.root);
+        load_slow_disks(&mut story, 2350..=2600, None, 160);
+        assert_eq!(story.view().id.0, view.id.0 + 1, "{nodes} nodes");
+    }
+}
+
+#[test]
+fn a_disk_that_really_hangs_among_them_still_loses_its_role() {
+    let mut story = Story::new(9);
+    let hub = story.view().root;
+    story.set_disk_trouble(hub, HUNG);
+    load_slow_disks(&mut story, 1300..=1500, Some(hub), 60);
+    assert!(story.roles(hub).is_empty(), "{}", story.describe());
+}
+
+/// Submits so many transactions, four a second. Each operation on any disk but the `spared` one takes so many ms.
+fn load_slow_disks(
+    story: &mut Story,
+    millis: RangeInclusive<u64>,
+    spared: Option<NodeId>,
+    count: usize,
+) -> Vec<Ticket> {
+    let (mut nodes, mut dice) = (story.nodes(), fastrand::Rng::with_seed(1));
+    nodes.retain(|&node| story.is_up(node) && Some(node) != spared);
+    let mut tickets = Vec::new();
+    for &client in nodes.iter().cycle().take(count) {
         for &node in &nodes {
-            story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(dice.u64(2200..=2500)))));
+            story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(dice.u64(millis.clone())))));
         }
         tickets.push(story.submit(client, txn().add("berth", 1)));
         story.run_for(ms(250));
     }
     nodes.iter().for_each(|&node| story.set_disk_trouble(node, None));
+    tickets
+}
+
+fn failures(story: &Story, tickets: &[Ticket]) -> usize {
+    tickets.iter().filter(|&&ticket| story.outcome(ticket) != Some(Outcome::Committed)).count()
+}
+
+fn commit_on_slow_disks(setup: Setup) {
+    let mut story = Story::with(setup);
+    let tickets = load_slow_disks(&mut story, 2200..=2500, None, 240);
     story.run_for(ms(20_000));
-    let failed = tickets.iter().filter(|&&ticket| story.outcome(ticket) != Some(Outcome::Committed)).count();
+    let failed = failures(&story, &tickets);
     assert!(failed == 0, "{failed} transactions failed, in {:?}", story.view().id);
 }

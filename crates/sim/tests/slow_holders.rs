@@ -248,8 +248,45 @@ fn a_hub_with_a_slow_disk_hands_over_though_it_writes_large_values_without_a_pau
         }
     };
     assert!(!writer_keeps_its_roles(800, slow_disk), "after a single large write, it hands over");
+    assert!(!writer_keeps_its_roles(24, slow_disk), "it keeps its roles");
+}
+
+/// It sees late that its disk has finished.
+#[test]
+fn a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk() {
+    assert!(writer_keeps_its_roles(24, |story, hub, step| {
+        match step % 24 {
+            1 => story.pause(hub),
+            0 => story.resume(hub),
+            _ => {}
+        }
+    }));
+}
+
+#[test]
+fn nor_is_one_whose_large_writes_make_all_disks_slow() {
+    assert!(writer_keeps_its_roles(24, |story, _, step| {
+        for node in story.nodes() {
+            let millis = 300 + u64::from(step + 7 * u32::from(node.0)) % 30 * 10;
+            story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(millis))));
+        }
+    }));
+}
+
+#[test]
+fn a_hub_with_a_slow_processor_hands_over_though_it_writes_large_values_without_a_pause() {
+    let mut story = Story::with(six_racks().on(MachineModel::QUIET));
+    let hub = story.view().cells[3].hub;
+    story.run_for(ms(1000));
+    story.throttle(hub, 4.0);
+    load(&mut story, ms(6000), hub, |story, step| {
+        if step % 24 == 0 {
+            let body = (0..5).fold(txn(), |body, number| body.set(&format!("chart {number}"), 1));
+            story.submit(hub, body.padded_to(800_000));
+        }
+    });
     harbor_known_bugs::expect_failure(171, "it keeps its roles", || {
-        assert!(!writer_keeps_its_roles(24, slow_disk), "it keeps its roles");
+        assert!(story.roles(hub).is_empty(), "it keeps its roles");
     });
 }
 

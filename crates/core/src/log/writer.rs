@@ -35,6 +35,8 @@ pub(super) struct LogWriter {
     /// shrink.
     shrunk: bool,
     bloated: bool,
+    /// The most that the log has taken in this view. A member that has missed a trim may still hold as much.
+    longest_log: u64,
 }
 
 /// How far a hub of a live view has come.
@@ -70,6 +72,7 @@ impl LogWriter {
             bytes: 0,
             shrunk: false,
             bloated: false,
+            longest_log: 0,
         }
     }
 
@@ -222,10 +225,14 @@ impl LogWriter {
                     self.apply(cx, view, replicas);
                 }
                 let log_bytes = store.log_bytes().max(self.fanout.ledger.held_bytes);
-                self.bloated = self
-                    .fanout
-                    .table_bytes()
-                    .is_some_and(|bytes| checkpoint::is_bloated(cx, view, log_bytes, bytes));
+                self.longest_log = self.longest_log.max(log_bytes);
+                let is_bloated = |log_bytes| {
+                    self.fanout
+                        .table_bytes()
+                        .is_some_and(|bytes| checkpoint::is_bloated(cx, view, log_bytes, bytes))
+                };
+                self.bloated = is_bloated(log_bytes)
+                    || is_bloated(self.longest_log) && self.fanout.has_untrimmed_member();
             }
         }
         self.loader.iter_mut().for_each(|loader| loader.decoder.tick(cx, view));

@@ -400,6 +400,7 @@ impl Control {
 
     /// The leader may be waiting to hear that this node can work, or that it cannot.
     fn check_self(&mut self, cx: &mut ControlContext, store: &RaftStore) {
+        self.joining.saving_for = store.busy_for(cx.now);
         let condition = self.self_check.condition(cx, store);
         if std::mem::replace(&mut self.joining.condition, condition).can_work() != condition.can_work() {
             self.tell_leader(cx);

@@ -7,16 +7,19 @@ use crate::world::{Body, World};
 use crate::{DiskTrouble, Setup, Story, ms, txn};
 use fastrand::Rng;
 use harbor_core::{NodeId, Settings};
+use std::collections::BTreeMap;
 
 pub(super) struct Space {
     segment_bytes: u64,
     /// The most that there has ever been, since space is given back slowly.
     data_bytes: u64,
+    /// The most that each node's disk has held.
+    peaks: BTreeMap<NodeId, u64>,
 }
 
 impl Space {
     pub fn new(settings: &Settings, data_bytes: u64) -> Space {
-        Space { segment_bytes: settings.limits.segment_bytes, data_bytes }
+        Space { segment_bytes: settings.limits.segment_bytes, data_bytes, peaks: BTreeMap::new() }
     }
 
     /// Call it often.
@@ -24,6 +27,10 @@ impl Space {
         let homes =
             world.view().into_iter().flat_map(|view| &view.cells).filter_map(|cell| world.node(cell.hub));
         self.data_bytes = self.data_bytes.max(homes.map(|home| home.status().log.object_bytes).sum());
+        for id in world.nodes() {
+            let peak = self.peaks.entry(id).or_default();
+            *peak = world.disk_bytes(id).max(*peak);
+        }
     }
 
     pub fn check(&self, world: &World<impl Body>) {
@@ -57,11 +64,14 @@ impl Space {
         12 * (self.data_bytes + self.segment_bytes) + (256 << 10)
     }
 
-    /// A node that is down cannot trim.
+    /// A node that is down cannot trim. So it may keep a burst, but only one that a node which runs has had too.
     fn over_budget(&self, world: &World<impl Body>) -> impl Iterator<Item = (NodeId, u64)> {
-        let budget = self.budget();
-        let running = world.nodes().into_iter().filter(|&id| world.node(id).is_some());
-        running.map(|id| (id, world.disk_bytes(id))).filter(move |&(_, bytes)| bytes > budget)
+        let (budget, runs) = (self.budget(), |id| world.node(id).is_some());
+        let burst = self.peaks.iter().filter(|(id, _)| runs(**id)).map(|(_, &peak)| peak).max().unwrap_or(0);
+        // Its disk may have had a few more spare segments.
+        let limit_if_down = budget.max(burst + 2 * self.segment_bytes);
+        let sizes = world.nodes().into_iter().map(|id| (id, world.disk_bytes(id)));
+        sizes.filter(move |&(id, bytes)| bytes > if runs(id) { budget } else { limit_if_down })
     }
 }
 
@@ -102,5 +112,33 @@ pub fn wear(seed: u64, adjust: impl FnOnce(&mut Setup)) {
             story.settle();
         }
         space.check(&story);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A member is killed at the end of a burst, which the others then trim.
+    fn excess_of_a_dead_node(has_seen_the_burst: bool) -> u64 {
+        let setup = Setup::new(3).with(|settings| settings.limits.segment_bytes = 32 << 10);
+        let (mut space, mut story) = (Space::new(&setup.settings, 0), Story::with(setup));
+        let (hub, member) = story.hub_and_member();
+        story.set_disk_trouble(hub, Some(DiskTrouble::Slow(ms(300))));
+        (0..120).for_each(|_| _ = story.commit(member, txn().add("berth", 1)));
+        story.kill(member);
+        if has_seen_the_burst {
+            space.look(&story);
+        }
+        story.set_disk_trouble(hub, None);
+        story.run_for(ms(10_000));
+        space.look(&story);
+        space.excess(&story)
+    }
+
+    #[test]
+    fn a_node_that_is_down_may_keep_only_a_burst_that_another_has_had() {
+        assert_eq!(excess_of_a_dead_node(true), 0);
+        assert_ne!(excess_of_a_dead_node(false), 0);
     }
 }

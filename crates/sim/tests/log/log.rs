@@ -219,7 +219,34 @@ fn so_does_a_member_that_was_away_during_the_trim() {
     story.commit(member, txn().add("berth", 1));
     story.run_for(ms(5000));
     assert!(story.disk_bytes(away) <= 400 << 10, "not even a write trims it");
-    harbor_known_bugs::expect_failure(177, "one counter takes", || {
-        assert!(idle_bytes <= 400 << 10, "one counter takes {idle_bytes} bytes")
-    });
+    assert!(idle_bytes <= 400 << 10, "one counter takes {idle_bytes} bytes");
+}
+
+#[test]
+fn and_one_that_was_only_cut_off_or_slow_and_then_the_cluster_rests() {
+    let troubles: [fn(&mut Story, NodeId); 3] = [
+        |story, away| _ = story.isolate(&[away]),
+        |story, away| story.pause(away),
+        |story, away| {
+            let until = story.now() + ms(2000);
+            story.set_disk_trouble(away, Some(harbor_sim::DiskTrouble::HungUntil(until)))
+        },
+    ];
+    for (number, trouble) in troubles.into_iter().enumerate() {
+        let mut story = Story::with(small_log(Setup::new(5)));
+        let (hub, away) = (story.view().root, story.plain_members()[0]);
+        story.set_disk_trouble(hub, Some(harbor_sim::DiskTrouble::Slow(ms(300))));
+        (0..120).for_each(|_| _ = story.commit(hub, txn().add("berth", 1)));
+        trouble(&mut story, away);
+        story.set_disk_trouble(hub, None);
+        story.run_for(ms(2000));
+        story.heal();
+        story.resume(away);
+        story.run_for(ms(10_000));
+        let bytes = story.disk_bytes(away);
+        assert!(bytes <= 400 << 10, "trouble {number}: one counter takes {bytes} bytes");
+        let watermark = status(&story, hub).watermark;
+        story.run_for(ms(10_000));
+        assert_eq!(status(&story, hub).watermark, watermark, "trouble {number}");
+    }
 }

@@ -18,6 +18,8 @@ pub(super) struct MemberStream {
     pub is_put_off: bool,
     /// The highest epoch sent in this view, to any incarnation.
     pub sent: Epoch,
+    /// The log start that went with its last new batch, since it said hello.
+    log_start: Epoch,
     /// Epochs, with their sizes.
     unacknowledged: Vec<(Epoch, usize)>,
     /// Since when it has owed an answer: to a batch, or to the news that its stream is broken.
@@ -47,6 +49,7 @@ impl MemberStream {
             next: Epoch(0),
             is_put_off: false,
             sent: Epoch(0),
+            log_start: Epoch(0),
             unacknowledged: Vec::new(),
             owes_since: Time(0),
             flushed: None,
@@ -93,7 +96,16 @@ impl MemberStream {
             && self.unacknowledged.iter().map(|(_, bytes)| bytes).sum::<usize>() < QUEUE_BYTES / 2
     }
 
-    pub fn note_sent(&mut self, now: Time, epoch: Epoch, bytes: usize) {
+    /// Whether it has stored all that it was sent, and has not heard of this trim.
+    pub fn has_missed(&self, log_start: Epoch) -> bool {
+        self.is_answering() && !self.has_unacknowledged() && self.log_start < log_start
+    }
+
+    pub fn note_sent(&mut self, now: Time, epoch: Epoch, bytes: usize, log_start: Epoch) {
+        // It may hold an older batch already, and would then write nothing.
+        if epoch > self.sent {
+            self.log_start = log_start;
+        }
         if self.unacknowledged.is_empty() {
             self.owes_since = now;
         }

@@ -37,6 +37,8 @@ pub(super) struct Fanout {
     quorum: Quorum,
     /// `None` until the view is live: the epochs that recovery logs again do not count before then.
     progress: Option<Progress>,
+    /// The log start as of the last epoch of the live view. Members that keep up have heard of it.
+    announced_start: Epoch,
     /// The size of all shards' tables together, once an epoch has reported it.
     table_bytes: Option<u64>,
     state: CellState,
@@ -71,6 +73,7 @@ impl Fanout {
             first: None,
             quorum: Quorum::new(view, &view.cells[cell], need),
             progress: None,
+            announced_start: Epoch(0),
             table_bytes: None,
             state: CellState::default(),
             told: CellState::default(),
@@ -99,6 +102,10 @@ impl Fanout {
         self.progress.map(|progress| Progress { durable: self.quorum.durable, ..progress })
     }
 
+    fn log_start(&self) -> Epoch {
+        self.progress.map_or(Epoch(0), |progress| progress.log_start)
+    }
+
     pub fn table_bytes(&self) -> Option<u64> {
         self.table_bytes
     }
@@ -111,6 +118,11 @@ impl Fanout {
     /// Whether a member of this cell waits for the log to be trimmed, which takes epochs.
     pub fn has_needy_member(&self) -> bool {
         self.state.needs.is_some()
+    }
+
+    /// Whether one has missed the epochs of a trim. It hears of that only with another.
+    pub fn has_untrimmed_member(&self) -> bool {
+        self.streams.iter().any(|stream| stream.has_missed(self.announced_start))
     }
 
     pub fn set_full(&mut self, cx: &Context, full: bool) {
@@ -251,6 +263,7 @@ impl Fanout {
                 .flatten()
                 .map(|cell_fragments| cell_fragments.table_bytes)
                 .reduce(u64::saturating_add);
+            self.announced_start = self.log_start();
             self.send_to_all(cx, view);
         }
         self.plan_check(cx);
@@ -263,7 +276,7 @@ impl Fanout {
 
     fn send_batches(&mut self, cx: &mut Context, view: &View, member: usize) {
         let (Some(first), progress) = (self.first, self.progress()) else { return };
-        let stream = &mut self.streams[member];
+        let (log_start, stream) = (self.log_start(), &mut self.streams[member]);
         stream.is_put_off = false;
         while stream.has_room(cx) {
             let epoch = stream.next.max(first);
@@ -275,7 +288,7 @@ impl Fanout {
             }
             let batch = slot.common.clone().unwrap_or_else(|| slot.batch(cx, member, view.k));
             stream.tell_flushed(cx);
-            stream.note_sent(cx.now, epoch, batch.len());
+            stream.note_sent(cx.now, epoch, batch.len(), log_start);
             cx.send_now(stream.member, ToLogServer::Store { epoch, batch, progress: progress.map(Box::new) });
         }
     }
@@ -379,8 +392,10 @@ impl Fanout {
         // While links are busy, the fragment batches may still be on their way.
         let stuck = cx.now - cx.outbox.any_busy_at().max(*self.stuck_since.get_or_insert(cx.now));
         let timeout = cx.settings.timing.suspect_after;
-        // Members that answer and do not store have slow disks. Only a smaller k could do without them.
-        if (self.shortfall().is_some() && stuck >= timeout) || (view.k > 1 && stuck >= timeout * 10) {
+        // Members that answer and do not store have slow disks. Only a smaller k could do without them. But
+        // none would if all disks are like that, as this node's own suggests.
+        let longest_wait = (timeout * 10).max(2 * cx.sync_timer.latest(cx.now));
+        if (self.shortfall().is_some() && stuck >= timeout) || (view.k > 1 && stuck >= longest_wait) {
             cx.reached(Rare::TooFewMembersStore);
             cx.complain(Complaint::Stalled);
             self.stuck_since = Some(cx.now);

@@ -180,7 +180,7 @@ pub(crate) struct Ack {
 /// What the leader cannot see of a node's speed.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
-    /// How long its disk takes to store fragments. 0 if it is idle.
+    /// How long its disk takes for a write. 0 if it is idle.
     pub sync_us: u32,
     /// How late its own work may have made this answer, on any machine.
     pub work_us: u32,

@@ -7,6 +7,9 @@
 //! A link may also stall for a second, with both its ends up. So the leader sends *indirect heartbeats* to a
 //! silent node by way of others, long before its time is up. That delays no verdict on a node that is really
 //! gone.
+//!
+//! Disks are compared too. While most are slow, a new view would take long and mend nothing, so only a disk that hangs
+//! for twice the limit is given up.
 
 use super::lag::{Lag, SUSPICION};
 use crate::types::Rare;
@@ -33,6 +36,7 @@ pub(super) struct FailureDetector {
     pub peers: BTreeMap<NodeId, Peer>,
     pub usual_delay: Duration,
     usual_sync: Duration,
+    most_disks_are_slow: bool,
     next_fast_heartbeat: Time,
     next_slow_heartbeat: Time,
 }
@@ -62,6 +66,10 @@ pub(super) struct Peer {
     /// The same two for its disk.
     sync: Duration,
     disk_lag: Lag,
+    /// Its disk counts as slow until then, since a write has been out for half the time of one that hangs.
+    slow_disk_until: Time,
+    /// Since when it has said that its disk hangs.
+    hangs_since: Option<Time>,
     pub down_since: Option<Time>,
     pub rank: SuccessionRank,
     /// As it last said.
@@ -100,7 +108,19 @@ impl Peer {
 
     /// Whether it answers, but cannot take part in a view yet.
     pub fn is_unready(&self) -> bool {
-        !self.is_down() && self.standing == Standing::Joined
+        !self.is_down() && (self.standing == Standing::Joined || self.has_hung_disk())
+    }
+
+    /// Whether its disk hangs, and is no longer [waited for](FailureDetector::hear_answer).
+    pub fn has_lost_disk(&self) -> bool {
+        self.has_hung_disk() && self.standing == Standing::Joined
+    }
+
+    pub fn note_sync(&mut self, cx: &ControlContext, load: Load) {
+        self.sync = Duration::from_micros(load.sync_us.into());
+        if self.sync >= cx.timeouts.longest_write / 2 {
+            self.slow_disk_until = cx.now + 3 * cx.timeouts.calm;
+        }
     }
 
     pub fn silent_for(&self, now: Time) -> Duration {
@@ -147,6 +167,7 @@ impl Peer {
             lag: self.lag,
             sync: self.sync,
             disk_lag: self.disk_lag,
+            slow_disk_until: self.slow_disk_until,
             ..Peer::default()
         };
         news
@@ -241,9 +262,32 @@ impl FailureDetector {
         true
     }
 
+    /// Takes in what a node says of itself, and returns whether that is news. While most disks are slow, one that hangs
+    /// is waited for as long again: its node keeps the standing that it had.
+    pub fn hear_answer(
+        &mut self,
+        cx: &ControlContext,
+        node: NodeId,
+        identity: (Incarnation, VoterId),
+        standing: Standing,
+        condition: Option<Condition>,
+    ) -> bool {
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        let hangs_since =
+            (condition == Some(Condition::DiskHangs)).then(|| peer.hangs_since.unwrap_or(cx.now));
+        let is_waited_for = self.most_disks_are_slow
+            && peer.identity == Some(identity)
+            && !peer.is_down()
+            && hangs_since.is_some_and(|since| cx.now - since < cx.timeouts.longest_write);
+        let news = peer.hear(cx.now, identity, if is_waited_for { peer.standing } else { standing });
+        (peer.condition, peer.hangs_since) = (condition, hangs_since);
+        news
+    }
+
     pub fn note_speed(&mut self, cx: &ControlContext, node: NodeId, sent: Time, load: Load) {
         let Some(peer) = self.peers.get_mut(&node) else { return };
-        (peer.round_trip, peer.sync) = (cx.now - sent, Duration::from_micros(load.sync_us.into()));
+        peer.round_trip = cx.now - sent;
+        peer.note_sync(cx, load);
         // Whoever took over its work would be as late.
         let is_in_bulk = load.work_us == Load::IN_BULK;
         let work = Duration::from_micros(if is_in_bulk { 0 } else { load.work_us.into() });
@@ -253,8 +297,13 @@ impl FailureDetector {
             true => peer.lag.note_in_bulk(cx.now, peer.round_trip, late_by, period),
             false => peer.lag.note(cx.now, late_by, period),
         }
+        // A long poll puts off the start of a write, and the news of its end. But it delays the node's answers as much.
+        let polls = if is_in_bulk { 2 * peer.slowest } else { Duration::ZERO };
+        let disk_late_by = match self.most_disks_are_slow {
+            true => Duration::ZERO,
+            false => late(peer.sync.saturating_sub(polls), self.usual_sync),
+        };
         // Good disks stall for a second, and no commit waits for any one.
-        let disk_late_by = if is_in_bulk { Duration::ZERO } else { late(peer.sync, self.usual_sync) };
         peer.disk_lag.note(cx.now, disk_late_by, 5 * cx.timeouts.lag_period);
     }
 
@@ -270,6 +319,8 @@ impl FailureDetector {
         let voters = voters.filter(|peer| !peer.is_down());
         self.usual_delay =
             lower_median(voters.clone().map(|p| p.round_trip.max(p.silent_for(cx.now))).collect());
+        let slow = voters.clone().filter(|peer| cx.now < peer.slow_disk_until || peer.has_hung_disk());
+        self.most_disks_are_slow = 2 * slow.count() > voters.clone().count();
         self.usual_sync = lower_median(voters.map(|peer| peer.sync).collect());
         for peer in self.peers.values_mut() {
             let allowed = match peer.hinted {
@@ -297,7 +348,8 @@ impl FailureDetector {
     /// Whether a majority of them must include some that are unready.
     pub fn majority_is_unready(&self, members: &[Member]) -> bool {
         let peers = || members.iter().filter_map(|member| self.peers.get(&member.id));
-        let is_ready = |peer: &&Peer| peer.is_up() || !peer.is_down() && peer.standing == Standing::Retiring;
+        let is_ready =
+            |peer: &&Peer| !peer.is_down() && !peer.is_unready() && peer.standing != Standing::Requesting;
         peers().any(Peer::is_unready) && 2 * peers().filter(is_ready).count() <= members.len()
     }
 

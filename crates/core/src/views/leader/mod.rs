@@ -151,11 +151,13 @@ impl Leader {
         ack: Ack,
         condition: Option<Condition>,
     ) {
-        let is_current = ack.term == group.term() && ack.voter_id.node() == from;
-        let Some(peer) = self.detector.peers.get_mut(&from).filter(|_| is_current) else { return };
-        self.news |= peer.hear(cx.now, (sender, ack.voter_id), Standing::of(ack.admitted, ack.retiring));
-        peer.prefers_roles = ack.prefers_roles;
-        (peer.newest_format, peer.condition) = (Some(ack.newest_format), condition);
+        if ack.term != group.term() || ack.voter_id.node() != from {
+            return;
+        }
+        let standing = Standing::of(ack.admitted, ack.retiring);
+        self.news |= self.detector.hear_answer(cx, from, (sender, ack.voter_id), standing, condition);
+        let Some(peer) = self.detector.peers.get_mut(&from) else { return };
+        (peer.prefers_roles, peer.newest_format) = (ack.prefers_roles, Some(ack.newest_format));
         peer.is_caught_up = condition.map(|condition| condition == Condition::Sound).or(peer.is_caught_up);
         if let Some(sent) = ack.heartbeat_sent_us {
             self.detector.note_speed(cx, from, Time(sent), ack.load);
@@ -229,21 +231,21 @@ impl Leader {
             timeout,
             self.view_changer.backed_off(cx.timeouts.grace),
         );
+        let (identity, standing) =
+            ((cx.node.incarnation, group.voter_id()), Standing::of(condition.can_work(), retiring));
+        self.detector.hear_answer(cx, cx.node.me, identity, standing, Some(condition));
         if let Some(me) = self.detector.peers.get_mut(&cx.node.me) {
-            me.hear(
-                cx.now,
-                (cx.node.incarnation, group.voter_id()),
-                Standing::of(condition.can_work(), retiring),
-            );
+            me.note_sync(cx, cx.node.load(store.busy_for(cx.now)));
             me.prefers_roles = cx.node.settings.prefers_roles;
-            (me.newest_format, me.condition) = (Some(cx.node.settings.newest_format), Some(condition));
+            me.newest_format = Some(cx.node.settings.newest_format);
         }
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
         // Where links are known to be dead, silence is more likely another partition than a backlog.
         let lingers =
             2 * if self.view_changer.connectivity.is_clear() { timeout } else { cx.timeouts.timeout };
         let has_majority = self.hears_majority(cx, group, lingers);
-        let disk_hangs = condition == Condition::DiskHangs;
+        let disk_hangs = condition == Condition::DiskHangs
+            && self.detector.peers.get(&cx.node.me).is_none_or(Peer::has_lost_disk);
         // A majority has saved an entry that this node cannot, so the others would do better.
         let holds_them_up = disk_hangs && group.commit() > group.log().applied;
         if !has_majority || holds_them_up || store.busy_for(cx.now) > cx.timeouts.calm {

@@ -34,7 +34,7 @@ pub(super) struct ViewChanger {
     live_since: Option<Time>,
     complaints: BTreeMap<NodeId, Vec<Complaint>>,
     poll: Option<Time>,
-    /// When it last held a view back for nodes that were unready.
+    /// When the majority was last unready.
     held_back: Option<Time>,
     /// When the forced start was first looked at, or last found a member unready.
     forced_wait: Option<Time>,
@@ -154,6 +154,7 @@ impl ViewChanger {
         self.note_calm(cx, state, detector);
         let reason = self.reason(cx, state, detector);
         self.ending = reason.is_some();
+        let holds_back = self.holds_back(cx, state, detector);
         let timeout = self.backed_off(cx.timeouts.timeout);
         let doubt = needed(state, detector).any(|(_, peer)| peer.is_doubtful(cx.now, timeout));
         if reason.is_none() && !doubt {
@@ -168,9 +169,7 @@ impl ViewChanger {
             self.poll = Some(cx.now);
             detector.heartbeat(cx, group, |_, peer| !peer.is_down());
         }
-        if reason.is_some()
-            && (self.awaits_survivors(cx, state, detector) | self.holds_back(cx, state, detector))
-        {
+        if reason.is_some() && (self.awaits_survivors(cx, state, detector) || holds_back) {
             return None;
         }
         let reason =
@@ -268,7 +267,7 @@ impl ViewChanger {
         let lost = |(held_as, peer): (Incarnation, &Peer)| {
             let restarted = peer.identity.is_some_and(|(incarnation, _)| incarnation != held_as);
             peer.is_down()
-                || peer.has_hung_disk()
+                || peer.has_lost_disk()
                 || restarted
                 || peer.standing == Standing::Retiring && up > 0
         };
