@@ -11,7 +11,7 @@ The new view needs several writes, one after another, which outlasts the clients
 Two more rules had the same flaw. A slow holder was judged by the age of its write against the others' at that instant, and the leader's own disk counted as quick. And a hub asked for a view once an epoch had taken 4 s.
 
 **Fix.** The leader compares disks (`views/leader/detector.rs`). One counts as slow for 12 s after a write of its has been out for 1.2 s, to the log or to Raft's files. While most are slow, none counts as late, and one that says that it hangs keeps its standing for another 2.4 s.
-A hub waits for an epoch for at least twice as long as its own last write took. A node still says truly that its disk hangs, and none says that it serves while most do. Who may vote or count is unchanged.
+A hub waits for an epoch for at least three times as long as its own last write took. A node still says truly that its disk hangs, and none says that it serves while most do. Who may vote or count is unchanged.
 
 **Test.** In `crates/sim/tests/health.rs`, these failed without the fix: `disks_that_are_all_about_as_slow_as_a_hung_one_fail_no_transaction`, `they_end_no_view_whether_they_take_turns_at_hanging_or_hang_together`,
 `nor_do_disks_that_all_take_four_seconds` and `a_failover_on_such_disks_takes_one_view`. `a_disk_that_really_hangs_among_them_still_loses_its_role` guards the other side.
@@ -21,3 +21,4 @@ In the simulator, 1 to 30 nodes ran for a minute with each of seven ranges of wr
 
 **Cost.** While most disks are slow, and for 12 s after, a role holder whose disk really hangs loses its role after 4.8 s, not 2.4. No format changes, though an answer to a heartbeat now counts Raft's write too.
 A commit may wait for two writes, and a failover for several. Where that outlasts `give_up_after_ms`, clients still get `Unknown`, as they would with no rule at all.
+A cold start has no leader to compare disks. It still leaves out each that takes over 2.4 s, so if all do, it waits until they recover, or `suspect_after_ms` is raised.

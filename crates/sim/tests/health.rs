@@ -3,7 +3,7 @@
 use harbor_core::planted::Bug;
 use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId};
-use harbor_sim::{DiskTrouble, Outcome, Setup, Story, Ticket, ms, txn};
+use harbor_sim::{DiskModel, DiskTrouble, Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -460,4 +460,37 @@ fn commit_on_slow_disks(setup: Setup) {
     story.run_for(ms(20_000));
     let failed = failures(&story, &tickets);
     assert!(failed == 0, "{failed} transactions failed, in {:?}", story.view().id);
+}
+
+#[test]
+fn a_hub_whose_flush_for_its_members_hangs_loses_its_role() {
+    for nodes in [3, 5, 9] {
+        let mut story = Story::with(Setup { shared_devices: true, ..Setup::new(nodes) });
+        let hub = story.view().cells[0].hub;
+        let member = story.nodes().into_iter().rfind(|&node| node != hub).unwrap();
+        story.commit(member, txn().add("berth", 1));
+        story.run_for(ms(500));
+        let booking = story.submit(member, txn().add("berth", 1));
+        // Its own write is staged first, and only the flush hangs.
+        story.run_until("it writes", |story| story.oldest_write(hub).is_some());
+        story.set_disk_trouble(hub, HUNG);
+        story.expect_commit(booking);
+        keep_committing(&mut story, member, 5);
+        assert!(story.roles(hub).is_empty(), "{nodes} nodes");
+    }
+}
+
+#[test]
+fn but_not_if_all_flushes_are_about_that_slow() {
+    for millis in [700, 1300, 1950] {
+        let disk = DiskModel { sync: ms(millis), jitter: 0.2, ..DiskModel::default() };
+        let setup = Setup { shared_devices: true, disk, ..Setup::new(9).spread(3, 1) };
+        let mut story = Story::with(setup.with(|settings| settings.cell_size = Some(3)));
+        let view = story.view().id;
+        for node in story.nodes().into_iter().cycle().take(160) {
+            story.submit(node, txn().add("berth", 1));
+            story.run_for(ms(250));
+        }
+        assert_eq!(story.view().id, view, "{millis} ms");
+    }
 }

@@ -97,8 +97,10 @@ impl Log {
         });
     }
 
-    pub fn read_began(&self) -> Option<Time> {
-        self.server.read_began()
+    /// When each began, if it is under way: a write, a read for a recovery, and a hub's flush for its members.
+    pub fn operations_began(&self, cx: &Context) -> [Option<Time>; 3] {
+        let flush = self.writer().and_then(|writer| writer.fanout.flush_began());
+        [cx.sync_timer.began(), self.server.read_began(), flush]
     }
 
     pub fn is_loading(&self) -> bool {

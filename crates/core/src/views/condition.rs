@@ -5,6 +5,7 @@ use super::context::ControlContext;
 use crate::types::Time;
 use crate::types::messages::Condition;
 use crate::types::planted::Bug;
+use std::time::Duration;
 
 /// What the log says of itself.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -14,22 +15,24 @@ pub(crate) struct LogCondition {
     pub is_caught_up: bool,
     /// It has found that it lacks some of that.
     pub lacks_epoch: bool,
-    /// When the write that is under way began, or a read for a recovery if that is older.
-    pub busy_since: Option<Time>,
+    /// For each kind of operation on the disk, when the one that is under way began.
+    pub busy_since: [Option<Time>; 3],
 }
 
 #[derive(Default)]
 pub(super) struct SelfCheck {
     log: LogCondition,
-    /// When the log's operation began, by the control plane's clock. So a pause of this node is not held against its disk.
-    waiting_since: Option<Time>,
+    /// When those began, by the control plane's clock. So a pause of this node is not held against its disk.
+    waiting_since: [Option<Time>; 3],
 }
 
 impl SelfCheck {
     /// Returns whether anything has changed.
     pub fn note(&mut self, now: Time, log: LogCondition) -> bool {
-        if log.busy_since != self.log.busy_since {
-            self.waiting_since = log.busy_since.map(|_| now);
+        for (kind, began) in log.busy_since.into_iter().enumerate() {
+            if began != self.log.busy_since[kind] {
+                self.waiting_since[kind] = began.map(|_| now);
+            }
         }
         std::mem::replace(&mut self.log, log) != log
     }
@@ -38,8 +41,12 @@ impl SelfCheck {
         self.log.lacks_epoch
     }
 
+    fn waiting_for(&self, now: Time) -> Duration {
+        now - self.waiting_since.into_iter().flatten().min().unwrap_or(now)
+    }
+
     pub fn condition(&self, cx: &ControlContext, store: &RaftStore) -> Condition {
-        let waiting_for = store.busy_for(cx.now).max(cx.now - self.waiting_since.unwrap_or(cx.now));
+        let waiting_for = store.busy_for(cx.now).max(self.waiting_for(cx.now));
         if waiting_for >= cx.timeouts.longest_write && !cx.node.planted(Bug::HideHungDisk) {
             Condition::DiskHangs
         } else if self.log.is_loading && !cx.node.planted(Bug::HideLoad) {
@@ -49,5 +56,21 @@ impl SelfCheck {
         } else {
             Condition::CatchingUp
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_a_read_does_not_set_back_the_clock_of_a_write() {
+        let (mut check, read, write) = (SelfCheck::default(), Some(Time(10)), Some(Time(20)));
+        for (now, busy_since) in
+            [(10, [None, read, None]), (20, [write, read, None]), (90, [write, None, None])]
+        {
+            check.note(Time(now), LogCondition { busy_since, ..LogCondition::default() });
+        }
+        assert_eq!(check.waiting_for(Time(100)), Duration::from_micros(80));
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::types::membership::Member;
-use crate::types::messages::ControlMessage;
+use crate::types::messages::{ControlMessage, Load};
 use crate::types::settings::Timing;
 use crate::types::{NodeId, Time};
 use std::collections::VecDeque;
@@ -20,6 +20,14 @@ impl<'a> ControlContext<'a> {
     pub fn new(node_cx: &'a mut Context, clock: &mut Clock, members: usize) -> ControlContext<'a> {
         let (now, timeouts) = (clock.read(node_cx.now), Timeouts::new(&node_cx.settings.timing, members));
         ControlContext { node: node_cx, now, timeouts, to_self: VecDeque::new() }
+    }
+
+    /// For the answer to a heartbeat. A write of Raft's log has been out for `saving_for`. The wait for a hub's flush
+    /// counts once it is over, since only the hub may be stuck; and if it was slow, since the hub is in no hurry to tell.
+    pub fn load(&self, saving_for: Duration) -> Load {
+        let (ended, waited) = self.node.sync_timer.last_flush();
+        let counts = waited >= self.timeouts.slow_write && self.node.now - ended < self.timeouts.slow_write;
+        self.node.load(if counts { saving_for.max(waited) } else { saving_for })
     }
 
     pub fn send(&mut self, to: NodeId, message: ControlMessage) {
@@ -76,6 +84,8 @@ pub(super) struct Timeouts {
     pub longest_stall: Duration,
     /// A disk that takes longer over one write hangs. Good ones stall for a second.
     pub longest_write: Duration,
+    /// One that takes this long is slow.
+    pub slow_write: Duration,
     /// A node that lags by this much is not waited for.
     pub lag: Duration,
     /// Everybody waits for a role holder, so it may lag by only this much.
@@ -100,6 +110,7 @@ impl Timeouts {
             grace: unit / 4 + timing.widest_rtt,
             longest_stall: unit * 4 + timing.widest_rtt,
             longest_write: unit * 6,
+            slow_write: unit * 3,
             lag: unit / 4 + 2 * timing.widest_rtt,
             holder_lag: unit / 20 + timing.widest_rtt,
             lag_period: unit / 2,

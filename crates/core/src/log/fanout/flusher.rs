@@ -5,16 +5,17 @@
 //! Invariant: a flush stands only for writes that the hub had heard of when it began.
 
 use crate::context::Context;
-use crate::types::Rare;
 use crate::types::disk::{File, Op, OpId};
 use crate::types::messages::StagedWrite;
 use crate::types::planted::Bug;
+use crate::types::{Rare, Time};
 
 /// Each write is kept with its member's place in the cell.
 #[derive(Default)]
 pub(super) struct Flusher {
     waiting: Vec<(usize, StagedWrite)>,
-    flush: Option<OpId>,
+    /// With when it began.
+    flush: Option<(OpId, Time)>,
     covered: Vec<(usize, StagedWrite)>,
 }
 
@@ -30,16 +31,22 @@ impl Flusher {
         self.covered.retain(|(writer, _)| *writer != member);
     }
 
+    pub fn began(&self) -> Option<Time> {
+        self.flush.map(|(_, began)| began)
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
         if self.flush.is_none() && !self.waiting.is_empty() {
             cx.reached(Rare::HubFlushesForMembers);
-            self.flush = Some(cx.disk(File::Device, Op::Flush));
+            self.flush = Some((cx.disk(File::Device, Op::Flush), cx.now));
             self.covered = std::mem::take(&mut self.waiting);
         }
     }
 
     /// Returns the writes that the operation made durable.
     pub fn disk_done(&mut self, op: OpId) -> Vec<(usize, StagedWrite)> {
-        self.flush.take_if(|flush| *flush == op).map_or(Vec::new(), |_| std::mem::take(&mut self.covered))
+        self.flush
+            .take_if(|(flush, _)| *flush == op)
+            .map_or(Vec::new(), |_| std::mem::take(&mut self.covered))
     }
 }

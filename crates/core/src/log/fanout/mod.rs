@@ -106,6 +106,10 @@ impl Fanout {
         self.progress.map_or(Epoch(0), |progress| progress.log_start)
     }
 
+    pub fn flush_began(&self) -> Option<Time> {
+        self.flusher.began()
+    }
+
     pub fn table_bytes(&self) -> Option<u64> {
         self.table_bytes
     }
@@ -393,8 +397,8 @@ impl Fanout {
         let stuck = cx.now - cx.outbox.any_busy_at().max(*self.stuck_since.get_or_insert(cx.now));
         let timeout = cx.settings.timing.suspect_after;
         // Members that answer and do not store have slow disks. Only a smaller k could do without them. But
-        // none would if all disks are like that, as this node's own suggests.
-        let longest_wait = (timeout * 10).max(2 * cx.sync_timer.latest(cx.now));
+        // none would if all disks are like that, as this node's own suggests. An epoch may wait for two writes.
+        let longest_wait = (timeout * 10).max(3 * cx.sync_timer.latest(cx.now));
         if (self.shortfall().is_some() && stuck >= timeout) || (view.k > 1 && stuck >= longest_wait) {
             cx.reached(Rare::TooFewMembersStore);
             cx.complain(Complaint::Stalled);

@@ -66,7 +66,7 @@ pub(super) struct Peer {
     /// The same two for its disk.
     sync: Duration,
     disk_lag: Lag,
-    /// Its disk counts as slow until then, since a write has been out for half the time of one that hangs.
+    /// Until then its disk counts as slow, since a write was.
     slow_disk_until: Time,
     /// Since when it has said that its disk hangs.
     hangs_since: Option<Time>,
@@ -118,7 +118,7 @@ impl Peer {
 
     pub fn note_sync(&mut self, cx: &ControlContext, load: Load) {
         self.sync = Duration::from_micros(load.sync_us.into());
-        if self.sync >= cx.timeouts.longest_write / 2 {
+        if self.sync >= cx.timeouts.slow_write {
             self.slow_disk_until = cx.now + 3 * cx.timeouts.calm;
         }
     }

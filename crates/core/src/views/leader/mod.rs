@@ -235,7 +235,7 @@ impl Leader {
             ((cx.node.incarnation, group.voter_id()), Standing::of(condition.can_work(), retiring));
         self.detector.hear_answer(cx, cx.node.me, identity, standing, Some(condition));
         if let Some(me) = self.detector.peers.get_mut(&cx.node.me) {
-            me.note_sync(cx, cx.node.load(store.busy_for(cx.now)));
+            me.note_sync(cx, cx.load(store.busy_for(cx.now)));
             me.prefers_roles = cx.node.settings.prefers_roles;
             me.newest_format = Some(cx.node.settings.newest_format);
         }

@@ -1,0 +1,17 @@
+# 196. A slow read puts off the news that a write hangs
+
+**Status:** fixed
+
+**Found by.** A tester, with a random run: seed 20003991 of `--hung-disks`, at 9458b94e.
+
+**How it showed.** A write was queued behind a recovery's slow read. Its node still counted as sound when it had been out for longer than a hung one takes.
+
+**Cause.** One clock served the older of the two ([bug 155](155-hung-read-stalls-recovery.md)). When the read ended, it began again for the write.
+
+**Fix.** Each kind of operation has a clock of its own (`views/condition.rs`).
+
+**Test.** `the_end_of_a_read_does_not_set_back_the_clock_of_a_write`, in that file.
+
+**Review.** Not yet attacked.
+
+**Cost.** None.
