@@ -198,9 +198,6 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | open |
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
-| [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
-| [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | open |
-| [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | open |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow processor keeps its roles while its large writes never pause | open |
 | [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
 | [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
@@ -225,11 +222,11 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [192](192-spop-of-many-large-members.md) | `SPOP` of many large members is very slow, or refused | fixed |
 | [193](193-interrupted-follow-loses-a-value.md) | After Ctrl-C, Python's `follow` loses the last value | fixed |
 | [194](194-walks-queue-to-be-refused.md) | On a node that is cut off, `SCAN` and `KEYS` are refused eight at a time | fixed |
+| [195](195-hung-flush-is-not-noticed.md) | A hub whose flush for its members hangs keeps its role, and nothing commits | fixed |
+| [196](196-read-sets-back-a-write.md) | A slow read puts off the news that a write hangs | fixed |
 | [197](197-unwritable-log-kills-the-loop.md) | A line that cannot be logged kills a node's loop, and the process lives on | fixed |
 | [198](198-time-stands-still.md) | If the clock steps back during a script, `TIME` stands still | fixed |
 | [199](199-replaced-file-leaves-keys.md) | A restore whose file is replaced leaves keys of the other backup | fixed |
-| [195](195-hung-flush-is-not-noticed.md) | A hub whose flush for its members hangs keeps its role, and nothing commits | fixed |
-| [196](196-read-sets-back-a-write.md) | A slow read puts off the news that a write hangs | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
