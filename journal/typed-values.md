@@ -34,7 +34,7 @@ So we check for ourselves, and chose the crate that stores the most, in a standa
 - **`get`** compares the stored bytes with those that the value would store. If they differ, it compares them field by field.
   Fields may come and go, but one that both have must hold the same. A strict deserializer of our own would be cheaper, but cannot see into serde's buffer.
   Each stored item is compared with the one that it became, which in a set must first be found (`pairing.rs`).
-  Where a stored key is gone, it repeats or renames the key in the data and reads that too, to tell a skipped field from an `alias` or a merged key (`rereading.rs`).
+  Where a stored key is gone, it spoils, renames or removes the entry in the data, and reads that too. If the value is the same, the field was skipped, has an `alias`, or is not written (`doubts.rs`).
 
 So both need `Serialize` and `Deserialize`. One call on a `Tx`, in ns, before and after; the middle of three runs, of which the worst took up to 1.8 times as long:
 
@@ -59,7 +59,6 @@ A tuple, an array or a set of `u8` is no string, and is stored as CBOR.
 - `#[serde(skip)]` fields look the same to both checks.
   So do untagged variants that hold the same type, if the enum is directly in an option or a box, or in serde's buffer ([bug 25](bugs/25-typed-values.md)).
 - Keys of plain text, or integers, that a type's own code drops or merges look like fields that it lacks.
-- A field that is read and not written can still hide that a key of the same name has merged, in another map ([bug 134](bugs/134-a-key-that-is-a-field-elsewhere.md)).
-- A type that takes both an old name and its new one, as a flattened enum does, is checked there only for rounded numbers ([bug 172](bugs/172-a-type-that-takes-both-names.md)).
+- What a type's own code makes of a field under a new name is checked only for a part that turns up rounded, or as a smaller set or map.
 - As in Redis, the text "7" is also the integer 7, and the byte 55.
 - A type that holds nothing but itself, such as `struct N(Option<Box<N>>)`, recurses without end if it reads from serde's buffer ([bug 102](bugs/102-endless-type-in-serdes-buffer.md)).

@@ -17,13 +17,17 @@ So none of Harbor's code runs between the end of the copying and the overflow. O
 - **After.** A handler of SIGSEGV could leave the run's stack behind. But it cannot know that the fault was not within the allocator, and the frames would end with no destructor run. That is undefined behaviour.
   It could soundly put the thread to sleep for ever. That gives no `Encoding`, costs a thread and 4 MiB each time, and hangs the whole node if the thread held a lock.
 
+A later trial found a probe that is safe: a null within several `Some`. `Endless` reads that to its end, and `struct W(Option<u32>)` refuses it.
+But a struct stops at the first field that refuses, so the fields after it are not probed. It still takes a reading for each part at every `get`, and was not kept.
+Nor can a look at the remaining stack help, since nothing of ours runs to take it.
+
 The fix belongs in serde, as a limit like that of [bug 53](53-recursive-type.md).
 
 **Test.** In `crates/harbor/tests/library/values.rs`, `an_untagged_enum_that_holds_itself_is_refused_what_no_variant_takes` ends its process without the fix.
 `so_is_one_that_reads_from_serdes_own_buffer` is expected to fail. It reads in a child process.
 
 **Review.** The open part was read, and its test run. No way was found either. Another read the argument, and **it holds:** serde calls nothing of ours on the way down.
-Probing would not even help, since `Endless` and `struct W(Option<u32>)` answer null alike, and any other data is fatal.
+Probing with null would not even help, since `Endless` and `struct W(Option<u32>)` answer null alike, and any other data is fatal.
 The sibling's fix was read, and its test run. With `panic = "abort"` it would have ended the process in a sound reading that took over 2 MiB of stack. It now stands aside there; no such build was run.
 A procedure's arguments and result are also read on the caller's thread. If that has 2 MiB of stack or less, such an enum overflows it as before.
 

@@ -14,12 +14,18 @@ These took 3 to 4 s, close to a body's time limit, where 9c169ae took under half
 **Cause.** The check learns aliases for the whole value, and not for each type within it. Items of a set that differ only under renamed fields may get the wrong partner, and their maps' keys then pass for renamed fields.
 A new field that cannot be read back passes for an alias. Each alias costs three readings of the whole value.
 
-**Tried.** Nothing. A fix must tell the maps of one type from those of another, as for [bug 134](134-a-key-that-is-a-field-elsewhere.md).
+**Tried.** All those cases are mended, by the check of [bug 172](172-a-type-that-takes-both-names.md). A renaming is learned for each type, and is written into the data before the items are paired again.
+Fields that hold the same under a new name are all tried in one reading. An item that finds its partners taken asks others to move (`pair_all` in `encoding/typed/pairing.rs`).
 
-**Test.** `one_struct_renames_a_field_that_another_drops` and `items_of_a_set_that_mirror_each_other_have_their_fields_renamed` in `encoding/typed/tests.rs` are expected to fail.
+What is left is that the partner of a set's item is a guess. A wrong one is found out and changed, but the readings or comparisons may run out first. Or a string that one item drops and another gains keeps the partners apart.
+Of 300 random lists and sets of up to 2,000 items, with three values for each leaf and changes at every level, 13 sets were refused, where 76 values had been before. Of small values, about one in a million is.
 
-**Review.** None yet.
+**Test.** In `encoding/typed/tests.rs`, these fail without the mend: `one_struct_renames_a_field_that_another_drops`, `items_of_a_set_that_mirror_each_other_have_their_fields_renamed`,
+`a_field_is_dropped_beside_a_default_that_could_not_be_read` and `many_renamed_fields_take_few_readings`.
+`items_of_a_set_that_are_much_alike_find_their_partners` in `tests/generated.rs` there is expected to fail.
 
-**Cost.** None.
+**Review.** Not yet attacked.
 
-**Known issue.** In Rust, a typed `get` can refuse a sound value with `Encoding` after fields are renamed with an `alias`: if another struct in it drops the old name and gains the new one, or if items of a set differ only in which renamed field holds which map. Dozens of renamings in a large value take seconds. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.
+**Cost.** It searches for longer before it gives up. Of those 300, 22 took over 2 s on a loaded machine, and the worst 20 s. One had taken over 2 s before.
+
+**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.

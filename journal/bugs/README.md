@@ -161,7 +161,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
 | [132](132-overlapping-adds-copy-one-disk.md) | Of two `add`s at once in a local cluster, one fails though its nodes have joined | fixed |
 | [133](133-large-writes-excuse-a-slow-holder.md) | A slow role holder keeps its role while it writes large values | fixed |
-| [134](134-a-key-that-is-a-field-elsewhere.md) | One item of a list can hide what a change of type does to another | open |
+| [134](134-a-key-that-is-a-field-elsewhere.md) | One item of a list can hide what a change of type does to another | fixed |
 | [135](135-no-leader-reaches-everybody.md) | If no leader would reach everybody, a member that reaches a majority refuses | fixed |
 | [136](136-full-cluster-refuses-lrem.md) | A full cluster refuses `LREM` of a large item | fixed |
 | [137](137-copy-after-a-trim.md) | After a long trim, `COPY` of a sorted set runs past the time limit | fixed |
@@ -200,6 +200,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow processor keeps its roles while its large writes never pause | open |
 | [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
+| [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
+| [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | fixed |
 | [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
 | [174](174-sound-renamings-are-refused.md) | Some sound renamings are refused, or slow | open |
 | [175](175-slow-run-is-called-stuck.md) | The simulator calls a run stuck while it gets on slowly | fixed |

@@ -1,49 +1,63 @@
 //! Noticing that a value was changed to fit the type that read it.
 //!
-//! Serde rounds a number to fit an `f32`, and fills a struct from a list by position. Within a tagged, untagged or
-//! flattened type it does so where no format can stop it. So we walk what was stored beside what the value that
-//! was read would store. Fields may come and go, but **a part that both have must hold the same in both**.
+//! Serde rounds a number to fit an `f32`, drops a set's duplicates, and fills a struct from a list by position. Within a
+//! tagged, untagged or flattened type it does so where no format can stop it. So we walk what was stored beside what
+//! the value that was read would store. The rule is that **each stored part has a partner of its own there, which holds
+//! the same, unless a reading shows why it has none**.
 //!
-//! Entries are paired by their keys, and items by their order, or else by [`pairing`](super::pairing). A stored key
-//! that the value lacks may have been skipped, renamed or merged with another: [`rereading`](super::rereading) tells which.
+//! Entries are paired by their keys, and items by their order, or else by [`pairing`](super::pairing). An entry that
+//! is left over is in [doubt](super::doubts). If it proves to be renamed, the walk begins again with its new name.
 
-use super::outline::{Form, Forms, Outline, parts};
-use super::pairing::{Content, line_up};
+use super::doubts::{Doubt, Finding, Misfits, settle, shape};
+use super::fingerprint::hash;
+use super::outline::{Form, Forms, Outline};
+use super::pairing::{Content, identity, line_up, pair_all};
 use super::reordering::is_reordering;
-use super::rereading::{Leftovers, MapEntry, Rereading};
+use super::rereading::{MapEntry, Rereading};
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The search for the partners of items ends after so many comparisons, and so many more for each stored byte.
 const COMPARISONS: usize = 1 << 20;
 const COMPARISONS_PER_BYTE: usize = 16;
+/// All walks together may take as many as this number of the longest.
+const LONGEST_WALKS: usize = 3;
 
 /// `read` reads other data as the value's type.
 pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outline>) -> Checked<()> {
     if cbor == to_cbor(value)? {
         return Ok(());
     }
-    let (stored, outline) = (from_cbor(cbor)?, Outline::of(value)?);
+    let (mut stored, outline) = (from_cbor(cbor)?, Outline::of(value)?);
     let forms = outline.forms_by_part();
     if is_reordering(&stored, &outline.tree, &forms) {
         return Ok(());
     }
-    let rereading = Rereading::new(&stored, cbor.len(), &outline, read);
-    let mut walk =
-        Walk { forms, aliases: Vec::new(), absorbed: Vec::new(), comparisons_left: 0, doubts: Vec::new() };
-    // What becomes of a key bears on which items are partners, so it begins again whenever it has learned more.
+    let refusal = |field: Option<&str>| {
+        let what = field.map_or("it".to_owned(), |field| format!("`{field}`"));
+        format!("{what} would be changed to fit the type")
+    };
+    let mut rereading = Rereading::new(cbor, &outline, read);
+    let mut misfits = Misfits::default();
+    let most_comparisons = COMPARISONS + COMPARISONS_PER_BYTE * cbor.len();
+    let mut left_in_all = most_comparisons * LONGEST_WALKS;
     loop {
-        let known = walk.aliases.len() + walk.absorbed.len();
-        walk.comparisons_left = COMPARISONS + COMPARISONS_PER_BYTE * cbor.len();
-        let verdict = walk.compare(&stored, &outline.tree).and_then(|()| walk.settle(&rereading));
-        if let Err(Changed(field)) = verdict {
-            let what = field.map_or("it".to_owned(), |field| format!("`{field}`"));
-            return Err(format!("{what} would be changed to fit the type"));
-        }
-        if walk.aliases.len() + walk.absorbed.len() == known {
-            return Ok(());
+        let mut walk = |is_choosy| {
+            let (forms, misfits, comparisons_left) = (&forms, &misfits, most_comparisons.min(left_in_all));
+            let doubts = Vec::new();
+            let mut walk =
+                Walk { forms, misfits, is_choosy, comparisons_left, depth: 0, is_guessing: false, doubts };
+            let verdict = walk.compare(&stored, &outline.tree);
+            left_in_all -= comparisons_left - walk.comparisons_left;
+            verdict.map(|()| walk.doubts)
+        };
+        let doubts = walk(true).or_else(|_| walk(false)).map_err(|Changed(field)| refusal(field))?;
+        match settle(&stored, &doubts, &forms, &mut rereading).map_err(|key| refusal(key.as_text()))? {
+            Finding::Sound => return Ok(()),
+            Finding::Renamed(renamed) => (stored, misfits) = (renamed, Misfits::default()),
+            Finding::Mispaired(more) => misfits.extend(more),
         }
     }
 }
@@ -54,13 +68,16 @@ struct Changed<'a>(Option<&'a str>);
 type Verdict<'a> = Result<(), Changed<'a>>;
 
 struct Walk<'a> {
-    forms: Forms,
-    /// Each old name, and its new one.
-    aliases: Vec<(&'a Value, &'a Value)>,
-    /// Keys that a map is known to read as others.
-    absorbed: Vec<&'a Value>,
+    forms: &'a Forms,
+    misfits: &'a Misfits,
+    /// Whether an item shuns a partner that lacks a key which others of its class have.
+    is_choosy: bool,
     comparisons_left: usize,
-    doubts: Vec<Leftovers<'a>>,
+    /// In maps.
+    depth: usize,
+    /// Whether it is within an item that has several possible partners.
+    is_guessing: bool,
+    doubts: Vec<Doubt<'a>>,
 }
 
 impl<'a> Walk<'a> {
@@ -69,7 +86,12 @@ impl<'a> Walk<'a> {
         match (stored, again) {
             _ if Content::of(stored) != Content::of(again) => Err(Changed(None)),
             (Value::Tag(_, stored), Value::Tag(_, again)) => self.compare(stored, again),
-            (Value::Map(old), Value::Map(new)) => self.compare_maps(stored, old, new),
+            (Value::Map(old), Value::Map(new)) => {
+                self.depth += 1;
+                let verdict = self.compare_maps(old, new, again);
+                self.depth -= 1;
+                verdict
+            }
             (Value::Array(old), Value::Array(new)) => {
                 let in_order =
                     |walk: &mut Self| old.iter().zip(new).try_for_each(|(a, b)| walk.compare(a, b));
@@ -100,13 +122,15 @@ impl<'a> Walk<'a> {
         stored: Vec<[&'a Value; N]>,
         again: Vec<[&'a Value; N]>,
     ) -> Verdict<'a> {
-        for (stored, mut again) in line_up(stored, again).ok_or(Changed(None))? {
-            for old in stored.into_iter().rev() {
-                let partner = again.iter().rposition(|new| {
-                    self.attempt(|walk| old.iter().zip(new).try_for_each(|(a, b)| walk.compare(a, b))).is_ok()
-                });
-                again.remove(partner.ok_or(Changed(None))?);
-            }
+        for (stored, again) in line_up(stored, again) {
+            let (known, was_guessing) = (self.doubts.len(), self.is_guessing);
+            self.is_guessing |= stored.len() > 1;
+            let doubts = pair_all(stored.len(), |old, new| {
+                let verdict = stored[old].iter().zip(again[new]).try_for_each(|(a, b)| self.compare(a, b));
+                Some(self.doubts.split_off(known)).filter(|_| verdict.is_ok())
+            });
+            self.is_guessing = was_guessing;
+            self.doubts.extend(doubts.ok_or(Changed(None))?.into_iter().flatten());
         }
         Ok(())
     }
@@ -120,94 +144,76 @@ impl<'a> Walk<'a> {
         self.compare_in_any_order(both(stored), both(again))
     }
 
-    fn compare_maps(&mut self, map: &'a Value, stored: &'a [MapEntry], again: &'a [MapEntry]) -> Verdict<'a> {
+    fn compare_maps(&mut self, stored: &'a [MapEntry], again: &'a [MapEntry], map: &Value) -> Verdict<'a> {
         if let ([old], [new]) = (stored, again)
             && self.forms.of_key(&new.0) == Form::Variant
         {
             return self.compare(&old.0, &new.0).and_then(|()| self.compare_values(old, new));
         }
         let same = stored.iter().zip(again).take_while(|(old, new)| old.0 == new.0).count();
-        stored.iter().zip(again).take(same).try_for_each(|(old, new)| self.compare_values(old, new))?;
-        let mut new = BTreeMap::from_iter(again[same..].iter().map(|entry| (to_cbor(&entry.0), entry)));
-        let (mut unmatched, mut lost, mut renamed) = (Vec::new(), Vec::new(), Vec::new());
+        let mut pairs = Vec::from_iter(stored.iter().zip(again).take(same));
+        let mut unpaired = BTreeMap::from_iter((same..again.len()).map(|at| (to_cbor(&again[at].0), at)));
+        let mut lost = Vec::new();
         for entry in &stored[same..] {
-            match new.remove(&to_cbor(&entry.0)) {
-                Some(partner) => self.compare_values(entry, partner)?,
-                None => unmatched.push(entry),
-            }
-        }
-        for entry in unmatched {
-            let mut aliases = self.aliases.iter().filter(|alias| *alias.0 == entry.0);
-            match aliases.find_map(|alias| new.remove(&to_cbor(alias.1))) {
-                Some(partner) => renamed.push((entry, partner)),
+            match unpaired.remove(&to_cbor(&entry.0)) {
+                Some(at) => pairs.push((entry, &again[at])),
                 None => lost.push(entry),
             }
         }
-        renamed.iter().try_for_each(|(old, new)| self.compare_values(old, new))?;
+        pairs.iter().try_for_each(|(old, new)| self.compare_values(old, new))?;
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let new = BTreeSet::from_iter(unpaired.into_values()).into_iter().map(|at| &again[at]).collect();
+        self.compare_leftovers(map, pairs, lost, new)
+    }
+
+    /// Of the value's `map`, in which `lost` stored entries and `new` ones have no partner with the same key.
+    fn compare_leftovers(
+        &mut self,
+        map: &Value,
+        pairs: Vec<(&'a MapEntry, &'a MapEntry)>,
+        lost: Vec<&'a MapEntry>,
+        new: Vec<&'a MapEntry>,
+    ) -> Verdict<'a> {
+        let changed = Err(Changed(lost[0].0.as_text()));
+        let origin = self.forms.of_map(map);
         // Bytes may be read as text, and a float as an integer. Then even a name may stand for two keys.
-        let is_loose = lost.iter().any(|entry| entry.0.is_bytes() || entry.0.is_float());
-        let is_name = |entry: &MapEntry| self.forms.of_key(&entry.0) != Form::Key && !is_loose;
-        let may_merge = !again.iter().all(is_name);
-        let (new_names, new_keys): (Vec<_>, Vec<_>) = new.into_values().partition(|entry| is_name(entry));
-        let is_settled = lost.is_empty()
-            || !may_merge && new_names.is_empty() && renamed.is_empty()
-            || lost.len() == new_keys.len()
-                && self.attempt(|walk| walk.compare_entries(&lost, &new_keys)).is_ok();
-        if !is_settled {
-            if may_merge && lost.iter().all(|entry| self.absorbed.contains(&&entry.0)) {
-                return Err(Changed(lost[0].0.as_text()));
-            }
-            self.doubts.push(Leftovers { map, renamed, lost, new_names, new_keys, may_merge });
+        let is_loose = lost.iter().any(|(key, _)| key.is_bytes() || key.is_float());
+        let forms = self.forms;
+        let is_key = |entry: &MapEntry| is_loose || forms.of_key(&entry.0) == Form::Key;
+        // Each new key comes of a lost one. So if they are as many, none has merged.
+        let new_keys =
+            Vec::from_iter(new.iter().copied().filter(|entry| origin.is_collection || is_key(entry)));
+        if lost.len() == new_keys.len() && self.attempt(|walk| walk.compare_entries(&lost, &new_keys)).is_ok()
+        {
+            return Ok(());
         }
+        let kept = BTreeSet::from_iter(pairs.iter().map(|(old, _)| identity(&old.0)));
+        let is_repeated = |entry: &&MapEntry| kept.contains(&identity(&entry.0));
+        let is_missed = |entry: &&MapEntry| forms.writes(origin, entry);
+        let is_misfit = || origin.is_collection || self.is_choosy && lost.iter().any(is_missed);
+        let is_no_field = |(key, _): &&MapEntry| origin.is_collection && (key.is_map() || key.is_array());
+        if lost.iter().any(|entry| is_repeated(entry) || is_no_field(entry))
+            || self.is_guessing && is_misfit()
+        {
+            return changed;
+        }
+        let keys = Vec::from_iter(pairs.into_iter().filter(|(_, new)| is_key(new)).map(|(old, _)| old));
+        let keys = (!keys.is_empty() || new.iter().any(|entry| is_key(entry))).then_some(keys);
+        let doubt = Doubt {
+            shape: shape(&lost, &new),
+            lost,
+            new,
+            class: hash((origin.class, origin.first_field, keys.is_some().then_some(self.depth))),
+            is_guess: self.is_guessing && !forms.is_uniform(map),
+            is_in_order: !self.is_guessing,
+            keys,
+        };
+        if doubt.lost.iter().any(|entry| self.misfits.contains(&doubt.misfit(entry))) {
+            return changed;
+        }
+        self.doubts.push(doubt);
         Ok(())
     }
-
-    /// Stops early if it learns what bears on the walk. What lies under a new key may raise further doubts.
-    fn settle(&mut self, rereading: &Rereading) -> Verdict<'a> {
-        while !self.doubts.is_empty() {
-            let doubts = std::mem::take(&mut self.doubts);
-            let in_doubt = |key: &'a Value| Changed(key.as_text());
-            let aliases = rereading.aliases(&doubts).map_err(in_doubt)?;
-            if !aliases.is_empty() {
-                self.aliases.extend(aliases);
-                break;
-            }
-            if let Some(key) = rounded_key(&doubts) {
-                return Err(in_doubt(key));
-            }
-            let absorbed = rereading.absorbed(&doubts).map_err(in_doubt)?;
-            for mut doubt in doubts.into_iter().filter(|doubt| doubt.may_merge) {
-                let mut keys = doubt.lost.clone();
-                keys.retain(|entry| absorbed.contains(&std::ptr::from_ref(*entry)));
-                if let Some((key, _)) = keys.first() {
-                    if self.compare_entries(&keys, &doubt.new_keys).is_err() {
-                        // The map may lie in an item that was given the wrong partner.
-                        let mut keys = keys.iter().map(|entry| &entry.0);
-                        self.absorbed
-                            .push(keys.find(|key| !self.absorbed.contains(key)).ok_or(in_doubt(key))?);
-                        self.doubts.clear();
-                        return Ok(());
-                    }
-                } else if !doubt.new_keys.is_empty() {
-                    // It is a struct that is written as a map, or a map that refuses a key twice.
-                    doubt.new_names.append(&mut doubt.new_keys);
-                    self.doubts.push(Leftovers { may_merge: false, ..doubt });
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-/// A lost key with a number that turns up rounded under a new name.
-/// Rereading finds no alias in a type that takes both names at once, as a flattened enum does.
-fn rounded_key<'a>(doubts: &[Leftovers<'a>]) -> Option<&'a Value> {
-    let contents = |entry: &'a MapEntry| parts(&entry.1).into_iter().map(Content::of);
-    let mut lost = doubts.iter().flat_map(|doubt| doubt.lost.iter().copied());
-    let new = doubts.iter().flat_map(|doubt| doubt.new_names.iter().chain(&doubt.new_keys).copied());
-    let mut gained = BTreeMap::<Content, isize>::new();
-    new.flat_map(contents).for_each(|content| *gained.entry(content).or_default() += 1);
-    lost.clone().flat_map(contents).for_each(|content| *gained.entry(content).or_default() -= 1);
-    let is_gained = |content| gained.get(&content).is_some_and(|count| *count > 0);
-    lost.find(|entry| contents(entry).flat_map(Content::roundings).any(is_gained)).map(|(key, _)| key)
 }

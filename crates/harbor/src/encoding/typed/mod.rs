@@ -6,6 +6,7 @@
 //! - [`decode`] writes its value out again, and refuses one that was changed to fit the type ([`coercion`]).
 
 mod coercion;
+mod doubts;
 mod fingerprint;
 mod floats;
 mod outline;

@@ -3,12 +3,15 @@
 //! Both come of one pass, since a value may be written in another order each time.
 
 use super::Checked;
+use super::fingerprint::hash;
+use super::pairing::{Content, blank, surface};
 use ciborium::Value;
 use ciborium::value::Error;
 use serde::ser::{self, Serialize};
-use std::any::type_name;
-use std::collections::BTreeMap;
+use std::any::{TypeId, type_name};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ptr::from_ref;
+use std::slice::Iter;
 
 /// The name of the enum that the CBOR library writes as a tag.
 const CBOR_TAG: &str = "@@TAG@@";
@@ -17,6 +20,19 @@ pub struct Outline {
     pub tree: Value,
     /// One for each list and each key of the tree, in the order of their beginnings.
     pub forms: Vec<Form>,
+    /// One for each map, likewise.
+    origins: Vec<Origin>,
+}
+
+/// What has written a map.
+#[derive(Clone, Copy, Default)]
+pub struct Origin {
+    /// A hash of its type, and of its variant if that has a tag.
+    pub class: u64,
+    /// A hash of its name and type, which tell most variants of an untagged enum apart.
+    pub first_field: u64,
+    /// Whether it is a `HashMap` or the like, and so has no fields.
+    pub is_collection: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -38,14 +54,23 @@ pub enum Form {
 
 impl Outline {
     pub fn of(value: &impl Serialize) -> Checked<Outline> {
-        let mut forms = Vec::new();
-        let tree = value.serialize(Writer(&mut forms)).map_err(|Error::Custom(problem)| problem)?;
-        Ok(Outline { tree, forms })
+        let mut outline = Outline { tree: Value::Null, forms: Vec::new(), origins: Vec::new() };
+        outline.tree = outline.write(value).map_err(|Error::Custom(problem)| problem)?;
+        Ok(outline)
+    }
+
+    fn write<T: Serialize + ?Sized>(&mut self, part: &T) -> Written {
+        part.serialize(Writer { outline: self, of: typeid::of::<T>() })
+    }
+
+    fn begin_variant(&mut self) {
+        self.forms.push(Form::Variant);
+        self.origins.push(Origin::default());
     }
 
     pub fn forms_by_part(&self) -> Forms {
-        let mut found = Forms::default();
-        found.add(&self.tree, &mut self.forms.iter().copied());
+        let (mut found, mut rest) = (Forms::default(), (self.forms.iter(), self.origins.iter()));
+        found.add(&self.tree, 0, &mut rest);
         found
     }
 }
@@ -55,6 +80,12 @@ impl Outline {
 pub struct Forms {
     lists: BTreeMap<*const Value, Form>,
     keys: BTreeMap<*const Value, Form>,
+    /// Each with a hash of the fields on the way to it.
+    maps: BTreeMap<*const Value, (Origin, u64)>,
+    /// By that path, a hash of the keys that every map there has. `None` if they differ.
+    keys_at: BTreeMap<u64, Option<u64>>,
+    /// Each class, with a hash of each name that it has written, and the blank that was under it.
+    written: BTreeSet<(u64, u64, Option<Content>)>,
 }
 
 impl Forms {
@@ -66,18 +97,44 @@ impl Forms {
         self.keys.get(&from_ref(key)).copied().unwrap_or(Form::Key)
     }
 
-    fn add(&mut self, part: &Value, forms: &mut impl Iterator<Item = Form>) {
+    pub fn of_map(&self, map: &Value) -> Origin {
+        self.maps.get(&from_ref(map)).map(|(origin, _)| *origin).unwrap_or_default()
+    }
+
+    /// Whether some map of this class has an entry like this one.
+    pub fn writes(&self, origin: Origin, (key, value): &(Value, Value)) -> bool {
+        self.written.contains(&(origin.class, surface(key), blank(value)))
+    }
+
+    /// Whether the other items have the same keys in this place.
+    pub fn is_uniform(&self, map: &Value) -> bool {
+        self.maps.get(&from_ref(map)).is_some_and(|(_, path)| self.keys_at[path].is_some())
+    }
+
+    fn add(&mut self, part: &Value, path: u64, rest: &mut (Iter<Form>, Iter<Origin>)) {
         match part {
-            Value::Tag(_, tagged) => self.add(tagged, forms),
+            Value::Tag(_, tagged) => self.add(tagged, path, rest),
             Value::Array(items) => {
-                self.lists.extend(forms.next().map(|form| (from_ref(part), form)));
-                items.iter().for_each(|item| self.add(item, forms));
+                self.lists.extend(rest.0.next().map(|form| (from_ref(part), *form)));
+                items.iter().for_each(|item| self.add(item, path, rest));
             }
-            Value::Map(entries) => entries.iter().for_each(|(key, value)| {
-                self.keys.extend(forms.next().map(|form| (from_ref(key), form)));
-                self.add(key, forms);
-                self.add(value, forms);
-            }),
+            Value::Map(entries) => {
+                let origin = rest.1.next().copied().unwrap_or_default();
+                self.maps.insert(from_ref(part), (origin, path));
+                let keys = Some(entries.iter().map(|(key, _)| surface(key)).fold(0, u64::wrapping_add));
+                self.keys_at.entry(path).or_insert(keys).take_if(|known| Some(*known) != keys);
+                for (key, value) in entries {
+                    let form = rest.0.next().copied();
+                    self.keys.extend(form.map(|form| (from_ref(key), form)));
+                    let field = key.as_text().filter(|_| form == Some(Form::Name) && !origin.is_collection);
+                    self.written.extend(
+                        (key.is_text() && !origin.is_collection)
+                            .then(|| (origin.class, surface(key), blank(value))),
+                    );
+                    self.add(key, hash(path), rest);
+                    self.add(value, hash((path, field)), rest);
+                }
+            }
             _ => {}
         }
     }
@@ -106,12 +163,19 @@ fn short_name<T: ?Sized>() -> &'static str {
 
 type Written<T = Value> = Result<T, Error>;
 
-struct Writer<'a>(&'a mut Vec<Form>);
+struct Writer<'a> {
+    outline: &'a mut Outline,
+    /// The type of the part.
+    of: TypeId,
+}
 
 /// The items of a list, or the keys and values of a map in turn.
 struct Container<'a> {
-    forms: &'a mut Vec<Form>,
-    is_map: bool,
+    outline: &'a mut Outline,
+    /// The index of its origin, if it is a map.
+    origin: Option<usize>,
+    /// A hash of the name of the field whose value comes next.
+    field: Option<u64>,
     /// The enum and the variant that hold them.
     variant: Option<(&'static str, &'static str)>,
     parts: Vec<Value>,
@@ -125,25 +189,51 @@ impl<'a> Writer<'a> {
         form: Option<Form>,
     ) -> Written<Container<'a>> {
         if !matches!(variant, Some((CBOR_TAG, _))) {
-            self.0.extend(variant.map(|_| Form::Variant).into_iter().chain(form));
+            if variant.is_some() {
+                self.outline.begin_variant();
+            }
+            self.outline.forms.extend(form);
         }
-        Ok(Container { forms: self.0, is_map: form.is_none(), variant, parts: Vec::new() })
+        let origin = form.is_none().then(|| {
+            self.outline.origins.push(Origin { class: hash((self.of, variant)), ..Origin::default() });
+            self.outline.origins.len() - 1
+        });
+        Ok(Container { outline: self.outline, origin, field: None, variant, parts: Vec::new() })
     }
 }
 
 impl Container<'_> {
-    fn add(&mut self, part: &(impl Serialize + ?Sized)) -> Written<()> {
-        part.serialize(Writer(self.forms)).map(|part| self.parts.push(part))
+    fn add<T: Serialize + ?Sized>(&mut self, part: &T) -> Written<()> {
+        let part = self.outline.write(part)?;
+        if let Some(name) = self.field.take() {
+            // No field of a stored type is a bare `str`, but the tag of a variant is.
+            if typeid::of::<T>() == TypeId::of::<str>() {
+                self.add_to_class(part.as_text());
+            }
+            if let (1, Some(index)) = (self.parts.len(), self.origin) {
+                self.outline.origins[index].first_field = hash((name, typeid::of::<T>()));
+            }
+        }
+        self.parts.push(part);
+        Ok(())
+    }
+
+    fn add_to_class(&mut self, name: Option<&str>) {
+        if let Some(origin) = self.origin.map(|index| &mut self.outline.origins[index]) {
+            origin.class = hash((origin.class, name));
+        }
     }
 
     fn add_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Written<()> {
-        self.forms.push(match short_name::<T>() {
+        self.outline.forms.push(match short_name::<T>() {
             "str" | "String" | "u8" | "u16" | "u32" | "u64" | "usize" | "i8" | "i16" | "i32" | "i64" => {
                 Form::Name
             }
             _ => Form::Key,
         });
-        self.add(key)
+        self.add(key)?;
+        self.field = self.parts.last().filter(|_| typeid::of::<T>() == TypeId::of::<str>()).map(surface);
+        Ok(())
     }
 
     fn finish(self) -> Written {
@@ -154,7 +244,7 @@ impl Container<'_> {
                 let (tag, tagged) = pair().ok_or_else(|| Error::Custom("a tag has no value".into()))?;
                 return Ok(Value::Tag(tag.deserialized()?, Box::new(tagged)));
             }
-            _ if self.is_map => Value::Map(std::iter::from_fn(pair).collect()),
+            _ if self.origin.is_some() => Value::Map(std::iter::from_fn(pair).collect()),
             _ => Value::Array(parts.collect()),
         };
         Ok(match self.variant {
@@ -224,8 +314,8 @@ impl<'a> ser::Serializer for Writer<'a> {
         if name == CBOR_TAG {
             return value.serialize(self);
         }
-        self.0.push(Form::Variant);
-        Ok(Value::Map(vec![(variant.into(), value.serialize(self)?)]))
+        self.outline.begin_variant();
+        Ok(Value::Map(vec![(variant.into(), self.outline.write(value)?)]))
     }
 
     /// Only the name of a collection's type tells a set from a list.
@@ -238,6 +328,14 @@ impl<'a> ser::Serializer for Writer<'a> {
         let mut list = self.begin(None, Some(form))?;
         items.into_iter().try_for_each(|item| list.add(&item))?;
         list.finish()
+    }
+
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(self, entries: I) -> Written {
+        let index = self.outline.origins.len();
+        let mut map = self.begin(None, None)?;
+        map.outline.origins[index].is_collection = short_name::<I>().ends_with("Map");
+        entries.into_iter().try_for_each(|(key, value)| map.add_key(&key).and_then(|()| map.add(&value)))?;
+        map.finish()
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Written<Container<'a>> {
@@ -266,8 +364,10 @@ impl<'a> ser::Serializer for Writer<'a> {
         self.begin(None, None)
     }
 
-    fn serialize_struct(self, _: &str, _: usize) -> Written<Container<'a>> {
-        self.begin(None, None)
+    fn serialize_struct(self, name: &str, _: usize) -> Written<Container<'a>> {
+        let mut fields = self.begin(None, None)?;
+        fields.add_to_class(Some(name));
+        Ok(fields)
     }
 
     fn serialize_struct_variant(

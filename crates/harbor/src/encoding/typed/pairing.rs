@@ -5,7 +5,7 @@
 
 use super::fingerprint::hash;
 use ciborium::Value;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// What must be the same in two parts, apart from what lies within them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,14 +57,36 @@ impl Content {
     }
 }
 
-/// Stored items, and as many of the value's. Likely partners have the same index.
-type Group<T> = (Vec<T>, Vec<T>);
+/// A hash of a part, apart from what lies within it.
+pub fn surface(part: &Value) -> u64 {
+    hash((Content::of(part), part.as_text().map(str::as_bytes).or(part.as_bytes().map(Vec::as_slice))))
+}
 
-/// Groups the items by their fields' strings, since those tell one variant from another. `None` if the groups do not tally.
+/// A hash of a part and all within it, in order.
+pub fn identity(part: &Value) -> u64 {
+    match part {
+        Value::Array(_) | Value::Map(_) | Value::Tag(..) => hash(super::to_cbor(part)),
+        _ => surface(part),
+    }
+}
+
+/// Its content, if it is of the sort that is often not written.
+pub fn blank(value: &Value) -> Option<Content> {
+    let content = Content::of(value);
+    let is_empty = value.as_text() == Some("") || value.as_map().is_some_and(Vec::is_empty);
+    let blanks = [Content::Null, Content::Bool(false), Content::Integer(0), Content::List { length: 0 }];
+    (is_empty || blanks.contains(&content)).then_some(content)
+}
+
+/// Stored items, and as many of the value's. Likely partners have the same index.
+type Alike<T> = (Vec<T>, Vec<T>);
+
+/// Groups the items by their fields' strings, since those tell one variant from another.
+/// If the groups do not tally, a string has misled it, and all are one group.
 pub fn line_up<'a, const N: usize>(
     stored: Vec<[&'a Value; N]>,
     again: Vec<[&'a Value; N]>,
-) -> Option<Vec<Group<[&'a Value; N]>>> {
+) -> Vec<Alike<[&'a Value; N]>> {
     let marked = |item: [&'a Value; N]| {
         let mut marks = Marks::default();
         item.iter().enumerate().for_each(|(index, part)| marks.add(part, [None; 2], 0, hash(index)));
@@ -84,24 +106,56 @@ pub fn line_up<'a, const N: usize>(
     let sum =
         |marks: &[u64]| marks.iter().copied().filter(|mark| surplus[mark] == 0).fold(0, u64::wrapping_add);
     let mut groups = BTreeMap::<u64, [Vec<_>; 2]>::new();
+    let mut all = [Vec::new(), Vec::new()];
     for (side, mut items) in both.into_iter().enumerate() {
         items.sort_by_cached_key(|(marks, _)| (sum(&marks.named), sum(&marks.bare), sum(&marks.placed)));
         for (marks, item) in items {
             groups.entry(sum(&marks.strings)).or_default()[side].push(item);
+            all[side].push(item);
         }
     }
-    groups
-        .into_values()
-        .map(|[stored, again]| (stored.len() == again.len()).then_some((stored, again)))
-        .collect()
+    match groups.values().all(|[stored, again]| stored.len() == again.len()) {
+        true => groups.into_values().map(Alike::from).collect(),
+        false => vec![all.into()],
+    }
+}
+
+/// Gives each of so many items a partner of its own, and returns what `fit` said of those pairs. It tries equal indexes
+/// first. If all that fit an item are taken, it looks for a chain of items that can each move to another.
+pub fn pair_all<T>(count: usize, mut fit: impl FnMut(usize, usize) -> Option<T>) -> Option<Vec<T>> {
+    let (mut free, mut taken) = (Vec::from_iter(0..count), BTreeMap::<usize, (usize, T)>::new());
+    for first in (0..count).rev() {
+        // For each item that is asked to move: its partner, the item that wants that, and their fit.
+        let mut asked = BTreeMap::new();
+        let mut queue = VecDeque::from([first]);
+        let mut step = loop {
+            let item = queue.pop_front()?;
+            if let Some((at, found)) = (0..free.len()).rev().find_map(|at| Some((at, fit(item, free[at])?))) {
+                break Some((free.remove(at), item, found));
+            }
+            for (&partner, &(holder, _)) in &taken {
+                if !asked.contains_key(&holder)
+                    && let Some(found) = fit(item, partner)
+                {
+                    asked.insert(holder, (partner, item, found));
+                    queue.push_back(holder);
+                }
+            }
+        };
+        while let Some((partner, item, found)) = step {
+            taken.insert(partner, (item, found));
+            step = asked.remove(&item);
+        }
+    }
+    Some(taken.into_values().map(|(_, found)| found).collect())
 }
 
 /// The most telling kind first.
 #[derive(Default)]
 struct Marks {
-    /// Each with the name of its field.
+    /// Each with its whole path.
     strings: Vec<u64>,
-    /// All else, likewise, and the names themselves. Then each of these, and each string, with its whole path.
+    /// All else, likewise, and the names themselves. Then each of these, and each string, with only the last name.
     named: Vec<u64>,
     /// Without the name, which an `alias` may change.
     bare: Vec<u64>,
@@ -130,11 +184,11 @@ impl Marks {
                 }
             }),
             _ => {
-                let string = part.as_text().map(str::as_bytes).or(part.as_bytes().map(Vec::as_slice));
-                let leaf = hash((Content::of(part), string));
-                let kind = if string.is_some() { &mut self.strings } else { &mut self.named };
-                kind.push(hash((leaf, field)));
-                self.named.push(hash((leaf, path)));
+                let leaf = surface(part);
+                self.named.push(hash((leaf, field)));
+                let kind =
+                    if Content::of(part) == Content::String { &mut self.strings } else { &mut self.named };
+                kind.push(hash((leaf, path)));
                 self.bare.extend([leaf, hash((leaf, "within", outer))]);
                 self.placed.extend([hash((leaf, position)), hash((leaf, position, field))]);
             }

@@ -1,15 +1,12 @@
-//! Learning what became of a stored key that the value lacks, by changing the stored data and reading it again.
-//!
-//! A struct refuses a field that it has twice, under whichever names. Only a map *absorbs* a key: it is no larger for
-//! having it twice, and yet it reads it, which a struct does not do with a field that it lacks.
-//! Each key is tried in all its maps at once, so that the readings depend on the type, and not on the value's size.
+//! Asking the type a question: with these edits to the stored data, would it read the same value?
 
 use super::fingerprint::hash;
-use super::outline::{Outline, parts};
+use super::outline::{Form, Outline};
+use super::pairing::surface;
 use super::to_cbor;
 use ciborium::Value;
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::catch_unwind;
 use std::ptr::from_ref;
 
 /// A value is read again so many times at most, or more if that comes to no more than so many bytes.
@@ -18,162 +15,141 @@ const MOST_BYTES_READ: usize = 8 << 20;
 
 pub type MapEntry = (Value, Value);
 
-/// The entries of one map that have no partner with the same key.
-pub struct Leftovers<'a> {
-    /// As it was stored.
-    pub map: &'a Value,
-    /// By aliases that are known.
-    pub renamed: Vec<(&'a MapEntry, &'a MapEntry)>,
-    pub lost: Vec<&'a MapEntry>,
-    pub new_names: Vec<&'a MapEntry>,
-    pub new_keys: Vec<&'a MapEntry>,
-    /// Whether the value has a key there that is no name.
-    pub may_merge: bool,
+#[derive(Clone, Copy)]
+pub enum Edit<'a> {
+    Rename(&'a Value),
+    /// Gives it a value that hardly a type can read.
+    Spoil,
+    Remove,
+    Repeat,
 }
+
+/// By the addresses of the entries.
+pub type Edits<'a> = BTreeMap<*const MapEntry, Edit<'a>>;
+
+pub fn edits<'a, 'b>(entries: impl IntoIterator<Item = &'b MapEntry>, edit: Edit<'a>) -> Edits<'a> {
+    entries.into_iter().map(|entry| (from_ref(entry), edit)).collect()
+}
+
+/// No reading is left.
+pub struct Spent;
 
 pub struct Rereading<'a> {
-    stored: &'a Value,
-    /// Of the value that `stored` was read as.
+    cbor: &'a [u8],
+    /// Of the value that `cbor` was read as.
     outline: &'a Outline,
     read: fn(&[u8]) -> Option<Outline>,
-    readings_left: Cell<usize>,
+    readings_left: usize,
+    /// Fields that differ from one reading to the next, such as one whose default is the time. They are not compared.
+    volatile: BTreeSet<u64>,
+    /// Each old name that has proved to have a new one somewhere.
+    pub aliases: BTreeMap<String, Value>,
 }
 
-/// To one stored map.
-#[derive(Default)]
-struct Edit<'a> {
-    remove: Vec<*const MapEntry>,
-    append: Vec<(&'a Value, &'a Value)>,
-}
-
-/// An entry, and the index of its map among the doubts.
-type Occurrence<'a> = (usize, &'a MapEntry);
-
-/// The errors of its methods are a key that stays in doubt.
 impl<'a> Rereading<'a> {
-    pub fn new(
-        stored: &'a Value,
-        bytes: usize,
-        outline: &'a Outline,
-        read: fn(&[u8]) -> Option<Outline>,
-    ) -> Self {
-        Rereading {
-            stored,
-            outline,
-            read,
-            readings_left: Cell::new(MOST_READINGS.max(MOST_BYTES_READ / bytes)),
-        }
+    pub fn new(cbor: &'a [u8], outline: &'a Outline, read: fn(&[u8]) -> Option<Outline>) -> Self {
+        let readings_left = MOST_READINGS.max(MOST_BYTES_READ / cbor.len());
+        Rereading { cbor, outline, read, readings_left, volatile: BTreeSet::new(), aliases: BTreeMap::new() }
     }
 
-    /// Each lost key that was read under a new name, and that name.
-    pub fn aliases<'b>(&self, doubts: &[Leftovers<'b>]) -> Result<Vec<(&'b Value, &'b Value)>, &'b Value> {
-        // Renames an old entry, or else adds the new one.
-        let put = |index: usize, old: Option<&'b MapEntry>, new: &'b MapEntry| {
-            (doubts[index].map, old, (&new.0, &old.unwrap_or(new).1))
-        };
-        let are_defaults =
-            |news: &[Occurrence<'b>]| self.reads_with(news.iter().map(|&(at, new)| put(at, None, new)));
-        let names = by_key(doubts.iter().enumerate().flat_map(|(at, doubt)| places(at, &doubt.new_names)));
-        // The same name may be an alias in one struct, and not in another.
-        let known = doubts
-            .iter()
-            .enumerate()
-            .flat_map(|(at, doubt)| doubt.renamed.iter().map(move |&(old, new)| put(at, Some(old), new)));
-        if self.reads_with(known.chain(names.concat().into_iter().map(|(at, new)| put(at, None, new))))? {
-            return Ok(Vec::new());
-        }
-        let mut aliases = Vec::<(&Value, &Value)>::new();
-        for news in &names {
-            if names.len() > 1 && are_defaults(news)? {
-                continue;
-            }
-            let new_at = BTreeMap::from_iter(news.iter().copied());
-            let mut candidates = by_key(new_at.keys().flat_map(|&at| places(at, &doubts[at].lost)));
-            // One that already holds the same is the likeliest, unless it is another name's alias.
-            candidates.sort_by_cached_key(|olds| {
-                let is_taken = aliases.iter().any(|(old, _)| **old == olds[0].1.0);
-                (olds.iter().any(|(at, old)| old.1 != new_at[at].1), is_taken)
-            });
-            for olds in candidates {
-                let news = Vec::from_iter(olds.iter().map(|(at, _)| (*at, new_at[at])));
-                let renamings = olds.iter().map(|&(at, old)| put(at, Some(old), new_at[&at]));
-                if self.reads_with(renamings)? && !are_defaults(&news)? {
-                    aliases.push((&olds[0].1.0, &news[0].1.0));
-                    break;
-                }
-            }
-        }
-        if aliases.is_empty() { Err(&doubts[0].lost[0].0) } else { Ok(aliases) }
-    }
-
-    /// Those lost entries that a map has read.
-    pub fn absorbed<'b>(&self, doubts: &[Leftovers<'b>]) -> Result<BTreeSet<*const MapEntry>, &'b Value> {
-        // Hardly a type can read this.
-        let spoiled = Value::Map(vec![(Value::Null, Value::Null)]);
-        let of_maps = doubts.iter().enumerate().filter(|(_, doubt)| doubt.may_merge);
-        let mut absorbed = BTreeSet::new();
-        for places in by_key(of_maps.flat_map(|(index, doubt)| places(index, &doubt.lost))) {
-            let reads_twice = |is_spoiled: bool| {
-                let repeats = places.iter().map(|&(index, (key, value))| {
-                    (doubts[index].map, None, (key, if is_spoiled { &spoiled } else { value }))
-                });
-                self.reads_with(repeats).map_err(|_| &places[0].1.0)
-            };
-            if !reads_twice(true)? && reads_twice(false)? {
-                absorbed.extend(places.iter().map(|(_, entry)| from_ref(*entry)));
-            }
-        }
-        Ok(absorbed)
-    }
-
-    /// Whether the type makes as much of the data if each of these maps gains an entry, and perhaps loses one.
-    /// Sizes are compared, and not values, since a field's default may differ from one reading to the next.
-    fn reads_with<'b>(
-        &self,
-        changes: impl Iterator<Item = (&'b Value, Option<&'b MapEntry>, (&'b Value, &'b Value))>,
-    ) -> Result<bool, &'b Value> {
-        let mut edits = BTreeMap::<_, Edit>::new();
-        for (map, remove, (key, value)) in changes {
-            if self.readings_left.get() == 0 {
-                return Err(key);
-            }
-            let edit = edits.entry(from_ref(map)).or_default();
-            edit.remove.extend(remove.map(from_ref));
-            edit.append.push((key, value));
-        }
+    /// Whether the value stays the same.
+    pub fn allows(&mut self, stored: &Value, edits: &Edits) -> Result<bool, Spent> {
         if edits.is_empty() {
             return Ok(true);
         }
-        self.readings_left.set(self.readings_left.get() - 1);
-        let size = |outline: &Outline| {
-            (parts(&outline.tree).len(), outline.forms.iter().map(hash).fold(0, u64::wrapping_add))
+        let Some(outline) = self.read(stored, edits)? else { return Ok(false) };
+        Ok(self.are_same(&outline, self.outline))
+    }
+
+    /// Whether both give a value, and the same.
+    pub fn agree(&mut self, stored: &Value, one: &Edits, other: &Edits) -> Result<bool, Spent> {
+        let both = self.read(stored, one)?.zip(self.read(stored, other)?);
+        Ok(both.is_some_and(|(one, other)| self.are_same(&one, &other)))
+    }
+
+    fn read(&mut self, stored: &Value, edits: &Edits) -> Result<Option<Outline>, Spent> {
+        self.readings_left = self.readings_left.checked_sub(1).ok_or(Spent)?;
+        let Ok(cbor) = to_cbor(&edited(stored, edits)) else { return Ok(None) };
+        // The type's own code may count on a field that an edit has taken away.
+        Ok(catch_unwind(|| (self.read)(&cbor)).ok().flatten())
+    }
+
+    fn are_same(&mut self, one: &Outline, other: &Outline) -> bool {
+        let are_same = |volatile: &BTreeSet<u64>| {
+            let known = |outline| {
+                digest(outline, &mut |field, leaf| if volatile.contains(&field) { 0 } else { leaf })
+            };
+            known(one) == known(other)
         };
-        let read = to_cbor(&edited(self.stored, &edits)).ok().and_then(|cbor| (self.read)(&cbor));
-        Ok(read.is_some_and(|outline| size(&outline) == size(self.outline)))
+        are_same(&self.volatile) || self.finds_volatile_fields() && are_same(&self.volatile)
+    }
+
+    fn finds_volatile_fields(&mut self) -> bool {
+        let Some(again) = (self.read)(self.cbor) else { return false };
+        let mut differences = BTreeMap::<u64, u64>::new();
+        for (outline, sign) in [(self.outline, 1), (&again, u64::MAX)] {
+            digest(outline, &mut |field, leaf| {
+                let sum = differences.entry(field).or_default();
+                *sum = sum.wrapping_add(leaf.wrapping_mul(sign));
+                leaf
+            });
+        }
+        let known = self.volatile.len();
+        self.volatile.extend(differences.into_iter().filter(|(_, sum)| *sum != 0).map(|(field, _)| field));
+        self.volatile.len() > known
     }
 }
 
-fn places<'a>(index: usize, entries: &[&'a MapEntry]) -> impl Iterator<Item = Occurrence<'a>> {
-    entries.iter().map(move |entry| (index, *entry))
+/// A hash in which only tuples have an order. `leaf` may replace that of a leaf, and is told its nearest field.
+fn digest(outline: &Outline, leaf: &mut impl FnMut(u64, u64) -> u64) -> u64 {
+    fn of(
+        part: &Value,
+        field: u64,
+        forms: &mut std::slice::Iter<Form>,
+        leaf: &mut impl FnMut(u64, u64) -> u64,
+    ) -> u64 {
+        let within = match part {
+            Value::Tag(_, tagged) => of(tagged, field, forms, leaf),
+            Value::Array(items) => {
+                let is_tuple = forms.next() == Some(&Form::Tuple);
+                let item = |(index, item)| hash((is_tuple.then_some(index), of(item, field, forms, leaf)));
+                items.iter().enumerate().map(item).fold(0, u64::wrapping_add)
+            }
+            Value::Map(entries) => {
+                let entry = |(key, value): &MapEntry| {
+                    forms.next();
+                    hash((of(key, 0, forms, leaf), of(value, surface(key), forms, leaf)))
+                };
+                entries.iter().map(entry).fold(0, u64::wrapping_add)
+            }
+            _ => return leaf(field, surface(part)),
+        };
+        hash((surface(part), within))
+    }
+    of(&outline.tree, 0, &mut outline.forms.iter(), leaf)
 }
 
-fn by_key<'a>(places: impl Iterator<Item = Occurrence<'a>>) -> Vec<Vec<Occurrence<'a>>> {
-    let mut keys = BTreeMap::<_, Vec<_>>::new();
-    places.for_each(|place| keys.entry(to_cbor(&place.1.0)).or_default().push(place));
-    keys.into_values().collect()
-}
-
-fn edited(value: &Value, edits: &BTreeMap<*const Value, Edit>) -> Value {
+pub fn edited(value: &Value, edits: &Edits) -> Value {
     let copy = |value| edited(value, edits);
     match value {
         Value::Tag(tag, tagged) => Value::Tag(*tag, Box::new(copy(tagged))),
         Value::Array(items) => Value::Array(items.iter().map(copy).collect()),
         Value::Map(entries) => {
-            let none = Edit::default();
-            let Edit { remove, append } = edits.get(&from_ref(value)).unwrap_or(&none);
-            let kept = entries.iter().filter(|entry| !remove.contains(&from_ref(*entry)));
-            let appended = append.iter().map(|&(key, value)| (key.clone(), value.clone()));
-            Value::Map(kept.map(|(key, value)| (copy(key), copy(value))).chain(appended).collect())
+            let (mut kept, mut last) = (Vec::with_capacity(entries.len()), Vec::new());
+            for entry @ (key, value) in entries {
+                match edits.get(&from_ref(entry)) {
+                    None => kept.push((copy(key), copy(value))),
+                    Some(&Edit::Rename(name)) => kept.push((name.clone(), copy(value))),
+                    // It also comes last, where no other key can overwrite it.
+                    Some(Edit::Spoil) => [&mut kept, &mut last].into_iter().for_each(|entries| {
+                        entries.push((copy(key), Value::Map(vec![(Value::Null, Value::Null)])));
+                    }),
+                    Some(Edit::Remove) => {}
+                    Some(Edit::Repeat) => kept.extend(vec![(copy(key), copy(value)); 2]),
+                }
+            }
+            kept.append(&mut last);
+            Value::Map(kept)
         }
         _ => value.clone(),
     }

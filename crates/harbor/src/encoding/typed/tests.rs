@@ -12,6 +12,8 @@ macro_rules! stored {
     ($($type:item)*) => {$(#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)] $type)*};
 }
 
+mod generated;
+
 stored! {
     struct Seat { row: u32, price: u32 }
     enum Class { First, Second }
@@ -180,7 +182,7 @@ fn an_outline_is_what_would_be_stored() {
     let cargo = vec![Cargo::Empty, Cargo::Bulk(1, 0.1), Cargo::Boxed { sizes: ['é'].into() }, tank];
     let tags = [Some(99), None].map(|tag| ciborium::tag::Captured(tag, Field { field: ByteBuf::from([7]) }));
     let value = (cargo, tags, Unit, u128::MAX, Flattened { id: 1, rest: Tagged::Full { field: Some(true) } });
-    let Outline { tree, forms } = Outline::of(&value).unwrap();
+    let Outline { tree, forms, .. } = Outline::of(&value).unwrap();
     assert_eq!(Ok(tree), from_cbor(&to_cbor(&value).unwrap()));
     use outline::Form::*;
     let of_cargo = [List, Variant, Tuple, Variant, Name, Set, Variant, Key, Key, Key];
@@ -425,8 +427,7 @@ fn nor_behind_a_field_that_is_read_and_not_written() {
         }
     }
     let decks = json!([{"type": "Hold", "Oil": 5, "Ore": 5}, {"type": "Tank", "Oil": null, "Coal": 1}]);
-    let read = change::<Vec<Deck>>(&decks);
-    harbor_known_bugs::expect_failure(134, "merged", || assert!(read.is_err(), "two keys were merged"));
+    assert!(change::<Vec<Deck>>(&decks).is_err(), "two keys were merged");
 }
 
 #[test]
@@ -490,7 +491,107 @@ stored! { enum Load<T> { #[serde(alias = "Old")] New(T) } }
 #[test]
 fn a_set_drops_no_duplicate_under_the_alias_of_a_flattened_variant() {
     let read = change::<Flattened<Load<BTreeSet<u8>>>>(&json!({"id": 1, "Old": [1, 1]}));
-    harbor_known_bugs::expect_failure(172, "dropped", || assert!(read.is_err(), "an item was dropped"));
+    assert!(read.is_err(), "an item was dropped");
+}
+
+#[test]
+fn an_upgrade_between_versions_may_convert_a_field_and_drops_no_duplicate() {
+    stored! {
+        struct First<T> { secs: u32, old: T }
+        struct Second<T> { millis: u32, new: T }
+        #[derive(Eq, PartialOrd, Ord)]
+        #[serde(from = "Untagged<Second<T>, First<T>>")]
+        struct Upgraded<T> { millis: u32, new: T }
+    }
+    impl<T> From<Untagged<Second<T>, First<T>>> for Upgraded<T> {
+        fn from(version: Untagged<Second<T>, First<T>>) -> Self {
+            match version {
+                Untagged::A(Second { millis, new }) => Upgraded { millis, new },
+                Untagged::B(First { secs, old }) => Upgraded { millis: secs * 1000, new: old },
+            }
+        }
+    }
+    becomes(json!({"secs": 5, "old": [2, 1]}), Upgraded { millis: 5000, new: BTreeSet::from([1u8, 2]) });
+    is_no::<Upgraded<BTreeSet<u8>>>(json!({"secs": 5, "old": [1, 1]}));
+    is_no::<Upgraded<BTreeMap<Bulk, u8>>>(json!({"secs": 5, "old": {"Oil": 1, "Ore": 1}}));
+    is_no::<Upgraded<f32>>(json!({"secs": 5, "old": 0.1}));
+    let many = Vec::from_iter((0..2000).map(|secs| First { secs, old: secs % 3 }));
+    assert_eq!(change::<Vec<Upgraded<u8>>>(&many).err(), None);
+    assert_eq!(change::<BTreeSet<Upgraded<u8>>>(&many).err(), None);
+}
+
+#[test]
+fn an_upgrade_may_count_on_its_old_field() {
+    stored! {
+        struct Raw { secs: Option<Vec<u32>>, millis: Option<u32>, laps: Option<Vec<u32>> }
+        #[serde(from = "Raw")]
+        struct Upgraded { millis: u32, laps: Option<Vec<u32>> }
+    }
+    impl From<Raw> for Upgraded {
+        fn from(Raw { secs, millis, laps }: Raw) -> Upgraded {
+            Upgraded { millis: millis.unwrap_or_else(|| secs.unwrap().iter().sum::<u32>() * 1000), laps }
+        }
+    }
+    becomes(json!({"secs": [2, 3]}), Upgraded { millis: 5000, laps: None });
+}
+
+#[test]
+fn many_fields_are_no_longer_written_in_a_large_value() {
+    macro_rules! sparse {
+        ($($field:ident)*) => {
+            stored! {
+                #[derive(Eq, Hash)]
+                struct Sparse {
+                    #[serde(alias = "old")] new: Vec<u32>,
+                    $(#[serde(skip_serializing_if = "Option::is_none")] $field: Option<bool>,)*
+                    one: Option<u8>, two: Option<u8>, three: Option<u8>, four: Option<u8>,
+                }
+            }
+            const FIELDS: &[&str] = &[$(stringify!($field)),*];
+        };
+    }
+    sparse!(a b c d e f g h i j k l m n o p q r s t u v w x);
+    let item = |n: u32| {
+        let fields = (0..)
+            .zip(FIELDS)
+            .map(|(bit, name)| (name.to_string(), json!((n >> bit & 1 == 1).then_some(true))));
+        BTreeMap::from_iter(fields.chain([("old".into(), json!([n]))]))
+    };
+    let items = Vec::from_iter((0..1000).map(item));
+    assert_eq!(change::<Vec<Sparse>>(&items).err(), None);
+    assert_eq!(change::<HashSet<Sparse>>(&items).err(), None);
+}
+
+#[test]
+fn a_default_may_differ_at_each_reading() {
+    thread_local!(static LAST: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+    fn next() -> u64 {
+        LAST.replace(LAST.get() + 1)
+    }
+    stored! {
+        #[derive(Eq, Hash)]
+        struct Stamped { #[serde(alias = "old")] new: BTreeSet<u8>, #[serde(default = "next")] stamp: u64 }
+    }
+    let items = |last| json!([{"old": [1], "dropped": 1}, {"old": [2], "dropped": 2}, {"old": [3, last]}]);
+    assert_eq!(change::<HashSet<Stamped>>(&items(4)).err(), None);
+    assert!(change::<HashSet<Stamped>>(&items(3)).is_err());
+}
+
+#[test]
+fn a_recursive_type_renames_its_fields_at_each_level() {
+    stored! { struct Link<T> { #[serde(alias = "load")] cargo: T, #[serde(alias = "rest")] next: Option<Box<Link<T>>> } }
+    let chain = |last: [u8; 2]| {
+        let end = json!({"load": last, "rest": null});
+        ("x".repeat(40_000), (0..100).fold(end, |rest, _| json!({"load": [1], "rest": rest, "dropped": 1})))
+    };
+    assert_eq!(change::<(String, Link<BTreeSet<u8>>)>(&chain([1, 2])).err(), None);
+    assert!(change::<(String, Link<BTreeSet<u8>>)>(&chain([1, 1])).is_err());
+}
+
+#[test]
+fn a_field_is_dropped_beside_a_default_that_could_not_be_read() {
+    stored! { struct Wide { #[serde(default)] total: u128 } }
+    assert_eq!(change(&json!({"id": 1, "dropped": 2})), Ok(Flattened { id: 1, rest: Wide { total: 0 } }));
 }
 
 /// Each trade of one of twelve goods for one of them.
@@ -517,7 +618,7 @@ fn items_of_a_set_that_mirror_each_other_have_their_fields_renamed() {
         struct Trade { #[serde(alias = "take")] buy: Goods, #[serde(alias = "give")] sell: Goods }
     }
     let read = change::<BTreeSet<Trade>>(&trades());
-    harbor_known_bugs::expect_failure(174, "would be changed", || _ = read.unwrap());
+    assert_eq!(read.err(), None);
 }
 
 #[test]
@@ -527,7 +628,7 @@ fn one_struct_renames_a_field_that_another_drops() {
         struct Owner { title: Option<String> }
     }
     let read = change::<Ship>(&json!({"name": "Ark", "owner": {"name": "Noah"}}));
-    harbor_known_bugs::expect_failure(174, "would be changed", || _ = read.unwrap());
+    assert_eq!(read.err(), None);
 }
 
 #[test]
@@ -544,6 +645,31 @@ fn many_fields_are_renamed_though_they_hold_the_same() {
         a "A" b "B" c "C" d "D" e "E" f "F" g "G" h "H" i "I" j "J" k "K" l "L"
         m "M" n "N" o "O" p "P" q "Q" r "R" s "S" t "T" u "U" v "V" w "W" x "X"
     );
+}
+
+#[test]
+fn many_renamed_fields_take_few_readings() {
+    thread_local!(static READ: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+    fn counted() -> u8 {
+        READ.set(READ.get() + 1);
+        0
+    }
+    macro_rules! flags {
+        ($($new:ident $old:literal)*) => {
+            stored! {
+                #[derive(Eq, Hash)]
+                struct Flags { $(#[serde(alias = $old)] $new: bool,)* #[serde(default = "counted")] added: u8 }
+            }
+            const OLD: &[&str] = &[$($old),*];
+        };
+    }
+    flags!(a "L" b "K" c "J" d "I" e "H" f "G" g "F" h "E" i "D" j "C" k "B" l "A");
+    let flags =
+        |n: u32| BTreeMap::from_iter((0..).zip(OLD).map(|(bit, name)| (name.to_string(), n >> bit & 1 == 1)));
+    let all = Vec::from_iter((0..4096).map(flags));
+    assert_eq!(change::<Vec<Flags>>(&all).err(), None);
+    assert_eq!(change::<HashSet<Flags>>(&all).err(), None);
+    assert!(READ.get() <= 10 * all.len(), "{} items were read", READ.get());
 }
 
 /// Work is counted in the items that are read, since time would depend on the machine.

@@ -1,0 +1,390 @@
+//! Learning what became of a stored entry whose key the value lacks.
+//!
+//! Each explanation is an edit to the stored data, after which the type must [read the same](super::rereading):
+//! - the type *skips* the entry, if it can be spoiled;
+//! - it is *renamed*, if it can be given another of the value's keys;
+//! - it is *not written*, as by `skip_serializing_if`, if it can be removed.
+//!
+//! An edit is tried in many maps at once, so that the readings depend on the type, and not on the value's size. That is
+//! safe, since one map in which it does not hold makes it fail for all. They are then split.
+//!
+//! An entry with no explanation is taken as *converted* by the type's own code, as from `secs` to `millis`, unless serde
+//! could have lost it.
+
+use super::fingerprint::hash;
+use super::outline::{Form, Forms, parts};
+use super::pairing::{Content, blank, identity, surface};
+use super::rereading::{Edit, Edits, MapEntry, Rereading, Spent, edited, edits};
+use ciborium::Value;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ptr::from_ref;
+
+/// Of one map's new keys, so many are tried as an entry's new name.
+const MOST_NAMES: usize = 256;
+
+/// A stored map with entries that have no partner.
+pub struct Doubt<'a> {
+    pub lost: Vec<&'a MapEntry>,
+    /// The value's entries that have none.
+    pub new: Vec<&'a MapEntry>,
+    /// If the value has keys there that are not fields, then the stored entries that such keys are paired with.
+    pub keys: Option<Vec<&'a MapEntry>>,
+    /// See [`Origin`](super::outline::Origin). If it has `keys`, maps of one class never lie within each other.
+    pub class: u64,
+    /// Whether each item that holds it had only one possible partner.
+    pub is_in_order: bool,
+    /// Whether such an item may have the wrong partner, where the right one would have other keys.
+    pub is_guess: bool,
+    /// See [`shape`].
+    pub shape: u64,
+}
+
+/// Entries that have no explanation in a doubt of that shape. So the item that holds one has another partner.
+pub type Misfits = BTreeSet<(*const MapEntry, u64)>;
+
+impl Doubt<'_> {
+    pub fn misfit(&self, entry: &MapEntry) -> (*const MapEntry, u64) {
+        (from_ref(entry), hash((self.class, self.shape)))
+    }
+}
+
+pub enum Finding {
+    Sound,
+    /// The stored data, with some new names.
+    Renamed(Value),
+    Mispaired(Misfits),
+}
+
+/// One lost entry.
+#[derive(Clone, Copy)]
+struct Case<'a> {
+    entry: &'a MapEntry,
+    doubt: &'a Doubt<'a>,
+}
+
+impl Case<'_> {
+    /// Whether its map has the right partner, and that is a struct.
+    fn is_a_field(&self) -> bool {
+        !self.doubt.is_guess && self.doubt.keys.is_none()
+    }
+
+    /// A field needs no explanation if it holds nothing that serde could change.
+    fn needs_explaining(&self) -> bool {
+        let (value, Doubt { new, is_in_order, .. }) = (&self.entry.1, self.doubt);
+        let may_turn_up = |number| {
+            !is_in_order
+                || new.len() > MOST_NAMES
+                || new.iter().flat_map(|new| parts(&new.1)).any(|new| Content::of(new) == number)
+        };
+        !self.is_a_field()
+            || (value.is_array() || value.is_map() || value.is_tag()) && blank(&self.entry.1).is_none()
+            || Content::of(value).roundings().any(may_turn_up)
+    }
+
+    /// Cases with the same most likely have the same explanation.
+    fn likeness(&self) -> (u64, Option<Content>) {
+        (self.doubt.shape, blank(&self.entry.1))
+    }
+}
+
+/// Cases with the same key, in maps of one class.
+struct Group<'a> {
+    cases: Vec<Case<'a>>,
+    /// What it may have been renamed to, the likeliest first.
+    names: Vec<&'a Value>,
+    /// Whether the first of those seems to hold the same.
+    has_twin: bool,
+}
+
+/// An error is a key that stays in doubt.
+pub fn settle<'a>(
+    stored: &'a Value,
+    doubts: &'a [Doubt<'a>],
+    forms: &Forms,
+    rereading: &mut Rereading,
+) -> Result<Finding, &'a Value> {
+    let Some((first, _)) = doubts.first().map(|doubt| doubt.lost[0]) else { return Ok(Finding::Sound) };
+    let mut inquiry = Inquiry {
+        stored,
+        doubts,
+        rereading,
+        renamings: Edits::new(),
+        unwritten: Vec::new(),
+        unexplained: Vec::new(),
+    };
+    inquiry.explain_all().map_err(|Spent| first)?;
+    if !inquiry.renamings.is_empty() {
+        return inquiry.renamed().ok().flatten().map(Finding::Renamed).ok_or(first);
+    }
+    let guesses = inquiry.unexplained.iter().filter(|case| case.doubt.is_guess);
+    let misfits = Misfits::from_iter(guesses.map(|case| case.doubt.misfit(case.entry)));
+    if !misfits.is_empty() {
+        return Ok(Finding::Mispaired(misfits));
+    }
+    if inquiry.have_merged().map_err(|Spent| first)? {
+        return Err(&inquiry.unwritten[0].entry.0);
+    }
+    let mut converted = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for case in inquiry.unexplained {
+        converted.entry(case.doubt.class).or_default().insert(from_ref(case.doubt), case);
+    }
+    let mut classes = converted.into_values().map(|cases| Vec::from_iter(cases.into_values()));
+    classes
+        .find(|cases| !may_be_converted(cases, forms))
+        .map_or(Ok(Finding::Sound), |cases| Err(&cases[0].entry.0))
+}
+
+struct Inquiry<'a, 'r, 'v> {
+    stored: &'a Value,
+    doubts: &'a [Doubt<'a>],
+    rereading: &'r mut Rereading<'v>,
+    renamings: Edits<'a>,
+    unwritten: Vec<Case<'a>>,
+    unexplained: Vec<Case<'a>>,
+}
+
+impl<'a> Inquiry<'a, '_, '_> {
+    fn allows(&mut self, cases: &[Case], edit: Edit) -> Result<bool, Spent> {
+        self.rereading.allows(self.stored, &edits(cases.iter().map(|case| case.entry), edit))
+    }
+
+    fn explain_all(&mut self) -> Result<(), Spent> {
+        let all =
+            self.doubts.iter().flat_map(|doubt| doubt.lost.iter().map(move |&entry| Case { entry, doubt }));
+        if self.are_unused(all)? {
+            return Ok(());
+        }
+        let (twins, others): (Vec<_>, Vec<_>) =
+            groups(self.doubts).into_iter().partition(|group| group.has_twin);
+        // These come first, or a skipped entry could take the new name of one that was changed.
+        if !self.are_unused(others.iter().flat_map(|group| group.cases.clone()))? {
+            self.explain_each(others)?;
+        }
+        if !self.renamings.is_empty() {
+            return Ok(());
+        }
+        let renaming = |group: &Group<'a>| {
+            edits(group.cases.iter().map(|case| case.entry), Edit::Rename(group.names[0]))
+        };
+        let renamings = twins.iter().flat_map(renaming).collect();
+        if self.rereading.allows(self.stored, &renamings)? {
+            self.renamings = renamings;
+            return Ok(());
+        }
+        self.explain_each(twins)
+    }
+
+    /// Tries the usual explanations in one reading: what is blank is not written, and the rest is skipped.
+    fn are_unused(&mut self, cases: impl Iterator<Item = Case<'a>>) -> Result<bool, Spent> {
+        let is_blank = |case: &Case| blank(&case.entry.1).is_some() && case.doubt.keys.is_none();
+        let (blank, others): (Vec<_>, Vec<_>) = cases.filter(Case::needs_explaining).partition(is_blank);
+        let mut all = edits(others.iter().map(|case| case.entry), Edit::Spoil);
+        all.extend(edits(blank.iter().map(|case| case.entry), Edit::Remove));
+        let are_unused = self.rereading.allows(self.stored, &all)?;
+        self.unwritten.extend(blank.iter().filter(|_| are_unused));
+        Ok(are_unused)
+    }
+
+    fn explain_each(&mut self, groups: Vec<Group<'a>>) -> Result<(), Spent> {
+        let mut mixed = Vec::new();
+        for Group { mut cases, names, .. } in groups {
+            cases.retain(Case::needs_explaining);
+            if !cases.is_empty() && !self.explain(&cases, &names)? {
+                mixed.push((cases, names));
+            }
+        }
+        // With some new names, these doubts may not arise.
+        if self.renamings.is_empty() {
+            for (mut cases, names) in mixed {
+                cases.sort_by_cached_key(Case::likeness);
+                self.split(&cases, &names)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Of cases that have no explanation in common, in the order of their shapes.
+    fn split(&mut self, cases: &[Case<'a>], names: &[&'a Value]) -> Result<(), Spent> {
+        let shapes = Vec::from_iter(cases.iter().map(|case| case.likeness()));
+        let middle = cases.len() / 2;
+        let border =
+            (1..cases.len()).filter(|&at| shapes[at - 1] != shapes[at]).min_by_key(|at| at.abs_diff(middle));
+        // If the type converts one, then it does so with all that are like it.
+        if border.is_none() && (cases.len() == 1 || !self.explain(&cases[..1], names)?) {
+            self.unexplained.extend(cases);
+            return Ok(());
+        }
+        for half in <[_; 2]>::from(cases.split_at(border.unwrap_or(middle))) {
+            if !self.explain(half, names)? {
+                self.split(half, names)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether one explanation holds for them all.
+    fn explain(&mut self, cases: &[Case<'a>], names: &[&'a Value]) -> Result<bool, Spent> {
+        if self.allows(cases, Edit::Spoil)? {
+            return Ok(true);
+        }
+        let Case { doubt, .. } = cases[0];
+        let is_taken = |name: &Value| {
+            let edits = doubt.lost.iter().filter_map(|entry| self.renamings.get(&from_ref(*entry)));
+            edits.into_iter().any(|edit| matches!(edit, Edit::Rename(taken) if *taken == name))
+        };
+        let mut names = names.to_vec();
+        names.sort_by_cached_key(|name| is_taken(name));
+        for name in names {
+            if self.allows(cases, Edit::Rename(name))? {
+                self.renamings.extend(edits(cases.iter().map(|case| case.entry), Edit::Rename(name)));
+                return Ok(true);
+            }
+        }
+        // Elsewhere, a field that is not written passes for a converted one. Unlike a key, it cannot be repeated.
+        let is_unwritten = !cases.iter().all(Case::is_a_field)
+            && self.allows(cases, Edit::Remove)?
+            && (doubt.keys.is_none() || !self.allows(cases, Edit::Repeat)?);
+        self.unwritten.extend(cases.iter().filter(|_| is_unwritten));
+        Ok(is_unwritten)
+    }
+
+    /// A key that has merged with another can be removed too. But it shows in the value once that other is gone.
+    fn have_merged(&mut self) -> Result<bool, Spent> {
+        let unwritten = edits(self.unwritten.iter().map(|case| case.entry), Edit::Remove);
+        if !self.rereading.allows(self.stored, &unwritten)? {
+            return Ok(true);
+        }
+        let mut classes = BTreeMap::<_, [Edits; 2]>::new();
+        for Case { entry, doubt } in &self.unwritten {
+            if let Some(keys) = &doubt.keys {
+                let [others, own] = classes.entry(doubt.class).or_default();
+                others.extend(edits(keys.iter().copied(), Edit::Remove));
+                own.insert(from_ref(*entry), Edit::Remove);
+            }
+        }
+        for [others, mut both] in classes.into_values() {
+            both.extend(&others);
+            if !self.rereading.agree(self.stored, &others, &both)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// `None` if the renamings do not hold together.
+    fn renamed(&mut self) -> Result<Option<Value>, Spent> {
+        let lost = self.doubts.iter().flat_map(|doubt| &doubt.lost);
+        let mut within = Vec::new();
+        for &entry in lost {
+            if let Some(&Edit::Rename(name)) = self.renamings.get(&from_ref(entry)) {
+                self.rereading.aliases.extend(entry.0.as_text().map(|old| (old.to_owned(), name.clone())));
+                within.extend(parts(&entry.1).into_iter().filter_map(Value::as_map).flatten());
+            }
+        }
+        // A recursive type has the same names at each level.
+        let aliases = self.rereading.aliases.clone();
+        let alias =
+            |entry: &MapEntry| Some((from_ref(entry), Edit::Rename(aliases.get(entry.0.as_text()?)?)));
+        let mut at_each_level = Edits::from_iter(within.into_iter().filter_map(alias));
+        let is_recursive = !at_each_level.is_empty();
+        at_each_level.extend(&self.renamings);
+        for edits in [&at_each_level].into_iter().chain(is_recursive.then_some(&self.renamings)) {
+            if self.rereading.allows(self.stored, edits)? {
+                return Ok(Some(edited(self.stored, edits)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// A key that the value has where a group's is lost.
+struct Candidate<'a> {
+    name: &'a Value,
+    /// In how many of the group's maps it is new.
+    maps: usize,
+    /// Zero if it holds the same there.
+    difference: u64,
+    /// Renamed fields mostly keep their order.
+    order: usize,
+}
+
+/// The largest first. Only the number of readings depends on how well this guesses.
+fn groups<'a>(doubts: &'a [Doubt<'a>]) -> Vec<Group<'a>> {
+    // Any other key holds data of its own, which a new name would hide.
+    let is_name = |entry: &&MapEntry| Content::of(&entry.0) == Content::String;
+    let mut indexes = BTreeMap::new();
+    let mut found = Vec::<(Vec<Case>, BTreeMap<u64, Candidate>)>::new();
+    for (place, doubt) in doubts.iter().enumerate() {
+        let held = |value| {
+            let held = parts(value).into_iter().map(surface).fold(0, u64::wrapping_add);
+            hash((held, doubt.is_in_order.then_some(place)))
+        };
+        let new = doubt.new.iter().copied().filter(is_name).take(MOST_NAMES);
+        let new = Vec::from_iter(new.map(|(name, value)| (identity(name), name, held(value))));
+        for &entry in &doubt.lost {
+            let index = *indexes.entry((doubt.class, identity(&entry.0))).or_insert_with(|| {
+                found.push(Default::default());
+                found.len() - 1
+            });
+            let ((cases, candidates), old) = (&mut found[index], held(&entry.1));
+            cases.push(Case { entry, doubt });
+            for &(key, name, held) in new.iter().filter(|_| is_name(&entry)) {
+                let order = candidates.len();
+                let candidate =
+                    candidates.entry(key).or_insert(Candidate { name, maps: 0, difference: 0, order });
+                candidate.maps += 1;
+                candidate.difference = candidate.difference.wrapping_add(held).wrapping_sub(old);
+            }
+        }
+    }
+    let mut taken = BTreeSet::new();
+    let mut groups = Vec::from_iter(found.into_iter().map(|(cases, candidates)| {
+        let claim = |new: &Candidate| (cases[0].doubt.class, identity(new.name));
+        let is_twin =
+            |new: &Candidate| new.difference == 0 && new.maps == cases.len() && !taken.contains(&claim(new));
+        let mut candidates = Vec::from_iter(candidates.into_values());
+        candidates.sort_by_key(|new| (!is_twin(new), Reverse(new.maps), new.order));
+        let twin = candidates.first().filter(|new| is_twin(new)).map(claim);
+        taken.extend(twin);
+        let names = candidates.iter().take(MOST_NAMES).map(|new| new.name).collect();
+        Group { cases, names, has_twin: twin.is_some() }
+    }));
+    groups.sort_by_key(|group| Reverse(group.cases.len()));
+    groups
+}
+
+/// Tells most variants of an untagged enum apart.
+pub fn shape(lost: &[&MapEntry], new: &[&MapEntry]) -> u64 {
+    lost.iter().chain(new).map(|(key, _)| surface(key)).fold(0, u64::wrapping_add)
+}
+
+/// Not if the map takes any key. Nor if a lost part turns up rounded, or as a smaller set or map.
+fn may_be_converted(cases: &[Case], forms: &Forms) -> bool {
+    let content = |part: &Value| (Content::of(part), part.as_map().map(Vec::len));
+    let lost =
+        Vec::from_iter(cases.iter().flat_map(|case| &case.doubt.lost).flat_map(|entry| parts(&entry.1)));
+    let new = Vec::from_iter(cases.iter().flat_map(|case| &case.doubt.new).flat_map(|entry| parts(&entry.1)));
+    let mut surplus = BTreeMap::<_, isize>::new();
+    new.iter().for_each(|part| *surplus.entry(content(part)).or_default() += 1);
+    lost.iter().for_each(|part| *surplus.entry(content(part)).or_default() -= 1);
+    let is_gained = |content| surplus.get(&content).is_some_and(|count| *count > 0);
+    let is_rounded = |part: &&Value| Content::of(part).roundings().any(|number| is_gained((number, None)));
+    let gone = || lost.iter().filter(|part| surplus[&content(part)] < 0);
+    let longest_list = gone().filter_map(|part| part.as_array().map(Vec::len)).max().unwrap_or(0);
+    let largest_map = gone().filter_map(|part| part.as_map().map(Vec::len)).max().unwrap_or(0);
+    let has_shrunk = |part: &&Value| match part {
+        _ if !is_gained(content(part)) => false,
+        Value::Array(items) => {
+            matches!(forms.of_list(part), Form::Set | Form::Collection)
+                && (1..longest_list).contains(&items.len())
+        }
+        Value::Map(entries) => {
+            entries.len() < largest_map && entries.iter().any(|(key, _)| forms.of_key(key) == Form::Key)
+        }
+        _ => false,
+    };
+    cases.iter().all(|case| case.doubt.keys.is_none())
+        && !lost.iter().any(is_rounded)
+        && !new.iter().any(has_shrunk)
+}

@@ -1,0 +1,389 @@
+//! Random types, made of serde's own derives, read random data of their older versions.
+//!
+//! The data and the value that it should become are made together, so it is known whether anything would be lost.
+
+use super::*;
+use ciborium::Value;
+use std::cell::RefCell;
+use std::rc::Rc;
+
+macro_rules! ordered {
+    ($($type:item)*) => {stored! {$(#[derive(Eq, PartialOrd, Ord)] $type)*}};
+}
+
+// All have the same few names, so that one type's field is another's alias, or key, or is skipped.
+ordered! {
+    struct Plain { a: First, b: Option<Second> }
+    struct Renamed { #[serde(alias = "x")] a: First, #[serde(alias = "y")] b: Second }
+    struct Crossed { #[serde(alias = "y")] a: Option<First>, #[serde(alias = "x")] b: Option<Second> }
+    struct Sparse { #[serde(skip_serializing_if = "Option::is_none")] x: Option<First>, a: Option<Second> }
+    struct Hold { #[serde(flatten)] tons: BTreeMap<Bulk, First> }
+    struct Tank {
+        #[serde(rename = "Oil", skip_serializing_if = "Option::is_none")] litres: Option<u8>,
+        #[serde(alias = "x")] a: Second,
+        #[serde(flatten)] tons: BTreeMap<Bulk, First>,
+    }
+    enum Choice { #[serde(alias = "x")] A(First), #[serde(alias = "y")] B(Second) }
+    struct Flat<T> { id: u8, #[serde(flatten)] rest: T }
+    #[serde(tag = "type")]
+    enum Inner { One(Renamed), #[serde(alias = "Deux")] Two(Plain), Three(Tank), Four(Hold) }
+    #[serde(tag = "type", content = "a")]
+    enum Adjacent { One(First), #[serde(alias = "Deux")] Two(Second) }
+    #[serde(untagged)]
+    enum Either { One { k: bool, #[serde(alias = "x")] a: First }, Two { k: u8, a: Option<Second> } }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Weight(f32);
+
+impl Eq for Weight {}
+
+impl Ord for Weight {
+    fn cmp(&self, other: &Weight) -> std::cmp::Ordering {
+        self.0.total_cmp(&other.0)
+    }
+}
+
+impl PartialOrd for Weight {
+    fn partial_cmp(&self, other: &Weight) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+#[derive(Debug)]
+struct Type {
+    sort: Sort,
+    children: Vec<Rc<Type>>,
+}
+
+thread_local! {
+    /// The type whose children are being read.
+    static PARENT: RefCell<Option<Rc<Type>>> = const { RefCell::new(None) };
+}
+
+/// A value of the type that is the parent's child of this index.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(transparent)]
+struct Child<const INDEX: usize>(Box<Any>);
+
+type First = Child<0>;
+type Second = Child<1>;
+
+macro_rules! sorts {
+    ($($sort:ident $type:ty),*) => {
+        #[derive(Clone, Copy, Debug, PartialEq)]
+        enum Sort { $($sort),* }
+
+        const SORTS: &[Sort] = &[$(Sort::$sort),*];
+
+        ordered! { #[serde(untagged)] enum Any { $($sort($type)),* } }
+
+        impl<'de, const INDEX: usize> Deserialize<'de> for Child<INDEX> {
+            fn deserialize<D: serde::Deserializer<'de>>(reader: D) -> Result<Self, D::Error> {
+                let parent = PARENT.take().unwrap();
+                PARENT.set(Some(parent.children[INDEX].clone()));
+                let value = match parent.children[INDEX].sort {
+                    $(Sort::$sort => Deserialize::deserialize(reader).map(Any::$sort)),*
+                };
+                PARENT.set(Some(parent));
+                value.map(|value| Child(value.into()))
+            }
+        }
+    };
+}
+
+// Leaves come first.
+sorts!(
+    Byte u8, Weight Weight, Text String,
+    List Vec<First>, Set BTreeSet<First>, Pair (First, Second), Map BTreeMap<String, First>,
+    Keyed BTreeMap<First, Second>, Tons BTreeMap<Bulk, First>, Choice Choice, Inner Inner, Adjacent Adjacent,
+    Plain Plain, Renamed Renamed, Crossed Crossed, Sparse Sparse, Hold Hold, Tank Tank, Either Either,
+    FlatChoice Flat<Choice>, FlatRenamed Flat<Renamed>
+);
+const LEAVES: usize = 3;
+
+/// Keys that become `Bulk::Other`.
+const OTHERS: [&str; 5] = ["Oil", "x", "Ore", "Other", "y"];
+
+struct Maker {
+    random: fastrand::Rng,
+    most_items: usize,
+    /// Whether it may make data that does not fit.
+    is_careless: bool,
+    is_lossy: bool,
+}
+
+type Entries = Vec<(Value, Value)>;
+
+impl Maker {
+    fn pick<T: Copy>(&mut self, options: &[T]) -> T {
+        options[self.random.usize(..options.len())]
+    }
+
+    fn new_type(&mut self, depth: usize) -> Rc<Type> {
+        let sort = match depth {
+            0 => self.pick(&SORTS[..LEAVES]),
+            _ if self.random.u8(..3) == 0 => self.pick(&[Sort::List, Sort::Set]),
+            _ => self.pick(SORTS),
+        };
+        let children = (0..if SORTS[..LEAVES].contains(&sort) { 0 } else { 2 })
+            .map(|_| self.new_type(depth.saturating_sub(1)));
+        Rc::new(Type { sort, children: children.collect() })
+    }
+
+    fn child<const INDEX: usize>(&mut self, parent: &Type) -> (Value, Child<INDEX>) {
+        let (data, value) = self.make(&parent.children[INDEX]);
+        (data, Child(value.into()))
+    }
+
+    /// Adds it under one of these names.
+    fn field<const INDEX: usize>(
+        &mut self,
+        parent: &Type,
+        data: &mut Entries,
+        names: &[&str],
+    ) -> Child<INDEX> {
+        let (old, new) = self.child(parent);
+        data.push((self.pick(names).into(), old));
+        new
+    }
+
+    fn optional<const INDEX: usize>(
+        &mut self,
+        parent: &Type,
+        data: &mut Entries,
+        names: &[&str],
+    ) -> Option<Child<INDEX>> {
+        match self.random.u8(..4) {
+            0 => {}
+            1 => data.push((self.pick(names).into(), Value::Null)),
+            _ => return Some(self.field(parent, data, names)),
+        }
+        None
+    }
+
+    /// What such a field holds need not fit.
+    fn skipped(&mut self, parent: &Type, data: &mut Entries, names: &[&str]) {
+        let before = (self.is_careless, self.is_lossy);
+        self.is_careless = true;
+        names.iter().for_each(|name| _ = self.optional::<0>(parent, data, &[name]));
+        (self.is_careless, self.is_lossy) = before;
+    }
+
+    /// Whether to keep what the type would lose.
+    fn loses(&mut self) -> bool {
+        let loses = self.is_careless && self.random.u8(..4) == 0;
+        self.is_lossy |= loses;
+        loses
+    }
+
+    fn several<K: Ord, V>(
+        &mut self,
+        mut make: impl FnMut(&mut Maker) -> ((Value, Value), (K, V)),
+    ) -> (Entries, BTreeMap<K, V>) {
+        let (mut data, mut all) = (Entries::new(), BTreeMap::new());
+        for _ in 0..self.random.usize(..=self.most_items) {
+            let was_lossy = self.is_lossy;
+            let (old, (key, value)) = make(self);
+            if !all.contains_key(&key)
+                || (old.1.is_null() || data.iter().all(|other| other.0 != old.0)) && self.loses()
+            {
+                data.push(old);
+                all.insert(key, value);
+            } else {
+                self.is_lossy = was_lossy;
+            }
+        }
+        (data, all)
+    }
+
+    fn tons(&mut self, parent: &Type, data: &mut Entries, others: &[&str]) -> BTreeMap<Bulk, First> {
+        let (old, new) = self.several(|maker| {
+            let (old, new) = maker.child(parent);
+            let (name, key) =
+                if maker.random.bool() { ("Coal", Bulk::Coal) } else { (maker.pick(others), Bulk::Other) };
+            ((name.into(), old), (key, new))
+        });
+        data.extend(old);
+        new
+    }
+
+    fn choice(&mut self, of: &Type, data: &mut Entries) -> Choice {
+        match self.random.bool() {
+            true => Choice::A(self.field(of, data, &["x", "x", "A"])),
+            false => Choice::B(self.field(of, data, &["y", "y", "B"])),
+        }
+    }
+
+    fn renamed(&mut self, of: &Type, data: &mut Entries) -> Renamed {
+        self.skipped(of, data, &["z"]);
+        Renamed { a: self.field(of, data, &["x", "x", "a"]), b: self.field(of, data, &["y"]) }
+    }
+
+    fn make(&mut self, of: &Type) -> (Value, Any) {
+        let mut entries = Entries::new();
+        let data = &mut entries;
+        let value = match of.sort {
+            Sort::Byte => {
+                let byte = self.random.u8(..3);
+                return (byte.into(), Any::Byte(byte));
+            }
+            Sort::Weight => {
+                let weight = if self.loses() { 16_777_217 } else { self.pick(&[0, 1, 16_777_216]) };
+                return (weight.into(), Any::Weight(Weight(weight as f32)));
+            }
+            Sort::Text => {
+                let text = self.pick(&["a", "x", "One"]);
+                return (text.into(), Any::Text(text.into()));
+            }
+            Sort::List => {
+                let (old, new) = (0..self.random.usize(..=self.most_items)).map(|_| self.child(of)).unzip();
+                return (Value::Array(old), Any::List(new));
+            }
+            Sort::Set => {
+                let (old, new) = self.several(|maker| {
+                    let (old, new) = maker.child(of);
+                    ((old, Value::Null), (new, ()))
+                });
+                return (
+                    Value::Array(old.into_iter().map(|(item, _)| item).collect()),
+                    Any::Set(new.into_keys().collect()),
+                );
+            }
+            Sort::Pair => {
+                let (first, second) = (self.child(of), self.child(of));
+                return (Value::Array(vec![first.0, second.0]), Any::Pair((first.1, second.1)));
+            }
+            Sort::Map | Sort::Keyed => {
+                let (old, new) = self.map(of);
+                return (Value::Map(old), new);
+            }
+            Sort::Choice => Any::Choice(self.choice(of, data)),
+            Sort::Inner | Sort::Adjacent => self.tagged(of, data),
+            _ => self.fields(of, data),
+        };
+        self.random.shuffle(data);
+        (Value::Map(entries), value)
+    }
+
+    fn map(&mut self, of: &Type) -> (Entries, Any) {
+        match of.sort {
+            Sort::Map => {
+                let (old, new) = self.several(|maker| {
+                    let (name, (old, new)) = (maker.pick(&["a", "b", "x", "Oil"]), maker.child(of));
+                    ((name.into(), old), (name.to_owned(), new))
+                });
+                (old, Any::Map(new))
+            }
+            _ => {
+                let (old, new) = self.several(|maker| {
+                    let (key, value) = (maker.child(of), maker.child(of));
+                    ((key.0, value.0), (key.1, value.1))
+                });
+                (old, Any::Keyed(new))
+            }
+        }
+    }
+
+    fn tagged(&mut self, of: &Type, data: &mut Entries) -> Any {
+        let tag =
+            self.pick(&["One", "Two", "Deux", "Three", "Four"][..if of.sort == Sort::Inner { 5 } else { 3 }]);
+        data.push(("type".into(), tag.into()));
+        match (of.sort, tag) {
+            (Sort::Adjacent, "One") => Any::Adjacent(Adjacent::One(self.field(of, data, &["a"]))),
+            (Sort::Adjacent, _) => Any::Adjacent(Adjacent::Two(self.field(of, data, &["a"]))),
+            (_, "One") => Any::Inner(Inner::One(self.renamed(of, data))),
+            (_, "Three") => Any::Inner(Inner::Three(self.tank(of, data))),
+            (_, "Four") => Any::Inner(Inner::Four(Hold { tons: self.tons(of, data, &OTHERS) })),
+            _ => Any::Inner(Inner::Two(self.plain(of, data))),
+        }
+    }
+
+    fn plain(&mut self, of: &Type, data: &mut Entries) -> Plain {
+        self.skipped(of, data, &["x", "y"]);
+        Plain { a: self.field(of, data, &["a"]), b: self.optional(of, data, &["b"]) }
+    }
+
+    fn tank(&mut self, of: &Type, data: &mut Entries) -> Tank {
+        let litres = self.pick(&[None, Some(1)]);
+        data.push(("Oil".into(), litres.map_or(Value::Null, Value::from)));
+        Tank { litres, a: self.field(of, data, &["x", "a"]), tons: self.tons(of, data, &OTHERS[2..]) }
+    }
+
+    fn fields(&mut self, of: &Type, data: &mut Entries) -> Any {
+        match of.sort {
+            Sort::Plain => Any::Plain(self.plain(of, data)),
+            Sort::Renamed => Any::Renamed(self.renamed(of, data)),
+            Sort::Crossed => Any::Crossed(Crossed {
+                a: self.optional(of, data, &["y"]),
+                b: self.optional(of, data, &["x", "b"]),
+            }),
+            Sort::Sparse => {
+                self.skipped(of, data, &["y"]);
+                Any::Sparse(Sparse { x: self.optional(of, data, &["x"]), a: self.optional(of, data, &["a"]) })
+            }
+            Sort::Tank => Any::Tank(self.tank(of, data)),
+            Sort::Hold => Any::Hold(Hold { tons: self.tons(of, data, &OTHERS) }),
+            Sort::Tons => Any::Tons(self.tons(of, data, &OTHERS)),
+            Sort::Either if self.random.bool() => {
+                data.push(("k".into(), true.into()));
+                Any::Either(Either::One { k: true, a: self.field(of, data, &["x", "x", "a"]) })
+            }
+            Sort::Either => {
+                data.push(("k".into(), 1.into()));
+                self.skipped(of, data, &["x"]);
+                Any::Either(Either::Two { k: 1, a: self.optional(of, data, &["a"]) })
+            }
+            Sort::FlatChoice => {
+                data.push(("id".into(), 1.into()));
+                self.skipped(of, data, &["z"]);
+                Any::FlatChoice(Flat { id: 1, rest: self.choice(of, data) })
+            }
+            _ => {
+                data.push(("id".into(), 1.into()));
+                Any::FlatRenamed(Flat { id: 1, rest: self.renamed(of, data) })
+            }
+        }
+    }
+}
+
+/// Whether something would be lost, and what `decode` has done wrong.
+fn trial(seed: u64) -> (bool, Option<String>) {
+    let (depth, most_items) = [(2, 4), (3, 3), (4, 3), (2, 30), (3, 8)][seed as usize % 5];
+    let random = fastrand::Rng::with_seed(seed);
+    let mut maker = Maker { random, most_items, is_careless: seed.is_multiple_of(2), is_lossy: false };
+    let root = Rc::new(Type { sort: Sort::List, children: vec![maker.new_type(depth)] });
+    let (data, value) = maker.child::<0>(&root);
+    PARENT.set(Some(root));
+    let fault = match (decode::<First>(Kind::Typed, &to_cbor(&data).unwrap()), maker.is_lossy) {
+        (Ok(_), true) => Some("something was lost".to_owned()),
+        (Ok(read), false) => (read != value).then(|| "it was read wrongly".to_owned()),
+        (Err(problem), false) => Some(problem),
+        (Err(_), true) => None,
+    };
+    assert_eq!(change(&value), Ok(value), "seed {seed}, with no change of type");
+    (maker.is_lossy, fault)
+}
+
+/// `SEED=20000 VALUES=100000` tries others.
+#[test]
+fn a_random_type_reads_its_older_data_unless_it_would_lose_some() {
+    let number = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
+    let (first, values) = (number("SEED", 0), number("VALUES", 20_000));
+    let (mut lossy, mut faults) = (0, Vec::new());
+    for seed in first..first + values {
+        let (is_lossy, fault) = trial(seed);
+        faults.extend(fault.map(|fault| format!("seed {seed}: {fault}")));
+        lossy += u64::from(is_lossy);
+    }
+    assert!(faults.is_empty(), "{} faults:\n{}", faults.len(), faults.join("\n"));
+    assert!(lossy >= values / 20, "only {lossy} values would lose anything");
+}
+
+/// One item drops a string at the very path where another gains it by an alias.
+#[test]
+fn items_of_a_set_that_are_much_alike_find_their_partners() {
+    harbor_known_bugs::expect_failure(174, "would be changed", || {
+        assert_eq!(trial(1_521_519), (false, None))
+    });
+}
