@@ -198,8 +198,6 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | open |
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
-| [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow processor keeps its roles while its large writes never pause | open |
-| [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
 | [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | fixed |
 | [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
