@@ -227,6 +227,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [197](197-unwritable-log-kills-the-loop.md) | A line that cannot be logged kills a node's loop, and the process lives on | fixed |
 | [198](198-time-stands-still.md) | If the clock steps back during a script, `TIME` stands still | fixed |
 | [199](199-replaced-file-leaves-keys.md) | A restore whose file is replaced leaves keys of the other backup | fixed |
+| [200](200-idle-view-keeps-a-burst.md) | A view that has no write never trims the burst of the one before | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

@@ -226,11 +226,9 @@ impl LogWriter {
                 }
                 let log_bytes = store.log_bytes().max(self.fanout.ledger.held_bytes);
                 self.longest_log = self.longest_log.max(log_bytes);
-                let is_bloated = |log_bytes| {
-                    self.fanout
-                        .table_bytes()
-                        .is_some_and(|bytes| checkpoint::is_bloated(cx, view, log_bytes, bytes))
-                };
+                // Until an epoch has told the size of all tables, its own must do for a guess.
+                let table_bytes = self.fanout.table_bytes().unwrap_or(self.bytes * view.shards.len() as u64);
+                let is_bloated = |log_bytes| checkpoint::is_bloated(cx, view, log_bytes, table_bytes);
                 self.bloated = is_bloated(log_bytes)
                     || is_bloated(self.longest_log) && self.fanout.has_untrimmed_member();
             }

@@ -250,3 +250,16 @@ fn and_one_that_was_only_cut_off_or_slow_and_then_the_cluster_rests() {
         assert_eq!(status(&story, hub).watermark, watermark, "trouble {number}");
     }
 }
+
+/// The other hub knows that all is durable, so the recovery logs nothing again.
+#[test]
+fn a_burst_is_trimmed_though_its_view_ends_and_the_next_has_no_write() {
+    let mut story =
+        Story::with(small_log(Setup::new(3).spread(3, 1)).with(|settings| settings.cell_size = Some(1)));
+    let (slow, other) = (story.view().shards[0].home, story.view().shards[1].home);
+    story.set_disk_trouble(slow, Some(harbor_sim::DiskTrouble::Slow(ms(60_000))));
+    (0..150).for_each(|_| _ = story.commit(other, txn().add("berth", 1)));
+    story.run_for(ms(10_000));
+    assert!(story.roles(slow).is_empty());
+    assert!(story.disk_bytes(other) <= 400 << 10, "one counter takes {} bytes", story.disk_bytes(other));
+}
