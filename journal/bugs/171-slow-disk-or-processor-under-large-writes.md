@@ -15,6 +15,7 @@ So bulk work now excuses a disk by twice the node's slowest recent answer, and n
 
 **Test.** In `crates/sim/tests/slow_holders.rs`, `a_hub_with_a_slow_disk_hands_over_though_it_writes_large_values_without_a_pause` failed without the fix, and the two after it guard the other side.
 `a_hub_with_a_slow_processor_hands_over_though_it_writes_large_values_without_a_pause` is expected to fail: its machine is four times slower.
+On five real nodes with sound disks, in a debug build on a busy machine, 45 s of writes of 4.5 MB at every node ended no view.
 
 **Review.** Not yet attacked.
 
