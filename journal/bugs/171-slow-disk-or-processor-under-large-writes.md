@@ -13,7 +13,7 @@ So bulk work now excuses a disk by twice the node's slowest recent answer, and n
 
 **Tried, for the processor.** The fix of bug 133, which finds slow links. A sound node under that load is late by turns as well, and `a_hub_that_is_late_only_while_it_writes_large_values_keeps_its_roles` forbids judging it.
 
-**Test.** In `crates/sim/tests/slow_holders.rs`, `a_hub_with_a_slow_disk_hands_over_though_it_writes_large_values_without_a_pause` failed without the fix, and the two after it guard the other side.
+**Test.** In `crates/sim/tests/slow_holders.rs`, `a_hub_with_a_slow_disk_hands_over_though_it_writes_large_values_without_a_pause` failed without the fix, and the two after it guard the other side. The first of those fails if long polls excuse nothing.
 `a_hub_with_a_slow_processor_hands_over_though_it_writes_large_values_without_a_pause` is expected to fail: its machine is four times slower.
 On five real nodes with sound disks, in a debug build on a busy machine, 45 s of writes of 4.5 MB at every node ended no view.
 

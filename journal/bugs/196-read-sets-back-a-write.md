@@ -10,7 +10,7 @@
 
 **Fix.** Each kind of operation has a clock of its own (`views/condition.rs`).
 
-**Test.** `the_end_of_a_read_does_not_set_back_the_clock_of_a_write`, in that file.
+**Test.** `the_end_of_a_read_does_not_set_back_the_clock_of_a_write`, in that file. It fails with one clock, and the seed now passes.
 
 **Review.** Not yet attacked.
 

@@ -255,10 +255,12 @@ fn a_hub_with_a_slow_disk_hands_over_though_it_writes_large_values_without_a_pau
 #[test]
 fn a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk() {
     assert!(writer_keeps_its_roles(24, |story, hub, step| {
-        match step % 24 {
-            1 => story.pause(hub),
-            0 => story.resume(hub),
-            _ => {}
+        if step.is_multiple_of(24) {
+            story.resume(hub);
+        } else if step % 24 == 1 {
+            story.submit(hub, txn().add("berth", 1));
+            story.run_until("it writes", |story| story.oldest_write(hub).is_some());
+            story.pause(hub);
         }
     }));
 }
