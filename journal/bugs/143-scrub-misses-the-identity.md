@@ -14,5 +14,6 @@
 
 **Review.** A tester damaged or deleted the file 12 times, between kills and wipes. It was always mended.
 That first fix wrote a draft and renamed it, and the test of rot once failed on the draft as it vanished. So might a copy of a running node's directory. The file is now written in place.
+Another tester read the last mend, ran it with a scrub every 2 to 4 s, and found nothing. Only read: a write in place probably cannot mend a sector that gives a read error.
 
 **Cost.** Two small writes a day on each node.

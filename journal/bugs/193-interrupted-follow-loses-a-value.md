@@ -10,7 +10,7 @@
 
 **Fix.** A call marks its value as delivered in its very last step. If the one before has not, the follower goes back to the last value that was, and reads the key again. An `EncodingError` counts as delivered.
 
-**Test.** `test_a_follower_that_is_interrupted_with_a_value_in_hand_gets_it_again` in `python/tests/test_waiting.py`, blocking and in asyncio. Both fail without the fix.
+**Test.** `test_a_follower_that_is_interrupted_with_a_value_in_hand_gets_it_again` in `python/tests/test_waiting.py`, blocking and in asyncio. Both fail without the fix. The tester's script holds.
 
 **Review.** Not yet attacked.
 

@@ -10,7 +10,7 @@
 
 **Fix.** One that has waited half a second for a place reads a key meanwhile, and is refused if that read is (`Host::walk`).
 
-**Test.** `commands_over_all_keys_do_not_queue_to_be_refused` in `crates/redis/tests/redis/faults.rs` takes 20 s without the fix, and allows 12.
+**Test.** `commands_over_all_keys_do_not_queue_to_be_refused` in `crates/redis/tests/redis/faults.rs` takes 20 s without the fix, and allows 12. In the tester's script, all 40 are now refused within 9 s.
 
 **Review.** Not yet attacked.
 

@@ -10,7 +10,7 @@
 
 **Fix.** The program and the Python package drop a line that cannot be written. A node stops even if an embedding program's own subscriber panics. The program's last message cannot change its exit code.
 
-**Test.** `a_node_whose_log_cannot_be_written_serves_and_stops` in `crates/cli/tests/operate/health.rs` fails without the fix.
+**Test.** `a_node_whose_log_cannot_be_written_serves_and_stops` in `crates/cli/tests/operate/health.rs` fails without the fix. The tester's script holds.
 
 **Review.** Not yet attacked.
 

@@ -10,7 +10,7 @@
 
 **Fix.** Within a job it is also never behind the job's beginning, plus what the monotonic clock has measured since (`Keyspace::running_time`).
 
-**Test.** `time_runs_on_in_a_script_though_the_clock_steps_back` in `crates/cli/tests/operate/clocks.rs` fails without the fix.
+**Test.** `time_runs_on_in_a_script_though_the_clock_steps_back` in `crates/cli/tests/operate/clocks.rs` fails without the fix. The tester's script holds.
 
 **Review.** Not yet attacked.
 

@@ -10,7 +10,7 @@
 
 **Fix.** No frame is written unless it is known to belong to the backup that was checked (`read_backup`). That holds for the command and the library, and if the file is overwritten in place.
 
-**Test.** `nothing_is_restored_from_a_file_that_was_replaced_after_it_was_checked` in `crates/harbor/tests/library/backups.rs` fails without the fix.
+**Test.** `nothing_is_restored_from_a_file_that_was_replaced_after_it_was_checked` in `crates/harbor/tests/library/backups.rs` fails without the fix. The tester's script holds.
 
 **Review.** Not yet attacked.
 

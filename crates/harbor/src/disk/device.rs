@@ -12,7 +12,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 
 pub(super) struct Device {
-    /// It is never written, so syncing it costs no more than the flush.
+    /// It is written only to mend it, so syncing it costs no more than the flush.
     idle_file: File,
     /// Names the file system, but only within this machine.
     pub id: u64,

@@ -14,7 +14,7 @@ use harbor::internal::planted::Bug;
 use harbor::{Cancel, Config, Failure, Harbor, Mode, NodeId, Trace, Tx};
 use std::any::Any;
 use std::io::{self, Write};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -153,17 +153,21 @@ impl dyn Host {
     ) -> Outcome<T> {
         static PLACES: Semaphore = Semaphore::new(WALKS);
         let harbor = self.library().ok_or("ERR this node cannot list keys")?.clone();
-        // Those that have the places may be waiting only to be refused. A read finds that out, and takes no thread.
-        let refusal = async {
-            loop {
+        let mut acquire = pin!(async { Some(PLACES.acquire().await) });
+        let place = loop {
+            let lapse = async {
                 self.clock().sleep(WALK_PROBE_INTERVAL).await;
-                let read = harbor.transaction().reads([""]).run_async(|tx| tx.get_raw("").map(drop));
-                if let Err(error @ harbor::Error::Failed(Failure::Unavailable)) = read.await {
-                    return Err(error);
-                }
+                None
+            };
+            if let Some(place) = or(&mut acquire, lapse).await {
+                break place;
+            }
+            // Those that have the places may be waiting only to be refused. A read finds that out, and takes no thread.
+            let read = harbor.transaction().reads([""]).run_async(|tx| tx.get_raw("").map(drop));
+            if let Err(error @ harbor::Error::Failed(Failure::Unavailable)) = read.await {
+                return Err(error.into());
             }
         };
-        let place = or(async { Ok(PLACES.acquire().await) }, refusal).await?;
         let walking = blocking::unblock(move || {
             let _place = place;
             walk(&harbor)
