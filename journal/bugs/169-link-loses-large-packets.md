@@ -26,4 +26,4 @@ Links of 64 kbit/s to 1 Mbit/s did as well as before. Nobody else has attacked t
 
 **Cost.** Changes to two messages of format 28, and detours work only from that format on. The first large request waits about 3 s. A member on a detour pays a second hop, and probes its hub every 0.4 s.
 Where no way carries a request, its refusal may take two leases, and small requests that wait behind it are refused with it.
-If it is the hub whose every link loses large packets, no detour helps. As before, views end until it has lost its roles, and members may refuse for 15 s meanwhile.
+If it is the hub whose every link loses large packets, no detour helps. That was [bug 201](201-hub-loses-large-packets.md).

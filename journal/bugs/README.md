@@ -228,6 +228,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [198](198-time-stands-still.md) | If the clock steps back during a script, `TIME` stands still | fixed |
 | [199](199-replaced-file-leaves-keys.md) | A restore whose file is replaced leaves keys of the other backup | fixed |
 | [200](200-idle-view-keeps-a-burst.md) | A view that has no write never trims the burst of the one before | fixed |
+| [201](201-hub-loses-large-packets.md) | A hub whose every link loses large packets keeps its roles for five views | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

@@ -242,3 +242,18 @@ fn a_member_whose_every_detour_fails_does_not_keep_holding_the_others_up() {
     let longest = waits.max().unwrap();
     assert!(longest < ms(1000), "the hub waited {longest:?}");
 }
+
+#[test]
+fn the_others_serve_if_every_link_of_their_hub_loses_large_packets() {
+    let mut story = Story::new(5);
+    let hub = story.view().root;
+    story.nodes().into_iter().for_each(|node| lose_both_ways(&mut story, hub, node));
+    let others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != hub));
+    let tickets = Vec::from_iter((0..300).map(|number| {
+        story.run_for(ms(100));
+        story.submit(others[number % others.len()], chart())
+    }));
+    story.run_for(ms(30_000));
+    let failed = tickets.iter().filter(|&&ticket| story.outcome(ticket) != Some(Outcome::Committed)).count();
+    assert_eq!(failed, 0, "so many were refused\n{}", story.describe());
+}

@@ -34,6 +34,9 @@ impl Fallback {
             if let Complaint::Link(peer) = *complaint {
                 *blame.entry(from).or_default() += 2;
                 *blame.entry(peer).or_default() += 3;
+            } else if *complaint == Complaint::Stalled {
+                // Its own links may be what stalls the log.
+                *blame.entry(from).or_default() += 1;
             }
         }
         if self.is_on() && !explained {
