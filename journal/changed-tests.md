@@ -218,10 +218,10 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: standbys (bug 122) | After each episode, a standby must equal its home at the same epoch. It had no row | Stricter, by reading. The check draws nothing, and takes no time |
 | Random runs: when a run is stuck (bug 175) | It also gets on while the Redis clients' actions get fewer. A longer wait, where a link takes over 15 s to carry the data, was tried too | The old check was wrong: that seed's links need over 270 s to carry its data once. The actions only fall, so a run that is stuck is still found, by reading. The longer wait **was looser,** and is undone |
 | Random runs: the majority commits (bug 176) | A node does not count as waiting while all its threads are in bodies that have overrun the time limit | The old check was wrong, by reading: the test's own bodies held the thread. The excuse begins only past the time limit, needs every thread, and ends with the body. The other nodes still count |
-| `nor_by_a_command_that_first_adds_something_and_then_removes_more` | It was expected to fail (bug 183). It now tells the tree that the cluster is full, since only then is the split put off. A new test goes through a full cluster | Not yet judged |
-| `a_script_that_reads_a_large_hash_waits_for_no_writer` | It was expected to fail (bug 157), and now has a second script too. A new test is expected to fail, for what is left of that | Not yet judged |
-| `a_key_with_many_seconds_to_live_is_not_about_to_expire` (bugs 167, 185) | The function that it called is gone. It is in the simulator now, and times a rival behind a turn: on a key with 50 s to live, and on one with 1.5 s | Not yet read by a second reader |
-| `and_then_retry_on_another_connection`, `a_loop_may_wait_in_vain_for_an_item` (bugs 70, 168) | They were expected failures, and are ordinary tests now, with more cases. They allow 2 failures and 1, where they allowed 8 | Not yet read by a second reader |
+| `nor_by_a_command_that_first_adds_something_and_then_removes_more` | It was expected to fail (bug 183). It now tells the tree that the cluster is full, since only then is the split put off. A new test goes through a full cluster | A second reader found the assertion the same, and the set-up that of the only case where it matters |
+| `a_script_that_reads_a_large_hash_waits_for_no_writer` | It was expected to fail (bug 157), and now has a second script too. A new test is expected to fail, for what is left of that | Stricter, by a second reader |
+| `a_key_with_many_seconds_to_live_is_not_about_to_expire` (bugs 167, 185) | The function that it called is gone. It is in the simulator now, and times a rival behind a turn: on a key with 50 s to live, and on one with 1.5 s | Stricter, by a second reader: it checks both sides, from end to end |
+| `and_then_retry_on_another_connection`, `a_loop_may_wait_in_vain_for_an_item` (bugs 70, 168) | They were expected failures, and are ordinary tests now, with more cases. They allow 2 failures and 1, where they allowed 8. One new case allows 8 | Stricter, by a second reader |
 | Random runs: when a scan is stuck (bug 175) | All scans had 120 s together. Now each walk has 120 s from its last new object, and longer only while pages get from node to node, up to 120 s for each hop that a page can make | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. It has no second reader yet |
 | The expected failures of bugs 169, 170 and 175 | They are ordinary tests now | The same steps and limits |
 | `a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead` (bug 169) | It asked for a refusal, and the waiter now gets its item by a detour. It is two tests: the same fault must end in a commit, and with the data lanes from all nodes held, in the same refusal | The same steps and limits. It has no second reader yet |

@@ -17,7 +17,7 @@ So the reader must either begin again without bound, or take a turn. The answer 
 
 **Test.** `a_script_that_reads_a_large_hash_waits_for_no_writer` in `crates/redis/tests/redis/large.rs` failed before. `however_many_fields_it_reads_one_by_one` is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** A tester checked sums beside writers, and reads behind a turn, on real processes. Scripts with 4 to 12 lookups did not wait, and those with 20 did.
 
 **Cost.** Each such lookup waits for a snapshot, and not for a turn. While others write, that is about a commit. The script runs up to 17 times. No format changes.
 

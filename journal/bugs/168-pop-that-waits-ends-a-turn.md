@@ -26,8 +26,11 @@ A turn also still ends at two [published limits](../../docs/redis.md#limits): if
 So did `also_if_a_command_is_refused_for_memory` in `crates/redis/tests/redis/limits.rs`, in each of three ways. `a_turn_goes_on_without_the_writes_that_were_refused` is beside it.
 `nor_do_they_if_they_wait_for_items` has a crowd of such loops. `also_after_a_command_on_both_the_list_and_a_watched_key` is expected to fail.
 
-**Review.** Not yet attacked by a second reader. The first fix held the watched keys for writing, and in a mixed crowd its author found that cycle on any key.
+**Review.** The first fix held the watched keys for writing, and in a mixed crowd its author found that cycle on any key.
 `a_pop_beside_a_turn_waits_for_nobody_who_waits_for_that_turn` failed first. Loops with such pops and refusals ran on three processes in a full cluster through 58 faults, and their counters stayed exact.
+A tester sent 21,000 writes before `MULTI` to a cluster that kept filling, through 29 faults, and 1,235 pops through 17. The counts were exact, and no loop failed over 4 times, where one had failed 465.
+But the fix had a new bug. Twenty idle workers, each waiting a second for an item, took pinned turns in vain, and held up an unrelated loop for 8 s. Their penalties then kept their own `WATCH` waiting for 31 s.
+Now a wait that no turn would outlast earns none, and a turn that runs out beside a pop bars only turns of that kind. `idle_workers_take_no_turns_that_their_pops_would_outlast` and the test after it failed first.
 
 **Cost.** The turns of such loops go one at a time in the whole cluster, and hold their keys while the pop waits, as for a client that thinks. A pop that sleeps inside a turn keeps pushes out, and so may time out while one waits. No format has changed.
 

@@ -16,7 +16,7 @@
 **Test.** `a_status_ends_at_a_nul_and_a_handler_may_raise_an_error_as_in_redis` and `the_settings_of_cjson_hold_for_one_run` in `crates/redis/tests/redis/scripts.rs` failed before.
 So did `the_corners_of_lua_s_library` and `cjson_has_the_same_settings` in `against_redis.rs`, which compare with Redis.
 
-**Review.** Not yet attacked.
-A tester found that `redis.sha1hex` refused what is no string, where Redis hashes the empty one. That is mended too, and two more lines of `scripts.lua` compare it with Redis.
+**Review.** A tester found that `redis.sha1hex` refused what is no string, where Redis hashes the empty one. That is mended too, and two more lines of `scripts.lua` compare it with Redis.
+A tester compared 20,000 cases of `cjson` with Redis, and tried `xpcall`, NULs and the limits. Two differ: a setting of 2^32 or more, and what a half-failed `encode_sparse_array` leaves.
 
 **Cost.** None.

@@ -15,6 +15,6 @@ A job that passes that on its way is still refused. A split within a large colle
 **Test.** `and_takes_what_first_grows_one_beyond_its_root_and_then_shrinks_it` in `crates/redis/tests/redis/large.rs` failed before.
 `nor_by_a_command_that_first_adds_something_and_then_removes_more` in `crates/harbor/src/tree/tests.rs` now says that the cluster is full.
 
-**Review.** Not yet attacked.
+**Review.** A tester tried shrinking `HSET`s, and pushes with trims, in a full cluster of real processes. It held, and real growth is still refused.
 
 **Cost.** In a full cluster, such a job runs twice. No format changes.

@@ -12,7 +12,7 @@
 
 **Test.** `also_if_it_had_no_expiry_in_the_failed_attempt_or_a_late_one` and `also_if_its_user_is_read_only` in `crates/sim/src/random/redis/watch_bound.rs` failed before.
 
-**Review.** Not yet attacked.
+**Review.** A tester's loop on a key that expires in its turn failed once on real processes, and twice before. Read-only users were not tried.
 
 **Cost.** Such a loop queues twice for its turn, and has one more commit. Loops that share a key in its last 2 s still take turns at it, and now those of read-only users do too. That breaks no promise.
 A first turn that lasts for over 2 s, on very slow disks, can still meet a key that it cannot delete. That was only read.

@@ -15,7 +15,7 @@ A first turn of 500 ms would break that promise, and only move the limit.
 
 **Test.** `a_client_that_thinks_for_so_long_fails_only_once` in `crates/sim/src/random/redis/watch_bound.rs` is expected to fail. Its control is `none_of_3000_prompt_loops_on_one_key_fails_twice`.
 
-**Review.** Not yet attacked.
+**Review.** A tester saw the same on real processes, with a client that thinks for 250 ms.
 
 **Cost.** None.
 

@@ -16,6 +16,6 @@ The limits of a transaction still hold: a sample reads every leaf that it draws 
 **Test.** `removing_many_large_entries_takes_few_trips` in `crates/harbor/src/tree/tests.rs` and `many_large_members_can_be_drawn_and_popped` in `crates/redis/tests/redis/sets.rs` failed before.
 The first case now takes 0.4 s, and the second is answered.
 
-**Review.** Not yet attacked.
+**Review.** A tester tried 8 mixes of sizes, with counts of 13 to 51%, on real processes, and all were exact. A sample of 51% of a 100 MB set is still refused as too large.
 
 **Cost.** A sample of between an eighth and a half first draws 8 entries, to see their size. No format changes.

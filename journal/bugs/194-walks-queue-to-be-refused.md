@@ -12,6 +12,6 @@
 
 **Test.** `commands_over_all_keys_do_not_queue_to_be_refused` in `crates/redis/tests/redis/faults.rs` takes 20 s without the fix, and allows 12. In the tester's script, all 40 are now refused within 9 s.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that the ninth to the sixteenth still took 16 s: they got the places as those came free, and dropped their reads. Now a read is awaited first. Only the tester's script shows that, for the test's limit is too wide.
 
 **Cost.** Two reads a second for each command that waits for a place.

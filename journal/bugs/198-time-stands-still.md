@@ -12,6 +12,6 @@
 
 **Test.** `time_runs_on_in_a_script_though_the_clock_steps_back` in `crates/cli/tests/operate/clocks.rs` fails without the fix. The tester's script holds.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran the first script on the fix, and it held.
 
 **Cost.** None. After such a step, `TIME` advances by whole milliseconds for the rest of that job.

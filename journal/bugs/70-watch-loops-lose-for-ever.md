@@ -33,6 +33,7 @@ The receipts were run in over 800 random runs, and on five processes through 56 
 But a pop within a turn [took an item for a client that had gone](14-closed-connection-takes-item.md), and [pinned turns held others up](69-watch-loop-on-large-collection.md). Both are mended.
 By reading, a run that had just been abandoned could still answer that a command wrote nothing, while the next run made it write. It now stays silent. That needs a thread to stall within a few instructions, and has no test.
 The wait of a penalised `WATCH` breaks no promise: it refuses nothing, holds no key, and counts no failure. The longer memory is not yet attacked.
+A tester's loop backed off for 1.2 s and retried on a new connection, on real processes. It failed twice, and 10 times or more before.
 
 **Cost.** A read-only user can now make writers wait too, for one turn at a time on each node. If many such loops lose at once, they wait in line, which can take long.
 A `WATCH` may wait for up to 64 s, on a connection that has often overrun its turns. A turn also holds the keys that its loop writes before `MULTI`, and a connection's first such write costs one more commit. For a second after a loop has failed in a turn, new turns on its keys at that node are pinned.

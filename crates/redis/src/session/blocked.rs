@@ -37,7 +37,8 @@ impl Session {
         let mut only_looks = self.watch.has_turn();
         self.service.sessions_blocked.fetch_add(1, Relaxed);
         let Blocked { hung_up, .. } = &Blocked { service: self.service.clone(), hung_up: Cancel::new() };
-        let until = timeout.map(|timeout| self.service.clock.now() + timeout);
+        let began = self.service.clock.now();
+        let until = timeout.map(|timeout| began + timeout);
         let answer = loop {
             let sleeps_in_turn = !only_looks && self.watch.keeps_list(&batch.jobs[0], until);
             let wait = Arc::new(Wait::new(until, only_looks, hung_up.clone()));
@@ -60,7 +61,7 @@ impl Session {
             };
             let answer = or(listen, pop).await.pop();
             if wait.has_slept() || matches!(answer, Some(Answer::Reply(Reply::NilArray))) {
-                self.watch.saw_no_item();
+                self.watch.saw_no_item(self.service.clock.now() - began);
             }
             match answer {
                 Some(Answer::Reply(Reply::NilArray)) if only_looks => only_looks = false,

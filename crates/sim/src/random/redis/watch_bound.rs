@@ -740,6 +740,60 @@ fn a_pop_that_waits_for_long_keeps_no_writer_out_for_long() {
     }
 }
 
+/// Twenty loops watch a busy key, and wait in vain for the first `idle_ms`, with these timeouts in turn. Then their pops find items.
+/// Returns the longest `WATCH` of any of them in the five seconds before that, and in the five after.
+fn longest_watches_of_workers(timeouts: &'static [&'static str], idle_ms: u64) -> [Duration; 2] {
+    simulate(Setup::new(1), ms(200_000), async move |handle| {
+        let (mut writer, clock) = (Client::log_in(&handle, "writer").await, handle.clone());
+        let idle_until = handle.now() + ms(idle_ms);
+        let end = idle_until + ms(5000);
+        handle.spawn(async move {
+            while clock.now() < end {
+                writer.ask("INCR hot").await;
+                clock.sleep(ms(3)).await;
+            }
+        });
+        let longest = Rc::new(Cell::new(Duration::ZERO));
+        for _ in 0..20 {
+            let (mut worker, clock, longest) =
+                (Client::log_in(&handle, "writer").await, handle.clone(), longest.clone());
+            handle.spawn(async move {
+                for timeout in timeouts.iter().cycle().take_while(|_| clock.now() < end) {
+                    let began = clock.now();
+                    worker.ask("WATCH hot").await;
+                    longest.set(longest.get().max(clock.now() - began));
+                    if clock.now() < idle_until {
+                        worker.ask(&format!("BLPOP jobs {timeout}")).await;
+                    } else {
+                        worker.ask("RPUSH jobs a; BLPOP jobs 1").await;
+                        clock.sleep(ms(5)).await;
+                    }
+                    worker.ask("MULTI; INCR done; EXEC").await;
+                }
+            });
+        }
+        handle.sleep(ms(idle_ms - 5000)).await;
+        longest.take();
+        handle.sleep(ms(5000)).await;
+        let idle = longest.take();
+        // The last of them must end, to be counted.
+        handle.sleep(ms(80_000)).await;
+        [idle, longest.take()]
+    })
+}
+
+#[test]
+fn idle_workers_take_no_turns_that_their_pops_would_outlast() {
+    let [idle, busy] = longest_watches_of_workers(&["1"], 10_000);
+    assert!(idle < ms(100) && busy < ms(2000), "{idle:?}, and then {busy:?}");
+}
+
+#[test]
+fn workers_whose_pops_outlast_some_turns_soon_get_few_and_are_not_kept_from_others() {
+    let longest = longest_watches_of_workers(&["0.05", "1"], 90_000);
+    assert!(longest.iter().all(|&watch| watch < ms(2000)), "{longest:?}");
+}
+
 /// The failures of a loop on `hot` that sends `between` before its `MULTI`, beside a busy writer.
 fn failures_after(preparation: &'static str, between: &'static str, block: &'static str) -> usize {
     simulate(Setup::new(1), ms(60_000), async move |handle| {
