@@ -49,6 +49,7 @@ M answer. One disk was lost, all three have answered, and no answer has the entr
 
 A forced start skips the waiting and the counting, and so voids all of this. It jumps the view's id to the next million.
 If a majority is absent, those present become the whole cluster.
+But it gives up only on the dead. The census, the leader and the recovery each wait for every member that has been heard, until it has been silent for 12 s (`views/leader/survivors.rs`).
 
 ## Wrong guesses
 - **"The change is done once the joint configuration is left."** The leader knows that a message before anybody else does.

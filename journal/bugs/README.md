@@ -229,6 +229,10 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [199](199-replaced-file-leaves-keys.md) | A restore whose file is replaced leaves keys of the other backup | fixed |
 | [200](200-idle-view-keeps-a-burst.md) | A view that has no write never trims the burst of the one before | fixed |
 | [201](201-hub-loses-large-packets.md) | A hub whose every link loses large packets keeps its roles for five views | fixed |
+| [202](202-forced-view-does-not-wait.md) | A forced start drops the log of a survivor that is a little slow | fixed |
+| [203](203-abandoned-forced-start.md) | After a failed roll call, a forced start goes on alone | fixed |
+| [204](204-half-caught-up-disks-pass-for-data.md) | `force-start` takes disks that have only begun to catch up for a majority with data | fixed |
+| [205](205-evicted-nodes-count-in-a-cold-start.md) | In a cold start, `status` and `write-off` count evicted nodes | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

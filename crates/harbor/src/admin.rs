@@ -42,7 +42,8 @@ impl<'a> Admin<'a> {
         self.0.runtime().command(Command::WriteOff(nodes.to_vec()));
     }
 
-    /// Starts the cluster with the members that are here, though others are missing.
+    /// Starts the cluster with the members that are here, though others are missing. It waits for each that this node
+    /// has lately heard.
     /// **Acknowledged writes may be lost.**
     pub fn force_start(self) {
         self.0.runtime().command(Command::ForceStart);

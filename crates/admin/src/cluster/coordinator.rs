@@ -5,7 +5,7 @@ use crate::monitor::ClusterPoll;
 use crate::words;
 use anyhow::{Result, ensure};
 use harbor::NodeId;
-use harbor::internal::Command;
+use harbor::internal::{Command, Status};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -62,14 +62,10 @@ impl Cluster {
             let is_due = asked_at.is_none_or(|at| at.elapsed() > CENSUS_TIME);
             let mut unasked = Vec::from_iter(waiting.difference(&asked).copied());
             if hears_all || is_majority && is_due && unasked.is_empty() || start.elapsed() > SEARCH_TIME {
-                // Empty disks vouch for nothing.
-                let has_log = |id: &&NodeId| {
-                    poll.reports
-                        .get(id)
-                        .is_none_or(|report| report.status.log.loading || report.status.log.disk_bytes > 0)
-                };
+                let has_data =
+                    |id: &&NodeId| poll.reports.get(id).is_some_and(|report| has_data(&report.status));
                 ensure!(
-                    !is_forced || unheard.is_empty() || 2 * heard.iter().filter(has_log).count() > members,
+                    !is_forced || unheard.is_empty() || 2 * heard.iter().filter(has_data).count() > members,
                     "nothing was forced: node {node} hears the most, but no majority that has data, and not {}. Those answer here, \
                      and may have the newest data. Mend the network, or stop the nodes that you would do without",
                     words::nodes(unheard)
@@ -95,6 +91,11 @@ pub(super) fn can_coordinate(poll: &ClusterPoll, node: NodeId) -> bool {
     // One that was evicted while it was cut off does not know that.
     let is_removed = poll.reports.values().any(|report| report.status.views.removed.contains(&node));
     !is_removed && poll.reports.get(&node).is_some_and(|report| !report.status.views.cannot_coordinate)
+}
+
+/// An emptied disk vouches for nothing until it has caught up. Older releases say only whether it is still empty.
+fn has_data(status: &Status) -> bool {
+    !status.views.disk_is_behind && (status.log.loading || status.log.disk_bytes > 0)
 }
 
 /// Those in its census, or if it has a leader, those that have the same.

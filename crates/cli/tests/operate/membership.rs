@@ -90,6 +90,21 @@ fn a_cold_start_goes_on_without_a_minority_that_is_written_off() {
 }
 
 #[test]
+fn evicted_nodes_are_not_counted_in_a_cold_start() {
+    let cluster = Cluster::up("--nodes 5");
+    let admin = harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap();
+    admin.end_membership(&[NodeId(3), NodeId(4)]).unwrap();
+    eventually(|| cluster.redis::<()>(0, "SET berth:1 Aurora"));
+    cluster.run("cluster fault kill nodes:0-5");
+    (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    wait_until_leaderless(&cluster, &[0, 1]);
+
+    assert_eq!(ids(&cluster), [0, 1, 2]);
+    cluster.run("cluster write-off --node 2,3,4");
+    assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
+}
+
+#[test]
 fn an_order_to_start_is_not_left_with_a_node_that_is_no_member() {
     for order in ["write-off --node 0", "force-start --accept-data-loss"] {
         let cluster = Cluster::up("--nodes 4");
@@ -257,6 +272,22 @@ fn nor_by_a_majority_of_empty_disks() {
     cluster.run("cluster fault isolate nodes:2-3");
     cluster.run("cluster fault wipe nodes:0-2");
     (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    wait_until_leaderless(&cluster, &[0, 1, 2]);
+    cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
+}
+
+/// A node is behind if it has lost Raft's files. Unlike one that is catching up, it stays so for as long as the test needs.
+#[test]
+fn nor_by_a_majority_of_disks_that_have_fragments_and_are_behind() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.redis::<()>(2, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster fault isolate nodes:2-3");
+    cluster.run("cluster fault kill nodes:0-2");
+    for node in 0..2 {
+        let dir = cluster.dir().join(format!("node-{node}"));
+        (0..2).for_each(|copy| _ = std::fs::remove_file(dir.join(format!("views-{copy}"))));
+        cluster.run(&format!("cluster start --node {node}"));
+    }
     wait_until_leaderless(&cluster, &[0, 1, 2]);
     cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
 }

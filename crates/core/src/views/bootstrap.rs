@@ -11,6 +11,8 @@
 //! Every committed entry was on a majority of disks, one of which is here and neither lost nor put back, so the
 //! most advanced log has them all. The new group starts from it. For the same reason its number is greater than
 //! that of any earlier group, even one that only a missing member has joined.
+//!
+//! A forced start asks for no quorum. But it waits for every member that it has heard, until that has long been silent.
 
 use super::context::ControlContext;
 use super::crash_loops::CrashLoops;
@@ -24,18 +26,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How often the wait for confirmations may double. It then outlasts two writes that are too slow to count.
+/// How often the time for an attempt may double. It then outlasts two writes that are too slow to count.
 const DOUBLINGS: u32 = 3;
 
 /// Every node without a leader has one, in case it turns out to be the coordinator.
 #[derive(Default)]
 pub(super) struct BootstrapCoordinator {
     present: BTreeMap<NodeId, (Presence, Time)>,
+    /// When each node last said anything. Unlike `present`, it outlasts an attempt.
+    last_heard: BTreeMap<NodeId, Time>,
     rosters: Rosters,
     best: Option<Best>,
     attempt: Option<Attempt>,
-    /// Attempts that have run out of time for want of a confirmation, which waits for a disk.
-    unconfirmed: u32,
+    /// Attempts that have run out of time for want of a confirmation, which waits for a disk. Forced ones count for want
+    /// of a pledge too, since they cannot do without a slow member.
+    overdue: u32,
     crash_loops: CrashLoops,
     orders: Orders,
     /// Since when enough have been here, and since when the operator has wanted a forced start.
@@ -189,6 +194,7 @@ impl BootstrapCoordinator {
     }
 
     pub fn receive(&mut self, cx: &mut ControlContext, from: NodeId, message: ColdMessage) {
+        self.last_heard.insert(from, cx.now);
         match message {
             ColdMessage::Present(presence) => {
                 self.crash_loops.note(cx, &presence);
@@ -233,7 +239,7 @@ impl BootstrapCoordinator {
             if cx.now < attempt.deadline {
                 return attempt.deadline;
             }
-            self.unconfirmed += u32::from(attempt.pledges.len() == attempt.called.len());
+            self.overdue += u32::from(attempt.forced || attempt.pledges.len() == attempt.called.len());
             self.abandon(cx);
         }
         self.orders = orders;
@@ -308,17 +314,26 @@ impl BootstrapCoordinator {
         }
         if ask_around && cx.now >= self.next_census {
             self.next_census = cx.now + cx.timeouts.timeout;
-            let fresh = |node| {
-                self.present.get(node).is_some_and(|(_, heard)| cx.now - *heard < 2 * cx.timeouts.timeout)
+            // A slow node stays present only if it is asked before its last answer is old.
+            let is_forcing = self.orders.force_with.is_some();
+            let is_recent = |(_, heard): &(Presence, Time)| cx.now - *heard < 2 * cx.timeouts.timeout;
+            let fresh = |node: &NodeId| {
+                *node == cx.node.me || !is_forcing && self.present.get(node).is_some_and(is_recent)
             };
             let (me, unheard) = (cx.me(), best.needed.iter().filter(|node| !fresh(node)).collect::<Vec<_>>());
             unheard.into_iter().for_each(|&node| send(cx, node, ColdMessage::Census(me.clone())));
         }
-        let mut required = self.orders.force_with.iter().flatten().filter(|node| best.needed.contains(node));
-        let forced = required.all(|node| here.contains_key(node))
-            && self.forced_since.is_some_and(|since| {
-                cx.now - since >= 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat)
-            });
+        let is_awaited = |node: &NodeId| {
+            self.orders.force_with.as_ref().is_some_and(|named| named.contains(node))
+                || self
+                    .last_heard
+                    .get(node)
+                    .is_some_and(|&heard| cx.now - heard < cx.timeouts.longest_absence)
+        };
+        // The leader's failure detector gives a slow node as long.
+        let census_time = 4 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;
+        let forced = self.forced_since.is_some_and(|since| cx.now - since >= census_time)
+            && best.needed.iter().all(|node| here.contains_key(node) || !is_awaited(node));
         let stranger = self.present.values().find(|(presence, _)| !forced && best.is_unaware_of(presence));
         self.verdict = stranger
             .map(|(stranger, _)| forked(best, stranger))
@@ -367,7 +382,8 @@ impl BootstrapCoordinator {
         }
         // Two coordinators spoil each other's roll calls, and must not try again in step.
         let jitter = cx.timeouts.timeout * u32::from(nonce as u8) / 256;
-        let deadline = cx.now + 3 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat + jitter;
+        let time = 3 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat + jitter;
+        let deadline = cx.now + if forced { doubled(time, self.overdue) } else { time };
         let (pledges, behind, confirmed) = Default::default();
         self.attempt = Some(Attempt {
             nonce,
@@ -386,9 +402,9 @@ impl BootstrapCoordinator {
         cx.node.reached(Rare::ColdStartAbandoned);
         *self = BootstrapCoordinator {
             best: self.best.take(),
-            unconfirmed: self.unconfirmed,
+            overdue: self.overdue,
             crash_loops: std::mem::take(&mut self.crash_loops),
-            forced_since: self.forced_since,
+            last_heard: std::mem::take(&mut self.last_heard),
             ..BootstrapCoordinator::default()
         };
     }
@@ -415,7 +431,9 @@ impl BootstrapCoordinator {
         for spare in attempt.spare_voters(best) {
             send(cx, spare.member.id, ColdMessage::Abstain(spare.voter_id));
         }
-        attempt.deadline = cx.now + (attempt.deadline - cx.now) * (1 << self.unconfirmed.min(DOUBLINGS));
+        if !attempt.forced {
+            attempt.deadline = cx.now + doubled(attempt.deadline - cx.now, self.overdue);
+        }
         let (group_number, enrol) = (attempt.group_number(best), best.log.group_number == 0);
         for (&node, presence) in &attempt.pledges {
             send(cx, node, ColdMessage::Confirm { voter_id: presence.voter_id, group_number, enrol });
@@ -455,6 +473,10 @@ impl BootstrapCoordinator {
             cx.send(to.node(), ControlMessage::InstallSnapshot { from, to, term: 1, log: log.clone() });
         }
     }
+}
+
+fn doubled(span: Duration, times: u32) -> Duration {
+    span * (1 << times.min(DOUBLINGS))
 }
 
 /// Whether no leader is likely to call any more.

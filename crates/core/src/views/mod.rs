@@ -329,6 +329,7 @@ impl Views {
             down: self.control.down(),
             sound: self.control.sound(),
             disk_hangs: self.control.disk_hangs(),
+            disk_is_behind: self.store.is_behind(),
             retiring: self.control.joining.retiring,
             joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
             removed: self.control.state().seen_off().collect(),

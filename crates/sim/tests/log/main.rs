@@ -2,6 +2,7 @@
 
 mod by_origin;
 mod damage;
+mod forced;
 mod log;
 mod rebuilding;
 mod recovery;

@@ -3,6 +3,8 @@
 //! A durable epoch was synced by a write quorum. Once [enough](has_heard_enough) members have reported, k of
 //! them have reported it. So every epoch that fewer than k report was never durable, and never will be, since
 //! those members have sealed its view.
+//!
+//! A forced view can rely on no quorum. It takes what there is, once all have reported that it has not written off.
 
 use crate::context::Context;
 use crate::types::Rare;
@@ -12,7 +14,7 @@ use crate::types::planted::Bug;
 use crate::types::quorum::{has_heard_enough, largest_minority};
 use crate::types::recovery_point::{RecoveryPoint, Span, before};
 use crate::types::view::View;
-use crate::types::{Epoch, NodeId, Time};
+use crate::types::{Epoch, Format, NodeId, Time};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub(super) struct Reports {
     grace: Option<(Time, bool)>,
     /// When to complain, if too few have reported and no more do.
     complain_at: Option<Time>,
+    /// When a forced view of format 27 stops waiting. Its leader may be too old to write the dead off.
+    forced_until: Option<Time>,
     trouble: Option<String>,
 }
 
@@ -51,7 +55,7 @@ impl Reports {
 
     pub fn wake(&self) -> Time {
         let grace = self.grace.filter(|&(_, over)| !over).map(|(until, _)| until);
-        grace.into_iter().chain(self.complain_at).min().unwrap_or(Time::NEVER)
+        grace.into_iter().chain(self.complain_at).chain(self.forced_until).min().unwrap_or(Time::NEVER)
     }
 
     pub fn plan(&mut self, cx: &mut Context, view: &View) -> Option<Plan> {
@@ -61,9 +65,15 @@ impl Reports {
         if self.complain_at.is_some_and(|at| cx.now >= at) {
             self.complain(cx, view);
         }
+        if self.forced_until.is_some_and(|until| cx.now >= until) {
+            (self.forced_until, self.changed) = (Some(Time::NEVER), true);
+        }
         // Hubs have the newest tables and watermarks. If a needed node is dead, the view is over anyway.
         let changed = std::mem::take(&mut self.changed);
         if !changed || view.holders.keys().any(|&holder| !self.has_heard(holder) && view.needs(holder)) {
+            return None;
+        }
+        if view.forced && self.awaits_survivors(cx, view) {
             return None;
         }
         let verdict = self.judge(cx, view);
@@ -81,25 +91,45 @@ impl Reports {
             // A late member's table would save a rebuild.
             (Ok(plan), _) => (plan, timing.widest_rtt * 2 + timing.suspect_after / 8),
             (Err(_), _) if !view.forced => return None,
-            (Err(_), None) => (founding(), timing.suspect_after * 2),
+            (Err(_), None) => return Some(founding()),
             (Err(_), Some(previous)) => {
                 let (plan, gaps) = self.read_log(view, previous);
-                (Plan { rewrite: true, losses: Some(gaps), ..plan }, timing.suspect_after * 2)
+                cx.reached(Rare::ForcedStart);
+                return Some(Plan { rewrite: true, losses: Some(gaps), ..plan });
             }
         };
         let (_, over) = *self.grace.get_or_insert((cx.now + grace, false));
         let everyone =
             view.previous.as_ref().is_none_or(|recovery_point| self.missing(&recovery_point.members) == 0);
-        if plan.losses.is_some() {
-            cx.reached(Rare::ForcedStart);
-        }
         (over || everyone).then_some(plan)
+    }
+
+    /// Whoever misses a forced view's plan loses its log. So only the leader, who hears it or not, gives up on a member.
+    fn awaits_survivors(&mut self, cx: &Context, view: &View) -> bool {
+        let members = view.previous.iter().flat_map(|previous| &previous.members).map(|member| member.id);
+        let awaited =
+            Vec::from_iter(members.filter(|id| !self.has_heard(*id) && !view.written_off.contains(id)));
+        if awaited.is_empty() || self.forced_until == Some(Time::NEVER) {
+            return false;
+        }
+        let timeout = cx.settings.timing.suspect_after;
+        if view.format < Format::FIXES {
+            self.forced_until.get_or_insert(cx.now + timeout * 30);
+        }
+        self.complain_at.get_or_insert(cx.now + timeout * 2);
+        self.trouble = Some(format!(
+            "the forced start waits to hear what is on the disk of node {}; mend the network, or stop the nodes \
+             that you would do without",
+            list(&awaited)
+        ));
+        true
     }
 
     fn complain(&mut self, cx: &mut Context, view: &View) {
         self.complain_at = Some(Time::NEVER);
         // A majority agreed on this view. If it does not report, other hubs may be within its reach.
-        if self.missing(&view.members) > view.f() {
+        // But a forced view's members may all be slow, and a new one would only begin again.
+        if self.missing(&view.members) > view.f() && !view.forced {
             cx.reached(Rare::MajorityCannotReachHubs);
             cx.complain(Complaint::Stalled);
         } else {
@@ -142,8 +172,9 @@ impl Reports {
     fn check_quorum(&self, cx: &mut Context, view: &View, members: &[Member]) -> Result<(), String> {
         let (n, f) = (members.len(), largest_minority(members.len()));
         let absent = members.iter().map(|member| member.id).filter(|id| !self.reports.contains_key(id));
-        // One that is written off counts as if it had reported an empty disk.
-        let (lost, missing): (Vec<_>, Vec<_>) = absent.partition(|id| view.written_off.contains(id));
+        // One that is written off counts as if it had reported an empty disk. That takes the operator's word.
+        let (lost, missing): (Vec<_>, Vec<_>) =
+            absent.partition(|id| view.written_off.contains(id) && !view.forced);
         let doubtful = self.reports_of(members).filter(|(_, report)| !report.caught_up).count();
         let wiped = self.reports_of(members).filter(|(_, report)| report.wiped).count() + lost.len();
         if wiped > f {
@@ -152,13 +183,11 @@ impl Reports {
                  back, restore a backup, {FORCE}"
             ))
         } else if !has_heard_enough(n, missing.len(), doubtful + lost.len()) {
-            let names: Vec<String> = missing.iter().take(8).map(NodeId::to_string).collect();
             Err(format!(
-                "waiting for {} of {n} members (node {}{}): {doubtful} others have restarted and cannot vouch \
+                "waiting for {} of {n} members (node {}): {doubtful} others have restarted and cannot vouch \
                  for their disks; start the missing ones, write them off, {FORCE}",
                 missing.len(),
-                names.join(", "),
-                if missing.len() > names.len() { ", ..." } else { "" },
+                list(&missing),
             ))
         } else {
             if doubtful > f {
@@ -235,6 +264,11 @@ impl Reports {
     fn missing(&self, members: &[Member]) -> usize {
         members.len() - self.reports_of(members).count()
     }
+}
+
+fn list(nodes: &[NodeId]) -> String {
+    let names: Vec<String> = nodes.iter().take(8).map(NodeId::to_string).collect();
+    names.join(", ") + if nodes.len() > names.len() { ", ..." } else { "" }
 }
 
 fn founding() -> Plan {

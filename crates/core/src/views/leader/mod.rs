@@ -8,6 +8,7 @@ mod detector;
 mod fallback;
 mod lag;
 mod slow_holders;
+mod survivors;
 mod view_changer;
 
 use super::consensus::{ClusterEntry, Group, RaftStore, VoterChange, voters};
@@ -24,6 +25,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+use survivors::Survivors;
 use view_changer::ViewChanger;
 
 const ORDERS: usize = 1024;
@@ -409,6 +411,7 @@ impl Leader {
         let state = group.state();
         if let Some((view, recovery_point)) = self.recovery_point.take_if(|_| group.is_idle())
             && state.awaits_recovery_point(view)
+            && !Survivors::of(cx, state, &self.detector).is_some_and(|all| all.are_left_out())
         {
             return Some(ClusterEntry::RecoveryPoint(view, recovery_point));
         }

@@ -8,9 +8,10 @@ use super::detector::{FailureDetector, Peer, Standing};
 use super::fallback::Fallback;
 use super::lag::VERDICT;
 use super::slow_holders::{self, SlowHolders};
+use super::survivors::Survivors;
 use crate::types::Rare;
 use crate::types::membership::Member;
-use crate::types::messages::{ClusterState, Complaint, VoterId};
+use crate::types::messages::{ClusterState, Complaint};
 use crate::types::quorum::write_quorum;
 use crate::types::view::{Placement, Reason};
 use crate::types::{Incarnation, NodeId, Time, ViewId};
@@ -36,8 +37,6 @@ pub(super) struct ViewChanger {
     poll: Option<Time>,
     /// When the majority was last unready.
     held_back: Option<Time>,
-    /// When the forced start was first looked at, or last found a member unready.
-    forced_wait: Option<Time>,
     /// Whether there was a reason to end the view, at the last look.
     ending: bool,
     backoff: u32,
@@ -65,7 +64,6 @@ impl ViewChanger {
             self.complaints.clear();
             (self.connectivity.absentees_since, self.connectivity.has_strays) = (None, false);
         }
-        self.forced_wait.take_if(|_| !state.forced);
         if state.is_live() && self.live_since.is_none() {
             (self.live_since, self.connectivity.absentees_since) = (Some(now), None);
             self.complaints.values_mut().for_each(|all| all.retain(Complaint::outlasts_recovery));
@@ -169,7 +167,8 @@ impl ViewChanger {
             self.poll = Some(cx.now);
             detector.heartbeat(cx, group, |_, peer| !peer.is_down());
         }
-        if reason.is_some() && (self.awaits_survivors(cx, state, detector) || holds_back) {
+        let awaits_survivors = Survivors::of(cx, state, detector).is_some_and(|all| !all.are_ready());
+        if reason.is_some() && (awaits_survivors || holds_back) {
             return None;
         }
         let reason =
@@ -187,32 +186,6 @@ impl ViewChanger {
             self.held_back = Some(cx.now);
         }
         self.held_back.is_some_and(|at| cx.now - at < 4 * cx.timeouts.timeout)
-    }
-
-    /// A forced view drops the logs of those who miss it. So it waits for every member that is unready, and for a while
-    /// for one that has taken part and is silent now. That may only have stalled, or be restarting.
-    fn awaits_survivors(
-        &mut self,
-        cx: &ControlContext,
-        state: &ClusterState,
-        detector: &FailureDetector,
-    ) -> bool {
-        if !state.forced {
-            return false;
-        }
-        let members = next_members(cx.node.me, state, detector);
-        let peers = || members.iter().filter_map(|member| Some((member.id, detector.peers.get(&member.id)?)));
-        if self.forced_wait.is_none() || peers().any(|(_, peer)| peer.is_unready()) {
-            self.forced_wait = Some(cx.now);
-        }
-        let is_awaited = |(node, peer): (NodeId, &Peer)| {
-            let took_part =
-                state.voter_config.voter_id_of(node).is_some_and(|id| id != VoterId::vacant(node));
-            let is_ready =
-                !peer.is_down() && matches!(peer.standing, Standing::Admitted | Standing::Retiring);
-            peer.is_unready() || took_part && !is_ready
-        };
-        self.forced_wait.is_some_and(|since| cx.now - since < 3 * cx.timeouts.calm) && peers().any(is_awaited)
     }
 
     /// Takes a connectivity probe, if one is needed. Not before the poll is done: most complaints are about a
@@ -278,11 +251,15 @@ impl ViewChanger {
             Complaint::Absentees | Complaint::Restore => false,
         };
         let judges_speed = self.judges_speed(cx, detector);
+        let follows_orders = match Survivors::of(cx, state, detector) {
+            Some(survivors) => survivors.fit_the_view(),
+            None => state.written_off.is_subset(&placement.written_off),
+        };
         if needed(state, detector).any(lost) {
             Some(Reason::HolderLost)
         } else if placement.k > 1 && up < write_quorum(members.len(), placement.k) {
             Some(Reason::TooFewForK)
-        } else if state.forced && !placement.forced || !state.written_off.is_subset(&placement.written_off) {
+        } else if !follows_orders {
             Some(Reason::Forced)
         } else if self.connectivity.has_strays {
             Some(Reason::DeadLinks)
@@ -423,7 +400,7 @@ impl ViewChanger {
             [quick, allowed, up, answering(Standing::Retiring)].into_iter().find(|l| !l.is_empty())?;
         let mut preferred = self.slow_holders.preferred(cx.now, detector);
         preferred.retain(|&node| eligible.iter().any(|(member, _)| member.id == node));
-        let settings = &cx.node.settings;
+        let (settings, survivors) = (&cx.node.settings, Survivors::of(cx, state, detector));
         Some(assign(&PlacementInput {
             id: state.next_view(),
             members,
@@ -436,7 +413,7 @@ impl ViewChanger {
             widest_rtt: settings.timing.widest_rtt,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.timeouts),
-            written_off: &state.written_off,
+            written_off: survivors.as_ref().map_or(&state.written_off, |survivors| &survivors.dead),
             forced: state.forced,
             reason: if self.connectivity.is_clear() { reason } else { Reason::DeadLinks },
         }))

@@ -2,6 +2,7 @@
 
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::NodeId;
+use crate::types::Rare;
 use crate::types::membership::Command;
 
 fn trouble(cluster: &Cluster, node: usize) -> String {
@@ -99,6 +100,27 @@ fn a_start_is_not_forced_without_those_that_its_order_names() {
     cluster.command(4, order);
     cluster.settle(ms(5000));
     assert_eq!(cluster.view().members.len(), 2);
+}
+
+#[test]
+fn a_forced_start_whose_roll_call_fails_leaves_out_only_the_dead() {
+    for dies in [false, true] {
+        let mut cluster = Cluster::serving(9, 1, 1);
+        (0..9).for_each(|node| cluster.kill(node));
+        (0..4).for_each(|node| cluster.start(node));
+        cluster.run(ms(4000));
+        cluster.command(0, Command::ForceStart);
+        cluster.run(ms(900));
+        if dies {
+            cluster.kill(3)
+        } else {
+            cluster.pause(3, ms(5000))
+        }
+        cluster.run_until(ms(20_000), |cluster| cluster.view().forced);
+        cluster.settle(ms(3000));
+        assert!(cluster.reached(Rare::ColdStartAbandoned) > 0);
+        assert_eq!(cluster.view().members.len(), if dies { 3 } else { 4 });
+    }
 }
 
 #[test]

@@ -172,7 +172,11 @@ impl ClusterPoll {
     fn list_nodes(&self, config: &Config) -> BTreeMap<NodeId, NodeStatus> {
         let members = match &self.view {
             Some(view) => self.members_during(view),
-            None => config.nodes.iter().filter(|node| !node.joiner).map(|node| node.member()).collect(),
+            // The file still lists those that were evicted.
+            None => {
+                let listed = config.nodes.iter().filter(|node| !node.joiner && !self.is_removed(node.id));
+                listed.map(|node| node.member()).collect()
+            }
         };
         let leader = self.leader().and_then(|leader| self.reports.get(&leader));
         let unheard = leader.map(|leader| BTreeSet::from_iter(&leader.status.views.down));

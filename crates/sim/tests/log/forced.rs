@@ -1,0 +1,129 @@
+//! A forced start leaves out no node that can be heard, however slow, and waits only so long for one that has died.
+
+use crate::{cut_all_power, start_all};
+use harbor_core::views::Command;
+use harbor_core::{Format, Lane, NodeId};
+use harbor_sim::{Setup, Story, ms, txn};
+
+const EMPTIED: [NodeId; 2] = [NodeId(0), NodeId(1)];
+const SURVIVOR: NodeId = NodeId(2);
+
+/// Of three disks, only the survivor's is left.
+fn with_one_copy(setup: Setup) -> Story {
+    let mut story = Story::with(setup);
+    story.commit(SURVIVOR, txn().set("berth", 7));
+    story.run_for(ms(100));
+    cut_all_power(&mut story);
+    EMPTIED.into_iter().for_each(|node| story.wipe(node));
+    start_all(&mut story);
+    story
+}
+
+/// Repeats the order, as an operator's tool does.
+fn force_until(story: &mut Story, condition: impl Fn(&Story) -> bool) {
+    for _ in 0..40 {
+        story.command(EMPTIED[0], Command::ForceStart);
+        if story.happens_within(ms(2000), &condition) {
+            return;
+        }
+    }
+    panic!("the start was forced in vain\n{}", story.describe());
+}
+
+fn serves(story: &Story) -> bool {
+    story.is_serving(EMPTIED[0])
+}
+
+fn has_view(story: &Story) -> bool {
+    story.node(EMPTIED[0]).is_some_and(|node| node.view().is_some())
+}
+
+/// Runs until a forced view is about to have the survivor's report. The link is slow so that it gets no role.
+fn forced_until_the_report(setup: Setup) -> Story {
+    let mut story = with_one_copy(setup);
+    story.slow(SURVIVOR, ms(150));
+    force_until(&mut story, has_view);
+    assert!(!story.view().needs(SURVIVOR));
+    story
+}
+
+#[test]
+fn a_forced_start_keeps_a_survivor_whose_link_is_slow() {
+    for delay in [300, 450, 700] {
+        let mut story = with_one_copy(Setup::new(3));
+        story.slow(SURVIVOR, ms(delay));
+        story.run_for(ms(6000));
+        force_until(&mut story, serves);
+        story.heal();
+        assert_eq!(story.view().members.len(), 3, "with a delay of {delay} ms");
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
+fn a_survivor_that_is_too_slow_for_any_recovery_holds_a_forced_start_up() {
+    let mut story = with_one_copy(Setup::new(3));
+    story.slow(SURVIVOR, ms(1500));
+    story.run_for(ms(6000));
+    force_until(&mut story, has_view);
+    story.run_for(ms(40_000));
+    story.heal();
+    story.expect("berth", 7);
+    assert_eq!(story.view().members.len(), 3);
+}
+
+#[test]
+fn a_forced_view_waits_for_the_report_of_a_survivor_that_answers_the_leader() {
+    let mut story = forced_until_the_report(Setup::new(3));
+    EMPTIED.into_iter().for_each(|node| story.hold(SURVIVOR, node, Lane::Data));
+    story.run_for(ms(40_000));
+    story.heal();
+    story.expect("berth", 7);
+}
+
+#[test]
+fn a_forced_view_waits_for_a_survivor_that_stalls_or_restarts_before_it_reports() {
+    for restarts in [false, true] {
+        let mut story = forced_until_the_report(Setup::new(3));
+        if restarts {
+            story.kill(SURVIVOR)
+        } else {
+            story.pause(SURVIVOR)
+        }
+        story.run_for(ms(5000));
+        if restarts {
+            story.start(SURVIVOR)
+        } else {
+            story.resume(SURVIVOR)
+        }
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
+fn a_forced_start_goes_on_without_a_survivor_that_dies_before_it_reports() {
+    for format in [Format::OLDEST, Format::NEWEST] {
+        let mut story =
+            forced_until_the_report(Setup::new(3).with(|settings| settings.newest_format = format));
+        story.kill(SURVIVOR);
+        story.run_until("it serves", serves);
+    }
+}
+
+#[test]
+fn a_forced_view_does_not_open_if_one_that_it_has_written_off_is_heard_again() {
+    let mut story = forced_until_the_report(Setup::new(3));
+    story.pause(SURVIVOR);
+    story.run_until("it is written off", |story| story.view().written_off.contains(&SURVIVOR));
+    // The recovery needs what the other member stores. So it lasts until the leader has heard the survivor.
+    let root = story.view().root;
+    let other = EMPTIED.into_iter().find(|&node| node != root).unwrap();
+    story.hold(other, root, Lane::Data);
+    story.hold(SURVIVOR, root, Lane::Data);
+    story.resume(SURVIVOR);
+    story.run_for(ms(500));
+    story.release(other, root);
+    story.run_for(ms(2000));
+    story.heal();
+    story.expect("berth", 7);
+}

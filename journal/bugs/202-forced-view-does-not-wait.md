@@ -1,0 +1,20 @@
+# 202. A forced start drops the log of a survivor that is a little slow
+
+**Status:** fixed
+
+**Found by.** A tester of the operator's tools, at 9458b94e.
+
+**How it showed.** Two disks of three were emptied. The third node had every write and took part, but its link was 300 ms slower. After `force-start` the cluster was healthy, and 0 of 200 keys were left.
+
+**Cause.** A forced view's recovery waited 0.8 s for the members without a role. The view then opened with a new log, and the late one dropped its own. [Bug 75](75-loading-node-gets-a-role.md) had guarded only the assigning of the view.
+
+**Fix.** The root no longer judges who is gone. It waits for every member's report, unless the view writes that member off (`Reports::awaits_survivors`). The leader writes off only those that its failure detector
+takes for dead, and one that has taken part only after 12 s of silence (`views/leader/survivors.rs`). It ends the view if another dies. If it hears one that it has written off, it commits no recovery point, and assigns another view.
+These write-offs count in no quorum. So who may vote, coordinate or count is unchanged, and so is the model checker.
+
+**Test.** `crates/sim/tests/log/forced.rs`: a slow link, a report that is held up, a pause, a restart, and a return after the write-off. Each reads 0 for an acknowledged 7 without its part of the fix. One more shows that the wait for a dead node ends. The tester's script holds.
+
+**Review.** Not yet attacked.
+
+**Cost.** A member that answers the leader and cannot report holds a forced start up, until its link is mended or it is stopped. `status` names it. A round trip of 3 s is such a case.
+A survivor that dies in the recovery costs 12 s and one more view. No message has changed. In format 27 the leader may be too old to write the dead off, so there the root waits for 12 s at most.
