@@ -233,6 +233,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [203](203-abandoned-forced-start.md) | After a failed roll call, a forced start goes on alone | fixed |
 | [204](204-half-caught-up-disks-pass-for-data.md) | `force-start` takes disks that have only begun to catch up for a majority with data | fixed |
 | [205](205-evicted-nodes-count-in-a-cold-start.md) | In a cold start, `status` and `write-off` count evicted nodes | fixed |
+| [209](209-forced-start-cannot-be-repeated.md) | A forced start that loses its majority cannot be forced again | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

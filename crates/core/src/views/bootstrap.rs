@@ -324,11 +324,11 @@ impl BootstrapCoordinator {
             unheard.into_iter().for_each(|&node| send(cx, node, ColdMessage::Census(me.clone())));
         }
         let is_awaited = |node: &NodeId| {
+            // An earlier forced start, which has opened no view, has heard those that took part in it.
+            let heard_then = self.forced_since.filter(|_| state.forced && state.has_taken_part(*node));
+            let heard = self.last_heard.get(node).copied().max(heard_then);
             self.orders.force_with.as_ref().is_some_and(|named| named.contains(node))
-                || self
-                    .last_heard
-                    .get(node)
-                    .is_some_and(|&heard| cx.now - heard < cx.timeouts.longest_absence)
+                || heard.is_some_and(|heard| cx.now - heard < cx.timeouts.longest_absence)
         };
         // The leader's failure detector gives a slow node as long.
         let census_time = 4 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;

@@ -494,9 +494,8 @@ impl Control {
 
     fn look_for_a_cold_start(&mut self, cx: &mut ControlContext, store: &RaftStore) -> Time {
         let leaderless = self.follower.leaderless_for(cx.now);
-        let is_forced_already = self.joining.has_joined() && self.state().forced;
         let orders = Orders {
-            force_with: self.requests.wants_force().filter(|_| !is_forced_already),
+            force_with: self.requests.wants_force(),
             census: self.requests.wants_census(),
             written_off: self.requests.wants_written_off(),
         };

@@ -320,6 +320,11 @@ impl ClusterState {
         }
     }
 
+    /// Whether that node has had a voter id in this group.
+    pub fn has_taken_part(&self, node: NodeId) -> bool {
+        self.voter_config.voter_id_of(node).is_some_and(|id| id != VoterId::vacant(node))
+    }
+
     /// Whether the group lacks a member that is not written off.
     pub fn starts_without_one(&self) -> bool {
         let is_missing =

@@ -6,7 +6,7 @@
 
 use super::detector::{FailureDetector, Peer, Standing};
 use crate::types::NodeId;
-use crate::types::messages::{ClusterState, VoterId};
+use crate::types::messages::ClusterState;
 use crate::views::context::ControlContext;
 use std::collections::BTreeSet;
 
@@ -21,9 +21,7 @@ impl<'a> Survivors<'a> {
     pub fn of(cx: &ControlContext, state: &'a ClusterState, detector: &'a FailureDetector) -> Option<Self> {
         let is_dead = |&node: &NodeId| {
             let Some(peer) = detector.peers.get(&node) else { return true };
-            let has_voter_id =
-                state.voter_config.voter_id_of(node).is_some_and(|id| id != VoterId::vacant(node));
-            let took_part = has_voter_id || peer.answered.is_some();
+            let took_part = state.has_taken_part(node) || peer.answered.is_some();
             peer.down_since.is_some_and(|since| !took_part || cx.now - since >= cx.timeouts.longest_absence)
         };
         let dead = || state.members().iter().map(|member| member.id).filter(is_dead).collect();

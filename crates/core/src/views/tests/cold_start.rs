@@ -123,6 +123,44 @@ fn a_forced_start_whose_roll_call_fails_leaves_out_only_the_dead() {
     }
 }
 
+/// Two of five have founded a group, and have no view yet.
+fn half_forced() -> Cluster {
+    let mut cluster = Cluster::serving(5, 1, 1);
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.run(ms(3000));
+    cluster.command(4, Command::ForceStart);
+    cluster.run_until(ms(3000), |cluster| cluster.reached(Rare::ForcedColdStart) > 0);
+    cluster
+}
+
+#[test]
+fn a_forced_start_that_loses_its_majority_can_be_forced_again() {
+    for restarts in [true, false] {
+        let mut cluster = half_forced();
+        if restarts {
+            cluster.restart(3, None)
+        } else {
+            cluster.kill(3)
+        }
+        cluster.run(ms(20_000));
+        cluster.command(4, Command::ForceStart);
+        cluster.settle(ms(15_000));
+        assert_eq!(cluster.view().members.len(), if restarts { 2 } else { 1 });
+    }
+}
+
+#[test]
+fn but_not_without_a_member_of_the_first_try_that_has_only_stalled() {
+    let mut cluster = half_forced();
+    cluster.pause(3, ms(9000));
+    cluster.run(ms(4000));
+    cluster.restart(4, None);
+    cluster.command(4, Command::ForceStart);
+    cluster.run(ms(5000));
+    cluster.settle(ms(8000));
+    assert_eq!(cluster.view().members.len(), 2);
+}
+
 #[test]
 fn an_order_to_force_a_start_lapses_while_its_node_is_paused() {
     let mut cluster = Cluster::serving(5, 1, 1);
