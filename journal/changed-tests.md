@@ -225,7 +225,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: when a scan is stuck (bug 175) | All scans had 120 s together. Now each walk has 120 s from its last new object, and longer only while pages get from node to node, up to 120 s for each hop that a page can make | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. It has no second reader yet |
 | The expected failures of bugs 169, 170 and 175 | They are ordinary tests now | The same steps and limits |
 | `a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead` (bug 169) | It asked for a refusal, and the waiter now gets its item by a detour. It is two tests: the same fault must end in a commit, and with the data lanes from all nodes held, in the same refusal | The same steps and limits. It has no second reader yet |
-| Random runs: the log of a node that is down (bug 177) | It is weighed again. It may be over the budget only by a burst that a running node has had too, and two segments | Not yet checked by a second reader. It draws nothing, and the limit for nodes that run is the same |
-| The expected failures of bugs 156, 177, and 171's disk | They are ordinary tests now. That of 156 shares its load with new tests, with the same draws | Not yet checked by a second reader |
+| Random runs: the log of a node that is down (bug 177) | It is weighed again. It may be over the budget only by a burst that a running node has had too, and two segments | Stricter than before, by a second reader, though looser than the plain budget. It draws nothing, and the limit for nodes that run is the same |
+| The expected failures of bugs 156, 177, and 171's disk | They are ordinary tests now. That of 156 shares its load with new tests, with the same draws | As strict, by a second reader: the same steps, draws and limits |
 | The expected failures of bugs 134, 172 and 174 in `encoding/typed/tests.rs` | They are ordinary tests now. A new test is expected to fail, for what is left of 174. `an_outline_is_what_would_be_stored` ignores a new private field | Each asserts what it was excused from, on the same data. No second reader yet |
 | `a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk` (bug 171) | Its first version passed though long polls excused nothing. Now each pause begins while a write is out, and it fails then | Not yet checked by a second reader |

@@ -17,7 +17,7 @@ A hub waits for an epoch for at least three times as long as its own last write 
 `nor_do_disks_that_all_take_four_seconds` and `a_failover_on_such_disks_takes_one_view`. `a_disk_that_really_hangs_among_them_still_loses_its_role` guards the other side.
 In the simulator, 1 to 30 nodes ran for a minute with each of seven ranges of write times, from 0.1 to 4.5 s. No view ended. With writes of up to 3 s no transaction failed, and with up to 3.5 s one did.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran 9 real nodes with syncs of 2.2 to 2.5 s. No view ended and nothing failed, where the old build had 3 view changes and 18 `UNKNOWN`s. At 3.5 to 4.5 s no view ended either, but 8 requests got `UNKNOWN`. A hub that hung or died among slow disks cost one view, and under 7 s.
 
 **Cost.** While most disks are slow, and for 12 s after, a role holder whose disk really hangs loses its role after 4.8 s, not 2.4. No format changes, though an answer to a heartbeat now counts Raft's write too.
 A commit may wait for two writes, and a failover for several. Where that outlasts `give_up_after_ms`, clients still get `Unknown`, as they would with no rule at all.

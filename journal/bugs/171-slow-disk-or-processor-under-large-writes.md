@@ -17,7 +17,7 @@ So bulk work now excuses a disk by twice the node's slowest recent answer, and n
 `a_hub_with_a_slow_processor_hands_over_though_it_writes_large_values_without_a_pause` is expected to fail: its machine is four times slower.
 On five real nodes with sound disks, in a debug build on a busy machine, 45 s of writes of 4.5 MB at every node ended no view.
 
-**Review.** Not yet attacked.
+**Review.** A tester gave a real hub syncs of 400 ms under 4 MB writes. It handed over, and did not when all disks were alike. A hub whose shared flush alone is slow keeps its roles.
 
 **Cost.** No format changes. A role holder whose disk cannot keep up with large writes, where most can, now hands over.
 

@@ -14,6 +14,6 @@ So it was for one that had been cut off, paused, or behind with a slow disk.
 **Test.** `so_does_a_member_that_was_away_during_the_trim` and `and_one_that_was_only_cut_off_or_slow_and_then_the_cluster_rests` in `crates/sim/tests/log/log.rs` fail without the fix.
 The random runs [weigh the log of a node that is down](../changed-tests.md#since-86b2857) again.
 
-**Review.** Not yet attacked.
+**Review.** A tester killed or paused a real member during a trim, in 7 ways, and found no harm. The old build trimmed too in those, so they do not show the bug.
 
 **Cost.** One empty epoch when such a member comes back to an idle cluster. No format changes.

@@ -14,6 +14,7 @@ A file system that will not say what it is counts as ext4.
 **Test.** `even_if_the_kernel_will_not_say_where_the_blocks_are` in `crates/cli/tests/operate/disks.rs` reads the older value without the fix.
 `so_has_one_at_every_write_if_the_kernel_will_not_say_where_its_blocks_are` in `crates/harbor/src/disk/tests.rs` needs no root, and failed too.
 
-**Review.** Not yet attacked. A file system that names itself as another, such as FUSE or NFS, is trusted to honour `fdatasync`, whatever lies beneath it.
+**Review.** A file system that names itself as another, such as FUSE or NFS, is trusted to honour `fdatasync`, whatever lies beneath it.
+A tester refused `FIEMAP` on ext4, moved the blocks and cut the power, on 1 and 3 nodes. The old build lost 8 writes of 8, and this one none.
 
 **Cost.** Where `FIEMAP` is refused on ext4 or an overlay, each write is synced twice, once with a commit of the journal. Elsewhere none. No format changes.

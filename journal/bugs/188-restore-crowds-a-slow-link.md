@@ -13,6 +13,6 @@
 **Test.** `writes_do_not_crowd_each_other_off_a_slow_link` and `a_node_that_dies_late_in_a_slow_write_does_not_end_the_restore` in `crates/harbor/src/http/backup/restore.rs`. Both fail without the fix.
 Through a proxy of 150 kB/s, 20 MB failed before, and now take 136 s, which is the link's own time.
 
-**Review.** Not yet attacked.
+**Review.** A tester restored at 100 kB/s with a node killed after 70 s, and at 200 kB/s with one paused. Both ended, the first in 84 s where the link needs 80.
 
 **Cost.** A restore takes a few round trips to reach its sixteen writes, and stays at one if a write takes over 4 s for any reason. A link below 10 kB/s is still too slow ([bug 128](128-late-command.md)).

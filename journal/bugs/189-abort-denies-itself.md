@@ -12,6 +12,6 @@
 
 **Test.** `an_abort_whose_answer_was_lost_says_the_same_again` in `crates/harbor/src/http/backup/restore.rs`. It fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester's proxy dropped the first answer, on real processes. The old build said that no restore was unfinished, and this one that it had aborted.
 
 **Cost.** One more byte in that record.

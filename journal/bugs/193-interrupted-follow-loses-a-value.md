@@ -12,6 +12,7 @@
 
 **Test.** `test_a_follower_that_is_interrupted_with_a_value_in_hand_gets_it_again` in `python/tests/test_waiting.py`, blocking and in asyncio. Both fail without the fix. The tester's script holds.
 
-**Review.** Not yet attacked.
+**Review.** A tester sent thousands of signals and 440 cancellations. No value was lost, where the old build lost about 800.
+But a signal just after the follower took its lock left that locked for good, in the old build too. The lock is now a claim that is given up with no call. `test_a_follower_may_be_interrupted_wherever_a_signal_is_handled` failed first.
 
 **Cost.** A follower may keep two values in memory. If a type's own code raises something other than a `ValueError` or a `TypeError` for a value, each call raises that until the key changes.

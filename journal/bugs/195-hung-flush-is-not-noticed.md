@@ -13,6 +13,6 @@ At first it said so while it waited. A few hung hubs then made most disks seem s
 
 **Test.** `a_hub_whose_flush_for_its_members_hangs_loses_its_role` and `but_not_if_all_flushes_are_about_that_slow` in `crates/sim/tests/health.rs`. Both fail without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester hung only a real hub's flush. Commits paused for 2.4 s, where the old build had none in 35 s. When all shared flushes jumped to 2.2 s at once, there were two view changes and 17 s with no commit, but no failure.
 
 **Cost.** If all shared flushes suddenly take over 2.4 s, a view may end before they are known to be slow. No format changes.

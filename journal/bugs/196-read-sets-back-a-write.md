@@ -12,6 +12,6 @@
 
 **Test.** `the_end_of_a_read_does_not_set_back_the_clock_of_a_write`, in that file. It fails with one clock, and the seed now passes.
 
-**Review.** Not yet attacked.
+**Review.** A tester read it, and found no harm in 42 random rounds of slow and hung disks on real processes. Those did not show the bug on the old build.
 
 **Cost.** None.

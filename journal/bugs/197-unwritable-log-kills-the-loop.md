@@ -12,6 +12,6 @@
 
 **Test.** `a_node_whose_log_cannot_be_written_serves_and_stops` in `crates/cli/tests/operate/health.rs` fails without the fix. The tester's script holds.
 
-**Review.** Not yet attacked.
+**Review.** A tester tried a full disk and a dead pipe, for the program and for Python, and it held. A Python program that is started with stderr closed may log into one of the node's own descriptors; no damage was seen.
 
 **Cost.** Such lines are lost. A reader of stderr that stalls still pauses the node, until it reads on.

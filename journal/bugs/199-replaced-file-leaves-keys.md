@@ -12,6 +12,6 @@
 
 **Test.** `nothing_is_restored_from_a_file_that_was_replaced_after_it_was_checked` in `crates/harbor/tests/library/backups.rs` fails without the fix. The tester's script holds.
 
-**Review.** Not yet attacked.
+**Review.** A tester replaced, overwrote or truncated the file in 30 rounds. The old build mixed keys in 7, and this one in none.
 
 **Cost.** A restore reads its file three times, not twice. `Reader::must_have_been` is gone.

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import dataclasses
 import gc
+import itertools
+import sys
 import threading
 import weakref
 from concurrent.futures import ThreadPoolExecutor
@@ -190,6 +192,28 @@ def test_a_follower_that_is_interrupted_with_a_value_in_hand_gets_it_again(
         tides.next(timeout=0)
     with pytest.raises(harbor.TimedOut):
         tides.next(timeout=0)
+
+
+def test_a_follower_may_be_interrupted_wherever_a_signal_is_handled(node: Harbor) -> None:
+    tides, kept = node.follow(TIDE), []
+    for tide in range(60):
+        node.atomically(lambda tx: tx.set(TIDE, tide))
+        steps, disarmed = itertools.count(), itertools.count(tide + 1)
+
+        def interrupt(frame: object, event: str, argument: object) -> None:
+            if event in ("call", "c_return") and next(steps) == tide:
+                raise KeyboardInterrupt
+
+        try:
+            sys.setprofile(interrupt)
+            seen = tides.next(timeout=0)
+            steps = disarmed
+        except KeyboardInterrupt as interruption:
+            kept.append(interruption)
+            seen = tides.next(timeout=0)
+        sys.setprofile(None)
+        assert seen == tide
+    assert len(kept) > 5
 
 
 def test_a_follower_forgets_the_waits_that_were_given_up(node: Harbor) -> None:
