@@ -13,7 +13,7 @@
 | Case | Was | Is |
 |---|---|---|
 | `BYLEX` among different scores | A seek under the first score | Redis's walk of a small set, with one seek for each score that it passes |
-| Members that share 128 KiB | Refused, for an inner node could not tell them apart | The separator is cut short. A binary search by rank settles the tie |
+| Members that share 128 KiB | Refused, for an inner node could not tell them apart | The separator is cut short. A binary search settles the tie |
 | `LREM`, `LPOS`, `LINSERT` | Pages grew by count, and read far beyond the item | A page weighs a few megabytes at most, by the counts in the tree |
 | The last item, after `RENAME` to a longer key | It had no room in the root, so the pop was refused | The list, hash or set stays large |
 | Random members | Drawn by hash, which a scan and its removals leave uneven | Drawn by random children, and less often from thin nodes |
@@ -21,8 +21,7 @@
 | `cjson.decode` | As strict as `serde_json` | A reader of ours, with cjson's grammar and its errors |
 | `table.foreach`, `foreachi`, `string.gfind`, `gcinfo`, `collectgarbage`, `cjson.encode_keep_buffer` | Missing | There. `collectgarbage` steers nothing, [for safety](../lua-advisories.md) |
 
-Two corners are still refused as too large. One is two fields of a hash, or members of a set, that were made to share both their CRC and their first 128 KiB.
-The other is a pop by the library, and not by Redis, that leaves one item with no room beside its key: a body does not know the cluster's format.
+Two corners were left, which [bug 213](213-map-keys-that-share-128-kib.md) has mended: such names in a hash or a set, and such a pop by the library.
 
 **Test.** `ranges_by_name_among_different_scores`, `the_corners_of_lua_s_library` and `json_is_decoded_as_by_cjson` in `crates/redis/tests/redis/against_redis.rs`.
 `members_of_a_sorted_set_may_differ_only_at_their_ends`, `a_search_of_a_list_reads_little_beyond_what_it_finds`, `a_collection_can_be_emptied_under_a_key_too_long_to_hold_its_last_item` and

@@ -21,6 +21,10 @@ Those who have the shares may be queued behind it, so it goes without room whene
 - Reservations let an older holder in.
 - The priority token would do, if it were taken before the body is called. But all such bodies would then go one at a time in the whole cluster, on whatever collections, for up to 5 s each.
   Every transaction that needs the token to keep its bound on retries would wait behind them. We think that the worse bug.
+- Every operation reads the root, so whoever has that for writing could read the parts with no locks. But it must still get those that it writes, past the rivals in their queues.
+  That breaks the one order on which handoffs and freedom from deadlock rest. To keep the changed parts in the root instead would change what every reader does, and holds only 1 MiB.
+
+A token's result that is [spilled](212-large-results-share-a-list.md) is fetched as a part is, and may cost a run in the same way.
 
 These need more than a rival:
 

@@ -3,13 +3,18 @@
 //! The library's lie in a fixed number of hidden objects. Each is a list, which the stamps of its receipts follow. One of
 //! Redis's is a key of its own, whose value ends with its stamp. Older releases read both, and pass over the stamps.
 //! [`Retention`] says how long either kind counts.
+//!
+//! A list that overflows *spills* its largest results. Each goes to a hidden object that is named by its token's digest,
+//! and ends with the same stamp. So the sweeper frees either only when the token has had its time.
 
 use super::retention::{Horizon, Retention, Stamp};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::{Key, REDIS_RECEIPTS};
-use crate::error::Result;
-use harbor_core::client::Mode;
+use crate::error::{Error, Result};
+use harbor_core::Format;
+use harbor_core::client::{Failure, Mode};
+use ring::digest::SHA256_OUTPUT_LEN;
 use serde::{Deserialize, Serialize};
 
 const LISTS: u32 = 1 << 22;
@@ -20,8 +25,36 @@ struct Receipt {
     digest: [u8; 32],
     /// In Unix milliseconds. It counts only if there is no stamp.
     expires: i64,
+    /// [`Kind::Placeholder`] if the result is spilled.
     kind: Kind,
     result: Vec<u8>,
+}
+
+impl Receipt {
+    /// No other hidden key has this length.
+    fn spill_key(&self) -> Key<'_> {
+        Key { name: &self.digest, hidden: true }
+    }
+
+    fn spill(&mut self, tx: &mut Tx, stamp: Stamp) -> Result<()> {
+        let kind = std::mem::replace(&mut self.kind, Kind::Placeholder);
+        let mut bytes = std::mem::take(&mut self.result);
+        bytes.extend(stamp.to_bytes());
+        tx.excuse_key();
+        tx.write(self.spill_key(), Some((Envelope::of(kind), &bytes)))
+    }
+
+    /// `None` if it was spilled, and has been swept.
+    fn result(&self, tx: &mut Tx) -> Result<Option<(Kind, Vec<u8>)>> {
+        if self.kind != Kind::Placeholder {
+            return Ok(Some((self.kind, self.result.clone())));
+        }
+        tx.excuse_key();
+        let spilled = tx.read(self.spill_key(), Mode::Read)?;
+        Ok(spilled.and_then(|(envelope, bytes)| {
+            Some((envelope.kind, bytes.split_last_chunk::<{ Stamp::BYTES }>()?.0.to_vec()))
+        }))
+    }
 }
 
 /// Names a list by its number, which is also its hidden key.
@@ -50,20 +83,44 @@ impl ReceiptList {
         retention: Retention,
         body: impl FnOnce(&mut Tx) -> Result<(Kind, Vec<u8>)>,
     ) -> Result<(Kind, Vec<u8>)> {
-        let (mut receipts, now) = (self.read(tx)?, retention.stamp(tx));
-        receipts.retain(|&(_, written)| !retention.is_over(written, now));
-        if let Some((receipt, _)) = receipts.iter().find(|(receipt, _)| receipt.digest == digest) {
-            return Ok((receipt.kind, receipt.result.clone()));
+        let mut receipts = self.read(tx, retention)?;
+        if let Some((receipt, _)) = receipts.extract_if(.., |(receipt, _)| receipt.digest == digest).next()
+            && let Some(result) = receipt.result(tx)?
+        {
+            return Ok(result);
         }
         let (kind, result) = body(tx)?;
         let kind = kind.in_format(tx.format);
         let expires = tx.unix_millis().saturating_add(retention.millis());
         receipts.push((Receipt { digest, expires, kind, result: result.clone() }, retention.stamp(tx)));
-        self.write(tx, &receipts).map(|()| (kind, result))
+        self.write_or_spill(tx, &mut receipts).map(|()| (kind, result))
     }
 
-    fn read(self, tx: &mut Tx) -> Result<Vec<(Receipt, Stamp)>> {
-        tx.read(self.key(), Mode::Write)?.map_or(Ok(Vec::new()), |(_, bytes)| self.decode(&bytes))
+    /// Whether the token has been used.
+    pub fn has(self, tx: &mut Tx, digest: [u8; 32], retention: Retention) -> Result<bool> {
+        Ok(self.read(tx, retention)?.iter().any(|(receipt, _)| receipt.digest == digest))
+    }
+
+    /// Those that still count.
+    fn read(self, tx: &mut Tx, retention: Retention) -> Result<Vec<(Receipt, Stamp)>> {
+        let Some((_, bytes)) = tx.read(self.key(), Mode::Write)? else { return Ok(Vec::new()) };
+        let (mut receipts, now) = (self.decode(&bytes)?, retention.stamp(tx));
+        receipts.retain(|&(_, written)| !retention.is_over(written, now));
+        Ok(receipts)
+    }
+
+    fn write_or_spill(self, tx: &mut Tx, receipts: &mut [(Receipt, Stamp)]) -> Result<()> {
+        loop {
+            let outcome = self.write(tx, receipts);
+            let may_spill =
+                matches!(outcome, Err(Error::Failed(Failure::TooLarge))) && tx.format >= Some(Format::FIXES);
+            match receipts.iter_mut().max_by_key(|(receipt, _)| receipt.result.len()) {
+                Some((largest, stamp)) if may_spill && !largest.result.is_empty() => {
+                    largest.spill(tx, *stamp)?
+                }
+                _ => return outcome,
+            }
+        }
     }
 
     fn decode(self, bytes: &[u8]) -> Result<Vec<(Receipt, Stamp)>> {
@@ -92,6 +149,7 @@ pub(super) fn stamps(key: Key, envelope: Envelope, value: &[u8]) -> Vec<Stamp> {
         None if !key.hidden && key.name.starts_with(REDIS_RECEIPTS) && envelope.expires.is_none() => {
             Vec::from_iter(Stamp::at_end_of(value))
         }
+        None if key.hidden && key.name.len() == SHA256_OUTPUT_LEN => Vec::from_iter(Stamp::at_end_of(value)),
         None => Vec::new(),
     }
 }
@@ -106,4 +164,26 @@ pub(super) fn forget(tx: &mut Tx, key: Key, horizon: &Horizon) -> Result<()> {
     let mut receipts = list.decode(&value)?;
     receipts.retain(|&(_, stamp)| !horizon.has_passed(stamp));
     list.write(tx, &receipts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Harbor;
+
+    #[test]
+    fn an_older_format_spills_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let harbor = Harbor::open(dir.path()).unwrap();
+        let retention = harbor.node().retention;
+        let store = |token: u8, format| {
+            harbor.atomically(move |tx| {
+                tx.format = Some(format);
+                ReceiptList([0; 4]).once(tx, [token; 32], retention, |_| Ok((Kind::String, vec![0; 600_000])))
+            })
+        };
+        assert!(store(1, Format::OLDEST).is_ok());
+        assert!(matches!(store(2, Format::OLDEST), Err(Error::Failed(Failure::TooLarge))));
+        assert!(store(2, Format::FIXES).is_ok());
+    }
 }

@@ -56,6 +56,7 @@ impl<'a> Idempotent<'a> {
         let digest =
             ring::digest::digest(&ring::digest::SHA256, token).as_ref().try_into().expect("32 bytes");
         transaction.declare(ReceiptList::of(&digest).key(), Mode::Write);
+        transaction.token = Some(digest);
         Idempotent { transaction, digest }
     }
 

@@ -2,6 +2,7 @@
 
 use super::local_node::LocalNode;
 use super::pending::Pending;
+use super::receipts::ReceiptList;
 use super::restore_check::{MARKER, read_marker};
 use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
@@ -58,6 +59,8 @@ pub struct Transaction<'a> {
     is_rationed: bool,
     /// What another node would need to run its body.
     pub(super) call: Option<ProcedureCall>,
+    /// The digest of its idempotency token.
+    pub(super) token: Option<[u8; 32]>,
 }
 
 impl<'a> Transaction<'a> {
@@ -77,6 +80,7 @@ impl<'a> Transaction<'a> {
             is_exempt: false,
             is_rationed: false,
             call: None,
+            token: None,
         }
     }
 
@@ -259,7 +263,7 @@ impl<'a> Transaction<'a> {
         let (check, most_objects) =
             ((!self.is_exempt).then(|| check.clone()), MAX_OBJECTS + self.hidden + self.excused);
         let (waits_until, hidden, was_outdated) = (self.waits_until, self.hidden, AtomicBool::new(false));
-        self.node.runtime.inbox.submit(Submission {
+        let submission = Submission {
             // A hub makes neither of the checks below for this node.
             call: self.call.filter(|_| !reads_marker && self.declared.len() <= most_objects),
             declared: self.declared,
@@ -297,6 +301,42 @@ impl<'a> Transaction<'a> {
                 on_pass.filter(|_| outcome.is_ok()).into_iter().for_each(|pass| pass());
                 done(outcome.map(|value| *value.downcast().expect("it came from this body")), trace);
             }),
+        };
+        self.node.runtime.inbox.submit(match self.token {
+            Some(digest) => or_first_result(self.node, submission, digest),
+            None => submission,
         });
     }
+}
+
+/// What a transaction declares may have grown too large to fetch since its token was used, and then its body never runs. So a second
+/// transaction, with nothing declared but the receipt, has the last word on `TooLarge`.
+fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Submission {
+    let (list, retention, inbox) = (ReceiptList::of(&digest), node.retention, node.runtime.inbox.clone());
+    let receipt = Want { object: node.runtime.hasher.id(list.key()), mode: Mode::Write };
+    let (body, done, deadline, cancels) =
+        (first.body.clone(), first.done, first.deadline, first.cancels.clone());
+    let look_again = move |outcome: Outcome, trace| {
+        if !matches!(outcome, Err(Error::Failed(Failure::TooLarge))) {
+            return done(outcome, trace);
+        }
+        inbox.submit(Submission {
+            call: None,
+            declared: [receipt].into_iter().collect(),
+            reads: Reads::Locked,
+            names: Names::default(),
+            deadline,
+            id: None,
+            permit: None,
+            cancels,
+            is_withdrawable: false,
+            ignores_memory_limit: false,
+            is_rationed: false,
+            body: Arc::new(move |tx| {
+                if list.has(tx, digest, retention)? { body(tx) } else { Err(Failure::TooLarge.into()) }
+            }),
+            done: Box::new(move |outcome, _| done(outcome, trace)),
+        });
+    };
+    Submission { done: Box::new(look_again), ..first }
 }

@@ -11,7 +11,7 @@ use harbor_core::Format;
 use harbor_core::client::{Failure, Mode};
 use std::ops::Range;
 
-/// An inner node tells keys apart by so many bytes. Keys that share more [tie](is_tie), which only a ranked map allows.
+/// An inner node tells keys apart by so many bytes. Keys that share more [tie](Tree::break_tie).
 const SEPARATOR_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
@@ -66,48 +66,59 @@ impl Tree {
 
     /// Reads every node on the way to a leaf.
     pub fn find(&self, parts: &mut dyn Parts, place: Target, mode: Mode) -> Result<(Path, Node)> {
-        if let (Shape::Ranked, Target::Key(key)) = (self.shape, place)
-            && is_tie(key)
-        {
-            return self.find_among_ties(parts, key, mode);
-        }
-        self.descend(parts, place, mode)
-    }
-
-    /// A binary search, by rank, of the leaves that the inner nodes cannot tell apart.
-    fn find_among_ties(&self, parts: &mut dyn Parts, key: &[u8], mode: Mode) -> Result<(Path, Node)> {
-        let end_of = |(path, leaf): &(Path, Node)| path.before + leaf.len();
-        let mut found = self.descend(parts, Target::Below(&key[..=SEPARATOR_BYTES]), mode)?;
-        let mut end = end_of(&self.descend(parts, Target::Key(key), mode)?);
-        while end_of(&found) < end {
-            let rank = end_of(&found).midpoint(end);
-            let middle = self.descend(parts, Target::Rank(rank), mode)?;
-            if !(middle.0.before..end_of(&middle)).contains(&rank) {
-                return Err(malformed());
-            }
-            if middle.1.entry(0)?.0 <= key {
-                found = middle;
-            } else {
-                end = middle.0.before;
-            }
-        }
-        Ok(found)
-    }
-
-    fn descend(&self, parts: &mut dyn Parts, place: Target, mode: Mode) -> Result<(Path, Node)> {
         let inner_mode = self.inner_mode(mode);
         if let Some((path, id)) = self.guess(place).zip(self.root.id()) {
             parts.guess_parts(&Vec::from_iter(path.wanted(id, inner_mode, mode)))?;
         }
-        let mut path = Path::default();
+        self.descend(parts, Path::default(), place, mode)
+    }
+
+    /// The same, from where `path` ends.
+    fn descend(
+        &self,
+        parts: &mut dyn Parts,
+        mut path: Path,
+        place: Target,
+        mode: Mode,
+    ) -> Result<(Path, Node)> {
         loop {
             let is_leaf = path.steps.last().is_some_and(|step| step.node.header.height == 1);
-            let node = self.load(parts, path.leaf, if is_leaf { mode } else { inner_mode })?;
+            let node = self.load(parts, path.leaf, if is_leaf { mode } else { self.inner_mode(mode) })?;
             if node.is_leaf() {
                 return Ok((path, node));
             }
-            path.descend(node, place)?;
+            let child = self.break_tie(parts, &node, place, mode)?;
+            path.descend(node, child.map_or(place, Target::Child))?;
         }
+    }
+
+    /// Which child of an inner node leads to `place`, if its separators cannot tell. One that was cut short may have
+    /// keys that begin with it on both its sides. So this is a binary search by the children's first keys.
+    pub fn break_tie(
+        &self,
+        parts: &mut dyn Parts,
+        node: &Node,
+        place: Target,
+        mode: Mode,
+    ) -> Result<Option<usize>> {
+        let (Target::Key(key) | Target::Below(key)) = place else { return Ok(None) };
+        let Some(cut) = key.get(..=SEPARATOR_BYTES) else { return Ok(None) };
+        let mut tied =
+            (node.iter().enumerate().skip(1)).filter(|(_, (least, _))| *least == cut).map(|(at, _)| at);
+        let Some(first) = tied.next() else { return Ok(None) };
+        let (mut found, mut end) = (first - 1, tied.last().unwrap_or(first) + 1);
+        while found + 1 < end {
+            let (middle, mut path) = (found.midpoint(end), Path::default());
+            path.descend(node.clone(), Target::Child(middle))?;
+            let (_, leaf) = self.descend(parts, path, Target::First, mode)?;
+            let least = leaf.entry(0)?.0;
+            if least < key || least == key && matches!(place, Target::Key(_)) {
+                found = middle;
+            } else {
+                end = middle;
+            }
+        }
+        Ok(Some(found))
     }
 
     /// Whether a node that has changed so needs a change in its parent.
@@ -252,8 +263,7 @@ impl Tree {
         for run in &runs[1..] {
             let Some(&[before, least]) = keys.get(run.start - 1..=run.start) else { return Err(malformed()) };
             let common = std::iter::zip(before, least).take_while(|(a, b)| a == b).count();
-            let may_tie = self.shape == Shape::Ranked && parts.may_store(Format::FIXES);
-            if node.is_leaf() && common >= SEPARATOR_BYTES && !may_tie {
+            if node.is_leaf() && common >= SEPARATOR_BYTES && !parts.may_store(Format::FIXES) {
                 return Err(Failure::TooLarge.into());
             }
             bounds
@@ -346,11 +356,6 @@ impl Tree {
             Shape::Plain | Shape::Ranked => MAP_LEAF_BYTES,
         }
     }
-}
-
-/// Whether a separator this long may have been cut short. Then keys that begin with it may lie on both its sides.
-pub(super) fn is_tie(separator: &[u8]) -> bool {
-    separator.len() > SEPARATOR_BYTES
 }
 
 /// The `nth` name that a node gives out. It is never one of the fixed numbers, but it may be taken.

@@ -24,6 +24,8 @@ pub struct MemoryParts {
     pub puts_off_splits: bool,
     /// See [`Parts::is_full`].
     pub is_full: bool,
+    /// Whether it [may store](Parts::may_store) nothing new.
+    pub has_old_format: bool,
     drawn: u64,
 }
 
@@ -64,7 +66,7 @@ impl Parts for MemoryParts {
     }
 
     fn may_store(&self, _format: Format) -> bool {
-        true
+        !self.has_old_format
     }
 
     fn puts_off_splits(&self) -> bool {

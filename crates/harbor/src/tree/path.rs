@@ -60,6 +60,8 @@ pub(super) enum Target<'a> {
     Below(&'a [u8]),
     /// Needs counts.
     Rank(usize),
+    /// Of one inner node, by its place there.
+    Child(usize),
     First,
     Last,
 }
@@ -90,6 +92,7 @@ impl Path {
                 Target::Key(key) => least > key,
                 Target::Below(key) => least >= key,
                 Target::Rank(rank) => before > rank,
+                Target::Child(wanted) => at > wanted,
                 Target::First => true,
                 Target::Last => false,
             };

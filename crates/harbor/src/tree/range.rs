@@ -2,7 +2,7 @@
 //!
 //! Every leaf that the range meets is read, so an entry that is added there conflicts with the reader: no phantoms.
 
-use super::btree::{Tree, is_tie};
+use super::btree::Tree;
 use super::node::Node;
 use super::parts::{Parts, TOP, malformed};
 use super::path::Target;
@@ -71,15 +71,25 @@ impl Query<'_> {
     }
 
     /// The children that it meets, in its direction.
-    fn children(&self, node: &Node, mut before: usize, is_counted: bool) -> Vec<Pointer> {
+    fn children(
+        &self,
+        tree: &Tree,
+        parts: &mut dyn Parts,
+        node: &Node,
+        mut before: usize,
+    ) -> Result<Vec<Pointer>> {
+        let mut break_tie = |place| tree.break_tie(parts, node, place, Mode::Read);
+        let first = break_tie(Target::Key(self.start))?;
+        let last = break_tie(self.end.map_or(Target::Last, Target::Below))?;
         let mut met = Vec::new();
         for (at, (least, child)) in node.children().enumerate() {
-            if at > 0 && (self.end.is_some_and(|end| least >= end) || before >= self.ranks.end) {
+            let is_above = last.map_or(self.end.is_some_and(|end| least >= end), |last| at > last);
+            if at > 0 && (is_above || before >= self.ranks.end) {
                 break;
             }
             // All before it lie below the range. A sequence has no keys, and no bound on them.
-            let is_below = !self.start.is_empty() && least <= self.start && !is_tie(least);
-            if is_below || is_counted && before <= self.ranks.start {
+            let is_below = first.map_or(!self.start.is_empty() && least <= self.start, |first| at <= first);
+            if is_below || tree.is_counted() && before <= self.ranks.start {
                 met.clear();
             }
             met.push((child.number, before));
@@ -88,7 +98,7 @@ impl Query<'_> {
         if self.direction == Direction::Backward {
             met.reverse();
         }
-        met
+        Ok(met)
     }
 }
 
@@ -129,7 +139,7 @@ impl Tree {
                 match self.load(parts, number, Mode::Read)? {
                     node if node.header.height != height => return Err(malformed()),
                     leaf if leaf.is_leaf() => query.collect(&leaf, before, found),
-                    node => below.extend(query.children(&node, before, self.is_counted())),
+                    node => below.extend(query.children(self, parts, &node, before)?),
                 }
             }
             self.read_level(parts, query, &below, height.saturating_sub(1), found)?;

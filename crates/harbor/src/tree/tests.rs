@@ -301,6 +301,7 @@ fn a_split_takes_one_more_trip() {
 #[test]
 fn what_is_too_large_is_refused_and_changes_nothing() {
     let mut world = World::default();
+    world.parts.has_old_format = true;
     let long = |last: u8| [&[1; 200_000][..], &[last]].concat();
     world.with_map(Kind::Map, 0, |map, parts| {
         map.insert(parts, b"a", &[7; (1 << 20) - 300]).unwrap();
@@ -309,6 +310,59 @@ fn what_is_too_large_is_refused_and_changes_nothing() {
         assert!(map.insert(parts, b"b", &[7; 1 << 20]).is_err() && map.insert(parts, &long(2), b"").is_err());
         assert_eq!((parts.written.len(), map.len(parts).unwrap()), (0, 2));
     });
+}
+
+#[test]
+fn keys_may_differ_only_at_their_ends() {
+    for (seed, kind) in [(1, Kind::Map), (2, Kind::SortedSet), (3, Kind::Hash), (4, Kind::Map)] {
+        let (mut rng, mut world, mut model) = (Rng::with_seed(seed), World::default(), BTreeSet::new());
+        // Two groups that tie, with keys that are as long as a separator, and short ones around them.
+        let key = |rng: &mut Rng| {
+            let shared = [1, 128 << 10, (128 << 10) + 1, 140_000, 140_000][rng.usize(..5)];
+            [&vec![rng.u8(1..3); shared][..], &[rng.u8(..12)][..rng.usize(..8).min(1)]].concat()
+        };
+        for step in 0..1200 {
+            let (a, b, grows) = (key(&mut rng), key(&mut rng), step / 300 % 2 == 0);
+            world.with_map(kind, rng.usize(..4), |map, parts| {
+                assert_eq!(map.get(parts, &a).unwrap().is_some(), model.contains(&a));
+                let bounds =
+                    [&a, &b].map(|key| [Bound::Included(&key[..]), Bound::Excluded(key)][rng.usize(..2)]);
+                let (bounds, limit) = ((bounds[0], bounds[1]), [1, 3, 100][rng.usize(..3)]);
+                let within =
+                    model.iter().filter(|key: &&Vec<u8>| RangeBounds::<[u8]>::contains(&bounds, &key[..]));
+                let (direction, expected): (_, Vec<_>) = match rng.bool() {
+                    true => (Direction::Forward, within.take(limit).collect()),
+                    false => (Direction::Backward, within.rev().take(limit).collect()),
+                };
+                let found = map.range(parts, bounds, direction, limit).unwrap();
+                assert!(found.iter().map(|(key, _)| &key[..]).eq(expected), "seed {seed}, step {step}");
+                if kind == Kind::SortedSet {
+                    assert_eq!(map.rank(parts, &a).unwrap(), model.range(..a.clone()).count());
+                }
+                if grows == (rng.u8(..8) > 0) {
+                    assert_eq!(map.insert(parts, &a, b"").unwrap().is_none(), model.insert(a));
+                } else {
+                    assert_eq!(map.remove(parts, &a).unwrap().is_some(), model.remove(&a));
+                }
+                assert_eq!(map.len(parts).unwrap(), model.len());
+            });
+        }
+        world.must_leave_nothing();
+    }
+}
+
+#[test]
+fn a_short_range_among_many_such_keys_stays_within_the_limits() {
+    let (mut world, key) = (World::default(), |end: u16| [&[1; 140_000][..], &end.to_be_bytes()].concat());
+    (0..600).for_each(|end| {
+        _ = world.with_map(Kind::Map, 0, |map, parts| map.insert(parts, &key(end), b"")).unwrap()
+    });
+    let (start, end) = (key(550), key(553));
+    let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+    let found =
+        world.with_map(Kind::Map, 0, |map, parts| map.range(parts, bounds, Direction::Backward, usize::MAX));
+    let bytes: usize = world.parts.read.iter().map(|id| world.parts.parts[id].len()).sum();
+    assert!(found.unwrap().len() == 3 && bytes < 16 << 20, "it read {bytes} bytes");
 }
 
 #[test]

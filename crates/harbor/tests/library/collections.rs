@@ -295,3 +295,31 @@ fn a_body_that_declares_a_large_queue_is_not_run_again() {
         assert_eq!(runs.load(SeqCst), 1, "it was run again")
     });
 }
+
+#[test]
+fn keys_of_a_map_may_differ_only_at_their_ends() {
+    let (cluster, map) = (one_node(), Map::<String, u8>::new("manifests"));
+    let (node, key) = (&cluster.nodes[0], |end: u8| format!("{}{end}", "p".repeat(140_000)));
+    for end in [3, 1, 4, 0, 5, 9, 2, 6] {
+        let map = map.clone();
+        assert!(node.atomically(move |tx| map.insert(tx, &key(end), &end)).unwrap());
+    }
+    let found = node.atomically(move |tx| map.range(tx, key(2)..key(7), 9)).unwrap();
+    assert!(found == Vec::from_iter((2..7).map(|end| (key(end), end))));
+}
+
+#[test]
+fn a_queue_can_be_emptied_under_a_key_too_long_to_hold_its_last_item() {
+    let (cluster, long) = (one_node(), "k".repeat(700_000));
+    let (node, queue) = (&cluster.nodes[0], Queue::<String>::new(&long));
+    let fill = |tx: &mut Tx| (0..3).try_for_each(|_| Queue::new("short").push_back(tx, &"x".repeat(500_000)));
+    let rename = move |tx: &mut Tx| {
+        let (envelope, root) = tx.get_stored("short")?.unwrap();
+        tx.set_stored(&long, Some((envelope, &root))).and_then(|()| tx.delete_raw("short"))
+    };
+    node.atomically(fill).and_then(|()| node.atomically(rename)).unwrap();
+    for bytes in [Some(500_000), Some(500_000), Some(500_000), None] {
+        let queue = queue.clone();
+        assert_eq!(node.atomically(move |tx| queue.pop_front(tx)).unwrap().map(|item| item.len()), bytes);
+    }
+}

@@ -243,6 +243,50 @@ fn a_token_returns_its_first_result_or_an_error() {
     assert_eq!(read(&cluster.nodes[0], "paid"), None);
 }
 
+/// These two share a list of receipts.
+const NEIGHBOURS: [&str; 2] = ["t439", "t803"];
+
+#[test]
+fn a_token_has_room_for_its_result_whatever_its_neighbour_has() {
+    for sizes in [[600_000, 600_001], [MAX_OBJECT_BYTES - 80, 10], [10, MAX_OBJECT_BYTES - 80]] {
+        let (old, new) = (one_node(), one_node());
+        let ask = |node: &Harbor, token, bytes| {
+            node.transaction().token(token).run(move |_| Ok("x".repeat(bytes))).unwrap().len()
+        };
+        for (token, bytes) in NEIGHBOURS.into_iter().zip(sizes) {
+            assert_eq!(ask(&old.nodes[0], token, bytes), bytes);
+        }
+        let restore = new.nodes[0].admin().restore(1);
+        restore.begin().and_then(|()| restore.write(all(old.nodes[0].admin().backup()))).unwrap();
+        restore.finish().unwrap();
+        for node in [&old.nodes[0], &new.nodes[0]] {
+            assert_eq!(NEIGHBOURS.map(|token| ask(node, token, 0)), sizes);
+        }
+    }
+}
+
+#[test]
+fn results_that_were_spilled_leave_nothing_behind() {
+    let cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(2.0));
+    let harbor = &cluster.nodes[0];
+    let pending =
+        NEIGHBOURS.map(|token| harbor.transaction().token(token).run_async(|_| Ok("x".repeat(600_000))));
+    pending.into_iter().for_each(|pending| drop(pending.wait().unwrap()));
+    eventually(|| all(harbor.admin().backup()).is_empty());
+}
+
+#[test]
+fn a_token_returns_its_first_result_though_its_keys_have_grown_too_large_to_fetch() {
+    let (cluster, keys) = (one_node(), || (0..70).map(|key: u8| [key]));
+    let node = &cluster.nodes[0];
+    let send = |token| node.transaction().writes(keys()).token(token).run(|tx| add(tx, "sent", 1));
+    assert_eq!(send("used").unwrap(), 1);
+    keys().for_each(|key| node.atomically(move |tx| tx.set_raw(key, vec![0; 1_000_000])).unwrap());
+    assert_eq!(send("used").unwrap(), 1);
+    assert!(matches!(send("new"), Err(Error::Failed(Failure::TooLarge))));
+    assert_eq!(read(node, "sent"), Some(1));
+}
+
 #[test]
 fn expired_receipts_leave_nothing_behind() {
     let cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.2));

@@ -14,6 +14,7 @@ const MOST_NAME_BYTES: usize = 256;
 const SPLIT: u8 = u8::MAX;
 const FIRST_BYTES: usize = 512 << 10;
 
+#[derive(Clone)]
 pub struct Token {
     pub key: Vec<u8>,
     retention: Retention,

@@ -425,3 +425,16 @@ fn however_many_fields_it_reads_one_by_one() {
     let is_answered = is_answered_beside_a_writer(script);
     harbor_known_bugs::expect_failure(157, "it waits", || assert!(is_answered, "it waits for the writer"));
 }
+
+#[test]
+fn names_with_one_checksum_may_differ_only_at_their_ends() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    // The two words have one CRC, by which names are ordered first.
+    let [a, b] = ["plumless", "buckeroo"].map(|end| "p".repeat(140_000) + end);
+    assert_eq!(client.call(&["HSET", "hash", &a, "1", &b, "2"]), ":2");
+    assert_eq!(client.call(&["HMGET", "hash", &b, &a]), "*[\"2\", \"1\"]");
+    assert_eq!(client.call(&["SADD", "set", &a, &b]), ":2");
+    assert_eq!(client.call(&["SREM", "set", &a]), ":1");
+    assert_eq!(client.call(&["SMISMEMBER", "set", &a, &b]), "*[:0, :1]");
+}

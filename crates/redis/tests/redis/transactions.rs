@@ -1,6 +1,6 @@
 //! Pipelines, tokens, expiry and scans, across the nodes of a cluster.
 
-use crate::client::{encode, number, strings};
+use crate::client::{Client, encode, number, strings};
 use crate::cluster::{Cluster, eventually};
 use std::collections::BTreeSet;
 
@@ -99,6 +99,60 @@ fn a_token_applies_once_and_any_node_repeats_the_first_reply() {
     assert_eq!(first.exec(&["ONCE t4", "INCR moves"]), "*[+OK, :2]");
     assert_eq!(second.exec(&["ONCE t4", "INCR moves"]), "*[+OK, :2]");
     assert_eq!(second.ask("GET moves"), "\"2\"");
+}
+
+#[test]
+fn a_used_token_gets_its_first_reply_after_a_watch_that_was_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    let (used, new) = (["ONCE used", "INCR moves"], ["ONCE new", "INCR moves"]);
+    let refuse_watch =
+        |client: &mut Client| assert!(client.call(&[&b"WATCH"[..], b"\xffharbor:x"]).starts_with('-'));
+    assert_eq!(client.exec(&used), "*[+OK, :1]");
+    for refusals in 0..2 {
+        refuse_watch(&mut client);
+        (0..refusals).for_each(|_| assert!(client.exec(&new).starts_with("-TRYAGAIN")));
+        assert_eq!(client.exec(&used), "*[+OK, :1]");
+        assert_eq!(client.exec(&["PING"]), "*[+PONG]", "that ends the attempt");
+    }
+    // A new token runs no more than a block with none does, and is not used up.
+    refuse_watch(&mut client);
+    let block = ["MULTI", new[0], new[1], "EXEC"].map(String::from);
+    let replies = client.pipeline(&[block.clone(), block].concat());
+    assert!(replies[3].starts_with("-TRYAGAIN") && replies[7] == "*-1", "{replies:?}");
+    assert_eq!(client.exec(&new), "*[+OK, :2]");
+}
+
+#[test]
+fn or_with_a_command_that_is_refused() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    client.converse(
+        "ONCE used INCR moves -> :1
+         ONCE used INCR       -> :1
+         ONCE used FLUSHALL   -> :1
+         ONCE new INCR        -> -ERR wrong number...",
+    );
+    for (token, reply) in [("used", ":1"), ("new", "-EXECABORT...")] {
+        client.converse(&format!("MULTI -> +OK\nINCR -> -ERR...\nONCE {token} -> +QUEUED\nEXEC -> {reply}"));
+    }
+    client.converse("ONCE new INCR moves -> :2\nONCE used WATCH moves -> :1");
+    assert!(client.exec(&["INCR moves"]).starts_with("-TRYAGAIN"));
+}
+
+#[test]
+fn or_with_keys_that_have_grown_too_large_to_fetch() {
+    let cluster = Cluster::start(1);
+    let (mut client, keys) = (cluster.client(0), Vec::from_iter((0..70).map(|key| key.to_string())));
+    let delete = |token: &str| format!("ONCE {token} DEL {}", keys.join(" "));
+    client.ask("SET 0 small");
+    assert_eq!(client.ask(&delete("used")), ":1");
+    keys.iter().for_each(|key| assert_eq!(client.call(&["SET", key, &"x".repeat(1_000_000)]), "+OK"));
+    let replies = client.pipeline(&[delete("used"), delete("new"), "ONCE new DEL 0 1".into()]);
+    assert!(
+        replies[0] == ":1" && replies[1].contains("over a size limit") && replies[2] == ":2",
+        "{replies:?}"
+    );
 }
 
 #[test]
