@@ -54,7 +54,7 @@ So it is a trade. Where links are the limit, those who wait for the shard wait l
 - **A member whose outcomes lie in the lost shard waits,** if it had a record in doubt. That is one member in 24 on the reference cluster, but half of them above, which is why only a quarter of the commits went on.
 - Waiting transactions keep their places at their member. A node that piles up 8,192 of them serves nothing else.
 - One shard still costs reading the whole log. A log for each shard would cure that, at the price that [the log by origin](log-by-origin.md) avoids.
-- With no spares, a slow disk slows the rebuild, unless it is slow enough to time out.
+- With no spares, a slow disk slows the rebuild, unless a batch takes it over 0.2 s. Then [others are asked](bugs/207-slow-reader-paces-a-rebuild.md).
 
 ## With a bare majority
 `minority.toml` at 7.5 times its rate leaves 7,500 transactions a second on the 301 survivors, a twentieth of the main job. On simulated quiet machines they held that for the 9 s that we ran, with no growing backlog, and

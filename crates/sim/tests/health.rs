@@ -494,3 +494,47 @@ fn but_not_if_all_flushes_are_about_that_slow() {
         assert_eq!(story.view().id, view, "{millis} ms");
     }
 }
+
+/// Restarts a member, whose reads hang from some point on.
+fn restart_until_reads_hang(has_loaded: bool) {
+    let mut story = with_long_logs(1);
+    let node = story.plain_members()[0];
+    let status = |story: &Story| story.node(node).unwrap().status();
+    story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(2))));
+    story.restart(node);
+    story.run_until("it is admitted", |story| status(story).views.admitted);
+    if has_loaded {
+        story.run_until("it has loaded its log", |story| !status(story).log.loading);
+        story.run_for(ms(100));
+    }
+    assert!(status(&story).log.loading != has_loaded && !story.is_caught_up(node));
+    let hour = Duration::from_hours(1);
+    let hung = DiskTrouble::SlowReadsUntil(story.now() + hour, hour);
+    story.set_disk_trouble(node, Some(hung));
+    let ticket = story.submit(node, txn().add("berth", 1));
+    assert!(story.happens_within(ms(3000), |story| status(story).views.disk_hangs), "it hides its disk");
+    assert!(story.happens_within(ms(17_000), |story| story.outcome(ticket).is_some()), "its client waits");
+}
+
+#[test]
+fn a_node_whose_reads_hang_during_the_audit_says_so_and_lets_its_clients_go() {
+    restart_until_reads_hang(true);
+}
+
+#[test]
+fn so_does_one_whose_reads_hang_during_the_load() {
+    restart_until_reads_hang(false);
+}
+
+/// A whole segment takes longer to read than a disk may take for one operation.
+#[test]
+fn a_disk_that_reads_slowly_does_not_count_as_hung_at_a_start() {
+    let mut setup = Setup::new(3);
+    setup.disk.read_megabyte = ms(2000);
+    let mut story = Story::with(setup);
+    (0..6).for_each(|n| _ = story.commit(NodeId(0), txn().set(&format!("crate{n}"), 1).padded_to(900_000)));
+    let node = story.plain_members()[0];
+    story.restart(node);
+    assert!(!story.happens_within(ms(40_000), |story| story.node(node).unwrap().status().views.disk_hangs));
+    assert!(story.is_caught_up(node));
+}

@@ -97,7 +97,7 @@ impl Log {
         });
     }
 
-    /// When each began, if it is under way: a write, a read for a recovery, and a hub's flush for its members.
+    /// When each began, if it is under way: a write, a read that is waited for, and a hub's flush for its members.
     pub fn operations_began(&self, cx: &Context) -> [Option<Time>; 3] {
         let flush = self.writer().and_then(|writer| writer.fanout.flush_began());
         [cx.sync_timer.began(), self.server.read_began(), flush]

@@ -263,3 +263,20 @@ fn a_burst_is_trimmed_though_its_view_ends_and_the_next_has_no_write() {
     assert!(story.roles(slow).is_empty());
     assert!(story.disk_bytes(other) <= 400 << 10, "one counter takes {} bytes", story.disk_bytes(other));
 }
+
+/// Each epoch takes a page on every disk, and with such segments another that opens the segment.
+#[test]
+fn a_checkpoint_for_a_member_that_catches_up_fills_its_pages() {
+    const DATA: u64 = 2000 * 200;
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = 8 << 10));
+    let (hub, member) = story.hub_and_member();
+    for stack in 0..20 {
+        let fill = (0..100).fold(txn().padded_to(200), |txn, n| txn.set(&format!("crate{stack}/{n}"), 1));
+        story.commit(hub, fill);
+    }
+    story.wipe(member);
+    story.start(member);
+    story.settle();
+    let bytes = story.disk_bytes(member);
+    assert!(bytes <= 4 * DATA, "one copy of {DATA} bytes takes {bytes}");
+}

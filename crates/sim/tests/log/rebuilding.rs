@@ -137,3 +137,25 @@ fn a_rebuild_waits_for_a_batch_that_takes_minutes_to_read() {
     story.happens_within(ms(600_000), |story| is_rebuilt(story) || story.view().id > view);
     assert!(is_rebuilt(&story), "a new view begins the read again");
 }
+
+/// Each survivor is the slow one in turn, whatever role it gets. Alone it would take a minute.
+#[test]
+fn a_rebuild_is_not_paced_by_a_disk_that_reads_slowly() {
+    for (nodes, cell_size) in [(5, None), (9, Some(3)), (16, Some(16))] {
+        for slow in 0..nodes - 2 {
+            let mut story = Story::with(Setup::new(nodes).with(|settings| settings.cell_size = cell_size));
+            let (root, shard) = (story.view().root, story.view().shards[0].clone());
+            (0..40)
+                .for_each(|n| _ = story.commit(root, txn().set(&format!("crate{n}"), 1).padded_to(500_000)));
+            let (name, lost) = (story.name_at(shard.home, "berth"), [shard.home, shard.standby.unwrap()]);
+            let survivors = Vec::from_iter(story.nodes().into_iter().filter(|node| !lost.contains(node)));
+            let trouble = harbor_sim::DiskTrouble::SlowReadsUntil(harbor_core::Time::NEVER, ms(600));
+            story.set_disk_trouble(survivors[slow], Some(trouble));
+            lost.into_iter().for_each(|node| story.kill(node));
+            let start = story.now();
+            story.commit(survivors[0], txn().add(&name, 1));
+            let took = story.now() - start;
+            assert!(took < ms(3000), "{took:?} on {nodes} nodes, with node {} slow", survivors[slow]);
+        }
+    }
+}

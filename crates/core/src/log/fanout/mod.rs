@@ -153,7 +153,7 @@ impl Fanout {
             (ToFanout::Busy, _) => cx.outbox.hear_of_busy_link(cx.now),
             (ToFanout::Reading, _) => {
                 cx.outbox.hear_of_busy_link(cx.now);
-                cx.send(view.root, ToRoot::Reading);
+                cx.send(view.root, ToRoot::Reading(from));
             }
             (ToFanout::Hello(to), stream) => {
                 // A member that this view removes has no stream, but reports and supplies fragments.

@@ -184,7 +184,8 @@ impl TrimTarget {
         table_bytes: u64,
     ) -> usize {
         // However empty an epoch, it takes a page on every disk.
-        let cost = written.max(ALIGN * view.k / view.shards.len());
+        let page = ALIGN * view.k / view.shards.len();
+        let cost = written.max(page);
         let pace = 0.125 + 2.0 * self.excess.clamp(0.0, 1.0);
         let steady = (cost as f64 * pace) as usize;
         // A large epoch is doubled at most. That is still twice the rate that holds the log at its budget.
@@ -195,7 +196,7 @@ impl TrimTarget {
         let steady = steady.max((share * (pace / (1.0 + pace)).min(0.5)) as usize);
         // A checkpoint for the sake of a few members must not show in transactions' latency.
         let fill = hurried_bytes(cx, view, table_bytes) / if self.urgent { 1 } else { 4 };
-        let hurried = fill.saturating_sub(written).max(written / 4);
+        let hurried = fill.max(page).saturating_sub(written).max(written / 4);
         if self.needed > log_start { steady.max(hurried) } else { steady }.max(1)
     }
 }

@@ -12,20 +12,22 @@ use crate::types::recovery_point::{RecoveryPoint, Span};
 use crate::types::view::{Cell, View};
 use crate::types::{Epoch, NodeId, Time};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How many segments' worth one hub decodes in one batch, about: 8 MiB by default.
 const BATCH_SEGMENTS: u64 = 4;
 /// Repeats without progress before it asks for a new view, and so for fresh reports.
 const ATTEMPTS: u32 = 3;
+/// How often batches are taken from slow readers. If all share one slow disk, that only adds to its work.
+const REDEALS: u32 = 3;
 /// Transactions may keep links busy for ever. So that puts off a repeat for only
 /// so many timeouts.
 pub(super) const LONGEST_WAIT: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct Fetcher {
-    /// The last epoch of each batch on its way.
-    batches: VecDeque<Epoch>,
+    /// The batches on their way.
+    batches: VecDeque<Batch>,
     issued: u32,
     /// The first epoch that some home lacks.
     slowest: Epoch,
@@ -43,6 +45,18 @@ pub(super) struct Fetcher {
     /// many deadlines were missed for that since the last progress.
     reads_until: Time,
     slow_misses: u32,
+    /// The members that have taken long to read a batch. Others are asked first.
+    slow_readers: BTreeSet<NodeId>,
+    /// When to deal their batches to others, and how often that was done.
+    redeal_at: Option<Time>,
+    redeals: u32,
+}
+
+struct Batch {
+    epochs: Span,
+    /// Any k of them are enough.
+    readers: Vec<NodeId>,
+    k: usize,
 }
 
 impl Fetcher {
@@ -58,13 +72,19 @@ impl Fetcher {
         }
     }
 
-    pub fn note_reading(&mut self, cx: &Context) {
-        self.reads_until = cx.now + cx.settings.timing.suspect_after * 2;
+    pub fn note_reading(&mut self, cx: &Context, member: NodeId) {
+        let timeout = cx.settings.timing.suspect_after;
+        self.reads_until = cx.now + timeout * 2;
+        // The pause lets the others that are as slow speak up.
+        if self.slow_readers.insert(member) && self.redeals < REDEALS {
+            self.redeal_at.get_or_insert(cx.now + timeout / 2);
+        }
     }
 
     /// Goes back from the tail to the epochs before it.
     pub fn turn_to_rebuilds(&mut self) {
-        *self = Fetcher { issued: self.issued, is_rebuilding: true, ..Fetcher::default() };
+        let slow_readers = std::mem::take(&mut self.slow_readers);
+        *self = Fetcher { issued: self.issued, slow_readers, is_rebuilding: true, ..Fetcher::default() };
     }
 
     /// `wants` lists the next epoch that some home lacks of some shard.
@@ -79,8 +99,11 @@ impl Fetcher {
         let (Some(previous), Some(slowest)) = (&view.previous, wants.iter().map(|want| want.1).min()) else {
             return Time::NEVER;
         };
+        self.batches.retain(|batch| batch.epochs.last >= slowest);
+        if self.redeal_at.take_if(|&mut at| at <= cx.now).is_some() {
+            self.redeal(cx, view, previous, reports, wants);
+        }
         if slowest > self.slowest {
-            self.batches.retain(|&last| last >= slowest);
             (self.slowest, self.attempts, self.slow_misses) = (slowest, 0, 0);
         } else if cx.now >= self.deadline {
             cx.reached(Rare::FetchTimedOut);
@@ -93,34 +116,71 @@ impl Fetcher {
                 cx.complain(Complaint::Stalled);
             }
         } else {
-            return self.deadline;
+            return self.wake();
         }
         while self.batches.len() < window(view) {
-            let first = plan.first_kept(self.batches.back().map_or(slowest, |last| last.next()));
+            let first =
+                plan.first_kept(self.batches.back().map_or(slowest, |batch| batch.epochs.last.next()));
             let wanted = Span { first, last: if self.is_rebuilding { plan.durable } else { plan.last } };
-            let cell = &view.cells[(self.issued as usize + 1) % view.cells.len()];
-            let Some((epochs, members)) = self.choose(cx, view, previous, reports, wanted, cell) else {
-                break;
-            };
-            let shards = wants.iter().filter(|want| want.1 <= epochs.last).map(|want| want.0).collect();
-            self.issued += 1;
-            let fetch = Box::new(Fetch { number: self.issued, epochs, decoder: cell.hub, shards, slowest });
-            let mut by_hub: BTreeMap<NodeId, Vec<NodeId>> = BTreeMap::new();
-            members
-                .into_iter()
-                .for_each(|member| by_hub.entry(hub_of(view, member)).or_default().push(member));
-            for (hub, members) in by_hub {
-                cx.send_now(hub, ToFanout::Fetch(members, fetch.clone()));
-            }
-            self.batches.push_back(epochs.last);
+            let Some(batch) = self.choose(cx, view, previous, reports, wanted) else { break };
+            self.issue(cx, view, &batch, wants);
+            self.batches.push_back(batch);
         }
         self.may_be_slow = false;
         (self.asked_at, self.deadline) = (cx.now, cx.now + cx.settings.timing.suspect_after * 2);
-        self.deadline
+        self.wake()
     }
 
-    /// The first batch of the `wanted` epochs, and who is to read it for that cell's hub: k members and some
-    /// spares, more after each miss.
+    fn wake(&self) -> Time {
+        self.deadline.min(self.redeal_at.unwrap_or(Time::NEVER))
+    }
+
+    /// Asks others too for each batch that waits for a slow reader, if enough of them hold it.
+    fn redeal(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        previous: &RecoveryPoint,
+        reports: &Reports,
+        wants: &[(usize, Epoch)],
+    ) {
+        let (mut batches, issued) = (std::mem::take(&mut self.batches), self.issued);
+        for batch in &mut batches {
+            if self.waits_for_slow_reader(batch)
+                && let Some(other) = self.choose(cx, view, previous, reports, batch.epochs)
+                && !self.waits_for_slow_reader(&other)
+            {
+                self.issue(cx, view, &other, wants);
+                batch.readers = other.readers;
+            }
+        }
+        self.batches = batches;
+        self.redeals += u32::from(self.issued > issued);
+    }
+
+    fn waits_for_slow_reader(&self, batch: &Batch) -> bool {
+        batch.readers.iter().filter(|reader| !self.slow_readers.contains(reader)).count() < batch.k
+    }
+
+    /// The cell whose hub decodes the next batch.
+    fn next_cell<'a>(&self, view: &'a View) -> &'a Cell {
+        &view.cells[(self.issued as usize + 1) % view.cells.len()]
+    }
+
+    fn issue(&mut self, cx: &mut Context, view: &View, batch: &Batch, wants: &[(usize, Epoch)]) {
+        let (epochs, decoder) = (batch.epochs, self.next_cell(view).hub);
+        let shards = wants.iter().filter(|want| want.1 <= epochs.last).map(|want| want.0).collect();
+        self.issued += 1;
+        let slowest = wants.iter().map(|want| want.1).fold(epochs.last, Epoch::min);
+        let fetch = Box::new(Fetch { number: self.issued, epochs, decoder, shards, slowest });
+        let mut by_hub: BTreeMap<NodeId, Vec<NodeId>> = BTreeMap::new();
+        batch.readers.iter().for_each(|&member| by_hub.entry(hub_of(view, member)).or_default().push(member));
+        for (hub, members) in by_hub {
+            cx.send_now(hub, ToFanout::Fetch(members, fetch.clone()));
+        }
+    }
+
+    /// The first batch of the `wanted` epochs, and who is to read it: k members and some spares, more after each miss.
     fn choose(
         &self,
         cx: &Context,
@@ -128,8 +188,7 @@ impl Fetcher {
         previous: &RecoveryPoint,
         reports: &Reports,
         Span { first, last }: Span,
-        cell: &Cell,
-    ) -> Option<(Span, Vec<NodeId>)> {
+    ) -> Option<Batch> {
         let k = previous.history.view_span_of(first).filter(|_| first <= last)?.k;
         let mut holders: Vec<(NodeId, &[Span])> = Vec::new();
         for member in &previous.members {
@@ -149,19 +208,21 @@ impl Fetcher {
         // and decoding is cheap. So each decoder then takes the nearest fragments, and from all members in turn.
         let spreads = k <= view.cells.len();
         if spreads {
+            let cell = self.next_cell(view);
             let turn = self.issued as usize / view.cells.len() % reach.len();
             reach.rotate_left(turn);
             reach.sort_by_key(|&(member, _)| (member != cell.hub, !cell.members.contains(&member)));
         }
         // The sort is stable.
-        reach.sort_by_key(|&(_, last)| Reverse(last));
+        reach.sort_by_key(|(member, last)| (Reverse(*last), self.slow_readers.contains(member)));
         // Spares hide a slow member. But a long rebuild feels their bytes if k is small, and the decoding of
         // whatever they replace if it is large.
         let originals =
             reach.iter().zip(&previous.members).take(k).all(|(holder, member)| holder.0 == member.id);
         let thrifty = (spreads || originals) && self.misses == 0 && run.last < last;
         reach.truncate(k + if thrifty { 0 } else { (k / 8 + 1) << (2 * self.misses.min(8)) });
-        Some((Span { first, last: reach.last()?.1 }, reach.into_iter().map(|(member, _)| member).collect()))
+        let epochs = Span { first, last: reach.last()?.1 };
+        Some(Batch { epochs, readers: reach.into_iter().map(|(member, _)| member).collect(), k })
     }
 }
 

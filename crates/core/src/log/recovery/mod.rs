@@ -65,7 +65,7 @@ impl RecoveryCoordinator {
             }
             ToRoot::Report(..) => return,
             ToRoot::Headway => return self.fetcher.note_headway(cx),
-            ToRoot::Reading => return self.fetcher.note_reading(cx),
+            ToRoot::Reading(member) => return self.fetcher.note_reading(cx, member),
             ToRoot::Rebuilding(shard, Some(next)) => {
                 self.rebuilding.insert(shard.into(), next);
                 return;

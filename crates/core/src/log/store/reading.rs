@@ -1,4 +1,4 @@
-//! Reading fragment batches back, for a recovery, the audit or the scrub.
+//! Reading fragment batches back, for a recovery, the load, the audit or the scrub.
 //!
 //! Invariant: a read proves damage only to a batch that it was made for, and that the index still has in the place
 //! that was read. Anything else may have changed while the disk took its time.
@@ -16,7 +16,7 @@ const PIECE_BYTES: usize = 256 << 10;
 /// A read that is under way.
 pub(in crate::log) struct Reading {
     pieces: VecDeque<OpId>,
-    pages: Vec<u8>,
+    pub(super) pages: Vec<u8>,
     pub(super) len: u64,
     expected: Vec<(Key, DiskPlace)>,
 }

@@ -4,18 +4,19 @@
 //! each, and the whole of those that nothing lists: usually the newest and a spare. What is only listed may be
 //! corrupt, so it counts toward being caught up only once it has been read back: the *audit*.
 
+use super::Reading;
 use super::record;
 use super::record::{DiskRecord, Label, Listing, OtherVersion};
 use crate::context::Context;
-use crate::types::disk::{ALIGN, File, Op, OpId};
+use crate::types::disk::{ALIGN, OpId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An opening record that is longer than this only costs two segments their shortcut.
-const OPENING_BYTES: usize = 8 * ALIGN;
+const OPENING_BYTES: u64 = 8 * ALIGN as u64;
 
 #[derive(Default)]
 pub(super) struct StartupScan {
-    reading: Option<(OpId, StartupStep)>,
+    reading: Option<(Reading, StartupStep)>,
     /// Segments and their lengths: those not looked at yet, and those that may have to be read whole.
     unopened: Vec<(u32, u64)>,
     opened: Vec<(u32, u64)>,
@@ -51,12 +52,16 @@ impl StartupScan {
         self.reading.is_none()
     }
 
+    pub fn next_piece(&self) -> Option<OpId> {
+        self.reading.as_ref()?.0.next_piece()
+    }
+
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, pages: &[u8]) -> Result<(), OtherVersion> {
-        if self.reading.as_ref().is_none_or(|(reading, _)| *reading != op) {
+        let Some((reading, step)) = self.reading.take_if(|(reading, _)| reading.ends_with(op, pages)) else {
             return Ok(());
-        }
-        let records = record::read_all(cx.settings.disk_salt, pages)?;
-        match self.reading.take().expect("it was reading").1 {
+        };
+        let records = record::read_all(cx.settings.disk_salt, &reading.pages)?;
+        match step {
             // Zeros here do not prove that the segment was never used: they may be damage.
             StartupStep::Opening(segment, len) => {
                 self.opened.push((segment, len));
@@ -80,7 +85,7 @@ impl StartupScan {
     }
 
     fn read_next(&mut self, cx: &mut Context) {
-        let mut read = |segment, len| cx.disk(File::Segment(segment), Op::Read { offset: 0, len });
+        let mut read = |segment, len| Reading::begin(cx, segment, 0, len, Vec::new());
         if let Some((segment, len)) = self.unopened.pop() {
             self.reading = Some((read(segment, OPENING_BYTES), StartupStep::Opening(segment, len)));
             return;
@@ -89,10 +94,8 @@ impl StartupScan {
             let listing =
                 self.serials.get(&segment).and_then(|&serial| self.listings.remove(&(segment, serial)));
             let Some(listing) = listing else {
-                self.reading = Some((
-                    read(segment, (len as usize).next_multiple_of(ALIGN)),
-                    StartupStep::Whole(segment),
-                ));
+                self.reading =
+                    Some((read(segment, len.next_multiple_of(ALIGN as u64)), StartupStep::Whole(segment)));
                 return;
             };
             self.findings.listings.push(listing);

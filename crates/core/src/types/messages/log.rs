@@ -186,8 +186,8 @@ pub(crate) enum ToRoot {
     Ready,
     /// The sender has lately seen the recovery get further.
     Headway,
-    /// One of the sender's members is still reading for a fetch. From `Format::FIXES` on.
-    Reading,
+    /// This member of the sender's cell is still reading for a fetch. From `Format::FIXES` on.
+    Reading(NodeId),
 }
 
 /// What a node holds once it has sealed all earlier views.

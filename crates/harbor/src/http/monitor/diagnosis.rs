@@ -178,7 +178,7 @@ fn explain_absence(poll: &ClusterPoll, node: &NodeStatus, serving: bool) -> (Str
     let refusal = report.and_then(|report| report.refusal.as_ref());
     match (node.state, poll.silent.get(&node.id), refusal) {
         _ if report.is_some_and(|report| report.status.views.disk_hangs) => (
-            "Running, but a write to the disk has not ended for seconds".into(),
+            "Running, but a read or write of the disk has not ended for seconds".into(),
             "Look at the disk. If it does not come back, kill the process, and start the node on another.",
         ),
         (State::CatchingUp, ..) if report.is_some_and(|report| report.status.log.loading) => (
