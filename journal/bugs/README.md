@@ -240,6 +240,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [206](206-catching-up-wastes-pages.md) | With very small segments, a member that catches up makes every log outgrow its budget | fixed |
 | [207](207-slow-reader-paces-a-rebuild.md) | One disk that reads slowly sets the pace of a rebuild | fixed |
 | [208](208-hung-read-while-catching-up.md) | A restarted node whose reads hang holds its clients without bound | fixed |
+| [209](209-forced-start-cannot-be-repeated.md) | A forced start that loses its majority cannot be forced again | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
