@@ -27,7 +27,7 @@ pub(super) const LONGEST_WAIT: u32 = 32;
 #[derive(Default)]
 pub(super) struct Fetcher {
     /// The batches on their way.
-    batches: VecDeque<Batch>,
+    batches: VecDeque<DealtBatch>,
     issued: u32,
     /// The first epoch that some home lacks.
     slowest: Epoch,
@@ -52,7 +52,7 @@ pub(super) struct Fetcher {
     redeals: u32,
 }
 
-struct Batch {
+struct DealtBatch {
     epochs: Span,
     /// Any k of them are enough.
     readers: Vec<NodeId>,
@@ -158,7 +158,7 @@ impl Fetcher {
         self.redeals += u32::from(self.issued > issued);
     }
 
-    fn waits_for_slow_reader(&self, batch: &Batch) -> bool {
+    fn waits_for_slow_reader(&self, batch: &DealtBatch) -> bool {
         batch.readers.iter().filter(|reader| !self.slow_readers.contains(reader)).count() < batch.k
     }
 
@@ -167,7 +167,7 @@ impl Fetcher {
         &view.cells[(self.issued as usize + 1) % view.cells.len()]
     }
 
-    fn issue(&mut self, cx: &mut Context, view: &View, batch: &Batch, wants: &[(usize, Epoch)]) {
+    fn issue(&mut self, cx: &mut Context, view: &View, batch: &DealtBatch, wants: &[(usize, Epoch)]) {
         let (epochs, decoder) = (batch.epochs, self.next_cell(view).hub);
         let shards = wants.iter().filter(|want| want.1 <= epochs.last).map(|want| want.0).collect();
         self.issued += 1;
@@ -188,7 +188,7 @@ impl Fetcher {
         previous: &RecoveryPoint,
         reports: &Reports,
         Span { first, last }: Span,
-    ) -> Option<Batch> {
+    ) -> Option<DealtBatch> {
         let k = previous.history.view_span_of(first).filter(|_| first <= last)?.k;
         let mut holders: Vec<(NodeId, &[Span])> = Vec::new();
         for member in &previous.members {
@@ -222,7 +222,7 @@ impl Fetcher {
         let thrifty = (spreads || originals) && self.misses == 0 && run.last < last;
         reach.truncate(k + if thrifty { 0 } else { (k / 8 + 1) << (2 * self.misses.min(8)) });
         let epochs = Span { first, last: reach.last()?.1 };
-        Some(Batch { epochs, readers: reach.into_iter().map(|(member, _)| member).collect(), k })
+        Some(DealtBatch { epochs, readers: reach.into_iter().map(|(member, _)| member).collect(), k })
     }
 }
 
