@@ -233,14 +233,13 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [203](203-abandoned-forced-start.md) | After a failed roll call, a forced start goes on alone | fixed |
 | [204](204-half-caught-up-disks-pass-for-data.md) | `force-start` takes disks that have only begun to catch up for a majority with data | fixed |
 | [205](205-evicted-nodes-count-in-a-cold-start.md) | In a cold start, `status` and `write-off` count evicted nodes | fixed |
-| [209](209-forced-start-cannot-be-repeated.md) | A forced start that loses its majority cannot be forced again | fixed |
-| [211](211-used-token-is-refused.md) | A used token is told that nothing was applied | fixed |
-| [212](212-large-results-share-a-list.md) | Two tokens with large results get `TooLarge` | fixed |
-| [213](213-map-keys-that-share-128-kib.md) | Keys of a map that share their first 128 KiB are refused | fixed |
 | [206](206-catching-up-wastes-pages.md) | With very small segments, a member that catches up makes every log outgrow its budget | fixed |
 | [207](207-slow-reader-paces-a-rebuild.md) | One disk that reads slowly sets the pace of a rebuild | fixed |
 | [208](208-hung-read-while-catching-up.md) | A restarted node whose reads hang holds its clients without bound | fixed |
 | [209](209-forced-start-cannot-be-repeated.md) | A forced start that loses its majority cannot be forced again | fixed |
+| [211](211-used-token-is-refused.md) | A used token is told that nothing was applied | fixed |
+| [212](212-large-results-share-a-list.md) | Two tokens with large results get `TooLarge` | fixed |
+| [213](213-map-keys-that-share-128-kib.md) | Keys of a map that share their first 128 KiB are refused | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
