@@ -27,8 +27,9 @@ Each transaction keeps its bound on retries.
 On three real nodes 20 ms apart, 24 clients ran such scripts, each reading one of 13 keys that others kept writing. 74 of 403 saw a later write before, and none of 524 does.
 Under 9 kills and pauses, none of 1,997 was behind, early or applied twice.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran 1,170 scripts that name keys by the time on slow links, and 727 under kills and pauses. None was behind, early or applied twice, where 9458b94e had 62 behind.
+But the tester found a regression, [bug 210](210-script-that-works-by-the-time-never-ends.md): a script whose pass grows with its lead never ended. Its fix limits the lead, shortens the passes, and keeps the turn through a short sleep.
 
-**Cost.** Such a job makes its trips three times as a rule, and then sleeps for as long as one pass. If a key that it read is written during the sleep, it loses the run, and at worst ends with the priority token.
+**Cost.** Until bug 210 was fixed, which says what is left, it was this. Such a job makes its trips three times as a rule, and then sleeps for as long as one pass. If a key that it read is written during the sleep, it loses the run, and at worst ends with the priority token.
 It then keeps its keys and the token while it sleeps. On simulated nodes 40 ms apart, one with 41 trips and a key that is written all the time took 32 s.
 Among those 24 clients the longest took 40 s, for 6 s before, and 63 s under faults. Keeping the turn during the sleep might spare them the token. That was not tried. No format changes.

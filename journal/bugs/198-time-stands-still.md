@@ -8,7 +8,7 @@
 
 **Cause.** Since [bug 129](129-time-of-a-transaction-that-waits.md), `TIME` is never behind the job's time. After a step back, it stayed at that.
 
-**Fix.** Within a job it is also never behind the job's beginning, plus what the monotonic clock has measured since (`Keyspace::running_time`).
+**Fix.** Within a job it is also never behind the job's beginning, plus what the monotonic clock has measured since (`keyspace/time.rs`).
 
 **Test.** `time_runs_on_in_a_script_though_the_clock_steps_back` in `crates/cli/tests/operate/clocks.rs` fails without the fix. The tester's script holds.
 

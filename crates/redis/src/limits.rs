@@ -57,6 +57,11 @@ pub const BATCH_BYTES: usize = 4 * MIB;
 pub const BATCH_TIME: Duration = Duration::from_millis(5);
 /// A job whose time is behind goes on in a new transaction once its repeats have fetched more objects than this.
 pub const REPEAT_OBJECTS: usize = 64;
+/// It fails if it is behind even with this lead, or with so many times what its first pass took, if that is more.
+pub const LEAD: Duration = Duration::from_secs(10);
+pub const LEAD_PASSES: u32 = 4;
+/// It keeps its turn while it waits for its time, if that is no further off.
+pub const SLEEP_IN_TURN: Duration = Duration::from_secs(1);
 /// A `WATCH` loop's turn holds a key for writing if that expires so soon. Whoever meets it expired must delete it.
 pub const EXPIRES_SOON: Duration = Duration::from_secs(2);
 
@@ -69,6 +74,9 @@ pub const SCRIPT_TIME: Duration = Duration::from_secs(1);
 pub const DRY_RUNS: usize = 2;
 pub const DRY_RUN_TIME: Duration = Duration::from_millis(10);
 pub const DRY_RUN_KEYS: usize = 16;
+/// The same in a pass with a lead, where each trip makes for a longer wait.
+pub const WIDE_DRY_RUN_TIME: Duration = Duration::from_millis(250);
+pub const WIDE_DRY_RUN_KEYS: usize = 4096;
 /// How often a script that only reads begins again on a snapshot with more parts, if it has computed for less than so long.
 pub const WIDENINGS: usize = 16;
 pub const WIDENING_TIME: Duration = Duration::from_millis(50);

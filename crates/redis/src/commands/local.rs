@@ -32,12 +32,11 @@ pub fn ping(args: &[Arg]) -> Outcome {
 }
 
 pub fn time(_: &[Arg]) -> Outcome {
-    time_from(0)
+    time_from(Duration::ZERO)
 }
 
-/// The clock's time, unless that is before `unix_millis`.
-pub fn time_from(unix_millis: i64) -> Outcome {
-    let earliest = Duration::from_millis(unix_millis.max(0) as u64);
+/// The clock's time, unless that is before `earliest`.
+pub fn time_from(earliest: Duration) -> Outcome {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(earliest);
     Ok(Reply::bulks([now.as_secs().to_string(), now.subsec_micros().to_string()]))
 }

@@ -12,7 +12,7 @@ use crate::commands::Request;
 use crate::error::Outcome;
 use crate::keyspace::{KeySet, Keyspace};
 use crate::limits;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// Nobody sees this.
 const OVER: &str = "ERR the dry run is over";
@@ -22,6 +22,8 @@ pub struct DryRun {
     open_until: Option<Instant>,
     /// Empty unless it has.
     lacking: KeySet,
+    span: Duration,
+    most_keys: usize,
 }
 
 impl DryRun {
@@ -31,10 +33,14 @@ impl DryRun {
         script: impl Fn(&mut Keyspace, &mut DryRun) -> Outcome,
     ) -> Outcome {
         let mut left = if keyspace.was_too_large { 0 } else { limits::DRY_RUNS };
+        let (span, most_keys) = match keyspace.lead() {
+            Some(_) => (limits::WIDE_DRY_RUN_TIME, limits::WIDE_DRY_RUN_KEYS),
+            None => (limits::DRY_RUN_TIME, limits::DRY_RUN_KEYS),
+        };
         loop {
-            let open_until = (left > 0).then(|| Instant::now() + limits::DRY_RUN_TIME);
-            let mut dry_run = DryRun { open_until, lacking: KeySet::default() };
-            let before = (keyspace.moment, keyspace.dice.clone());
+            let open_until = (left > 0).then(|| Instant::now() + span);
+            let mut dry_run = DryRun { open_until, lacking: KeySet::default(), span, most_keys };
+            let before = (keyspace.moment, keyspace.running_time, keyspace.dice.clone());
             let outcome = keyspace.attempt(|keyspace| {
                 let outcome = script(keyspace, &mut dry_run);
                 if dry_run.has_begun() { Err(OVER.into()) } else { outcome }
@@ -42,7 +48,7 @@ impl DryRun {
             if !dry_run.has_begun() {
                 return outcome;
             }
-            (keyspace.moment, keyspace.dice) = before;
+            (keyspace.moment, keyspace.running_time, keyspace.dice) = before;
             keyspace.prefetch(dry_run.lacking.iter())?;
             left -= 1;
         }
@@ -56,8 +62,8 @@ impl DryRun {
             if fresh == 0 || self.open_until.is_none_or(|until| until < Instant::now()) {
                 return Ok(false);
             }
-            guard.cut_short(limits::DRY_RUN_TIME);
-        } else if self.lacking.len() + fresh > limits::DRY_RUN_KEYS {
+            guard.cut_short(self.span);
+        } else if self.lacking.len() + fresh > self.most_keys {
             guard.stop(OVER.into());
             return Err(OVER.into());
         }

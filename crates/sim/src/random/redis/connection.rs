@@ -89,6 +89,9 @@ impl Reply {
             ),
             ("-", error) if error.starts_with("TRYAGAIN ") => Reply::TryAgain,
             ("-", error) if error.starts_with("UNKNOWN ") => Reply::Unknown,
+            ("-", error) if error.starts_with("ERR the script needs keys by the time") => {
+                Reply::Text(error.into())
+            }
             _ => panic!("a Redis client got {line}"),
         }
     }

@@ -218,3 +218,93 @@ fn a_script_may_wait_for_its_time_for_longer_than_a_body_may_run() {
         assert_was_in_time(&mut client, &reply).await;
     });
 }
+
+const CLOCK: &str =
+    "local function clock() local t = redis.call('time') return t[1] * 1000 + t[2] / 1000 end";
+
+/// The more time it is given, the more keys it needs.
+#[test]
+fn a_script_that_works_for_so_long_by_the_time_ends() {
+    simulate(far_apart(), ms(60_000), async |handle| {
+        let mut client = Client::log_in(&handle, "writer").await;
+        let works = "local began = clock() local key = began \
+            while clock() - began < 200 do key = redis.sha1hex(key .. redis.call('incr', key)) end \
+            return math.floor(began)";
+        let Reply::Text(began) = client.ask(&format!("EVAL \"{CLOCK} {works}\" 0")).await else {
+            panic!("it is a number")
+        };
+        let has_come = format!("EVAL \"{NOW} return now >= {began}\" 0");
+        assert_eq!(client.ask(&has_come).await, Reply::Text("1".into()));
+    });
+}
+
+/// Runs a script that is ten ticks behind, and catches up. A tick is a quarter of a trip.
+async fn catch_up(client: &mut Client, each_tick: &str) -> Reply {
+    client.ask(&format!("EVAL \"{NOW} redis.call('set', KEYS[1], now - 100)\" 1 last")).await;
+    let script = format!(
+        "{NOW} redis.call('set', KEYS[2], 1) local link = 0 \
+        for tick = redis.call('get', KEYS[1]), now, 10 do {each_tick} end return 1"
+    );
+    client.ask(&format!("EVAL \"{script}\" 2 last ran")).await
+}
+
+#[test]
+fn so_does_one_that_catches_up_on_a_key_for_each_tick() {
+    simulate(far_apart(), ms(60_000), async |handle| {
+        let mut client = Client::log_in(&handle, "writer").await;
+        assert_eq!(
+            catch_up(&mut client, "redis.call('get', 'tick:' .. tick)").await,
+            Reply::Text("1".into())
+        );
+    });
+}
+
+/// It fails if the key is missing, so no dry run gets past it. Makes one trip.
+const UNGUESSABLE: &str = "link = link + redis.call('get', 'one:' .. (now + link) % 5000)";
+
+async fn set_ones(client: &mut Client) {
+    client.ask(&format!("MSET{}", String::from_iter((0..5000).map(|at| format!(" one:{at} 1"))))).await;
+}
+
+#[test]
+fn one_that_can_never_catch_up_is_refused_and_changes_nothing() {
+    simulate(far_apart(), ms(60_000), async |handle| {
+        let mut client = Client::log_in(&handle, "writer").await;
+        set_ones(&mut client).await;
+        let reply = catch_up(&mut client, UNGUESSABLE).await;
+        assert!(format!("{reply:?}").contains("changed nothing"), "it got {reply:?}");
+        assert_eq!(client.ask("GET ran").await, Reply::Nil);
+    });
+}
+
+/// How long a script takes that makes so many trips by the time, and reads a key that is written all the time.
+fn time_beside_writers(trips: usize) -> Duration {
+    simulate(far_apart(), ms(600_000), async move |handle| {
+        keep_stamping(&handle).await;
+        let mut client = Client::log_in(&handle, "writer").await;
+        set_ones(&mut client).await;
+        let (keys, began) = (format!("local link = 0 for i = 1, {trips} do {UNGUESSABLE} end"), handle.now());
+        let reply = client.ask(&reads_stamp_after(&keys)).await;
+        let took = handle.now() - began;
+        assert_was_in_time(&mut client, &reply).await;
+        took
+    })
+}
+
+/// If it gave its turn back meanwhile, it would lose run after run, and end up with the priority token.
+#[test]
+fn a_short_wait_for_its_time_does_not_cost_a_script_all_its_retries() {
+    let took = time_beside_writers(10);
+    assert!(took < ms(8000), "it took {took:?}");
+}
+
+#[test]
+fn a_long_wait_ends_though_no_dry_run_helps() {
+    time_beside_writers(35);
+    simulate(far_apart(), ms(600_000), async |handle| {
+        let mut client = Client::log_in(&handle, "writer").await;
+        set_ones(&mut client).await;
+        let script = format!("{NOW} local link = 0 for i = 1, 400 do {UNGUESSABLE} end return link");
+        assert_eq!(client.ask(&format!("EVAL \"{script}\" 0")).await, Reply::Text("400".into()));
+    });
+}

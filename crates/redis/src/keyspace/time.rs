@@ -1,0 +1,126 @@
+//! The time of one pass of a job. `session/passes.rs` says why there may be several.
+
+use super::{Keyspace, Layer};
+use crate::limits;
+use harbor::internal::Moment;
+use std::time::{Duration, Instant};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum PassKind {
+    /// It goes on though it is behind, to fetch what the second will need.
+    First,
+    Second,
+    /// With this lead.
+    Ahead(Duration),
+}
+
+/// Ends a pass of which nothing can come.
+#[derive(Debug, thiserror::Error)]
+#[error("the pass is behind")]
+struct Overtaken;
+
+/// What `TIME` shows, since the Unix epoch. Unlike the job's own time it runs on, for a script may work or wait by it.
+#[derive(Clone, Copy)]
+pub struct RunningTime {
+    first: Duration,
+    /// When that was, by the wall clock and by one that never steps.
+    began: (i64, Instant),
+    latest: Duration,
+}
+
+impl RunningTime {
+    fn new(first: Duration, clock: i64) -> RunningTime {
+        RunningTime { first, began: (clock, Instant::now()), latest: first }
+    }
+
+    fn read(&mut self, clock: i64) -> Duration {
+        let elapsed = self.began.1.elapsed().max(millis(clock - self.began.0));
+        self.latest = self.latest.max(self.first + elapsed);
+        self.latest
+    }
+}
+
+impl Keyspace<'_> {
+    /// Runs a job once. If its [time](Moment) is earlier than a write that it may have seen, nothing comes of that, and
+    /// the next pass draws the same numbers.
+    pub fn pass<T>(
+        &mut self,
+        pass: PassKind,
+        job: impl FnOnce(&mut Self) -> harbor::Result<T>,
+    ) -> harbor::Result<Option<T>> {
+        let before = (self.placeholder_bytes, self.script_bytes, self.dice.clone());
+        let clock = self.tx.unix_millis();
+        self.pass = pass;
+        self.moment = Moment::new(clock, self.lead().unwrap_or_default());
+        self.running_time = self.lead().is_none().then(|| RunningTime::new(millis(clock), clock));
+        self.layers.push(Layer::default());
+        let outcome = job(self);
+        let layer = self.layers.pop().expect("pushed above");
+        let outcome = match outcome {
+            Err(harbor::Error::Aborted(reason)) if reason.is::<Overtaken>() => None,
+            outcome => Some(outcome?).filter(|_| !self.is_behind()),
+        };
+        match outcome {
+            Some(_) => self.top().absorb(layer),
+            None => (self.placeholder_bytes, self.script_bytes, self.dice) = before,
+        }
+        Ok(outcome)
+    }
+
+    pub fn lead(&self) -> Option<Duration> {
+        if let PassKind::Ahead(lead) = self.pass { Some(lead) } else { None }
+    }
+
+    /// Fails if the pass is a repeat, and is behind.
+    pub fn check_time(&self) -> harbor::Result<()> {
+        let is_in_vain = self.pass != PassKind::First && self.is_behind();
+        if is_in_vain { Err(harbor::Error::abort(Overtaken)) } else { Ok(()) }
+    }
+
+    fn is_behind(&self) -> bool {
+        self.moment.is_behind(self.tx.discovered_at())
+    }
+
+    /// Waits until every time that the pass has shown has come, though for little more than its lead.
+    ///
+    /// Through a short wait it keeps its turn, as any slow body does. Otherwise it would lose run after run to those who
+    /// write its keys, and end up waiting with the priority token.
+    pub fn wait_for_its_time<F: Future>(&mut self, sleep: impl FnOnce(Duration) -> F) -> harbor::Result<()> {
+        let Some(lead) = self.lead() else { return Ok(()) };
+        let time = millis(self.now()).max(self.running_time.map_or(Duration::ZERO, |time| time.latest));
+        let early = time.saturating_sub(millis(self.tx.unix_millis())).min(lead + millis(1));
+        // If it has not, it may be on a snapshot, which would be older than its time.
+        let has_discovered = self.tx.discovered_at() > i64::MIN;
+        match early {
+            Duration::ZERO => Ok(()),
+            _ if has_discovered && early <= limits::SLEEP_IN_TURN => self.tx.block_on(sleep(early)).map(drop),
+            _ => self.tx.sleep(early),
+        }
+    }
+
+    /// Unix time in milliseconds. It stands still within a job.
+    pub fn now(&mut self) -> i64 {
+        self.moment.exactly(self.tx.discovered_at())
+    }
+
+    /// For `TIME`. It is never behind the job's time, and keeps pace even if the clock steps back. With a lead it runs from
+    /// its first use, so that a dry run names the same keys as the real one.
+    pub fn read_running_time(&mut self) -> Duration {
+        let (now, clock) = (millis(self.now()), self.tx.unix_millis());
+        if let Some(time) = &mut self.running_time {
+            return time.read(clock).max(now);
+        }
+        // Jobs that begin in one millisecond may tell themselves apart by the microseconds.
+        let first = now + Duration::from_micros(self.dice.clone().u64(..1000));
+        self.running_time.insert(RunningTime::new(first, clock)).first
+    }
+
+    /// For the end of a lease that no client sees.
+    pub fn after(&self, span: Duration) -> i64 {
+        self.moment.roughly(self.tx.discovered_at()).saturating_add(span.as_millis() as i64)
+    }
+}
+
+fn millis(count: i64) -> Duration {
+    Duration::from_millis(count.max(0) as u64)
+}
