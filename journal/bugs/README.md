@@ -237,10 +237,10 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [207](207-slow-reader-paces-a-rebuild.md) | One disk that reads slowly sets the pace of a rebuild | fixed |
 | [208](208-hung-read-while-catching-up.md) | A restarted node whose reads hang holds its clients without bound | fixed |
 | [209](209-forced-start-cannot-be-repeated.md) | A forced start that loses its majority cannot be forced again | fixed |
+| [210](210-script-that-works-by-the-time-never-ends.md) | A script that works for 20 ms by `TIME` fails, or never ends | fixed |
 | [211](211-used-token-is-refused.md) | A used token is told that nothing was applied | fixed |
 | [212](212-large-results-share-a-list.md) | Two tokens with large results get `TooLarge` | fixed |
 | [213](213-map-keys-that-share-128-kib.md) | Keys of a map that share their first 128 KiB are refused | fixed |
-| [210](210-script-that-works-by-the-time-never-ends.md) | A script that works for 20 ms by `TIME` fails, or never ends | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
