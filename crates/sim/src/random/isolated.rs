@@ -2,16 +2,18 @@
 
 use crate::world::{Body, Ticket, World};
 use harbor_core::settings::Timing;
-use harbor_core::{Node, NodeId, Time};
+use harbor_core::{Node, NodeId, Time, ViewId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(super) struct Isolated {
     limit: Duration,
-    /// For each node that is awake and cut off: since when these transactions of its have been open, at the least. And how
-    /// many it had committed then.
-    open: BTreeMap<NodeId, (Time, Vec<Ticket>, u64)>,
+    /// For each node that is awake and cut off: since when these transactions of its have been open, at the least.
+    open: BTreeMap<NodeId, (Time, Vec<Ticket>, News)>,
 }
+
+/// How many transactions a node has committed, and its view.
+type News = (u64, ViewId);
 
 impl Isolated {
     /// A node whose transactions all sleep begins to count only once it misses the leader.
@@ -35,12 +37,15 @@ impl Isolated {
                 self.open.remove(&id);
                 continue;
             }
-            let (open, (since, old, commits)) = (world.open_txns(id), self.open.entry(id).or_default());
+            let (open, (since, old, known)) = (world.open_txns(id), self.open.entry(id).or_default());
             old.retain(|ticket| open.contains(ticket));
-            // A link that comes back within the minority may bring news of a commit from before the cut. That renews the lease.
-            let committed = world.node(id).map_or(0, |node| node.counters().committed);
-            if old.is_empty() || committed != *commits {
-                (*since, *old, *commits) = (now, open, committed);
+            // A link that comes back within the minority may bring news of a commit or a view from before the cut. That renews the lease.
+            let news = world
+                .node(id)
+                .and_then(|node| Some((node.counters().committed, node.view()?.id)))
+                .unwrap_or_default();
+            if old.is_empty() || news != *known {
+                (*since, *old, *known) = (now, open, news);
             }
             assert!(now - *since <= self.limit, "node {id} is cut off, and does not give up on {old:?}");
         }
