@@ -562,3 +562,143 @@ This was a release build with its wheel; the Rust members were test builds. Each
 The other 20 that are broken, with their open bugs:
 - B1, B3, B4, B10 and D10 (101); B2 and B9 (101, 164); B5 (70, 73, 88, 154, 168, 169); B6 (71); D5 (88); D20 (102); D41 (25, 102, 134, 172); D44 (72, 154); D49 (70, 131, 168); D27 (164, and the absent functions of case (g)).
 - Not seen here, since their earlier cases are mended: D16 and D32 (164); D46 (156, 170); D52 (171); D78 (169).
+
+## At 9458b94
+**63 promises held, 28 are broken, and 1 was not checked.** Of the broken ones, 23 showed here; 5 rest on an open bug that these runs did not show.
+None of 20 histories, with about 900,000 acknowledged transactions, had a wrong answer or a lost write. Staged cases did: bugs 101, 25 and 164, and find 3.
+
+Every node was its own process, on one machine of 32 cores at a load of 25 to 200. It was a release build with its wheel; the Rust members were test builds. Nothing ran on over 60 nodes, and no history on over 24.
+*Held* means only that these runs saw no breach. **Other testers' finds at this commit (bugs 197, 199, 202 to 205, 207, 208 and those of links) are not counted here,** and break more. The old reproductions in Rust were not run.
+
+### New finds
+They became bugs 194, 212 and 213, 193, and 198.
+
+| | What | Breaks |
+|--:|---|---|
+| 1 | A cut-off node refuses `SCAN` and `KEYS` eight at a time, every 8 s | D47 |
+| 2 | Two tokens with large results that share a list of receipts get `TooLarge`; so do two keys of a `Map` that share 128 KiB | D66, B5 |
+| 3 | After Ctrl-C, Python's `follow` loses the last value, and says that nothing has changed | D57, D60 |
+| 4 | If the clock steps back during a script, `TIME` stands still. The project's own audit then fails now and then | D24, D27 |
+
+### The runs
+*Rude* clients send wide and long transactions, hang up, repeat tokens, and keep coming. `--hard` has slow, hung and full disks, wrong clocks, old files, and interrupted and overlapping commands.
+
+| Run | Seeds | Acknowledged | Verdict |
+|---|---|--:|---|
+| `harbor-audit local --hard`, rude, on 3, 3, 4 and 4 nodes; the last two with the library | 528888, 985362, 158777, 996586 | 241,488 | All kept |
+| The same on 5 | 380500 | 47,736 | **Failed:** one script overran as its clock stepped back (find 4) |
+| 5 nodes, 12 episodes, with queues, collectors, lockers and chasers | 706036 | 125,171 | **Failed** its 12 s: see below |
+| The same | 255339 | 49,107 | All kept |
+| 4 nodes with `--large 1`; 9, crawling; 24 | 202802, 806168, 115117 | 127,493 | All kept |
+| `harbor-audit remote`: one-way cuts; an upgrade from `86b2857`, and back | 337332, 97670 | 186,104 | All kept |
+| Mixed histories of Redis and Python clients on 3 to 7 nodes, with a checker of our own, and 367 overlapping faults. Three had short timeouts, small cells or TCP | 749817, 563180, 184730, 288218, 961945, 423222, 600851, 127428 | 128,444 | Passed. Each time the checker saw a planted stale read |
+| Rust members; Python members; scans; odd waiters; collections against a model | Each twice | | Passed |
+| Limits; the memory limit; single promises; answers against Redis | Each twice | | Passed |
+| A token's ten minutes | Once | | Passed |
+| Odd arguments and Lua's libraries, against Redis | 1 | | **Failed** in three corners: `LPOS` refuses a `RANK` of -2^63; `SETRANGE` at 2^63-1 has another error; `redis.sha1hex` refuses what is no string |
+| A holder of 20,000 objects fails; 3,000 `WATCH` loops from one client process | Twice | | The holders passed. The loops **failed** both times, as in earlier checks: one loop failed twice. From 12 processes none did, in 4 runs, so that client is probably too slow for its turns |
+| Security | 4 times | | **Failed** the same 2 checks as before, which ask more than D72 promises |
+| Open bugs, staged | | | **70, 72, 88, 101, 156, 157, 164, 168, 182, 25 and 102 showed.** 71 did not, in 3 tries; nor did 164 in a first form |
+| The 101 first reproductions that are scripts | | | **88 shows.** 43 again ran out of time, with no verdict |
+
+In the run that failed its 12 s, one listing of all keys took 12.7 s, across the end of a dead link. We did not trace it. In a control with 60 MB, `KEYS` took 0.4 to 7.6 s, and rose with the time of a commit, since each page waits for an epoch.
+So we take it for the busy disk. No listed promise bounds that wait.
+
+Six runs failed by our own mistakes, and passed once those were mended. The scripts of bugs 16, 24 and 41 lacked `found`; that of bug 2 was given it for an emptied disk. Twice the check of D80 did not find its workload file.
+A first try at B7 had a workload that did not fit its flags.
+
+### The verdicts
+| Id | Verdict | Evidence |
+|---|---|---|
+| B1 | **Broken** | Bug 101. Otherwise held in 20 histories; the 8 mixed ones end with f disks destroyed |
+| B2 | **Broken** | Bugs 101, 164. Otherwise held in the histories |
+| B3 | **Broken** | Bug 101. Otherwise held in the histories |
+| B4 | **Broken** | Bug 101. Otherwise held, under partitions, lost majorities and 11 one-way or single-link cuts |
+| B5 | **Broken** | Bugs 70, 88, 168; find 2; and 73, 154, 169, not seen here |
+| B6 | **Broken**, not seen here | Bug 71 is open. Our storms on six undeclared keys had 2,210 to 2,480 aborts for 3,000 commits; declared ones none |
+| B7 | Held | 1.1, 1.6 and 1.6 hops a move on 9, 24 and 60 nodes. Not checked at 600 |
+| B8 | Held | 6 of 6, with 24,000 objects or more |
+| B9 | **Broken** | Bugs 101, 164. Otherwise held in the histories |
+| B10 | **Broken** | Bug 101. Held in 5 episodes of old files, and the reproductions of 2 and 90 |
+| D1 | Held | Disks wiped and rewound in the histories, in blackouts too |
+| D2 | Held | Only the power cuts of bug 11's reproduction, which model no disk cache |
+| D3 | Held | The audit's relays; bug 5's reproduction |
+| D4 | Held | 2 stand-ins |
+| D5 | **Broken** | Bug 88. Held in every blackout of the histories |
+| D6 | Held | The audit's blackouts; the reproductions of 74 and 85 |
+| D7 | Held | The audit's episodes of a wiped majority |
+| D8 | Held | The audit's minorities; the reproductions of 12 and 91. No damage under a running node with load |
+| D9 | Held | Writes that fail with `ENOSPC`, in the hard and mixed histories. No disk was really filled |
+| D10 | **Broken** | Bug 101. Otherwise held in the histories |
+| D11 | Held | The audit's changes of members, 5 episodes of them interrupted and overlapping; the reproductions of 3, 4, 80 and 86 |
+| D12 | Held | 8 histories end on a bare majority. A rebuild was not aimed at |
+| D13 | Held | The check of security |
+| D14 | Held | The check of security, single checks of Python |
+| D15 | Held | 20 halts, 2 closes, and SIGTERM to Python members. Not checked with the rest of the cluster gone |
+| D16 | **Broken** | Bug 164: a script saw a write 1,460 ms after its time. Otherwise held, for 9,000 keys too |
+| D17 | Held | Python bodies that sum a map, under faults |
+| D18 | **Broken** | Bug 157: a reading script waited 1.3 s for a writer. No read was stale |
+| D19 | Held | 22,804 confirmed reads under 40 faults |
+| D20 | **Broken** | Bug 102 ended the process. Held in the histories |
+| D21 | Held | Over 20,000 refusals and aborts |
+| D22 | Held | Over 5,000 requests in doubt, and clients that hung up |
+| D23 | Held | The audit's partitions and lulls; listings on a cut-off node. The library's `scan` not checked |
+| D24 | **Broken** | Find 4: a step back of the clock fails a script that goes by `TIME`. No history was wrong, with clocks 2 days out, or turns of 5 ms |
+| D25 | Held | Scripts with undeclared keys, against Redis |
+| D26 | Held | Pipelines in the mixed histories |
+| D27 | **Broken** | Bugs 182, 164; find 4; and three corners below. Otherwise held for over 85,000 commands and 22,000 calls of Lua's libraries |
+| D28 | Held | The lockers; 1,517 `EXEC`s against Redis, on large collections too; wrong clocks |
+| D29 | Held | Single checks of Redis; bug 17's reproduction |
+| D30 | Held | Tokens sent to several nodes at once in the histories; 3,400 replays over 592 s and 40 faults |
+| D31 | Held | Single checks of Redis, single checks of Python |
+| D32 | **Broken** | Bug 164. Expired keys were reclaimed. That none comes back under skewed clocks was not checked |
+| D33 | Held | 76 `KEYS` after a write elsewhere. The library's `scan` not checked |
+| D34 | Held | Over 1,300 walks under churn and faults. The library's `scan` not checked |
+| D35 | Held | 1,510 snapshots; the audit's listings |
+| D36 | Held | 16 flushes under faults |
+| D37 | Held | The collectors; 12,825 commands on large collections against Redis; 1,195 Python bodies against a model |
+| D38 | Held | The scans, single checks of Redis, the model of collections |
+| D39 | Held | Under faults, with wrong clocks, and through a backup |
+| D40 | Held | The mixed histories; single checks of Python |
+| D41 | **Broken** | Bugs 25 and 102 showed. 134, 172 and 174 not staged |
+| D42 | Held | 78,056 calls under 40 faults. One that hangs for good not checked |
+| D43 | Held | For bodies. Callbacks not checked |
+| D44 | **Broken** | Bug 72: a declared body ran 3 times. The bound of 8 held in the histories; 154 not staged |
+| D45 | Held | 20,000 at once; the reproductions of 28, 34 and 52 |
+| D46 | **Broken** | Bug 156: 4 of 36 got `UNKNOWN` while all disks took 2 s |
+| D47 | **Broken** | Find 1: of 40 `SCAN`s at a cut-off node, 16 had no answer after 30 s. Lone requests took 8.1 s |
+| D48 | Held | Over 700 missed, none applied; those timed were 0.14 s late at most. Not timed for procedures |
+| D49 | **Broken** | Bugs 70, 168. Of 3,000 prompt loops none failed twice, in 4 runs |
+| D50 | Not checked | Only bug 70's reproduction touches it, and that times no writer |
+| D51 | Held | A body and a script. The two milliseconds not checked |
+| D52 | **Broken**, not seen here | Bug 171 is open. Held for slow links: 4 of 4 |
+| D53 | **Broken**, not seen here | Bug 170 takes over 64 nodes. Held on 9, twice |
+| D54 | Held | 10 SIGTERMs, the audit's rolling restarts, and an upgrade |
+| D55 | Held | Over 50,000 pops; 549 rounds of odd waiters under 119 faults |
+| D56 | Held | The same |
+| D57 | **Broken** | Find 3: after Ctrl-C, `follow` says `TimedOut` beside a value that it never gave. Otherwise held |
+| D58 | Held | Those rounds; nodes that stop or are cut off |
+| D59 | Held | 20 items ran 20 of 10,000 waiters. Messages not counted |
+| D60 | **Broken** | Find 3. Held under faults, in 2 Python histories |
+| D61 | Held | Backups under faults were restored, and judged as reads of the mixed histories |
+| D62 | Held | Those, each beside a killed one; 5 episodes of the audit |
+| D63 | Held | The check of security |
+| D64 | Held | 5 episodes of restores; the reproductions of 7, 8, 21 and 89 |
+| D65 | Held | 1 run beside the real `86b2857`, with 34 restarts |
+| D66 | **Broken** | Find 2. Every check of the limits held, twice |
+| D67 | Held | The check of limits |
+| D68 | Held | The check of limits, single checks of Redis; the reproductions of 37 and 48. The limit on connections not checked |
+| D69 | **Broken**, not seen here | Bug 183 is open. The check of the memory limit held, twice |
+| D70 | Held | 20,000 at once; a history with `open_txns = 4` |
+| D71 | Held | The check of security |
+| D72 | Held | The check of security |
+| D73 | Held | For clients. A forged peer not checked |
+| D74 | Held | The check of security |
+| D75 | Held | The check of security; bug 44's reproduction |
+| D76 | Held | Single checks of Redis; the reproductions of 33, 51 and 54 |
+| D77 | Held | The check of security |
+| D78 | **Broken**, not seen here | Bug 169 is open. It answered within 2 s during the mixed histories |
+| D79 | Held | A cut-off node; the reproductions of 74 and 76 |
+| D80 | Held | A killed `bench`. A failed verification not checked |
+| D81 | Held | 2 Python histories, and the 8 mixed ones. Bug 72 and finds 2 and 3 count under their own promises |
+| D82 | Held | `fork`, cancels and `close`; 40 exits beside busy threads; the reproductions of 19, 32 and 50 |
