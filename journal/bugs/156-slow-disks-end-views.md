@@ -21,4 +21,4 @@ In the simulator, 1 to 30 nodes ran for a minute with each of seven ranges of wr
 
 **Cost.** While most disks are slow, and for 12 s after, a role holder whose disk really hangs loses its role after 4.8 s, not 2.4. No format changes, though an answer to a heartbeat now counts Raft's write too.
 A commit may wait for two writes, and a failover for several. Where that outlasts `give_up_after_ms`, clients still get `Unknown`, as they would with no rule at all.
-A cold start has no leader to compare disks. It still leaves out each that takes over 2.4 s, so if all do, it waits until they recover, or `suspect_after_ms` is raised.
+A cold start has no leader to compare disks. That was [bug 216](216-slow-disks-block-a-cold-start.md).

@@ -23,6 +23,8 @@ They also choked links of 64 kbit/s. The tester saw the bug itself on a route to
 Of the detours, by their author on real nodes: a member all of whose links lost large packets got a turn by each detour, and its hub waited twice as long for each, so that others waited 4 s.
 A hub now forgets that doubling when the link loses messages or the way changes, and a member takes only three detours in a streak (`a_member_whose_every_detour_fails_does_not_keep_holding_the_others_up`).
 Links of 64 kbit/s to 1 Mbit/s did as well as before. Nobody else has attacked them yet.
+A tester of the core, at 9458b94e, found a member that refused for good because it could open no data connection to its new hub, while an old control connection lived on. Detours mend that too: on real nodes it serves after 3 s.
+Its test is `a_member_that_has_no_data_link_to_its_next_hub_takes_a_detour` in `crates/sim/tests/sick_nodes.rs`.
 
 **Cost.** Changes to two messages of format 28, and detours work only from that format on. The first large request waits about 3 s. A member on a detour pays a second hop, and probes its hub every 0.4 s.
 Where no way carries a request, its refusal may take two leases, and small requests that wait behind it are refused with it.

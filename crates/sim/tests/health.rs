@@ -194,6 +194,17 @@ fn a_cold_start_waits_for_disks_that_are_slow_and_do_not_hang() {
 }
 
 #[test]
+fn a_cold_start_goes_on_in_the_end_though_every_disk_hangs_at_every_write() {
+    for (nodes, each) in [(2, 3000), (3, 2500), (4, 3000), (5, 3500), (9, 3000), (30, 3000)] {
+        let mut story = restarted_with_slow_disks(nodes.into(), 0..nodes, ms(each));
+        let serves = story.happens_within(ms(240_000), |story| story.is_serving(NodeId(1)));
+        assert!(serves, "{nodes} nodes, {each} ms\n{}", story.describe());
+        story.nodes().into_iter().for_each(|node| story.set_disk_trouble(node, None));
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
 fn an_even_cluster_starts_without_a_node_whose_disk_hangs_at_every_write() {
     for (nodes, slow) in [(4, 0..1), (4, 3..4), (30, 7..8)] {
         let mut story = restarted_with_slow_disks(nodes, slow.clone(), ms(3000));

@@ -194,6 +194,12 @@ impl Log {
         roles.scans.hub.end(cx, &roles.view, |_, snapshot| snapshot.asker == peer);
     }
 
+    pub fn note_deaf_member(&mut self, member: NodeId) {
+        if let Some(LogRoles { writer: Some(writer), .. }) = &mut self.roles {
+            writer.fanout.note_deaf_member(member);
+        }
+    }
+
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: Vec<u8>) {
         self.server.disk_done(cx, op, &data);
         if let Some(LogRoles { view, writer: Some(writer), .. }) = &mut self.roles {

@@ -428,6 +428,12 @@ impl LocalMember {
         }
     }
 
+    pub fn test_as_hub(&mut self, cx: &mut Context) {
+        if self.hub == Some(cx.me) {
+            self.session.test_cluster(cx);
+        }
+    }
+
     fn lose_session(&mut self, cx: &Context) {
         if !cx.planted(Bug::SleepThroughLostSession) {
             self.suspended.ring_all_alarms();

@@ -45,9 +45,13 @@ impl SelfCheck {
         now - self.waiting_since.into_iter().flatten().min().unwrap_or(now)
     }
 
+    /// Whether an operation on the disk has been out for that long.
+    pub fn hangs_for(&self, cx: &ControlContext, store: &RaftStore, span: Duration) -> bool {
+        store.busy_for(cx.now).max(self.waiting_for(cx.now)) >= span && !cx.node.planted(Bug::HideHungDisk)
+    }
+
     pub fn condition(&self, cx: &ControlContext, store: &RaftStore) -> Condition {
-        let waiting_for = store.busy_for(cx.now).max(self.waiting_for(cx.now));
-        if waiting_for >= cx.timeouts.longest_write && !cx.node.planted(Bug::HideHungDisk) {
+        if self.hangs_for(cx, store, cx.timeouts.longest_write) {
             Condition::DiskHangs
         } else if self.log.is_loading && !cx.node.planted(Bug::HideLoad) {
             Condition::Loading

@@ -39,9 +39,13 @@ pub(super) struct Control {
     heir_in_term: Option<u64>,
     /// The view in which it last tried to pass the lead on. If the lead comes back in that view, nobody did better.
     gave_way_in: Option<ViewId>,
+    /// Those who have given way because their views kept failing, and until when a new leader should heed that.
+    former_leaders: (Vec<NodeId>, Time),
     /// Only while there is no leader.
     coordinator: Option<BootstrapCoordinator>,
     next_presence: Time,
+    /// Whether its disk is too slow for a cold start, as of the last check.
+    is_too_slow_to_start: bool,
     /// Its disk has hung in a cold start, and may again. Until then the others may start without it.
     keeps_out_until: Time,
     /// What the bootstrap coordinator last said, and when.
@@ -57,6 +61,7 @@ pub(super) struct Control {
     /// Until then the leader's word holds, that too few disks work.
     lacks_disks_until: Time,
     pub loading: Loading,
+    pub missed_by: Vec<NodeId>,
 }
 
 impl Control {
@@ -73,8 +78,10 @@ impl Control {
             stays_until: Time(0),
             heir_in_term: None,
             gave_way_in: None,
+            former_leaders: Default::default(),
             coordinator: None,
             next_presence: Time(0),
+            is_too_slow_to_start: false,
             keeps_out_until: Time(0),
             verdict: None,
             strangers: Map::default(),
@@ -83,6 +90,7 @@ impl Control {
             has_working_majority: false,
             lacks_disks_until: Time(0),
             loading: Loading::default(),
+            missed_by: Vec::new(),
         }
     }
 
@@ -120,7 +128,7 @@ impl Control {
 
     /// One whose disk hangs could confirm no cold start. So it keeps out, and counts as missing.
     fn keeps_out(&self, now: Time) -> bool {
-        self.disk_hangs() || now < self.keeps_out_until
+        self.is_too_slow_to_start || now < self.keeps_out_until
     }
 
     pub fn cannot_coordinate(&self, me: NodeId, now: Time) -> bool {
@@ -186,6 +194,12 @@ impl Control {
             }
             ControlMessage::TooFewDisks if self.leader(cx.node.me, cx.now) == Some(from) => {
                 self.lacks_disks_until = cx.now + 2 * cx.timeouts.slow_heartbeat;
+            }
+            ControlMessage::FormerLeaders(nodes) if self.leader(cx.node.me, cx.now) == Some(from) => {
+                self.former_leaders = (nodes, cx.now + 8 * cx.timeouts.calm);
+            }
+            ControlMessage::IsMissedBy(member) if self.leader(cx.node.me, cx.now) == Some(from) => {
+                self.missed_by.push(member)
             }
             ControlMessage::LoadGoesOn => self.hear_of_load(cx, from, sender),
             ControlMessage::IndirectHeartbeat(indirect_heartbeat) => {
@@ -401,6 +415,10 @@ impl Control {
     /// The leader may be waiting to hear that this node can work, or that it cannot.
     fn check_self(&mut self, cx: &mut ControlContext, store: &RaftStore) {
         self.joining.saving_for = store.busy_for(cx.now);
+        // If the others have not started without it by now, they may be as slow. A leader would then wait twice as long.
+        let is_needed = self.follower.leaderless_for(cx.now) >= 5 * cx.timeouts.calm;
+        let limit = cx.timeouts.longest_write * if is_needed { 2 } else { 1 };
+        self.is_too_slow_to_start = self.self_check.hangs_for(cx, store, limit);
         let condition = self.self_check.condition(cx, store);
         if std::mem::replace(&mut self.joining.condition, condition).can_work() != condition.can_work() {
             self.tell_leader(cx);
@@ -422,7 +440,9 @@ impl Control {
             self.leader = group.map(|group| {
                 let is_heir =
                     self.heir_in_term == Some(group.term()) || view.is_some() && self.gave_way_in == view;
-                (group.term(), Leader::new(cx, group, ousted, self.stays_until, is_heir))
+                let (nodes, until) = &self.former_leaders;
+                let former_leaders = if cx.now < *until { nodes.clone() } else { Vec::new() };
+                (group.term(), Leader::new(cx, group, ousted, self.stays_until, is_heir, former_leaders))
             });
             self.changed = true;
             if self.leader.is_some() || !self.follower.is_led(cx.now) {
@@ -481,7 +501,7 @@ impl Control {
             None => self.stranded.tick(cx, &self.joining.log().state),
             Some(_) => self.stranded.note_in_step(cx),
         }
-        if self.disk_hangs() && self.joining.has_pledged() {
+        if self.is_too_slow_to_start && self.joining.has_pledged() {
             self.keeps_out_until = cx.now + 2 * cx.timeouts.calm;
         }
         if leader.is_some() || self.keeps_out(cx.now) {

@@ -163,6 +163,11 @@ impl Views {
         std::mem::take(&mut self.control.loading.goes_on)
     }
 
+    /// The members who, as the leader has said since the last call, do not hear this hub.
+    pub fn take_missed_by(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.control.missed_by)
+    }
+
     /// Older formats have no hints.
     fn hint_to_leader(&mut self, node_cx: &mut Context, hint: ControlMessage) {
         self.act(node_cx, |control, cx, _| {

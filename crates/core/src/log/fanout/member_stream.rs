@@ -12,6 +12,8 @@ use crate::types::{Epoch, NodeId, Time};
 pub(super) struct MemberStream {
     pub member: NodeId,
     state: StreamState,
+    /// It has said that it does not hear this hub, and has stored nothing since. So what it sends is no answer.
+    pub is_deaf: bool,
     /// The next epoch to send.
     pub next: Epoch,
     /// Whether that waits only for the next poll.
@@ -46,6 +48,7 @@ impl MemberStream {
         MemberStream {
             member,
             state: StreamState::Absent,
+            is_deaf: false,
             next: Epoch(0),
             is_put_off: false,
             sent: Epoch(0),
@@ -115,7 +118,7 @@ impl MemberStream {
 
     pub fn note_stored(&mut self, now: Time, epochs: &[Epoch]) {
         self.unacknowledged.retain(|(epoch, _)| !epochs.contains(epoch));
-        self.owes_since = now;
+        (self.owes_since, self.is_deaf) = (now, false);
         if self.state == StreamState::Silent {
             self.state = StreamState::Answering;
         }
@@ -131,7 +134,7 @@ impl MemberStream {
             self.owes_since = cx.now;
             cx.send(self.member, ToLogServer::Broken);
         } else if self.has_unacknowledged() {
-            let is_silent = cx.watch(self.member, timeout / 2) >= timeout;
+            let is_silent = cx.watch(self.member, timeout / 2) >= timeout || self.is_deaf;
             if is_silent && self.is_answering() {
                 cx.reached(Rare::MemberFellSilent);
             }

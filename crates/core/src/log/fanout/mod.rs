@@ -210,6 +210,10 @@ impl Fanout {
         }
     }
 
+    pub fn note_deaf_member(&mut self, member: NodeId) {
+        self.streams.iter_mut().for_each(|stream| stream.is_deaf |= stream.member == member);
+    }
+
     /// Goes on with what the last poll left undone.
     pub fn resume(&mut self, cx: &mut Context, view: &View) {
         if self.streams.iter().any(|stream| stream.is_put_off) {

@@ -2,45 +2,71 @@
 //! data, say.
 //!
 //! The leader then falls back step by step to simpler placements. The last step, every role on itself, leaves
-//! no link between roles.
+//! no link between roles. If that fails too, its own links may be the cause, so it *gives way* to another leader.
+//!
+//! The cause may also lie with all nodes, as overload does. So each leader in a row holds out far longer than the last.
 
 use crate::types::NodeId;
 use crate::types::messages::Complaint;
+use crate::types::view::{Cell, Placement};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// After this many failures in a row, each costs the most blamed node its roles. One may be a passing fault.
 const SHUN: u32 = 2;
 const LEADER_ALONE: u32 = 5;
+/// The first leader gives way after one failure on itself alone. Each later one allows so many times more.
+const PATIENCE_GROWTH: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Fallback {
     failures: u32,
     stalls: u32,
+    /// It adds up, so a node that accuses one peer after another is soon the most blamed itself.
+    blame: BTreeMap<NodeId, u32>,
     shunned: BTreeSet<NodeId>,
     /// How often a fallback has been called off. The fault may still be there, so each try waits longer.
     returns: u32,
+    /// Those who have given way since a view last served for long, in that order.
+    former_leaders: Vec<NodeId>,
 }
 
 impl Fallback {
+    /// For a new leader. It goes on without those who have just given way.
+    pub fn after(former_leaders: Vec<NodeId>) -> Fallback {
+        let failures = if former_leaders.is_empty() { 0 } else { SHUN };
+        let shunned = former_leaders.iter().copied().collect();
+        Fallback { failures, shunned, former_leaders, ..Fallback::default() }
+    }
+
     /// Notes a view that ended on these complaints alone. Nobody is blamed if they are `explained` by dead
     /// links.
-    pub fn fail(&mut self, complaints: &BTreeMap<NodeId, Vec<Complaint>>, explained: bool) {
+    pub fn fail(&mut self, view: &Placement, complaints: &BTreeMap<NodeId, Vec<Complaint>>, explained: bool) {
         self.failures += 1;
         self.stalls += u32::from(complaints.values().flatten().any(|&c| c == Complaint::Stalled));
-        let mut blame: BTreeMap<NodeId, u32> = BTreeMap::new();
+        if explained {
+            return;
+        }
+        let mut suspects = BTreeSet::new();
+        let mut blame = |node: NodeId, weight: u32| {
+            suspects.insert(node);
+            *self.blame.entry(node).or_default() += weight;
+        };
         for (&from, complaint) in complaints.iter().flat_map(|(from, all)| all.iter().map(move |c| (from, c)))
         {
             if let Complaint::Link(peer) = *complaint {
-                *blame.entry(from).or_default() += 2;
-                *blame.entry(peer).or_default() += 3;
+                blame(from, 2);
+                blame(peer, 3);
             } else if *complaint == Complaint::Stalled {
-                // Its own links may be what stalls the log.
-                *blame.entry(from).or_default() += 1;
+                // A role holder's own links may be what stalls the log. Any other member waits for its hub.
+                let is_served =
+                    |cell: &&Cell| !view.holders.contains_key(&from) && cell.members.contains(&from);
+                blame(view.cells.iter().find(is_served).map_or(from, |cell| cell.hub), 1);
             }
         }
-        if self.is_on() && !explained {
-            self.shunned.extend(blame.into_iter().max_by_key(|&(_, blame)| blame).map(|(worst, _)| worst));
+        if self.is_on() {
+            suspects.retain(|node| !self.shunned.contains(node));
+            self.shunned.extend(suspects.into_iter().max_by_key(|node| self.blame[node]));
         }
     }
 
@@ -50,6 +76,16 @@ impl Fallback {
 
     pub fn allows(&self, node: NodeId, leader: NodeId) -> bool {
         if self.failures >= LEADER_ALONE { node == leader } else { !self.shunned.contains(&node) }
+    }
+
+    /// Whether nothing is left to try but another leader.
+    pub fn is_spent(&self) -> bool {
+        let patience = PATIENCE_GROWTH.saturating_pow(self.former_leaders.len() as u32);
+        self.failures.saturating_sub(LEADER_ALONE) >= patience
+    }
+
+    pub fn former_leaders(&self) -> &[NodeId] {
+        &self.former_leaders
     }
 
     /// Hubs that keep stalling may reach fewer members than the leader does.

@@ -21,6 +21,7 @@ use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
 use detector::{FailureDetector, Peer, Standing};
+use fallback::Fallback;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -62,9 +63,11 @@ impl Leader {
         ousted: Option<NodeId>,
         stays_until: Time,
         is_heir: bool,
+        former_leaders: Vec<NodeId>,
     ) -> Leader {
         cx.node.reached(Rare::Elected);
         let mut leader = Leader { stays_until, is_heir, ..Leader::default() };
+        leader.view_changer.fallback = Fallback::after(former_leaders);
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
             leader.link_broken(cx, group, ousted, Lane::Data);
@@ -123,7 +126,10 @@ impl Leader {
                 self.view_changer.complain(cx.now, from, view, complaint);
                 self.news = true;
             }
-            ControlMessage::HubIsSilent(view) => self.view_changer.hear_of_silent_hub(from, view),
+            ControlMessage::HubIsSilent(view) => {
+                self.view_changer.hear_of_silent_hub(from, view);
+                self.tell_silent_hub(cx, group.state(), from, view);
+            }
             ControlMessage::IsStranded(node) if self.detector.peers.get(&node).is_some_and(Peer::is_down) => {
                 if cx.node.outbox.routes.via(from).is_none() {
                     self.stranded.insert(node, from);
@@ -258,7 +264,8 @@ impl Leader {
         let state = group.state();
         self.view_changer.probe(cx, state, &self.detector);
         let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
-        let successor = self.successor(cx, group, must_go || disk_hangs || self.lags(cx));
+        let gives_way = must_go || disk_hangs || self.lags(cx) || self.has_tried_everything(state);
+        let successor = self.successor(cx, group, gives_way);
         if let Some(successor) = successor {
             self.hand_over(cx, group, successor);
         }
@@ -316,6 +323,18 @@ impl Leader {
         }
     }
 
+    /// No probe shows a fault of the data lane alone, so the hub must test that. But if the majority needs the hub, another
+    /// view would mend nothing, and only put off the member's refusal.
+    fn tell_silent_hub(&self, cx: &mut ControlContext, state: &ClusterState, member: NodeId, view: ViewId) {
+        let members = state.view_members();
+        let can_spare_one = self.detector.count_up(members) > members.len() / 2 + 1;
+        let placement = state.placement().filter(|placement| placement.id == view && can_spare_one);
+        let mut cells = placement.into_iter().flat_map(|placement| &placement.cells);
+        if let Some(cell) = cells.find(|cell| cell.members.contains(&member)) {
+            cx.send(cell.hub, ControlMessage::IsMissedBy(member));
+        }
+    }
+
     /// A member that hears a leader takes it that a majority works, unless it is told this.
     fn tell_of_hung_disks(&self, cx: &mut ControlContext, state: &ClusterState) {
         if state.format >= Format::FIXES
@@ -340,6 +359,11 @@ impl Leader {
     /// Whether it should give way to a node whose links may be quicker.
     pub fn lags(&self, cx: &ControlContext) -> bool {
         cx.now >= self.stays_until && self.detector.lag_of(cx.node.me, lag::VERDICT) > cx.timeouts.lag
+    }
+
+    /// In format 27 it could not tell the next leader, and the lead might go round for ever.
+    fn has_tried_everything(&self, state: &ClusterState) -> bool {
+        state.format >= Format::FIXES && self.view_changer.fallback.is_spent()
     }
 
     fn hears_majority(&self, cx: &ControlContext, group: &Group, within: Duration) -> bool {
@@ -383,6 +407,7 @@ impl Leader {
                 peer.condition != Some(Condition::CatchingUp),
                 // In format 27 it does not say so, and shows it only by ignoring a handover.
                 Reverse(self.handovers.get(&node).filter(|_| peer.condition.is_none())),
+                !self.view_changer.fallback.former_leaders().contains(&node),
                 connectivity.placing(node),
                 connectivity.allows(node),
                 is_quick,
@@ -398,7 +423,19 @@ impl Leader {
             cx.node.reached(Rare::HandedOverLeadership);
             self.next_handover = cx.now + cx.timeouts.timeout;
             *self.handovers.entry(successor).or_default() += 1;
+            self.tell_of_former_leaders(cx, group.state());
             cx.send(successor, ControlMessage::TakeOver { absentees_in: self.view_changer.absentees_in() });
+        }
+    }
+
+    /// Everybody is told, since another than the successor may win the election.
+    fn tell_of_former_leaders(&self, cx: &mut ControlContext, state: &ClusterState) {
+        let mut former_leaders = self.view_changer.fallback.former_leaders().to_vec();
+        former_leaders.extend(self.has_tried_everything(state).then_some(cx.node.me));
+        if !former_leaders.is_empty() {
+            for node in self.peers_where(|peer| !peer.is_down()) {
+                cx.send(node, ControlMessage::FormerLeaders(former_leaders.clone()));
+            }
         }
     }
 

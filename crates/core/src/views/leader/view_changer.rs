@@ -44,7 +44,7 @@ pub(super) struct ViewChanger {
     pub connectivity: ConnectivityMatrix,
     /// Whether a connectivity probe ended at the last look.
     has_probed: bool,
-    fallback: Fallback,
+    pub fallback: Fallback,
     slow_holders: SlowHolders,
     /// Since when a better view has been possible, and when to look again.
     improvable_since: Option<Time>,
@@ -346,8 +346,11 @@ impl ViewChanger {
         detector: &FailureDetector,
     ) -> Option<ClusterEntry> {
         let served = self.live_since.map_or(Duration::ZERO, |since| cx.now - since);
-        if matches!(reason, Reason::Complaints | Reason::DeadLinks) && served < 2 * cx.timeouts.calm {
-            self.fallback.fail(&std::mem::take(&mut self.complaints), !self.connectivity.is_clear());
+        if matches!(reason, Reason::Complaints | Reason::DeadLinks)
+            && served < 2 * cx.timeouts.calm
+            && let Some(view) = state.placement()
+        {
+            self.fallback.fail(view, &std::mem::take(&mut self.complaints), !self.connectivity.is_clear());
         }
         let members = next_members(cx.node.me, state, detector);
         let placement = self.draft(cx, state, &members, detector, reason)?;

@@ -1,0 +1,132 @@
+//! A *sick* node answers every heartbeat and call, but its data links carry nothing.
+
+use harbor_core::{Lane, NodeId, Rare};
+use harbor_sim::{Outcome, Setup, Story, ms, txn};
+
+fn start(nodes: usize) -> Story {
+    Story::with(Setup { thorough: false, ..Setup::new(nodes) })
+}
+
+fn all_but(story: &Story, left_out: NodeId) -> Vec<NodeId> {
+    story.nodes().into_iter().filter(|&node| node != left_out).collect()
+}
+
+fn sicken(story: &mut Story, sick: NodeId) {
+    for node in all_but(story, sick) {
+        story.hold(sick, node, Lane::Data);
+        story.hold(node, sick, Lane::Data);
+    }
+}
+
+/// The `clients` write in turn for so many seconds. Returns how many writes did not commit.
+fn write_for(story: &mut Story, clients: &[NodeId], seconds: usize) -> usize {
+    let tickets = Vec::from_iter(clients.iter().cycle().take(2 * seconds).map(|&client| {
+        story.run_for(ms(500));
+        story.submit(client, txn().add("berth", 1))
+    }));
+    story.happens_within(ms(20_000), |story| tickets.iter().all(|&ticket| story.outcome(ticket).is_some()));
+    tickets.iter().filter(|&&ticket| story.outcome(ticket) != Some(Outcome::Committed)).count()
+}
+
+/// Every node is sick, until the leader has fallen back on itself alone. Then all but the leader recover.
+fn with_every_role_on_a_sick_leader(nodes: usize) -> (Story, NodeId) {
+    let mut story = start(nodes);
+    let (leader, first) = (story.leader().unwrap(), story.view());
+    story.commit(leader, txn().set("crane", 7));
+    story.nodes().into_iter().for_each(|node| sicken(&mut story, node));
+    story.submit(first.root, txn().add("berth", 1));
+    story.run_until("the last fallback", |story| story.view().id.0 >= first.id.0 + 5);
+    assert!(story.view().holders.keys().eq([&leader]));
+    let others = all_but(&story, leader);
+    others.iter().for_each(|&from| others.iter().for_each(|&to| story.release(from, to)));
+    (story, leader)
+}
+
+#[test]
+fn a_leader_whose_views_fail_with_every_role_on_itself_gives_way() {
+    for nodes in [3, 5, 9, 40] {
+        let (mut story, sick) = with_every_role_on_a_sick_leader(nodes);
+        let others = all_but(&story, sick);
+        assert_eq!(write_for(&mut story, &others, 15), 0, "{nodes} nodes\n{}", story.describe());
+        assert_ne!(story.leader(), Some(sick));
+        assert_eq!(story.read_on(others[0], "crane"), 7);
+    }
+}
+
+#[test]
+fn the_lead_does_not_keep_going_round_if_no_leader_does_better() {
+    for nodes in [3, 9] {
+        let mut story = start(nodes);
+        let (all, elected) = (story.nodes(), story.reached(Rare::Elected));
+        all.iter().for_each(|&node| sicken(&mut story, node));
+        write_for(&mut story, &all, 1200);
+        let elections = story.reached(Rare::Elected) - elected;
+        assert!(elections <= 3, "{elections} elections among {nodes} nodes");
+        story.heal();
+        story.settle();
+        assert_eq!(write_for(&mut story, &all, 5), 0);
+    }
+}
+
+#[test]
+fn a_later_leader_gives_way_too() {
+    let mut story = start(5);
+    let (all, first) = (story.nodes(), story.leader().unwrap());
+    all.iter().for_each(|&node| sicken(&mut story, node));
+    let root = story.view().root;
+    story.submit(root, txn().add("berth", 1));
+    story.run_until("another leads", |story| story.leader().is_some_and(|leader| leader != first));
+    let second = story.leader().unwrap();
+    story.run_until("it holds every role", |story| story.view().holders.keys().eq([&second]));
+    let others = all_but(&story, second);
+    others.iter().for_each(|&from| others.iter().for_each(|&to| story.release(from, to)));
+    story.run_until("the others serve", |story| others.iter().all(|&node| story.serves_newest(node)));
+    assert_eq!(write_for(&mut story, &others, 5), 0);
+}
+
+/// No request reaches it, so it has no epoch that could stall.
+#[test]
+fn a_sick_hub_that_has_no_clients_of_its_own_loses_its_roles() {
+    for nodes in [3, 5, 9] {
+        for (out, back) in [(true, true), (true, false), (false, true)] {
+            let mut story = start(nodes);
+            let hub = story.view().root;
+            let others = all_but(&story, hub);
+            others.iter().filter(|_| out).for_each(|&node| story.hold(hub, node, Lane::Data));
+            others.iter().filter(|_| back).for_each(|&node| story.hold(node, hub, Lane::Data));
+            let failed = write_for(&mut story, &others[..1], 7);
+            assert_eq!(failed, 0, "{nodes} nodes, out: {out}, back: {back}");
+        }
+    }
+}
+
+#[test]
+fn a_root_that_hears_nobody_and_accuses_each_in_turn_loses_its_roles() {
+    for nodes in [9, 16] {
+        let mut story = start(nodes);
+        let first = story.view();
+        let others = all_but(&story, first.root);
+        others.iter().for_each(|&node| story.hold(node, first.root, Lane::Data));
+        write_for(&mut story, &others, 15);
+        let view = story.view();
+        assert!(
+            !view.holders.contains_key(&first.root) && view.id.0 <= first.id.0 + 3,
+            "{}",
+            story.describe()
+        );
+    }
+}
+
+/// Bug 169. The leader's probe finds nothing, since it calls on the control lane.
+#[test]
+fn a_member_that_has_no_data_link_to_its_next_hub_takes_a_detour() {
+    let mut story = start(5);
+    let (view, member) = (story.view(), story.leader().unwrap());
+    let heir = view.shards[0].standby.unwrap();
+    story.hold(member, heir, Lane::Data);
+    story.hold(heir, member, Lane::Data);
+    story.kill(view.root);
+    assert_eq!(write_for(&mut story, &[member], 30), 0);
+    assert_eq!(story.hub_of(member), heir);
+    assert!(story.reached(Rare::DetourTaken) > 0);
+}
