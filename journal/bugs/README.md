@@ -184,7 +184,6 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [154](154-keys-that-keep-expiring-cost-retries.md) | A body whose keys keep expiring while it waits has over 8 retries | open |
 | [155](155-hung-read-stalls-recovery.md) | One disk whose reads hang can stall every recovery | fixed |
 | [156](156-slow-disks-end-views.md) | Where every disk takes about 2.4 s for a write, views keep changing and transactions fail | fixed |
-| [216](216-slow-disks-block-a-cold-start.md) | A cold start never ends if every disk takes over 2.4 s for a write | fixed |
 | [157](157-reader-of-large-collection-waits.md) | A script that only reads a large collection waits for writers | open |
 | [158](158-shutdown-gives-up-in-a-queue.md) | `shutdown` gives up on a transaction that is queued behind other nodes' long bodies | fixed |
 | [159](159-overfull-collection-cannot-be-renamed.md) | An overfull collection cannot be renamed or copied to a very long key | fixed |
@@ -230,8 +229,6 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [199](199-replaced-file-leaves-keys.md) | A restore whose file is replaced leaves keys of the other backup | fixed |
 | [200](200-idle-view-keeps-a-burst.md) | A view that has no write never trims the burst of the one before | fixed |
 | [201](201-hub-loses-large-packets.md) | A hub whose every link loses large packets keeps its roles for five views | fixed |
-| [214](214-sick-leader-keeps-every-role.md) | A leader whose data links fail keeps every role, and stops the cluster for good | fixed |
-| [215](215-sick-hub-ends-no-view.md) | A hub whose data links fail ends no view, or is not blamed for it | fixed |
 | [202](202-forced-view-does-not-wait.md) | A forced start drops the log of a survivor that is a little slow | fixed |
 | [203](203-abandoned-forced-start.md) | After a failed roll call, a forced start goes on alone | fixed |
 | [204](204-half-caught-up-disks-pass-for-data.md) | `force-start` takes disks that have only begun to catch up for a majority with data | fixed |
@@ -244,6 +241,9 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [211](211-used-token-is-refused.md) | A used token is told that nothing was applied | fixed |
 | [212](212-large-results-share-a-list.md) | Two tokens with large results get `TooLarge` | fixed |
 | [213](213-map-keys-that-share-128-kib.md) | Keys of a map that share their first 128 KiB are refused | fixed |
+| [214](214-sick-leader-keeps-every-role.md) | A leader whose data links fail keeps every role, and stops the cluster for good | fixed |
+| [215](215-sick-hub-ends-no-view.md) | A hub whose data links fail ends no view, or is not blamed for it | fixed |
+| [216](216-slow-disks-block-a-cold-start.md) | A cold start never ends if every disk takes over 2.4 s for a write | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
