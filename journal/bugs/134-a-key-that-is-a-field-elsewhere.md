@@ -20,6 +20,6 @@ An entry passes for a field that is not written only if the value is the same wi
 `no_change_hides_behind_the_default_of_another_item` and those after it in `encoding/typed/tests.rs`. Of these, `nor_where_it_does_so_in_a_long_list` and `nor_in_a_flattened_option_among_many_fields` failed with the excerpts.
 `nor_behind_a_field_that_is_read_and_not_written` there failed before the last step, as did the random test of bug 172.
 
-**Review.** A second reader and a tester broke the excerpts. What replaced them has had a tester: see bugs 161 and 162. The last step is not yet attacked.
+**Review.** A second reader and a tester broke the excerpts. What replaced them has had a tester: see bugs 161 and 162. A tester tried the last step in lists of up to 2,000 items and in small sets, and **it held:** each merged key was refused, and each sound value read. For what it broke elsewhere, see bug 172.
 
 **Cost.** As in bugs 161 and 172.

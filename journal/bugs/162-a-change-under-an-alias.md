@@ -24,4 +24,4 @@ beside a flattened map, in a tagged enum, in a field with two aliases, and in on
 The mending has had no second reader.
 
 **Cost.** A few more readings for each renamed field, however many items have it, until the value is written again.
-A renamed list or map whose own code converts it, as by `deserialize_with`, is now refused, like one that keeps its name.
+A renamed field whose own code converts it, as by `deserialize_with`, is now refused, like one that keeps its name.

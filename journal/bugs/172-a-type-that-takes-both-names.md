@@ -1,6 +1,6 @@
 # 172. A type that takes both an old name and its new one can change what is under them
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** A tester of the fix of [bug 162](162-a-change-under-an-alias.md).
 
@@ -10,9 +10,14 @@ In the flattened enum, `[1, 1]` also reads as the set `{1}`, as it did at 9c169a
 
 **Cause.** The check of a typed `get` knows an alias by the type's refusing to have both names. These types take both, so the old field passes for a dropped one, and the new for a default.
 
-**Fix.** The check no longer asks what a type refuses. A stored entry with no partner needs an explanation, which is an edit after which the type reads the very same value (`encoding/typed/doubts.rs`).
+**Tried.** The check no longer asks what a type refuses. A stored entry with no partner needs an explanation, which is an edit after which the type reads the very same value (`encoding/typed/doubts.rs`).
 It is skipped if it can be spoiled. It is renamed if it can be given the new name, and then the two are compared as any others.
-A type that converts on purpose, as from `secs` to `millis`, passes neither test. Its value is read, unless a lost part turns up rounded, or as a smaller set or map. That last check goes by likeness, and is not exact.
+Where the type takes its old fields and its new ones together, it is supplied with the new ones whenever an old one is taken away. So a renaming is found beside a conversion, and the type's own code has the one or the others.
+A field that is converted on purpose, as from `secs` to `millis`, passes neither test. Its value is read, unless a lost part turns up rounded.
+If nothing can be supplied, as with `deny_unknown_fields` on each version, it is also refused if a part turns up as a smaller set or map. Those two checks go by likeness, and are not exact.
+
+**What is left** is where they are all that there is. An item of a set may be supplied from the wrong partner, so that two items become one, and the renaming is not found.
+A dropped number can then hide a rounded one. Of 70,000 random values with such upgrades among their sorts, one lost something, and one sound one was refused.
 
 Python has no sibling: it walks the declared type, and has no aliases. 20,000 random types and values, 3,180 of them lossy, were all judged rightly there (run once, by hand).
 
@@ -20,9 +25,21 @@ Python has no sibling: it walks the declared type, and has no aliases. 20,000 ra
 `no_number_is_rounded_on_its_way_to_a_new_name` failed without an earlier mend.
 `a_random_type_reads_its_older_data_unless_it_would_lose_some` in `tests/generated.rs` there builds types of 21 sorts, with data whose losses are known. Of its 20,000 values, the old check let 125 lose something, and refused 375 sound ones.
 The new one errs in none. In 3 million more it let none lose anything, and refused one sound value ([bug 174](174-sound-renamings-are-refused.md)).
+`upgraded_items_of_a_set_that_are_much_alike_lose_nothing` there is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran some 200 cases through the public library, before the first fix and after it. The flattened variants held, in each setting tried. But that fix had caused four faults, and left one:
+- Under an `alias`, bytes could lose items, and a `Saturating` number was clamped, with no error. Such a field now needs an explanation.
+- A `Vec` of 600 structs was refused once its fields had `skip_serializing_if`. A struct's field now needs none if the struct has no new one, and fields are not split by what their neighbours lack.
+- Eight small, sound changes of type were refused, one of them at random. Supplying the new fields mends most. A name that the type does not read is no longer a new name, and a random default is drawn up to 40 times.
+- An upgrade was given data with neither its old field nor its new one. It panicked, which ends a process built with `panic = "abort"`.
+- A dropped list hid a lost duplicate in an upgrade between versions.
 
-**Cost.** The check is some 450 lines longer. A dropped field that holds a list or a map now takes one more reading, until the value is written again. Most dropped or renamed fields that hold a number or a string take none.
-A type's own code may be given data that lacks an old field. If it panics at that, the panic is printed and caught; with `panic = "abort"` it ends the process.
-By reading, two kinds of conversion are now refused: one in a set whose items differ in their fields, and one that leaves a set or map smaller than a list or map that it read.
+The tester also found [bug 217](217-a-flattened-option-hides-an-error.md). All those cases are in `encoding/typed/tests/migrations.rs`, where nine tests fail without the mending.
+So does `also_if_it_clamps_retires_or_converts_a_field`, which adds four sorts to the random types: the first fix erred in 390 of its first 3,000 values. The mending has not been attacked.
+
+**Cost.** The check is some 650 lines longer. A dropped field takes one more reading if its struct has gained another, until the value is written again.
+A list that is converted to a list takes about ten, and some 2.5 times as long as before the first fix. A set whose items have a struct that is no longer written took 3 to 6 times as long.
+A type's own code is still given data that nobody stored, such as an old field's value under a new name. If it panics at that, the panic is printed and caught; with `panic = "abort"` it ends the process.
+A conversion that does just what serde would, such as dropping the duplicates of a list, is refused. So is a retired list that would become its neighbour's default in that way.
+
+**Known issue.** In Rust, a type that upgrades old values with `#[serde(from)]` may have a number rounded, or a duplicate dropped, with no error, in a field that changes both its name and its type. That takes another field that is converted, and either a set whose items have no id and are much alike, or versions that refuse each other's fields. Keep the field's old type in the old version, and convert it in your own code.

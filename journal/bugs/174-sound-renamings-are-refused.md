@@ -24,8 +24,9 @@ Of 300 random lists and sets of up to 2,000 items, with three values for each le
 `a_field_is_dropped_beside_a_default_that_could_not_be_read` and `many_renamed_fields_take_few_readings`.
 `items_of_a_set_that_are_much_alike_find_their_partners` in `tests/generated.rs` there is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that the new check refused sound changes that the old one had read. Those are mended: see [bug 172](172-a-type-that-takes-both-names.md).
+The expected failure would also have excused a fault with no change of type. Now it excuses only the refusal.
 
 **Cost.** It searches for longer before it gives up. Of those 300, 22 took over 2 s on a loaded machine, and the worst 20 s. One had taken over 2 s before.
 
-**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.
+**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. An upgrade by `#[serde(from)]` may be refused too, if it makes a smaller set or map of a list. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.

@@ -199,7 +199,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
-| [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | fixed |
+| [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
 | [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
 | [174](174-sound-renamings-are-refused.md) | Some sound renamings are refused, or slow | open |
 | [175](175-slow-run-is-called-stuck.md) | The simulator calls a run stuck while it gets on slowly | fixed |
@@ -244,6 +244,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [214](214-sick-leader-keeps-every-role.md) | A leader whose data links fail keeps every role, and stops the cluster for good | fixed |
 | [215](215-sick-hub-ends-no-view.md) | A hub whose data links fail ends no view, or is not blamed for it | fixed |
 | [216](216-slow-disks-block-a-cold-start.md) | A cold start never ends if every disk takes over 2.4 s for a write | fixed |
+| [217](217-a-flattened-option-hides-an-error.md) | A flattened `Option` that no longer fits reads as `None` | open |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

@@ -17,7 +17,8 @@ use std::sync::Arc;
 /// - As always in serde, a stored field that the type lacks is skipped, and is lost at the next `set`. So rename a
 ///   field with `#[serde(alias)]`. `#[serde(deny_unknown_fields)]` makes skipping an error.
 /// - Within a tagged, untagged or flattened type, serde does the reading. There a type that wraps nothing but itself,
-///   such as `struct N(Option<Box<N>>)`, overflows the stack if it reads another's.
+///   such as `struct N(Option<Box<N>>)`, overflows the stack if it reads another's. And a flattened `Option` whose
+///   fields no longer fit may read as `None`, with no error.
 ///
 /// # What cannot be stored
 /// [`Tx::set`](crate::Tx::set) reads each value back, and fails unless it is the same. That rules out, for

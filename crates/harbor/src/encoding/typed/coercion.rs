@@ -14,6 +14,7 @@ use super::outline::{Form, Forms, Outline};
 use super::pairing::{Content, identity, line_up, pair_all};
 use super::reordering::is_reordering;
 use super::rereading::{MapEntry, Rereading};
+use super::runaway::overflows;
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
@@ -25,8 +26,9 @@ const COMPARISONS_PER_BYTE: usize = 16;
 /// All walks together may take as many as this number of the longest.
 const LONGEST_WALKS: usize = 3;
 
-/// `read` reads other data as the value's type.
+/// The `value` has just been read. `read` reads other data as the value's type.
 pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outline>) -> Checked<()> {
+    let overflows = overflows();
     if cbor == to_cbor(value)? {
         return Ok(());
     }
@@ -39,8 +41,8 @@ pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outl
         let what = field.map_or("it".to_owned(), |field| format!("`{field}`"));
         format!("{what} would be changed to fit the type")
     };
-    let mut rereading = Rereading::new(cbor, &outline, read);
-    let mut misfits = Misfits::default();
+    let mut rereading = Rereading::new(cbor, &outline, overflows, read);
+    let (mut misfits, mut namings) = (Misfits::default(), BTreeSet::new());
     let most_comparisons = COMPARISONS + COMPARISONS_PER_BYTE * cbor.len();
     let mut left_in_all = most_comparisons * LONGEST_WALKS;
     loop {
@@ -56,6 +58,8 @@ pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outl
         let doubts = walk(true).or_else(|_| walk(false)).map_err(|Changed(field)| refusal(field))?;
         match settle(&stored, &doubts, &forms, &mut rereading).map_err(|key| refusal(key.as_text()))? {
             Finding::Sound => return Ok(()),
+            // A map that reads any name as the same key lets the wrong partners trade names for ever.
+            Finding::Renamed(renamed) if !namings.insert(identity(&renamed)) => return Err(refusal(None)),
             Finding::Renamed(renamed) => (stored, misfits) = (renamed, Misfits::default()),
             Finding::Mispaired(more) => misfits.extend(more),
         }
@@ -202,11 +206,13 @@ impl<'a> Walk<'a> {
         let keys = Vec::from_iter(pairs.into_iter().filter(|(_, new)| is_key(new)).map(|(old, _)| old));
         let keys = (!keys.is_empty() || new.iter().any(|entry| is_key(entry))).then_some(keys);
         let doubt = Doubt {
-            shape: shape(&lost, &new),
+            shape: shape(&lost).wrapping_add(shape(&new)),
+            new_fields: new.iter().copied().filter(|entry| !is_key(entry)).collect(),
             lost,
             new,
             class: hash((origin.class, origin.first_field, keys.is_some().then_some(self.depth))),
             is_guess: self.is_guessing && !forms.is_uniform(map),
+            may_flatten: origin.may_flatten,
             is_in_order: !self.is_guessing,
             keys,
         };

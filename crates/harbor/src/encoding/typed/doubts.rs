@@ -8,17 +8,22 @@
 //! An edit is tried in many maps at once, so that the readings depend on the type, and not on the value's size. That is
 //! safe, since one map in which it does not hold makes it fail for all. They are then split.
 //!
+//! Where the type takes its old fields and its new ones together, its own code may count on having either. There an
+//! entry is only taken away while the new fields are *supplied*. So one field is also seen renamed beside another that
+//! is converted.
+//!
 //! An entry with no explanation is taken as *converted* by the type's own code, as from `secs` to `millis`, unless serde
 //! could have lost it.
 
 use super::fingerprint::hash;
 use super::outline::{Form, Forms, parts};
 use super::pairing::{Content, blank, identity, surface};
-use super::rereading::{Edit, Edits, MapEntry, Rereading, Spent, edited, edits};
+use super::rereading::{Edit, Edits, MapEntry, Rereading, Spent, Supplies, edits};
 use ciborium::Value;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ptr::from_ref;
+use std::rc::Rc;
 
 /// Of one map's new keys, so many are tried as an entry's new name.
 const MOST_NAMES: usize = 256;
@@ -28,15 +33,18 @@ pub struct Doubt<'a> {
     pub lost: Vec<&'a MapEntry>,
     /// The value's entries that have none.
     pub new: Vec<&'a MapEntry>,
+    /// Those of them that are fields.
+    pub new_fields: Vec<&'a MapEntry>,
     /// If the value has keys there that are not fields, then the stored entries that such keys are paired with.
     pub keys: Option<Vec<&'a MapEntry>>,
     /// See [`Origin`](super::outline::Origin). If it has `keys`, maps of one class never lie within each other.
     pub class: u64,
+    pub may_flatten: bool,
     /// Whether each item that holds it had only one possible partner.
     pub is_in_order: bool,
     /// Whether such an item may have the wrong partner, where the right one would have other keys.
     pub is_guess: bool,
-    /// See [`shape`].
+    /// The [`shape`] of the lost and the new entries.
     pub shape: u64,
 }
 
@@ -63,29 +71,46 @@ struct Case<'a> {
     doubt: &'a Doubt<'a>,
 }
 
-impl Case<'_> {
+impl<'a> Case<'a> {
+    fn new_value(&self, name: &Value) -> Option<&'a Value> {
+        self.doubt.new.iter().find(|new| new.0 == *name).map(|new| &new.1)
+    }
+
     /// Whether its map has the right partner, and that is a struct.
     fn is_a_field(&self) -> bool {
         !self.doubt.is_guess && self.doubt.keys.is_none()
     }
 
-    /// A field needs no explanation if it holds nothing that serde could change.
-    fn needs_explaining(&self) -> bool {
+    /// A field needs no explanation if it is blank, or if there is nothing that it could have become.
+    fn needs_explaining(&self, is_supplied: bool) -> bool {
         let (value, Doubt { new, is_in_order, .. }) = (&self.entry.1, self.doubt);
-        let may_turn_up = |number| {
-            !is_in_order
+        let may_have_changed = || {
+            !is_supplied
+                || !is_in_order && (has_parts(value) || Content::of(value).may_not_fit())
                 || new.len() > MOST_NAMES
-                || new.iter().flat_map(|new| parts(&new.1)).any(|new| Content::of(new) == number)
+                || new.iter().any(|(name, _)| self.may_become(name))
         };
-        !self.is_a_field()
-            || (value.is_array() || value.is_map() || value.is_tag()) && blank(&self.entry.1).is_none()
-            || Content::of(value).roundings().any(may_turn_up)
+        !self.is_a_field() || !new.is_empty() && blank(value).is_none() && may_have_changed()
+    }
+
+    /// Whether serde itself, with no code of the type's, could have changed it into what the value has under this name.
+    fn may_become(&self, name: &Value) -> bool {
+        let Some(new) = self.new_value(name) else { return false };
+        let old = Content::of(&self.entry.1);
+        has_parts(&self.entry.1) && has_parts(new)
+            || old.saturates_to(Content::of(new))
+            || old.roundings().any(|number| parts(new).into_iter().any(|new| Content::of(new) == number))
     }
 
     /// Cases with the same most likely have the same explanation.
     fn likeness(&self) -> (u64, Option<Content>) {
-        (self.doubt.shape, blank(&self.entry.1))
+        (if self.is_a_field() { shape(&self.doubt.new) } else { self.doubt.shape }, blank(&self.entry.1))
     }
+}
+
+/// Bytes can be read as a list.
+fn has_parts(value: &Value) -> bool {
+    value.is_array() || value.is_map() || value.is_tag() || value.is_bytes()
 }
 
 /// Cases with the same key, in maps of one class.
@@ -109,6 +134,8 @@ pub fn settle<'a>(
         stored,
         doubts,
         rereading,
+        tried_classes: BTreeSet::new(),
+        supplies: Supplies::new(),
         renamings: Edits::new(),
         unwritten: Vec::new(),
         unexplained: Vec::new(),
@@ -125,13 +152,20 @@ pub fn settle<'a>(
     if inquiry.have_merged().map_err(|Spent| first)? {
         return Err(&inquiry.unwritten[0].entry.0);
     }
-    let mut converted = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for case in inquiry.unexplained {
-        converted.entry(case.doubt.class).or_default().insert(from_ref(case.doubt), case);
+    let merged = inquiry.unexplained.iter().find(|case| case.doubt.keys.is_some()).map(|case| &case.entry.0);
+    if let Some(key) = merged.or(inquiry.overflowing_key().map_err(|Spent| first)?) {
+        return Err(key);
     }
-    let mut classes = converted.into_values().map(|cases| Vec::from_iter(cases.into_values()));
-    classes
-        .find(|cases| !may_be_converted(cases, forms))
+    // What is supplied may be all that made an entry removable.
+    let replaced = inquiry.unwritten.iter().filter(|case| inquiry.is_supplied(case));
+    let mut converted = BTreeMap::<_, Vec<_>>::new();
+    for case in inquiry.unexplained.iter().chain(replaced) {
+        converted.entry(case.doubt.class).or_default().push(*case);
+    }
+    let may_be_renamed = |case: &Case| !inquiry.is_supplied(case);
+    converted
+        .into_values()
+        .find(|cases| !may_be_converted(cases, doubts, cases.iter().any(may_be_renamed), forms))
         .map_or(Ok(Finding::Sound), |cases| Err(&cases[0].entry.0))
 }
 
@@ -139,6 +173,9 @@ struct Inquiry<'a, 'r, 'v> {
     stored: &'a Value,
     doubts: &'a [Doubt<'a>],
     rereading: &'r mut Rereading<'v>,
+    /// Those that have been given their new fields beside the old.
+    tried_classes: BTreeSet<u64>,
+    supplies: Supplies<'a>,
     renamings: Edits<'a>,
     unwritten: Vec<Case<'a>>,
     unexplained: Vec<Case<'a>>,
@@ -146,7 +183,74 @@ struct Inquiry<'a, 'r, 'v> {
 
 impl<'a> Inquiry<'a, '_, '_> {
     fn allows(&mut self, cases: &[Case], edit: Edit) -> Result<bool, Spent> {
-        self.rereading.allows(self.stored, &edits(cases.iter().map(|case| case.entry), edit))
+        self.allows_all(&edits(cases.iter().map(|case| case.entry), edit))
+    }
+
+    fn allows_all(&mut self, edits: &Edits) -> Result<bool, Spent> {
+        self.rereading.allows(self.stored, edits, &self.supplies)
+    }
+
+    /// An item of a set may be supplied from the wrong partner, so those fields are not compared.
+    fn allows_renamings(&mut self, renamings: &Edits) -> Result<bool, Spent> {
+        let mut guessed = BTreeSet::new();
+        for doubt in self.doubts.iter().filter(|doubt| !doubt.is_in_order) {
+            for entry in doubt.lost.iter().map(|&entry| from_ref(entry)) {
+                if let (Some(Edit::Rename(name)), Some(fields)) =
+                    (renamings.get(&entry), self.supplies.get(&entry))
+                {
+                    guessed
+                        .extend(fields.iter().filter(|(key, _)| key != *name).map(|(key, _)| surface(key)));
+                }
+            }
+        }
+        self.rereading.allows_apart_from(&guessed, self.stored, renamings, &self.supplies)
+    }
+
+    fn is_supplied(&self, case: &Case) -> bool {
+        self.supplies.contains_key(&from_ref(case.entry))
+    }
+
+    fn needs_explaining(&self, case: &Case) -> bool {
+        case.needs_explaining(self.is_supplied(case))
+    }
+
+    /// Learns whether the classes of these cases take their old fields and their new ones together.
+    fn find_supplies(&mut self, cases: &[Case]) -> Result<(), Spent> {
+        for class in cases.iter().map(|case| case.doubt.class) {
+            let doubts = self.doubts.iter().filter(|doubt| doubt.class == class);
+            if self.tried_classes.insert(class) && !self.supply(doubts.clone(), &[])? {
+                // It refuses a field beside its own alias, and may yet convert another.
+                let twins = groups(doubts.clone()).into_iter().filter(|group| group.has_twin);
+                let names = Vec::from_iter(twins.flat_map(|group| [&group.cases[0].entry.0, group.names[0]]));
+                if !names.is_empty() {
+                    self.supply(doubts, &names)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the value is the same with the new fields beside the old. Those with these `names` are left alone.
+    fn supply(
+        &mut self,
+        doubts: impl Iterator<Item = &'a Doubt<'a>>,
+        names: &[&Value],
+    ) -> Result<bool, Spent> {
+        let others = |entries: &[&'a MapEntry]| {
+            Vec::from_iter(entries.iter().copied().filter(|entry| !names.contains(&&entry.0)))
+        };
+        let mut supplies = Supplies::new();
+        for doubt in doubts {
+            let fields = Rc::<[_]>::from(others(&doubt.new_fields));
+            if !fields.is_empty() {
+                supplies
+                    .extend(others(&doubt.lost).into_iter().map(|entry| (from_ref(entry), fields.clone())));
+            }
+        }
+        let edits = supplies.keys().map(|&entry| (entry, Edit::Supply)).collect();
+        let are_taken = self.rereading.allows(self.stored, &edits, &supplies)?;
+        self.supplies.extend(supplies.into_iter().filter(|_| are_taken));
+        Ok(are_taken)
     }
 
     fn explain_all(&mut self) -> Result<(), Spent> {
@@ -155,8 +259,14 @@ impl<'a> Inquiry<'a, '_, '_> {
         if self.are_unused(all)? {
             return Ok(());
         }
-        let (twins, others): (Vec<_>, Vec<_>) =
-            groups(self.doubts).into_iter().partition(|group| group.has_twin);
+        let mut groups = groups(self.doubts);
+        for group in &mut groups {
+            self.find_supplies(&group.cases)?;
+            group
+                .cases
+                .retain(|case| group.has_twin && !self.is_supplied(case) || self.needs_explaining(case));
+        }
+        let (twins, others): (Vec<_>, Vec<_>) = groups.into_iter().partition(|group| group.has_twin);
         // These come first, or a skipped entry could take the new name of one that was changed.
         if !self.are_unused(others.iter().flat_map(|group| group.cases.clone()))? {
             self.explain_each(others)?;
@@ -168,20 +278,27 @@ impl<'a> Inquiry<'a, '_, '_> {
             edits(group.cases.iter().map(|case| case.entry), Edit::Rename(group.names[0]))
         };
         let renamings = twins.iter().flat_map(renaming).collect();
-        if self.rereading.allows(self.stored, &renamings)? {
+        if self.allows_all(&renamings)? {
             self.renamings = renamings;
             return Ok(());
         }
         self.explain_each(twins)
     }
 
-    /// Tries the usual explanations in one reading: what is blank is not written, and the rest is skipped.
+    /// Tries the usual explanations first: what is blank is not written, and the rest is skipped.
     fn are_unused(&mut self, cases: impl Iterator<Item = Case<'a>>) -> Result<bool, Spent> {
         let is_blank = |case: &Case| blank(&case.entry.1).is_some() && case.doubt.keys.is_none();
-        let (blank, others): (Vec<_>, Vec<_>) = cases.filter(Case::needs_explaining).partition(is_blank);
-        let mut all = edits(others.iter().map(|case| case.entry), Edit::Spoil);
-        all.extend(edits(blank.iter().map(|case| case.entry), Edit::Remove));
-        let are_unused = self.rereading.allows(self.stored, &all)?;
+        let (blank, others): (Vec<_>, Vec<_>) =
+            cases.filter(|case| self.needs_explaining(case)).partition(is_blank);
+        self.find_supplies(&blank)?;
+        let are_unused = if blank.iter().any(|case| self.is_supplied(case)) {
+            // What is supplied would stand in for what is spoiled.
+            self.allows(&others, Edit::Spoil)? && self.allows(&blank, Edit::Remove)?
+        } else {
+            let mut all = edits(others.iter().map(|case| case.entry), Edit::Spoil);
+            all.extend(edits(blank.iter().map(|case| case.entry), Edit::Remove));
+            self.allows_all(&all)?
+        };
         self.unwritten.extend(blank.iter().filter(|_| are_unused));
         Ok(are_unused)
     }
@@ -189,7 +306,7 @@ impl<'a> Inquiry<'a, '_, '_> {
     fn explain_each(&mut self, groups: Vec<Group<'a>>) -> Result<(), Spent> {
         let mut mixed = Vec::new();
         for Group { mut cases, names, .. } in groups {
-            cases.retain(Case::needs_explaining);
+            cases.retain(|case| self.needs_explaining(case));
             if !cases.is_empty() && !self.explain(&cases, &names)? {
                 mixed.push((cases, names));
             }
@@ -235,24 +352,42 @@ impl<'a> Inquiry<'a, '_, '_> {
         };
         let mut names = names.to_vec();
         names.sort_by_cached_key(|name| is_taken(name));
+        if cases.iter().all(|case| self.is_supplied(case) && case.is_a_field() && case.doubt.is_in_order) {
+            names.retain(|name| cases.iter().any(|case| case.may_become(name)));
+        }
         for name in names {
-            if self.allows(cases, Edit::Rename(name))? {
+            if self.is_renamed(cases, name)? {
                 self.renamings.extend(edits(cases.iter().map(|case| case.entry), Edit::Rename(name)));
                 return Ok(true);
             }
         }
         // Elsewhere, a field that is not written passes for a converted one. Unlike a key, it cannot be repeated.
         let is_unwritten = !cases.iter().all(Case::is_a_field)
+            && cases
+                .iter()
+                .all(|case| !self.is_supplied(case) || shape(&case.doubt.new) == shape(&doubt.new))
             && self.allows(cases, Edit::Remove)?
             && (doubt.keys.is_none() || !self.allows(cases, Edit::Repeat)?);
         self.unwritten.extend(cases.iter().filter(|_| is_unwritten));
         Ok(is_unwritten)
     }
 
+    /// A name that the type does not read would do for any entry that can be removed. And if the old field cannot hold
+    /// what the new one does, the type converts it, though serde might have come to the same.
+    fn is_renamed(&mut self, cases: &[Case<'a>], name: &Value) -> Result<bool, Spent> {
+        let supplied = cases.iter().filter(|case| self.is_supplied(case));
+        let new_values =
+            supplied.filter_map(|case| Some((from_ref(case.entry), Edit::Replace(case.new_value(name)?))));
+        let new_values = new_values.collect();
+        Ok(self.allows_renamings(&edits(cases.iter().map(|case| case.entry), Edit::Rename(name)))?
+            && self.rereading.takes(self.stored, &new_values)?
+            && !self.allows(cases, Edit::SpoilAs(name))?)
+    }
+
     /// A key that has merged with another can be removed too. But it shows in the value once that other is gone.
     fn have_merged(&mut self) -> Result<bool, Spent> {
         let unwritten = edits(self.unwritten.iter().map(|case| case.entry), Edit::Remove);
-        if !self.rereading.allows(self.stored, &unwritten)? {
+        if !self.allows_all(&unwritten)? {
             return Ok(true);
         }
         let mut classes = BTreeMap::<_, [Edits; 2]>::new();
@@ -265,11 +400,28 @@ impl<'a> Inquiry<'a, '_, '_> {
         }
         for [others, mut both] in classes.into_values() {
             both.extend(&others);
-            if !self.rereading.agree(self.stored, &others, &both)? {
+            if !self.rereading.agree(self.stored, &others, &both, &self.supplies)? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// A key that seems skipped because an integer under it is out of range: a flattened `Option` is then `None`.
+    fn overflowing_key(&mut self) -> Result<Option<&'a Value>, Spent> {
+        if self.rereading.overflows == 0 {
+            return Ok(None);
+        }
+        for Group { cases, .. } in groups(self.doubts) {
+            let spoiled = edits(cases.iter().map(|case| case.entry), Edit::Spoil);
+            let has_integer = |case: &Case| {
+                case.doubt.may_flatten && parts(&case.entry.1).into_iter().any(Value::is_integer)
+            };
+            if cases.iter().any(has_integer) && self.rereading.spares_an_overflow(self.stored, &spoiled)? {
+                return Ok(Some(&cases[0].entry.0));
+            }
+        }
+        Ok(None)
     }
 
     /// `None` if the renamings do not hold together.
@@ -278,7 +430,10 @@ impl<'a> Inquiry<'a, '_, '_> {
         let mut within = Vec::new();
         for &entry in lost {
             if let Some(&Edit::Rename(name)) = self.renamings.get(&from_ref(entry)) {
-                self.rereading.aliases.extend(entry.0.as_text().map(|old| (old.to_owned(), name.clone())));
+                // Nothing would be supplied at the other levels.
+                let is_alone = self.supplies.get(&from_ref(entry)).is_none_or(|fields| fields.len() == 1);
+                let old = entry.0.as_text().filter(|_| is_alone);
+                self.rereading.aliases.extend(old.map(|old| (old.to_owned(), name.clone())));
                 within.extend(parts(&entry.1).into_iter().filter_map(Value::as_map).flatten());
             }
         }
@@ -289,9 +444,10 @@ impl<'a> Inquiry<'a, '_, '_> {
         let mut at_each_level = Edits::from_iter(within.into_iter().filter_map(alias));
         let is_recursive = !at_each_level.is_empty();
         at_each_level.extend(&self.renamings);
-        for edits in [&at_each_level].into_iter().chain(is_recursive.then_some(&self.renamings)) {
-            if self.rereading.allows(self.stored, edits)? {
-                return Ok(Some(edited(self.stored, edits)));
+        let renamings = std::mem::take(&mut self.renamings);
+        for edits in [&at_each_level].into_iter().chain(is_recursive.then_some(&renamings)) {
+            if self.allows_renamings(edits)? {
+                return Ok(Some(self.rereading.rename(self.stored, edits, &self.supplies)));
             }
         }
         Ok(None)
@@ -310,12 +466,12 @@ struct Candidate<'a> {
 }
 
 /// The largest first. Only the number of readings depends on how well this guesses.
-fn groups<'a>(doubts: &'a [Doubt<'a>]) -> Vec<Group<'a>> {
+fn groups<'a>(doubts: impl IntoIterator<Item = &'a Doubt<'a>>) -> Vec<Group<'a>> {
     // Any other key holds data of its own, which a new name would hide.
     let is_name = |entry: &&MapEntry| Content::of(&entry.0) == Content::String;
     let mut indexes = BTreeMap::new();
     let mut found = Vec::<(Vec<Case>, BTreeMap<u64, Candidate>)>::new();
-    for (place, doubt) in doubts.iter().enumerate() {
+    for (place, doubt) in doubts.into_iter().enumerate() {
         let held = |value| {
             let held = parts(value).into_iter().map(surface).fold(0, u64::wrapping_add);
             hash((held, doubt.is_in_order.then_some(place)))
@@ -355,21 +511,32 @@ fn groups<'a>(doubts: &'a [Doubt<'a>]) -> Vec<Group<'a>> {
 }
 
 /// Tells most variants of an untagged enum apart.
-pub fn shape(lost: &[&MapEntry], new: &[&MapEntry]) -> u64 {
-    lost.iter().chain(new).map(|(key, _)| surface(key)).fold(0, u64::wrapping_add)
+pub fn shape(entries: &[&MapEntry]) -> u64 {
+    entries.iter().map(|(key, _)| surface(key)).fold(0, u64::wrapping_add)
 }
 
-/// Not if the map takes any key. Nor if a lost part turns up rounded, or as a smaller set or map.
-fn may_be_converted(cases: &[Case], forms: &Forms) -> bool {
+/// Not if a lost part turns up rounded. Nor if it turns up as a smaller set or map, where nothing could be supplied.
+fn may_be_converted(cases: &[Case], all: &[Doubt], may_be_renamed: bool, forms: &Forms) -> bool {
     let content = |part: &Value| (Content::of(part), part.as_map().map(Vec::len));
-    let lost =
-        Vec::from_iter(cases.iter().flat_map(|case| &case.doubt.lost).flat_map(|entry| parts(&entry.1)));
-    let new = Vec::from_iter(cases.iter().flat_map(|case| &case.doubt.new).flat_map(|entry| parts(&entry.1)));
+    let lost = Vec::from_iter(cases.iter().flat_map(|case| parts(&case.entry.1)));
+    let own = BTreeSet::from_iter(cases.iter().map(|case| from_ref(case.doubt)));
+    let may_be_partner = |doubt: &Doubt| !doubt.is_in_order && doubt.class == cases[0].doubt.class;
+    let doubts = all.iter().filter(|&doubt| own.contains(&from_ref(doubt)) || may_be_partner(doubt));
+    let new = Vec::from_iter(doubts.flat_map(|doubt| &doubt.new).flat_map(|entry| parts(&entry.1)));
     let mut surplus = BTreeMap::<_, isize>::new();
     new.iter().for_each(|part| *surplus.entry(content(part)).or_default() += 1);
     lost.iter().for_each(|part| *surplus.entry(content(part)).or_default() -= 1);
     let is_gained = |content| surplus.get(&content).is_some_and(|count| *count > 0);
     let is_rounded = |part: &&Value| Content::of(part).roundings().any(|number| is_gained((number, None)));
+    // What is supplied from the wrong partner may make two items one, and so hide a renaming.
+    let limits = Vec::from_iter(
+        surplus.iter().filter(|(_, count)| **count > 0).map(|((new, _), _)| *new).filter(|new| {
+            [i128::MIN, i128::MAX].into_iter().any(|far| Content::Integer(far).saturates_to(*new))
+                && *new != Content::Integer(0)
+        }),
+    );
+    let is_clamped = |part: &&Value| limits.iter().any(|limit| Content::of(part).saturates_to(*limit));
+    let may_be_mispaired = cases.iter().any(|case| !case.doubt.is_in_order);
     let gone = || lost.iter().filter(|part| surplus[&content(part)] < 0);
     let longest_list = gone().filter_map(|part| part.as_array().map(Vec::len)).max().unwrap_or(0);
     let largest_map = gone().filter_map(|part| part.as_map().map(Vec::len)).max().unwrap_or(0);
@@ -384,7 +551,7 @@ fn may_be_converted(cases: &[Case], forms: &Forms) -> bool {
         }
         _ => false,
     };
-    cases.iter().all(|case| case.doubt.keys.is_none())
-        && !lost.iter().any(is_rounded)
-        && !new.iter().any(has_shrunk)
+    !(lost.iter().any(is_rounded)
+        || may_be_mispaired && lost.iter().any(is_clamped)
+        || may_be_renamed && new.iter().any(has_shrunk))
 }

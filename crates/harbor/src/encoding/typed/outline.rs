@@ -33,6 +33,8 @@ pub struct Origin {
     pub first_field: u64,
     /// Whether it is a `HashMap` or the like, and so has no fields.
     pub is_collection: bool,
+    /// Whether it was written entry by entry, as a struct with a flattened field is.
+    pub may_flatten: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -361,7 +363,10 @@ impl<'a> ser::Serializer for Writer<'a> {
     }
 
     fn serialize_map(self, _: Option<usize>) -> Written<Container<'a>> {
-        self.begin(None, None)
+        let index = self.outline.origins.len();
+        let map = self.begin(None, None)?;
+        map.outline.origins[index].may_flatten = true;
+        Ok(map)
     }
 
     fn serialize_struct(self, name: &str, _: usize) -> Written<Container<'a>> {

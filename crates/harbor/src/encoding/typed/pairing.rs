@@ -55,6 +55,19 @@ impl Content {
         };
         floats.into_iter().flatten().map(|float| Content::of(&float.into())).filter(move |new| *new != self)
     }
+
+    /// Whether it is a number that some type of number cannot hold.
+    pub fn may_not_fit(self) -> bool {
+        matches!(self, Content::Integer(..0 | 128..)) || self.roundings().next().is_some()
+    }
+
+    /// Whether this integer would become `new` in a `Saturating` one that is too small for it.
+    pub fn saturates_to(self, new: Content) -> bool {
+        let (Content::Integer(old), Content::Integer(new)) = (self, new) else { return false };
+        let ranges = |bits: u32| [(0, (1 << bits) - 1), (-1 << (bits - 1), (1 << (bits - 1)) - 1)];
+        old != new
+            && [8, 16, 32, 64].into_iter().flat_map(ranges).any(|(min, max)| old.clamp(min, max) == new)
+    }
 }
 
 /// A hash of a part, apart from what lies within it.

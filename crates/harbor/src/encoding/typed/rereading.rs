@@ -3,15 +3,20 @@
 use super::fingerprint::hash;
 use super::outline::{Form, Outline};
 use super::pairing::surface;
+use super::runaway::overflows;
 use super::to_cbor;
 use ciborium::Value;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
 use std::ptr::from_ref;
+use std::rc::Rc;
 
 /// A value is read again so many times at most, or more if that comes to no more than so many bytes.
 const MOST_READINGS: usize = 256;
 const MOST_BYTES_READ: usize = 8 << 20;
+/// A random default may come out the same by chance. So it is drawn so many times, within so many bytes.
+const MOST_DRAWS: usize = 40;
+const MOST_BYTES_DRAWN: usize = 64 << 10;
 
 pub type MapEntry = (Value, Value);
 
@@ -20,12 +25,21 @@ pub enum Edit<'a> {
     Rename(&'a Value),
     /// Gives it a value that hardly a type can read.
     Spoil,
+    /// Both renames and spoils it.
+    SpoilAs(&'a Value),
+    /// Gives it this value.
+    Replace(&'a Value),
     Remove,
+    /// Leaves it, and gives its map the [`Supplies`].
+    Supply,
     Repeat,
 }
 
 /// By the addresses of the entries.
 pub type Edits<'a> = BTreeMap<*const MapEntry, Edit<'a>>;
+
+/// For an entry, the fields that its map gains if it is taken away. The type's own code may need the one or the others.
+pub type Supplies<'a> = BTreeMap<*const MapEntry, Rc<[&'a MapEntry]>>;
 
 pub fn edits<'a, 'b>(entries: impl IntoIterator<Item = &'b MapEntry>, edit: Edit<'a>) -> Edits<'a> {
     entries.into_iter().map(|entry| (from_ref(entry), edit)).collect()
@@ -40,6 +54,10 @@ pub struct Rereading<'a> {
     outline: &'a Outline,
     read: fn(&[u8]) -> Option<Outline>,
     readings_left: usize,
+    /// See [`overflows`].
+    pub overflows: usize,
+    /// The data without those new names that the type reads only beside its [`Supplies`].
+    original: Option<Value>,
     /// Fields that differ from one reading to the next, such as one whose default is the time. They are not compared.
     volatile: BTreeSet<u64>,
     /// Each old name that has proved to have a new one somewhere.
@@ -47,30 +65,80 @@ pub struct Rereading<'a> {
 }
 
 impl<'a> Rereading<'a> {
-    pub fn new(cbor: &'a [u8], outline: &'a Outline, read: fn(&[u8]) -> Option<Outline>) -> Self {
+    pub fn new(
+        cbor: &'a [u8],
+        outline: &'a Outline,
+        overflows: usize,
+        read: fn(&[u8]) -> Option<Outline>,
+    ) -> Self {
         let readings_left = MOST_READINGS.max(MOST_BYTES_READ / cbor.len());
-        Rereading { cbor, outline, read, readings_left, volatile: BTreeSet::new(), aliases: BTreeMap::new() }
+        let (volatile, aliases) = Default::default();
+        Rereading { cbor, outline, read, readings_left, overflows, original: None, volatile, aliases }
     }
 
     /// Whether the value stays the same.
-    pub fn allows(&mut self, stored: &Value, edits: &Edits) -> Result<bool, Spent> {
+    pub fn allows(&mut self, stored: &Value, edits: &Edits, supplies: &Supplies) -> Result<bool, Spent> {
         if edits.is_empty() {
             return Ok(true);
         }
-        let Some(outline) = self.read(stored, edits)? else { return Ok(false) };
+        let Some(outline) = self.read(stored, edits, supplies)? else { return Ok(false) };
         Ok(self.are_same(&outline, self.outline))
     }
 
+    /// Whether it does so but for the fields of these names.
+    pub fn allows_apart_from(
+        &mut self,
+        names: &BTreeSet<u64>,
+        stored: &Value,
+        edits: &Edits,
+        supplies: &Supplies,
+    ) -> Result<bool, Spent> {
+        let added = Vec::from_iter(names.iter().filter(|name| self.volatile.insert(**name)));
+        let allows = self.allows(stored, edits, supplies);
+        added.into_iter().for_each(|name| _ = self.volatile.remove(name));
+        allows
+    }
+
+    /// The data with these new names, about which all further questions will be.
+    pub fn rename(&mut self, stored: &Value, renamings: &Edits, supplies: &Supplies) -> Value {
+        let (mut unsupplied, none) = (renamings.clone(), Supplies::new());
+        unsupplied.retain(|entry, _| !supplies.contains_key(entry));
+        if self.original.is_some() || unsupplied.len() < renamings.len() {
+            self.original =
+                Some(edited(stored, self.original.as_ref().unwrap_or(stored), &unsupplied, &none));
+        }
+        edited(stored, stored, renamings, &none)
+    }
+
+    /// Whether the type reads any value.
+    pub fn takes(&mut self, stored: &Value, edits: &Edits) -> Result<bool, Spent> {
+        Ok(edits.is_empty() || self.read(stored, edits, &Supplies::new())?.is_some())
+    }
+
     /// Whether both give a value, and the same.
-    pub fn agree(&mut self, stored: &Value, one: &Edits, other: &Edits) -> Result<bool, Spent> {
-        let both = self.read(stored, one)?.zip(self.read(stored, other)?);
+    pub fn agree(
+        &mut self,
+        stored: &Value,
+        one: &Edits,
+        other: &Edits,
+        supplies: &Supplies,
+    ) -> Result<bool, Spent> {
+        let both = self.read(stored, one, supplies)?.zip(self.read(stored, other, supplies)?);
         Ok(both.is_some_and(|(one, other)| self.are_same(&one, &other)))
     }
 
-    fn read(&mut self, stored: &Value, edits: &Edits) -> Result<Option<Outline>, Spent> {
+    /// Whether the value stays the same, while fewer integers are out of range.
+    pub fn spares_an_overflow(&mut self, stored: &Value, edits: &Edits) -> Result<bool, Spent> {
+        let outline = self.read(stored, edits, &Supplies::new())?;
+        Ok(overflows() < self.overflows
+            && outline.is_some_and(|outline| self.are_same(&outline, self.outline)))
+    }
+
+    fn read(&mut self, stored: &Value, edits: &Edits, supplies: &Supplies) -> Result<Option<Outline>, Spent> {
         self.readings_left = self.readings_left.checked_sub(1).ok_or(Spent)?;
-        let Ok(cbor) = to_cbor(&edited(stored, edits)) else { return Ok(None) };
-        // The type's own code may count on a field that an edit has taken away.
+        let original = self.original.as_ref().unwrap_or(stored);
+        let Ok(cbor) = to_cbor(&edited(stored, original, edits, supplies)) else { return Ok(None) };
+        // The type's own code may panic at data that nobody would store.
         Ok(catch_unwind(|| (self.read)(&cbor)).ok().flatten())
     }
 
@@ -81,7 +149,11 @@ impl<'a> Rereading<'a> {
             };
             known(one) == known(other)
         };
-        are_same(&self.volatile) || self.finds_volatile_fields() && are_same(&self.volatile)
+        let frame = |outline| digest(outline, &mut |_, _| 0);
+        let draws = (MOST_BYTES_DRAWN / self.cbor.len()).clamp(1, MOST_DRAWS);
+        are_same(&self.volatile)
+            || frame(one) == frame(other)
+                && (0..draws).any(|_| self.finds_volatile_fields() && are_same(&self.volatile))
     }
 
     fn finds_volatile_fields(&mut self) -> bool {
@@ -129,28 +201,45 @@ fn digest(outline: &Outline, leaf: &mut impl FnMut(u64, u64) -> u64) -> u64 {
     of(&outline.tree, 0, &mut outline.forms.iter(), leaf)
 }
 
-pub fn edited(value: &Value, edits: &Edits) -> Value {
-    let copy = |value| edited(value, edits);
-    match value {
-        Value::Tag(tag, tagged) => Value::Tag(*tag, Box::new(copy(tagged))),
-        Value::Array(items) => Value::Array(items.iter().map(copy).collect()),
-        Value::Map(entries) => {
+/// `original` differs from `value` only in some names. A map has those, unless it is supplied.
+fn edited(value: &Value, original: &Value, edits: &Edits, supplies: &Supplies) -> Value {
+    let copy = |value, original| edited(value, original, edits, supplies);
+    match (value, original) {
+        (Value::Tag(tag, tagged), Value::Tag(_, original)) => {
+            Value::Tag(*tag, Box::new(copy(tagged, original)))
+        }
+        (Value::Array(items), Value::Array(originals)) => {
+            Value::Array(items.iter().zip(originals).map(|(item, original)| copy(item, original)).collect())
+        }
+        (Value::Map(entries), Value::Map(originals)) => {
+            let supply = entries.iter().map(from_ref).find_map(|entry| match edits.get(&entry)? {
+                Edit::Spoil | Edit::Replace(_) | Edit::Repeat => None,
+                _ => supplies.get(&entry).map(|fields| &fields[..]),
+            });
+            let spoiled = || Value::Map(vec![(Value::Null, Value::Null)]);
             let (mut kept, mut last) = (Vec::with_capacity(entries.len()), Vec::new());
-            for entry @ (key, value) in entries {
+            for (entry, original) in entries.iter().zip(originals) {
+                let key = || if supply.is_some() { entry.0.clone() } else { copy(&entry.0, &original.0) };
+                let value = || copy(&entry.1, &original.1);
                 match edits.get(&from_ref(entry)) {
-                    None => kept.push((copy(key), copy(value))),
-                    Some(&Edit::Rename(name)) => kept.push((name.clone(), copy(value))),
+                    None | Some(Edit::Supply) => kept.push((key(), value())),
+                    Some(&Edit::Rename(name)) => kept.push((name.clone(), value())),
                     // It also comes last, where no other key can overwrite it.
-                    Some(Edit::Spoil) => [&mut kept, &mut last].into_iter().for_each(|entries| {
-                        entries.push((copy(key), Value::Map(vec![(Value::Null, Value::Null)])));
-                    }),
+                    Some(Edit::Spoil) => {
+                        kept.push((key(), spoiled()));
+                        last.push((key(), spoiled()));
+                    }
+                    Some(&Edit::SpoilAs(name)) => kept.push((name.clone(), spoiled())),
+                    Some(&Edit::Replace(value)) => kept.push((key(), value.clone())),
                     Some(Edit::Remove) => {}
-                    Some(Edit::Repeat) => kept.extend(vec![(copy(key), copy(value)); 2]),
+                    Some(Edit::Repeat) => kept.extend(vec![(key(), value()); 2]),
                 }
             }
+            let is_missing = |field: &&&MapEntry| kept.iter().all(|(key, _)| *key != field.0);
+            last.extend(supply.into_iter().flatten().filter(is_missing).map(|&field| field.clone()));
             kept.append(&mut last);
             Value::Map(kept)
         }
-        _ => value.clone(),
+        _ => original.clone(),
     }
 }

@@ -3,6 +3,8 @@
 //!
 //! No reader of ours is asked there. But serde makes an error of our type for each variant that fails. So that error
 //! looks at the depth of the stack, and unwinds it, since a returned error would only lead to the next variant.
+//!
+//! The same error counts the integers that are out of range, since serde may swallow it.
 
 use super::Checked;
 use super::fingerprint::TOO_DEEP;
@@ -17,6 +19,12 @@ const MOST_BYTES: usize = 2 << 20;
 thread_local! {
     /// The lowest address that the reading under way may reach.
     static FLOOR: Cell<usize> = const { Cell::new(0) };
+    static OVERFLOWS: Cell<usize> = const { Cell::new(0) };
+}
+
+/// How often the last reading found an integer out of range.
+pub fn overflows() -> usize {
+    OVERFLOWS.get()
 }
 
 /// An error that is made only while there is room on the stack.
@@ -29,6 +37,7 @@ struct Runaway;
 
 pub fn watch<T>(read: impl FnOnce() -> T) -> Checked<T> {
     let outer = FLOOR.replace(stack_address().saturating_sub(MOST_BYTES));
+    OVERFLOWS.set(0);
     let result = catch_unwind(AssertUnwindSafe(read));
     FLOOR.set(outer);
     result.map_err(|panic| if panic.is::<Runaway>() { TOO_DEEP.into() } else { resume_unwind(panic) })
@@ -47,6 +56,13 @@ impl<E: de::Error> de::Error for Watched<E> {
             resume_unwind(Box::new(Runaway));
         }
         Watched(E::custom(problem))
+    }
+
+    fn invalid_value(found: de::Unexpected, expected: &dyn de::Expected) -> Self {
+        if matches!(found, de::Unexpected::Signed(_) | de::Unexpected::Unsigned(_)) {
+            OVERFLOWS.set(OVERFLOWS.get() + 1);
+        }
+        Self::custom(format_args!("invalid value: {found}, expected {expected}"))
     }
 }
 

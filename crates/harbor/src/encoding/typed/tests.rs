@@ -13,6 +13,7 @@ macro_rules! stored {
 }
 
 mod generated;
+mod migrations;
 
 stored! {
     struct Seat { row: u32, price: u32 }

@@ -5,6 +5,8 @@
 use super::*;
 use ciborium::Value;
 use std::cell::RefCell;
+use std::marker::PhantomData;
+use std::num::Saturating;
 use std::rc::Rc;
 
 macro_rules! ordered {
@@ -31,6 +33,47 @@ ordered! {
     enum Adjacent { One(First), #[serde(alias = "Deux")] Two(Second) }
     #[serde(untagged)]
     enum Either { One { k: bool, #[serde(alias = "x")] a: First }, Two { k: u8, a: Option<Second> } }
+    struct Retired {
+        id: u8,
+        #[serde(default, skip_serializing)] x: Ignored<First>,
+        #[serde(default = "usual")] a: BTreeSet<u8>,
+        #[serde(skip_deserializing)] c: Vec<u8>,
+    }
+    #[serde(from = "Version")]
+    struct Upgraded { millis: u16, a: First }
+    #[serde(untagged)]
+    enum Version { New { millis: u16, a: First }, Old { secs: u8, x: First } }
+    struct Small { n: u8 }
+}
+
+fn usual() -> BTreeSet<u8> {
+    [7].into()
+}
+
+/// It is read, and then forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(from = "T", bound = "T: Deserialize<'de>")]
+struct Ignored<T>(PhantomData<T>);
+
+impl<T> Default for Ignored<T> {
+    fn default() -> Self {
+        Ignored(PhantomData)
+    }
+}
+
+impl<T> From<T> for Ignored<T> {
+    fn from(_: T) -> Self {
+        Ignored::default()
+    }
+}
+
+impl From<Version> for Upgraded {
+    fn from(version: Version) -> Upgraded {
+        match version {
+            Version::New { millis, a } => Upgraded { millis, a },
+            Version::Old { secs, x } => Upgraded { millis: u16::from(secs) * 1000, a: x },
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,9 +141,12 @@ sorts!(
     List Vec<First>, Set BTreeSet<First>, Pair (First, Second), Map BTreeMap<String, First>,
     Keyed BTreeMap<First, Second>, Tons BTreeMap<Bulk, First>, Choice Choice, Inner Inner, Adjacent Adjacent,
     Plain Plain, Renamed Renamed, Crossed Crossed, Sparse Sparse, Hold Hold, Tank Tank, Either Either,
-    FlatChoice Flat<Choice>, FlatRenamed Flat<Renamed>
+    FlatChoice Flat<Choice>, FlatRenamed Flat<Renamed>,
+    Clamped Saturating<u8>, FlatOption Flat<Option<Small>>, Retired Retired, Upgraded Upgraded
 );
 const LEAVES: usize = 3;
+/// The last sorts, which only a second run has. A seed of the first stands for the same value as ever.
+const RARE: usize = 4;
 
 /// Keys that become `Bulk::Other`.
 const OTHERS: [&str; 5] = ["Oil", "x", "Ore", "Other", "y"];
@@ -108,6 +154,7 @@ const OTHERS: [&str; 5] = ["Oil", "x", "Ore", "Other", "y"];
 struct Maker {
     random: fastrand::Rng,
     most_items: usize,
+    has_rare_sorts: bool,
     /// Whether it may make data that does not fit.
     is_careless: bool,
     is_lossy: bool,
@@ -121,12 +168,15 @@ impl Maker {
     }
 
     fn new_type(&mut self, depth: usize) -> Rc<Type> {
+        let (usual, rare) = SORTS.split_at(SORTS.len() - RARE);
         let sort = match depth {
+            0 if self.has_rare_sorts && self.random.u8(..3) == 0 => Sort::Clamped,
             0 => self.pick(&SORTS[..LEAVES]),
+            _ if self.has_rare_sorts && self.random.u8(..3) == 0 => self.pick(rare),
             _ if self.random.u8(..3) == 0 => self.pick(&[Sort::List, Sort::Set]),
-            _ => self.pick(SORTS),
+            _ => self.pick(usual),
         };
-        let children = (0..if SORTS[..LEAVES].contains(&sort) { 0 } else { 2 })
+        let children = (0..if SORTS[..LEAVES].contains(&sort) || sort == Sort::Clamped { 0 } else { 2 })
             .map(|_| self.new_type(depth.saturating_sub(1)));
         Rc::new(Type { sort, children: children.collect() })
     }
@@ -236,6 +286,10 @@ impl Maker {
                 let text = self.pick(&["a", "x", "One"]);
                 return (text.into(), Any::Text(text.into()));
             }
+            Sort::Clamped => {
+                let number: u16 = if self.loses() { 300 } else { self.pick(&[0, 1, 255]) };
+                return (number.into(), Any::Clamped(Saturating(number.min(255) as u8)));
+            }
             Sort::List => {
                 let (old, new) = (0..self.random.usize(..=self.most_items)).map(|_| self.child(of)).unzip();
                 return (Value::Array(old), Any::List(new));
@@ -334,6 +388,25 @@ impl Maker {
                 self.skipped(of, data, &["x"]);
                 Any::Either(Either::Two { k: 1, a: self.optional(of, data, &["a"]) })
             }
+            Sort::FlatOption => {
+                let n = if self.loses() { Some(300u16) } else { self.pick(&[None, Some(1), Some(200)]) };
+                data.extend([("id".into(), 1.into()), ("z".into(), 300.into())]);
+                data.extend(n.map(|n| ("n".into(), n.into())));
+                Any::FlatOption(Flat { id: 1, rest: n.and_then(|n| n.try_into().ok()).map(|n| Small { n }) })
+            }
+            Sort::Retired => {
+                let (id, was_careless) = (self.random.u8(..3), std::mem::take(&mut self.is_careless));
+                data.push(("id".into(), id.into()));
+                self.field::<0>(of, data, &["x"]);
+                self.is_careless = was_careless;
+                Any::Retired(Retired { id, x: Ignored::default(), a: usual(), c: Vec::new() })
+            }
+            Sort::Upgraded => {
+                let secs = self.random.u8(..3);
+                data.push(("secs".into(), secs.into()));
+                self.skipped(of, data, &["z"]);
+                Any::Upgraded(Version::Old { secs, x: self.field(of, data, &["x"]) }.into())
+            }
             Sort::FlatChoice => {
                 data.push(("id".into(), 1.into()));
                 self.skipped(of, data, &["z"]);
@@ -348,10 +421,11 @@ impl Maker {
 }
 
 /// Whether something would be lost, and what `decode` has done wrong.
-fn trial(seed: u64) -> (bool, Option<String>) {
+fn trial(seed: u64, has_rare_sorts: bool) -> (bool, Option<String>) {
     let (depth, most_items) = [(2, 4), (3, 3), (4, 3), (2, 30), (3, 8)][seed as usize % 5];
     let random = fastrand::Rng::with_seed(seed);
-    let mut maker = Maker { random, most_items, is_careless: seed.is_multiple_of(2), is_lossy: false };
+    let mut maker =
+        Maker { random, most_items, has_rare_sorts, is_careless: seed.is_multiple_of(2), is_lossy: false };
     let root = Rc::new(Type { sort: Sort::List, children: vec![maker.new_type(depth)] });
     let (data, value) = maker.child::<0>(&root);
     PARENT.set(Some(root));
@@ -368,11 +442,20 @@ fn trial(seed: u64) -> (bool, Option<String>) {
 /// `SEED=20000 VALUES=100000` tries others.
 #[test]
 fn a_random_type_reads_its_older_data_unless_it_would_lose_some() {
+    trials(false);
+}
+
+#[test]
+fn also_if_it_clamps_retires_or_converts_a_field() {
+    trials(true);
+}
+
+fn trials(has_rare_sorts: bool) {
     let number = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
     let (first, values) = (number("SEED", 0), number("VALUES", 20_000));
     let (mut lossy, mut faults) = (0, Vec::new());
     for seed in first..first + values {
-        let (is_lossy, fault) = trial(seed);
+        let (is_lossy, fault) = trial(seed, has_rare_sorts);
         faults.extend(fault.map(|fault| format!("seed {seed}: {fault}")));
         lossy += u64::from(is_lossy);
     }
@@ -383,7 +466,15 @@ fn a_random_type_reads_its_older_data_unless_it_would_lose_some() {
 /// One item drops a string at the very path where another gains it by an alias.
 #[test]
 fn items_of_a_set_that_are_much_alike_find_their_partners() {
-    harbor_known_bugs::expect_failure(174, "would be changed", || {
-        assert_eq!(trial(1_521_519), (false, None))
-    });
+    let (is_lossy, fault) = trial(1_521_519, false);
+    assert!(!is_lossy);
+    harbor_known_bugs::expect_failure(174, "would be changed", || assert_eq!(fault, None));
+}
+
+/// Supplied from the wrong partner, two items become one. And a dropped number hides the rounded one.
+#[test]
+fn upgraded_items_of_a_set_that_are_much_alike_lose_nothing() {
+    let (is_lossy, fault) = trial(412_684, true);
+    assert!(is_lossy);
+    harbor_known_bugs::expect_failure(172, "something was lost", || assert_eq!(fault, None));
 }

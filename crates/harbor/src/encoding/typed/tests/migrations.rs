@@ -1,0 +1,256 @@
+//! Fields that are renamed, retired, or converted by the type's own code.
+
+use super::*;
+use serde_json::Value as Json;
+use std::cell::Cell;
+use std::num::Saturating;
+
+stored! {
+    struct Renamed<T> { #[serde(alias = "field")] new: T }
+    #[derive(Eq, PartialOrd, Ord)]
+    struct Sku(String);
+}
+
+#[track_caller]
+fn is_read<T: Stored>(old: impl Stored) {
+    assert_eq!(change::<T>(&old).err(), None);
+}
+
+fn roles() -> BTreeSet<String> {
+    ["user".into()].into()
+}
+
+#[test]
+fn no_number_or_byte_string_is_changed_under_an_alias() {
+    fn or_zero<'a, D: serde::Deserializer<'a>>(reader: D) -> Result<u8, D::Error> {
+        Ok(serde_json::from_value(Json::deserialize(reader)?).unwrap_or_default())
+    }
+    stored! { struct Lenient { #[serde(alias = "field", deserialize_with = "or_zero")] new: u8 } }
+    let bytes = |bytes: &[u8]| Field { field: ByteBuf::from(bytes) };
+    is_no::<Renamed<[u8; 4]>>(bytes(&[1, 1, 2, 3, 4, 5]));
+    is_no::<Renamed<BTreeSet<u8>>>(bytes(&[1, 1, 2]));
+    is_no::<Renamed<Saturating<u8>>>(Field { field: 300 });
+    is_no::<Flattened<Load<Saturating<u8>>>>(json!({"id": 1, "Old": 300}));
+    is_no::<Lenient>(Field { field: 300 });
+    becomes(Field { field: 255 }, Renamed { new: Saturating(255u8) });
+    becomes(Field { field: 200 }, Lenient { new: 200 });
+}
+
+#[test]
+fn a_dropped_list_hides_no_duplicate_in_an_upgrade() {
+    stored! {
+        #[serde(untagged)]
+        enum Version { New { millis: u32, new: BTreeSet<u8> }, Old { secs: u32, old: BTreeSet<u8> } }
+        #[derive(Eq, PartialOrd, Ord)]
+        #[serde(from = "Version")]
+        struct Job { millis: u32, new: BTreeSet<u8> }
+    }
+    impl From<Version> for Job {
+        fn from(version: Version) -> Job {
+            match version {
+                Version::New { millis, new } => Job { millis, new },
+                Version::Old { secs, old } => Job { millis: secs * 1000, new: old },
+            }
+        }
+    }
+    let (bad, sound) = ([1, 1], [1, 2]);
+    let job = |secs, old| json!({"secs": secs, "old": old, "gone": ["x"]});
+    is_no::<Job>(job(1, bad));
+    is_no::<BTreeSet<Job>>(json!([job(3, sound), job(1, bad), job(2, sound)]));
+    becomes(job(1, sound), Job { millis: 1000, new: sound.into() });
+    is_read::<BTreeSet<Job>>(json!([job(3, sound), job(1, sound), job(2, sound)]));
+}
+
+#[test]
+fn a_number_that_does_not_fit_does_not_empty_a_flattened_option() {
+    type Open<T> = Flattened<Option<T>>;
+    is_no::<Open<Field<u8>>>(json!({"id": 1, "field": 300}));
+    is_no::<Open<Renamed<Vec<u8>>>>(json!({"id": 1, "field": [1, -1]}));
+    is_no::<Vec<Open<Field<u8>>>>(json!([{"id": 1, "field": 200}, {"id": 2, "field": 300, "dropped": 1}]));
+    becomes(json!({"id": 1, "field": 200}), Flattened { id: 1, rest: Some(Field { field: 200u8 }) });
+    becomes(json!({"id": 1, "dropped": 300}), Flattened { id: 1, rest: None::<Field<u8>> });
+    becomes(json!({"field": 300, "dropped": 300}), Field { field: Untagged::<u8, u16>::B(300) });
+}
+
+#[test]
+fn nor_does_a_new_field_with_no_default() {
+    let read = change::<Flattened<Option<Seat>>>(&json!({"id": 1, "row": 7}));
+    harbor_known_bugs::expect_failure(217, "was lost", || assert!(read.is_err(), "the row was lost"));
+}
+
+#[test]
+fn items_that_leave_out_different_fields_take_few_readings() {
+    thread_local!(static READ: Cell<usize> = const { Cell::new(0) });
+    fn counted<'a, D: serde::Deserializer<'a>>(reader: D) -> Result<u32, D::Error> {
+        READ.set(READ.get() + 1);
+        u32::deserialize(reader)
+    }
+    fn is_usual(seat: &Seat) -> bool {
+        seat.row == 1
+    }
+    fn usual() -> Seat {
+        Seat { row: 1, price: 1 }
+    }
+    macro_rules! sparse {
+        ($name:ident $($field:ident)*; $($added:ident)?) => {stored! {
+            struct $name {
+                #[serde(deserialize_with = "counted")] id: u32,
+                #[serde(default = "usual", skip_serializing_if = "is_usual")] seat: Seat,
+                $(#[serde(skip_serializing_if = "Option::is_none")] $field: Option<u32>,)*
+                $(#[serde(default)] $added: Vec<u8>,)?
+            }
+        }};
+    }
+    sparse!(Sparse a b c d e f g;);
+    sparse!(Grown a b c d e f g; added);
+    let items = Vec::from_iter((0..600).map(|id| {
+        let mut item = json!({"id": id, "seat": usual()});
+        for (bit, name) in ["a", "b", "c", "d", "e", "f", "g"].into_iter().enumerate() {
+            item[name] = json!((id >> bit & 1 == 1).then_some(id));
+        }
+        item
+    }));
+    is_read::<Vec<Sparse>>(items.clone());
+    assert_eq!(READ.take(), items.len());
+    is_read::<Vec<Grown>>(items.clone());
+    assert!(READ.get() <= 10 * items.len(), "{} items were read", READ.get());
+}
+
+#[test]
+fn an_upgrade_may_make_a_smaller_map_or_sets_of_a_list() {
+    stored! {
+        struct Line { sku: String, count: u32, note: String }
+        struct RawCart { lines: Option<Vec<Line>>, stock: Option<BTreeMap<Sku, u32>> }
+        #[serde(from = "RawCart")]
+        struct Cart { stock: BTreeMap<Sku, u32> }
+        #[derive(Default)]
+        #[serde(default)]
+        struct RawTeam { users: Vec<(String, bool)>, admins: BTreeSet<String>, guests: BTreeSet<String> }
+        #[serde(from = "RawTeam")]
+        struct Team { admins: BTreeSet<String>, guests: BTreeSet<String> }
+    }
+    impl From<RawCart> for Cart {
+        fn from(RawCart { lines, stock }: RawCart) -> Cart {
+            let lines = lines.into_iter().flatten().map(|line| (Sku(line.sku), line.count));
+            Cart { stock: stock.unwrap_or_else(|| lines.collect()) }
+        }
+    }
+    impl From<RawTeam> for Team {
+        fn from(RawTeam { users, mut admins, mut guests }: RawTeam) -> Team {
+            for (name, is_admin) in users {
+                if is_admin { &mut admins } else { &mut guests }.insert(name);
+            }
+            Team { admins, guests }
+        }
+    }
+    let line = |n: u32| Line { sku: n.to_string(), count: n, note: String::new() };
+    (0..5).for_each(|lines| is_read::<Cart>(json!({"lines": Vec::from_iter((0..lines).map(line))})));
+    is_read::<Team>(json!({"users": [["a", true], ["b", false], ["c", false]]}));
+}
+
+#[test]
+fn an_upgrade_may_make_structs_of_tuples() {
+    stored! {
+        #[serde(untagged)]
+        enum Version { New { seats: Vec<Seat>, deck: u8 }, Old { pairs: Vec<(u32, u32)> } }
+        #[serde(from = "Version")]
+        struct Plan { seats: Vec<Seat>, deck: u8 }
+    }
+    impl From<Version> for Plan {
+        fn from(version: Version) -> Plan {
+            let seat = |(row, price)| Seat { row, price };
+            match version {
+                Version::New { seats, deck } => Plan { seats, deck },
+                Version::Old { pairs } => Plan { seats: pairs.into_iter().map(seat).collect(), deck: 0 },
+            }
+        }
+    }
+    is_read::<Plan>(json!({"pairs": [[1, 2], [3, 4]]}));
+}
+
+#[test]
+fn a_field_is_converted_in_a_set_or_beside_a_flattened_map() {
+    stored! {
+        struct Raw<T> { secs: Option<u32>, millis: Option<u32>, #[serde(flatten)] rest: T }
+        #[derive(Eq, PartialOrd, Ord)]
+        #[serde(from = "Raw<T>")]
+        struct Job<T> { millis: u32, #[serde(flatten)] rest: T }
+        #[derive(Eq, PartialOrd, Ord)]
+        struct Retry { id: u8, #[serde(skip_serializing_if = "Option::is_none")] retry: Option<u32> }
+    }
+    impl<T> From<Raw<T>> for Job<T> {
+        fn from(Raw { secs, millis, rest }: Raw<T>) -> Job<T> {
+            Job { millis: millis.or(secs.map(|secs| secs * 1000)).unwrap_or(0), rest }
+        }
+    }
+    is_read::<BTreeSet<Job<Retry>>>(json!([{"id": 0, "secs": 5}, {"id": 1, "secs": 6, "retry": 1}]));
+    is_read::<Job<BTreeMap<Sku, u32>>>(json!({"secs": 1, "x": 2}));
+    is_no::<Job<BTreeMap<Bulk, u32>>>(json!({"secs": 1, "Oil": 2, "Ore": 2}));
+}
+
+#[test]
+fn a_list_is_retired_or_dropped_while_another_field_is_added() {
+    stored! {
+        struct User { #[serde(default, skip_serializing)] groups: Vec<String>, #[serde(default = "roles")] roles: BTreeSet<String> }
+        struct Counted<T: Default> { #[serde(default, skip_serializing)] groups: Vec<String>, #[serde(skip_deserializing)] count: T }
+        #[serde(try_from = "Json")]
+        struct Parsed { roles: BTreeSet<String> }
+    }
+    impl TryFrom<Json> for Parsed {
+        type Error = serde_json::Error;
+        fn try_from(json: Json) -> Result<Parsed, serde_json::Error> {
+            serde_json::from_value(json).map(|user: User| Parsed { roles: user.roles })
+        }
+    }
+    let user = || json!({"groups": ["a", "b"]});
+    is_read::<User>(user());
+    is_read::<Counted<u32>>(user());
+    is_read::<Counted<Vec<String>>>(user());
+    is_read::<Parsed>(json!({"dropped": [1, 2, 3]}));
+}
+
+#[test]
+fn a_random_default_may_come_out_the_same_by_chance() {
+    thread_local!(static RANDOM: std::cell::RefCell<fastrand::Rng> = fastrand::Rng::with_seed(1).into());
+    fn shard() -> u8 {
+        RANDOM.with_borrow_mut(|random| random.u8(..4))
+    }
+    stored! { struct Sharded { #[serde(alias = "field")] new: BTreeSet<u8>, #[serde(default = "shard")] shard: u8 } }
+    for _ in 0..300 {
+        is_read::<Sharded>(Field { field: [1, 2] });
+        assert!(change::<Sharded>(&Field { field: [1, 1] }).is_err());
+    }
+}
+
+/// It may panic at that, which ends a process that is built with `panic = "abort"`.
+#[test]
+fn an_upgrade_is_never_given_neither_its_old_fields_nor_its_new() {
+    thread_local!(static LACKED: Cell<bool> = const { Cell::new(false) });
+    stored! {
+        struct Raw { #[serde(alias = "number")] id: u8, laps: Option<Vec<u32>>, total: Option<u32>, tags: Option<Vec<u32>> }
+        #[derive(Eq, PartialOrd, Ord)]
+        #[serde(from = "Raw")]
+        struct Run { id: u8, total: u32, #[serde(skip_serializing_if = "Option::is_none")] tags: Option<Vec<u32>> }
+        #[serde(from = "Raw")]
+        struct Tagged { id: u8, total: u32, tags: Vec<u32> }
+    }
+    impl From<Raw> for Run {
+        fn from(Raw { id, laps, total, tags }: Raw) -> Run {
+            let total = total.or(laps.map(|laps| laps.iter().sum()));
+            LACKED.set(LACKED.get() || total.is_none());
+            Run { id, total: total.unwrap_or(0), tags }
+        }
+    }
+    impl From<Raw> for Tagged {
+        fn from(raw: Raw) -> Tagged {
+            let Run { id, total, tags } = raw.into();
+            Tagged { id, total, tags: tags.unwrap_or_default() }
+        }
+    }
+    let runs =
+        || json!([{"id": 1, "laps": [2, 3]}, {"id": 2, "laps": []}, {"id": 3, "laps": [1], "tags": [1]}]);
+    is_read::<Vec<Tagged>>(runs());
+    is_read::<BTreeSet<Run>>(runs());
+    is_read::<Tagged>(json!({"number": 1, "laps": [2, 3]}));
+    assert!(!LACKED.get());
+}
