@@ -222,9 +222,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_script_that_reads_a_large_hash_waits_for_no_writer` | It was expected to fail (bug 157), and now has a second script too. A new test is expected to fail, for what is left of that | Stricter, by a second reader |
 | `a_key_with_many_seconds_to_live_is_not_about_to_expire` (bugs 167, 185) | The function that it called is gone. It is in the simulator now, and times a rival behind a turn: on a key with 50 s to live, and on one with 1.5 s | Stricter, by a second reader: it checks both sides, from end to end |
 | `and_then_retry_on_another_connection`, `a_loop_may_wait_in_vain_for_an_item` (bugs 70, 168) | They were expected failures, and are ordinary tests now, with more cases. They allow 2 failures and 1, where they allowed 8. One new case allows 8 | Stricter, by a second reader |
-| Random runs: when a scan is stuck (bug 175) | All scans had 120 s together. Now each walk has 120 s from its last new object, and longer only while pages get from node to node, up to 120 s for each hop that a page can make | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. It has no second reader yet |
-| The expected failures of bugs 169, 170 and 175 | They are ordinary tests now | The same steps and limits |
-| `a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead` (bug 169) | It asked for a refusal, and the waiter now gets its item by a detour. It is two tests: the same fault must end in a commit, and with the data lanes from all nodes held, in the same refusal | The same steps and limits. It has no second reader yet |
+| Random runs: when a scan is stuck (bug 175) | All scans still have 120 s together. That is extended by the lesser of two times: that in which links waited for credit, and that which the window needs for the objects that the walks have got | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. Where no link waits for credit, the limit is the old one. A limit for each walk, from its last new object, **was looser** on every seed, as a tester found, and is undone. The present check has no second reader yet |
+| The expected failures of bugs 169, 170 and 175 | They are ordinary tests now | The same steps and limits. As strict, by a tester's reading |
+| `a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead` (bug 169) | It asked for a refusal, and the waiter now gets its item by a detour. It is two tests: the same fault must end in a commit, and with the data lanes from all nodes held, in the same refusal | The same steps and limits. As strict, by a tester's reading |
 | Random runs: the log of a node that is down (bug 177) | It is weighed again. It may be over the budget only by a burst that a running node has had too, and two segments | Stricter than before, by a second reader, though looser than the plain budget. It draws nothing, and the limit for nodes that run is the same |
 | The expected failures of bugs 156, 177, and 171's disk | They are ordinary tests now. That of 156 shares its load with new tests, with the same draws | As strict, by a second reader: the same steps, draws and limits |
 | The expected failures of bugs 134, 172 and 174 in `encoding/typed/tests.rs` | They are ordinary tests now. A new test is expected to fail, for what is left of 174. `an_outline_is_what_would_be_stored` ignores a new private field | Each asserts what it was excused from, on the same data. A tester judged them as strict as before, but for the new expected failure: see the next row |

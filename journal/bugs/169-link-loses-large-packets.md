@@ -21,8 +21,10 @@ One guards against what the first fix broke.
 **Review.** Of the first fix: a tester ran clusters whose links all lost large packets, with clients that sent only small ones. After one restart of the hub, the tests of links made every node ignore every other, in 7 runs of 7.
 They also choked links of 64 kbit/s. The tester saw the bug itself on a route too, whose second hop lost large packets.
 Of the detours, by their author on real nodes: a member all of whose links lost large packets got a turn by each detour, and its hub waited twice as long for each, so that others waited 4 s.
-A hub now forgets that doubling when the link loses messages or the way changes, and a member takes only three detours in a streak (`a_member_whose_every_detour_fails_does_not_keep_holding_the_others_up`).
-Links of 64 kbit/s to 1 Mbit/s did as well as before. Nobody else has attacked them yet.
+A hub now forgets that doubling when the link loses messages or the way changes, and a member takes only three detours in a streak, or since bug 219 one by each way (`a_member_whose_every_detour_fails_does_not_keep_holding_the_others_up`).
+Links of 64 kbit/s to 1 Mbit/s did as well as before.
+A tester then found no duplicate and no reordering in 51 runs with 314,000 transactions. One bad link was bypassed in about 3 s, and a cluster mixed with 86b2857 held under TLS.
+But detours made a narrow line worse ([bug 218](218-detours-on-a-narrow-line.md)), and three of them barred any more ([bug 219](219-three-detours-then-refusals.md)).
 A tester of the core, at 9458b94e, found a member that refused for good because it could open no data connection to its new hub, while an old control connection lived on. Detours mend that too: on real nodes it serves after 3 s.
 Its test is `a_member_that_has_no_data_link_to_its_next_hub_takes_a_detour` in `crates/sim/tests/sick_nodes.rs`.
 

@@ -14,6 +14,6 @@ Trying one follower for all the missing was not enough: it failed where each mem
 
 **Test.** In `crates/sim/tests/relays.rs`, `two_large_halves_find_the_only_node_between_them_within_the_lease` was expected to fail. Two new tests beside it have other sizes and shapes. The first passed once on 601 nodes too, and the second on 300.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that it held on 67 real nodes.
 
 **Cost.** One new message in format 28. In a search, each follower dials every missing node once. That happens at most every 4 s, and only while some members have routes and others still look for one.

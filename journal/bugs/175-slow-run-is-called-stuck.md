@@ -12,12 +12,12 @@ But its Redis clients push items of 5,000 bytes, and read the whole list under t
 - That 120 s are ample. One scan of that data takes longer, and several shared the links with the log. With only the first mended, the seed still failed, as stuck in a later wait or in a scan.
 
 **Fix.** For the first, a run also gets on while the Redis clients' actions get fewer. Nothing adds to those meanwhile, so a run that is stuck is still found.
-For the second, the check now sees the scans' own progress. A walk is stuck after 120 s with no new object, unless a page has got from one node to the next in that time. That excuse ends when one page could have made all its hops.
-A longer wait for everything was tried first, and undone, since a second reader judged it looser than the old limit.
+For the second, all scans still have 120 s together. Time beyond that must be accounted for twice over: links were waiting for credit, and the window needs that long for the objects that the walks have got, each counted once.
+A longer wait for everything was tried first, and undone, since a second reader judged it looser than the old limit. So was a limit for each walk, from its last new object.
 
 **Test.** In `crates/sim/src/random/trial.rs`, `redis_clients_that_get_on_slowly_are_not_stuck` fails without the first mend, and `nor_is_a_scan_of_megabytes_through_a_tiny_window` without the second.
-`but_a_scan_that_gets_no_page_is` shows that the check can still fail. The seed itself has passed since other fixes changed its run, so it shows nothing now.
+`but_a_scan_that_is_slower_than_its_window_is` and `and_so_is_a_scan_that_gets_no_page` show that the check can still fail. The seed itself has passed since other fixes changed its run, so it shows nothing now.
 
-**Review.** See [the changed tests](../changed-tests.md). The second mend has no second reader yet.
+**Review.** See [the changed tests](../changed-tests.md). A tester found the limit for each walk looser on every seed: a stall of nearly 240 s passed, and so did one new object every 120 s, for ever. What replaced it has no second reader yet.
 
-**Cost.** One more rare event is counted. A single hop that takes over 120 s would still be called stuck; no seed is known to have one.
+**Cost.** A scan that waits long behind other traffic in a tiny window would still be called stuck; no seed is known to have one.

@@ -12,6 +12,6 @@
 
 **Test.** In `crates/sim/tests/black_holes.rs`, `nobody_refuses_whichever_link_loses_half_its_packets` and `nor_if_the_link_to_a_hub_loses_fewer`. Both fail without detours. The simulator's links can now lose packets.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran it once. No detour was taken in that run, so it shows little.
 
 **Cost.** That of bug 169. A node all of whose links are that lossy still refuses, as one that is cut off does.

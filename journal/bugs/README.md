@@ -245,6 +245,10 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [215](215-sick-hub-ends-no-view.md) | A hub whose data links fail ends no view, or is not blamed for it | fixed |
 | [216](216-slow-disks-block-a-cold-start.md) | A cold start never ends if every disk takes over 2.4 s for a write | fixed |
 | [217](217-a-flattened-option-hides-an-error.md) | A flattened `Option` that no longer fits reads as `None` | open |
+| [218](218-detours-on-a-narrow-line.md) | On a line that is only narrow, a member takes detours, and refuses more | fixed |
+| [219](219-three-detours-then-refusals.md) | After three detours a member refuses for a minute, even if each has worked | fixed |
+| [220](220-several-bad-ways.md) | A member refuses while it tries several ways that lose large packets | open |
+| [221](221-large-write-on-a-narrow-line.md) | A large write over a narrow line is refused | open |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

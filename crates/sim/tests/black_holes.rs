@@ -1,6 +1,7 @@
-//! Links that are not dead, but lose large packets, or many of any size.
+//! Links that are not dead, but lose large packets, or many of any size. And links that are only narrow.
 
-use harbor_core::{NodeId, Rare};
+use harbor_core::{Lane, NodeId, Rare};
+use harbor_known_bugs::expect_failure;
 use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
 
 fn chart() -> Txn {
@@ -256,4 +257,100 @@ fn the_others_serve_if_every_link_of_their_hub_loses_large_packets() {
     story.run_for(ms(30_000));
     let failed = tickets.iter().filter(|&&ticket| story.outcome(ticket) != Some(Outcome::Committed)).count();
     assert_eq!(failed, 0, "so many were refused\n{}", story.describe());
+}
+
+/// Bug 219. Its connection to the node between breaks again and again, as in a rolling restart.
+#[test]
+fn detours_that_work_do_not_add_up_to_a_refusal() {
+    let mut story = Story::new(9);
+    let (member, hub) = member_and_hub(&story);
+    lose_both_ways(&mut story, member, hub);
+    story.commit(member, chart());
+    let waiter = story.submit(member, txn().await_value("jobs", 1..=1));
+    for _ in 0..10 {
+        for node in story.nodes().into_iter().filter(|node| ![member, hub].contains(node)) {
+            story.break_link(member, node, Lane::Data);
+        }
+        story.commit(member, chart());
+        story.run_for(ms(3000));
+    }
+    assert!(story.reached(Rare::DetourTaken) > 10);
+    assert_eq!(story.outcome(waiter), None);
+}
+
+/// The member's links to its hub and to three others lose large packets. It has sound ones to a majority.
+fn spoil_four_links(first: usize) -> (Story, NodeId) {
+    let mut story = Story::new(9);
+    let (member, hub) = member_and_hub(&story);
+    let others = story.nodes().into_iter().filter(|node| ![member, hub].contains(node));
+    for node in others.cycle().skip(first).take(3).chain([hub]) {
+        lose_both_ways(&mut story, member, node);
+    }
+    (story, member)
+}
+
+/// Bug 219.
+#[test]
+fn a_member_tries_a_fourth_way() {
+    for first in 0..7 {
+        let (mut story, member) = spoil_four_links(first);
+        let ticket = story.submit(member, chart());
+        story.wait_for(ticket);
+        story.commit(member, chart());
+    }
+}
+
+#[test]
+fn a_member_with_several_bad_ways_refuses_nothing() {
+    expect_failure(220, "did not commit", || {
+        for first in 0..7 {
+            let (mut story, member) = spoil_four_links(first);
+            story.commit(member, chart());
+        }
+    });
+}
+
+fn narrow_member(bytes_a_second: u32) -> (Story, NodeId) {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(5) });
+    let (member, _) = member_and_hub(&story);
+    story.nodes().into_iter().for_each(|node| story.narrow_link(member, node, bytes_a_second));
+    (story, member)
+}
+
+/// Bug 218.
+#[test]
+fn a_member_on_a_narrow_line_takes_no_detour() {
+    for (bytes_a_second, bytes) in [(16_000, 30_000), (50_000, 100_000), (500_000, 1_000_000)] {
+        let (mut story, member) = narrow_member(bytes_a_second);
+        // The first may be refused: that is bug 221.
+        let first = story.submit(member, txn().set("chart", 1).padded_to(bytes));
+        story.wait_for(first);
+        story.commit(member, txn().set("chart", 2).padded_to(bytes));
+        assert_eq!(story.reached(Rare::DetourTaken), 0, "{bytes_a_second} bytes a second");
+    }
+}
+
+/// It cannot at once tell such a link from a narrow one.
+#[test]
+fn but_one_whose_link_loses_a_larger_value_does() {
+    for (out, back) in [(true, true), (true, false), (false, true)] {
+        let mut story = Story::new(5);
+        let (member, hub) = member_and_hub(&story);
+        story.commit(hub, chart().padded_to(100_000));
+        if out {
+            story.lose_large_packets(member, hub);
+        }
+        if back {
+            story.lose_large_packets(hub, member);
+        }
+        story.commit(member, chart().padded_to(100_000));
+    }
+}
+
+#[test]
+fn a_member_on_a_narrow_line_keeps_committing_large_values() {
+    let (mut story, member) = narrow_member(500_000);
+    expect_failure(221, "did not commit", || {
+        (0..10).for_each(|_| _ = story.commit(member, txn().set("chart", 1).padded_to(1_000_000)));
+    });
 }

@@ -13,6 +13,9 @@ use crate::types::settings::Limits;
 use crate::types::{Effect, Incarnation, NodeId, Time};
 use std::time::Duration;
 
+/// A packet of this size keeps a line of 64 kbit/s for a second.
+const LARGE_BYTES: usize = 8 << 10;
+
 pub(crate) struct Flow {
     incarnation: Incarnation,
     window_bytes: u64,
@@ -33,6 +36,7 @@ struct LinkCredit {
     marked_at: Time,
     /// The peer's last mark.
     heard: u64,
+    sent_large_at: Option<Time>,
     busy_at: Time,
 }
 
@@ -57,6 +61,9 @@ impl Flow {
     pub fn count(&mut self, now: Time, to: NodeId, bytes: usize, has_more: bool, effects: &mut Vec<Effect>) {
         let link = self.links.entry(to).or_default();
         link.sent += bytes as u64;
+        if bytes >= LARGE_BYTES {
+            link.sent_large_at = Some(now);
+        }
         if link.sent - link.received >= self.window_bytes {
             self.full.insert(to);
         }
@@ -118,6 +125,10 @@ impl Flow {
     /// When the link with that peer was last busy, either way.
     pub fn busy_at(&self, peer: NodeId) -> Time {
         self.links.get(&peer).map_or(Time(0), |link| link.busy_at)
+    }
+
+    pub fn sent_large_at(&self, peer: NodeId) -> Option<Time> {
+        self.links.get(&peer)?.sent_large_at
     }
 
     pub fn any_busy_at(&self) -> Time {

@@ -149,6 +149,11 @@ impl Outbox {
         self.flow.any_busy_at().max(self.others_busy_at)
     }
 
+    /// Whether a narrow line may still be carrying a large packet to that peer. One alone makes no link busy.
+    pub fn may_carry_large(&self, now: Time, timing: &Timing, peer: NodeId) -> bool {
+        self.flow.sent_large_at(peer).is_some_and(|at| now - at < timing.longest_transfer())
+    }
+
     pub fn hear_of_busy_link(&mut self, now: Time) {
         self.others_busy_at = now;
     }

@@ -223,18 +223,19 @@ impl LocalMember {
     }
 
     /// `peer` has answered a ping.
-    pub fn hear_from_hub(&mut self, peer: NodeId, is_attached: bool) {
+    pub fn hear_from_hub(&mut self, peer: NodeId, is_attached: bool, is_behind_large: bool) {
         if is_attached {
             self.heartbeat.hear_answer(peer);
         }
         if self.hub == Some(peer) {
-            self.stalls.hear_answer(is_attached);
+            self.stalls.hear_answer(is_attached, is_behind_large);
         }
     }
 
     pub fn hear_echo(&mut self, peer: NodeId) {
         if self.hub == Some(peer) {
-            self.stalls.hear_echo();
+            let opened = self.txns.values().map(|txn| txn.patient_since());
+            self.stalls.hear_echo(opened.chain(self.scans.asked_at()));
         }
     }
 
@@ -242,13 +243,17 @@ impl LocalMember {
         if self.hub != Some(peer) {
             return;
         }
-        if self.session.restart(cx) {
-            self.lose_session(cx);
-        }
+        self.restart_session(cx);
         self.stalls.end_stall(cx, peer);
         if self.stalls.is_hopeless(cx) {
             self.give_up(cx);
             self.scans.give_up(cx);
+        }
+    }
+
+    fn restart_session(&mut self, cx: &Context) {
+        if self.session.restart(cx) {
+            self.lose_session(cx);
         }
     }
 
@@ -274,6 +279,7 @@ impl LocalMember {
             self.wake_for(cx, ask);
         }
         match message {
+            ToMember::Fenced if self.stalls.may_be_narrow(cx) => self.restart_session(cx),
             ToMember::Fenced => self.link_broken(cx, from),
             ToMember::Grant(grant) if grant.ask.txn == OWN_BUSINESS => self.settle_from_log(cx, &grant),
             ToMember::Grant(grant) => self.take_grant(cx, *grant),
@@ -410,7 +416,11 @@ impl LocalMember {
     /// Each transaction gets the whole time: it may have been submitted just as the fault ended.
     fn give_up(&mut self, cx: &mut Context) {
         let (now, limit) = (cx.now, cx.settings.timing.give_up_after);
+        let open = self.txns.len();
         self.fail_open(cx, Failure::Unavailable, |txn| now - txn.patient_since() >= limit);
+        if self.txns.len() < open {
+            self.stalls.note_refusal();
+        }
         self.fail_waiting(cx, Failure::Unavailable, |_, bounds| now - bounds.submitted >= limit);
         self.give_up_on_suspended(cx);
     }

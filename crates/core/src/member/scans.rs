@@ -35,6 +35,11 @@ impl Asker {
         !self.open.is_empty()
     }
 
+    /// When each open question was first asked.
+    pub fn asked_at(&self) -> impl Iterator<Item = Time> {
+        self.open.values().map(|&(at, _)| at)
+    }
+
     /// Any lost message ends the session, so this is the only resending that is needed.
     pub fn follow(&mut self, cx: &mut Context, session: Option<(NodeId, u32)>) {
         if std::mem::replace(&mut self.session, session) != session {

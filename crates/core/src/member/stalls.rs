@@ -4,6 +4,7 @@
 //! That is a *stall*. It then tests ways through other nodes, and takes a *detour* by one that answers.
 //!
 //! Invariant: it leaves the usual way only when its session or its connection is lost anyway. So a link that is merely slow finishes its transfer.
+//! A hub also fences a member whose line is only narrow. So behind a large packet, a fence counts only after a longer wait.
 //!
 //! If no way is better, small packets still get through between the stalls, and renew the [lease](super::lease). So after
 //! a streak of stalls the member gives up as if that had run out.
@@ -31,18 +32,24 @@ pub(super) struct Stalls {
     probed: Option<Time>,
     /// Whether the member is attached, if the hub has since said so on the control lane.
     answer: Option<bool>,
+    /// Whether a large packet, either way, may be ahead of that probe or its echo.
+    is_behind_large: bool,
     next_look: Time,
     /// When it last took a detour.
     chosen_at: Time,
     streak: Streak,
 }
 
-/// Stalls that have followed each other within a lease.
+/// Stalls that have followed each other within a lease, while some request has got nowhere.
 #[derive(Default)]
 struct Streak {
     count: u32,
     began: Time,
     ended: Time,
+    /// The detours that it has taken.
+    tried: Vec<NodeId>,
+    /// Whether a transaction has been refused since the last stall.
+    has_refused: bool,
 }
 
 impl Stalls {
@@ -63,24 +70,41 @@ impl Stalls {
     pub fn probe(&mut self, cx: &mut Context, hub: NodeId) {
         if self.probed.is_none() {
             (self.probed, self.answer, cx.outbox.detours.tested) = (Some(cx.now), None, None);
+            self.is_behind_large = cx.outbox.may_carry_large(cx.now, &cx.settings.timing, hub);
         }
         cx.probe(hub);
     }
 
-    pub fn hear_echo(&mut self) {
+    /// `open` says since when each request has been open. A streak is over once the link has carried all that it held up.
+    pub fn hear_echo(&mut self, mut open: impl Iterator<Item = Time>) {
         self.probed = None;
+        if self.streak.count > 0 && !self.streak.has_refused && open.all(|since| since > self.streak.ended) {
+            self.streak = Streak::default();
+        }
     }
 
-    pub fn hear_answer(&mut self, is_attached: bool) {
+    pub fn note_refusal(&mut self) {
+        self.streak.has_refused = true;
+    }
+
+    pub fn hear_answer(&mut self, is_attached: bool, is_behind_large: bool) {
         self.answer = Some(is_attached);
+        self.is_behind_large |= is_behind_large;
+    }
+
+    /// Whether a narrow line would explain why the probe is still out.
+    pub fn may_be_narrow(&self, cx: &Context) -> bool {
+        self.is_behind_large
+            && self.probed.is_some_and(|at| cx.now - at < cx.settings.timing.longest_transfer())
     }
 
     /// A link that is plainly dead is for the leader to mend. And each detour in vain may cost the others a turn that
-    /// never ends, so in a long streak it seldom tries one.
+    /// never ends, so in a long streak it seldom tries one again.
     fn better_way(&self, cx: &Context) -> Option<NodeId> {
-        let is_in_vain =
+        let is_long =
             self.streak_goes_on(cx) && self.streak.count >= STALLS_IN_A_STREAK && !self.is_term_over(cx);
-        cx.outbox.detours.tested.filter(|_| self.answer.is_some() && !is_in_vain)
+        let is_in_vain = |via| is_long && self.streak.tried.contains(&via);
+        cx.outbox.detours.tested.filter(|&via| self.answer.is_some() && !is_in_vain(via))
     }
 
     fn streak_goes_on(&self, cx: &Context) -> bool {
@@ -106,7 +130,11 @@ impl Stalls {
             self.streak = Streak { began, ..Streak::default() };
         }
         (self.streak.count, self.streak.ended) = (self.streak.count.saturating_add(1), cx.now);
-        if via.is_some() {
+        self.streak.has_refused = false;
+        if let Some(via) = via {
+            if !self.streak.tried.contains(&via) {
+                self.streak.tried.push(via);
+            }
             self.chosen_at = cx.now;
             cx.reached(Rare::DetourTaken);
         }
@@ -116,7 +144,7 @@ impl Stalls {
 
     /// Whether the stall that has just ended makes a streak as long as the lease.
     pub fn is_hopeless(&self, cx: &Context) -> bool {
-        let Streak { count, began, ended } = self.streak;
+        let Streak { count, began, ended, .. } = self.streak;
         ended == cx.now && count >= STALLS_IN_A_STREAK && ended - began >= cx.settings.timing.give_up_after
     }
 
@@ -133,7 +161,8 @@ impl Stalls {
         }
         let is_fenced = session.hub().is_some() && (session.id().is_none() || self.answer == Some(false));
         let has_better_way = cx.now >= overdue_at && is_fenced && self.better_way(cx).is_some();
-        if has_better_way || is_on_detour && cx.now >= self.overdue_at(cx, hub, PATIENCE) {
+        let is_lost = has_better_way || is_on_detour && cx.now >= self.overdue_at(cx, hub, PATIENCE);
+        if is_lost && !self.may_be_narrow(cx) {
             return (self.next_look, true);
         }
         self.probe(cx, hub);

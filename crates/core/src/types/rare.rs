@@ -66,7 +66,6 @@ rare_events! {
     CheckpointFinished: "log: a checkpoint finished",
     FetchTimedOut: "log: a fetch timed out",
     ForcedStart: "log: a forced start",
-    PageReachesNextNode: "log: a page of a scan reaches the next node on its way",
     FragmentRottedOnDisk: "log: a fragment rotted on disk",
     HomeCopiedTable: "log: a home copied a table",
     HomeOwnTableNoUse: "log: a home's own table was of no use",

@@ -154,6 +154,11 @@ impl Timing {
         self.suspect_after * 3
     }
 
+    /// For how long a large packet excuses a link's silence.
+    pub(crate) fn longest_transfer(&self) -> Duration {
+        self.longest_round_trip() * 4
+    }
+
     /// A body may wait for a thread for as long as it may run.
     pub(crate) fn longest_turn(&self) -> Duration {
         self.body_limit * 2 + self.turn_deadline * 10

@@ -20,6 +20,8 @@ pub(super) struct Snapshots {
     shadowed: u32,
     walks: Vec<Walk>,
     pub completed: u64,
+    /// Of the objects on all pages. Each counts once for each walk.
+    pub bytes_seen: usize,
     /// Parts of collections, on any page.
     pub parts_seen: usize,
     /// Otherwise it drops some snapshots halfway.
@@ -33,9 +35,7 @@ struct Walk {
     scan: Scan,
     asked: ScanId,
     asked_at: Time,
-    /// When it began, or last got an object beyond all that it had.
-    moved_at: Time,
-    /// The highest that it has.
+    /// The highest object that it has.
     reached: Option<ObjectId>,
     /// When the snapshot was asked for, or this page of a live walk.
     since: Micros,
@@ -50,6 +50,7 @@ impl Snapshots {
             shadowed,
             walks: Vec::new(),
             completed: 0,
+            bytes_seen: 0,
             parts_seen: 0,
             walks_to_the_end: false,
         }
@@ -57,11 +58,6 @@ impl Snapshots {
 
     pub fn is_walking(&self) -> bool {
         !self.walks.is_empty()
-    }
-
-    /// When the walk that has longest stood still began, or last got further.
-    pub fn stands_since(&self) -> Option<Time> {
-        self.walks.iter().map(|walk| walk.moved_at).min()
     }
 
     /// Perhaps begins a walk or two, on any nodes, cut off or not.
@@ -84,7 +80,6 @@ impl Snapshots {
                 scan,
                 asked,
                 asked_at: world.now(),
-                moved_at: world.now(),
                 reached: None,
                 since,
                 found: BTreeMap::new(),
@@ -115,10 +110,9 @@ impl Snapshots {
 
     fn take(&mut self, mut walk: Walk, page: Page, world: &mut World<Job>, clients: &mut Clients) {
         let now = clients.micros(world.now());
-        let reached = page.objects.iter().map(|&(object, _)| object).max();
-        if reached > walk.reached {
-            (walk.reached, walk.moved_at) = (reached, world.now());
-        }
+        let new = page.objects.iter().filter(|&&(object, _)| Some(object) > walk.reached);
+        self.bytes_seen += new.map(|(_, value)| size_of::<ObjectId>() + value.len()).sum::<usize>();
+        walk.reached = walk.reached.max(page.objects.iter().map(|&(object, _)| object).max());
         let is_part = |(id, value): &&(_, Value)| world.was_written_by_real(*id) && holds_part(value);
         self.parts_seen += page.objects.iter().filter(is_part).count();
         for (object, value) in page.objects.into_iter().filter(|(id, _)| !world.was_written_by_real(*id)) {

@@ -29,6 +29,8 @@ use std::time::Duration;
 /// Under `naive`, n rivals for one object take n²/2 runs, which for thousands is hours of simulating. More than these,
 /// once they have been seen to get fewer over a whole deadline, are left to finish under `window`.
 const NAIVE_BACKLOG: usize = 200;
+/// No window excuses scans for more than so many deadlines.
+const LONGEST_SCAN: u32 = 20;
 
 pub(super) struct Trial {
     rng: Rng,
@@ -431,18 +433,26 @@ impl Trial {
         assert_eq!(self.snapshots.parts_seen, 0, "parts of collections are left, though all were deleted");
     }
 
-    /// Megabytes through a tiny window take longer than the deadline. But then each walk gets new objects meanwhile, or
-    /// pages get from node to node, which one page does at most once for each shard and once for its hub.
+    /// All scans have one deadline together. Time beyond it must be accounted for twice over: links were waiting for
+    /// credit, and the window needs that long for the objects that the walks have got.
     fn finish_scans(&mut self) {
-        let hops = |trial: &Trial| trial.world.counters().times(harbor_core::Rare::PageReachesNextNode);
-        let (span, mut before) = (self.deadline() - self.world.now(), hops(self));
-        while !self.run_until(self.deadline(), ms(2), |trial| !trial.snapshots.is_walking()) {
-            let stood = self.world.now() - self.snapshots.stands_since().expect("a walk is left");
-            let most_hops = self.world.view().map_or(0, |view| view.shards.len() as u32 + 1);
-            let is_on_its_way = hops(self) > before && stood < span * (most_hops + 1);
-            assert!(stood < span || is_on_its_way, "stuck: a scan got no answer\n{}", self.world.describe());
-            before = hops(self);
+        let waits = |trial: &Trial| trial.world.counters().times(harbor_core::Rare::LinkWaitsForCredit);
+        let (began, end, bytes) = (self.world.now(), self.deadline(), self.snapshots.bytes_seen);
+        let mut waited = Duration::ZERO;
+        while self.snapshots.is_walking() {
+            let (now, before) = (self.world.now(), waits(self));
+            let limit = end + waited.min((end - began) * LONGEST_SCAN);
+            assert!(now < limit, "stuck: a scan got no answer\n{}", self.world.describe());
+            self.run_until(limit.min(now + ms(500)), ms(2), |trial| !trial.snapshots.is_walking());
+            if waits(self) > before {
+                waited += self.world.now() - now;
+            }
         }
+        // A link carries a window in a round trip. A page goes from home to home, to the hub, and to the asker.
+        let hops = self.world.view().map_or(0, |view| view.shards.len() + 1);
+        let windows = (self.snapshots.bytes_seen - bytes) * hops / self.settings.limits.window_bytes;
+        let (took, needed) = (self.world.now() - began, self.settings.timing.widest_rtt * windows as u32);
+        assert!(self.world.now() <= end + needed, "stuck: scans took {took:?}, and their bytes {needed:?}");
     }
 
     fn take_census(&mut self) -> bool {
@@ -598,9 +608,7 @@ mod tests {
         assert!(trial.world.now() - began > 3 * span, "it ended {}", trial.describe());
     }
 
-    /// Bug 175.
-    #[test]
-    fn nor_is_a_scan_of_megabytes_through_a_tiny_window() {
+    fn begin_scan_through_a_tiny_window() -> Trial {
         let mut trial = Trial::new(1, Skew::None, |setup| {
             *setup = Setup::new(3).spread(3, 1).with(|settings| settings.limits.window_bytes = 2 << 10);
             (setup.network.wide_rtt, setup.settings.timing.widest_rtt) = (ms(80), ms(80));
@@ -616,12 +624,27 @@ mod tests {
         trial.settle("large writes");
         let far = trial.chaos.living().into_iter().find(|&id| id != home).unwrap();
         trial.snapshots.begin(&mut trial.world, &trial.clients, far, Scan::Live { cursor: 0 });
+        trial
+    }
+
+    /// Bug 175.
+    #[test]
+    fn nor_is_a_scan_of_megabytes_through_a_tiny_window() {
+        begin_scan_through_a_tiny_window().finish_scans();
+    }
+
+    /// Only the check is told of a larger window.
+    #[test]
+    #[should_panic(expected = "stuck: scans took")]
+    fn but_a_scan_that_is_slower_than_its_window_is() {
+        let mut trial = begin_scan_through_a_tiny_window();
+        trial.settings.limits.window_bytes *= 16;
         trial.finish_scans();
     }
 
     #[test]
     #[should_panic(expected = "stuck: a scan")]
-    fn but_a_scan_that_gets_no_page_is() {
+    fn and_so_is_a_scan_that_gets_no_page() {
         let mut trial = Trial::new(1, Skew::None, |setup| *setup = Setup::new(3));
         trial.found();
         let node = trial.chaos.living()[0];

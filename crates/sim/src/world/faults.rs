@@ -304,6 +304,16 @@ impl<B: Body> World<B> {
         }
     }
 
+    /// For good, each connection between the two carries only so much, each way.
+    pub fn narrow_link(&mut self, a: NodeId, b: NodeId, bytes_a_second: u32) {
+        let takes = move |packet: &Packet| {
+            Duration::from_secs(harbor_core::wire::size(packet) as u64) / bytes_a_second
+        };
+        for ends in Ends::both_lanes(a, b).into_iter().chain(Ends::both_lanes(b, a)) {
+            self.network.narrow(ends, Box::new(takes));
+        }
+    }
+
     /// That link loses this share of its packets, each way. They are sent again, as by TCP.
     pub fn lose_packets(&mut self, a: NodeId, b: NodeId, share: f64) {
         for ends in Ends::both_lanes(a, b).into_iter().chain(Ends::both_lanes(b, a)) {

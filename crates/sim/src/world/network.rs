@@ -109,6 +109,8 @@ struct Link<P> {
     lost_since: Option<Time>,
     /// When a packet last got through. Those that waited behind it went in the same segment.
     passed_at: Time,
+    /// How long a narrow line takes for a packet.
+    takes: Option<Cost<P>>,
 }
 
 enum Item<P> {
@@ -131,6 +133,7 @@ enum Hold<P> {
     Yes,
 }
 
+type Cost<P> = Box<dyn Fn(&P) -> Duration + Send>;
 type Trigger<P> = Box<dyn Fn(&P) -> bool + Send>;
 
 impl Ends {
@@ -168,7 +171,11 @@ impl<P: Debug> Network<P> {
             self.links[link].connection = Connection::Opening;
             delay *= 3; // The handshake goes there and back first.
         }
-        self.enqueue(link, now + delay, Item::Packet(packet));
+        let (mut at, Link { takes, in_flight, .. }) = (now + delay, &self.links[link]);
+        if let Some(takes) = takes {
+            at = in_flight.back().map_or(at, |&(ahead, _)| at.max(ahead)) + takes(&packet);
+        }
+        self.enqueue(link, at, Item::Packet(packet));
     }
 
     /// Draws the fate of the next packet on a lossy link. It needs its acknowledgement too. TCP doubles its wait after each loss, and gives up in the end.
@@ -274,6 +281,7 @@ impl<P: Debug> Network<P> {
                 loss: 0.0,
                 lost_since: None,
                 passed_at: Time(0),
+                takes: None,
             });
             self.links.len() - 1
         })
@@ -421,6 +429,11 @@ impl<P: Debug> Network<P> {
     pub fn stick_at(&mut self, ends: Ends, trigger: Trigger<P>) {
         let link = self.link(ends);
         self.links[link].sticks_at = Some(trigger);
+    }
+
+    pub fn narrow(&mut self, ends: Ends, takes: Cost<P>) {
+        let link = self.link(ends);
+        self.links[link].takes = Some(takes);
     }
 
     pub fn set_loss(&mut self, ends: Ends, loss: f64) {

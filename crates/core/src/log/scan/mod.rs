@@ -18,7 +18,7 @@ use super::replica::Replicas;
 use crate::context::Context;
 use crate::types::messages::Scanning;
 use crate::types::view::View;
-use crate::types::{Epoch, NodeId, Rare, Time};
+use crate::types::{Epoch, NodeId, Time};
 use home::PageReads;
 use hub::Walks;
 
@@ -42,9 +42,6 @@ impl Scans {
     ) {
         let (me, shards) = (cx.me, view.shards.len());
         let own_shards = (0..shards).filter(|&shard| view.shards[shard].home == me);
-        if from != me && matches!(message, Scanning::Read(_) | Scanning::Found(..)) {
-            cx.reached(Rare::PageReachesNextNode);
-        }
         match (message, closed) {
             (Scanning::Ask(question), Some(closed)) => self.hub.enqueue(from, question, closed),
             (Scanning::Read(read), _) if view.home_of(read.from) == me => self.home.enqueue(*read),
