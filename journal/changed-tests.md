@@ -232,3 +232,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk` (bug 171) | Its first version passed though long polls excused nothing. Now each pause begins while a write is out, and it fails then | Not yet checked by a second reader |
 | `what_is_too_large_is_refused_and_changes_nothing` (bug 213) | It demanded that keys which share 128 KiB be refused. It now runs in an older format, where they still are | The same steps and assertions. No second reader yet |
 | Random runs: a node that is cut off must give up | Its time began again with news of a commit from before the cut, and now with news of a view too. In seed 21002309 of `--long-partitions`, a node passed from one minority to another, whose leader had lost its majority 0.5 s before and told it of a view. A view renews the lease, as the promises say, and the node cannot tell how old it is | Not yet checked by a second reader. A minority can assign no view, so the time begins again only for those that a majority had |
+| `a_later_leader_gives_way_too`, `the_lead_does_not_keep_going_round_if_no_leader_does_better` (bug 214) | They guarded only the leader's handover, which was undone, and went with it | The bug's own test keeps its steps and assertions, as an expected failure. No second reader yet |

@@ -241,7 +241,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [211](211-used-token-is-refused.md) | A used token is told that nothing was applied | fixed |
 | [212](212-large-results-share-a-list.md) | Two tokens with large results get `TooLarge` | fixed |
 | [213](213-map-keys-that-share-128-kib.md) | Keys of a map that share their first 128 KiB are refused | fixed |
-| [214](214-sick-leader-keeps-every-role.md) | A leader whose data links fail keeps every role, and stops the cluster for good | fixed |
+| [214](214-sick-leader-keeps-every-role.md) | A leader whose data links fail keeps every role, and stops the cluster for good | open |
 | [215](215-sick-hub-ends-no-view.md) | A hub whose data links fail ends no view, or is not blamed for it | fixed |
 | [216](216-slow-disks-block-a-cold-start.md) | A cold start never ends if every disk takes over 2.4 s for a write | fixed |
 | [217](217-a-flattened-option-hides-an-error.md) | A flattened `Option` that no longer fits reads as `None` | open |

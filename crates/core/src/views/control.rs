@@ -39,8 +39,6 @@ pub(super) struct Control {
     heir_in_term: Option<u64>,
     /// The view in which it last tried to pass the lead on. If the lead comes back in that view, nobody did better.
     gave_way_in: Option<ViewId>,
-    /// Those who have given way because their views kept failing, and until when a new leader should heed that.
-    former_leaders: (Vec<NodeId>, Time),
     /// Only while there is no leader.
     coordinator: Option<BootstrapCoordinator>,
     next_presence: Time,
@@ -78,7 +76,6 @@ impl Control {
             stays_until: Time(0),
             heir_in_term: None,
             gave_way_in: None,
-            former_leaders: Default::default(),
             coordinator: None,
             next_presence: Time(0),
             is_too_slow_to_start: false,
@@ -194,9 +191,6 @@ impl Control {
             }
             ControlMessage::TooFewDisks if self.leader(cx.node.me, cx.now) == Some(from) => {
                 self.lacks_disks_until = cx.now + 2 * cx.timeouts.slow_heartbeat;
-            }
-            ControlMessage::FormerLeaders(nodes) if self.leader(cx.node.me, cx.now) == Some(from) => {
-                self.former_leaders = (nodes, cx.now + 8 * cx.timeouts.calm);
             }
             ControlMessage::IsMissedBy(member) if self.leader(cx.node.me, cx.now) == Some(from) => {
                 self.missed_by.push(member)
@@ -440,9 +434,7 @@ impl Control {
             self.leader = group.map(|group| {
                 let is_heir =
                     self.heir_in_term == Some(group.term()) || view.is_some() && self.gave_way_in == view;
-                let (nodes, until) = &self.former_leaders;
-                let former_leaders = if cx.now < *until { nodes.clone() } else { Vec::new() };
-                (group.term(), Leader::new(cx, group, ousted, self.stays_until, is_heir, former_leaders))
+                (group.term(), Leader::new(cx, group, ousted, self.stays_until, is_heir))
             });
             self.changed = true;
             if self.leader.is_some() || !self.follower.is_led(cx.now) {

@@ -94,8 +94,6 @@ pub(crate) enum ControlMessage {
     /// Over a link that a route goes around: does it work again?
     TestLink,
     LinkWorks,
-    /// From a leader that hands over: these have given way in a row because their views kept failing.
-    FormerLeaders(Vec<NodeId>),
     /// From the leader to a hub: that member of yours waits, and hears nothing from you.
     IsMissedBy(NodeId),
 }

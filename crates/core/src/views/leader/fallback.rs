@@ -2,9 +2,7 @@
 //! data, say.
 //!
 //! The leader then falls back step by step to simpler placements. The last step, every role on itself, leaves
-//! no link between roles. If that fails too, its own links may be the cause, so it *gives way* to another leader.
-//!
-//! The cause may also lie with all nodes, as overload does. So each leader in a row holds out far longer than the last.
+//! no link between roles.
 
 use crate::types::NodeId;
 use crate::types::messages::Complaint;
@@ -15,8 +13,6 @@ use std::time::Duration;
 /// After this many failures in a row, each costs the most blamed node its roles. One may be a passing fault.
 const SHUN: u32 = 2;
 const LEADER_ALONE: u32 = 5;
-/// The first leader gives way after one failure on itself alone. Each later one allows so many times more.
-const PATIENCE_GROWTH: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Fallback {
@@ -27,18 +23,9 @@ pub(super) struct Fallback {
     shunned: BTreeSet<NodeId>,
     /// How often a fallback has been called off. The fault may still be there, so each try waits longer.
     returns: u32,
-    /// Those who have given way since a view last served for long, in that order.
-    former_leaders: Vec<NodeId>,
 }
 
 impl Fallback {
-    /// For a new leader. It goes on without those who have just given way.
-    pub fn after(former_leaders: Vec<NodeId>) -> Fallback {
-        let failures = if former_leaders.is_empty() { 0 } else { SHUN };
-        let shunned = former_leaders.iter().copied().collect();
-        Fallback { failures, shunned, former_leaders, ..Fallback::default() }
-    }
-
     /// Notes a view that ended on these complaints alone. Nobody is blamed if they are `explained` by dead
     /// links.
     pub fn fail(&mut self, view: &Placement, complaints: &BTreeMap<NodeId, Vec<Complaint>>, explained: bool) {
@@ -76,16 +63,6 @@ impl Fallback {
 
     pub fn allows(&self, node: NodeId, leader: NodeId) -> bool {
         if self.failures >= LEADER_ALONE { node == leader } else { !self.shunned.contains(&node) }
-    }
-
-    /// Whether nothing is left to try but another leader.
-    pub fn is_spent(&self) -> bool {
-        let patience = PATIENCE_GROWTH.saturating_pow(self.former_leaders.len() as u32);
-        self.failures.saturating_sub(LEADER_ALONE) >= patience
-    }
-
-    pub fn former_leaders(&self) -> &[NodeId] {
-        &self.former_leaders
     }
 
     /// Hubs that keep stalling may reach fewer members than the leader does.

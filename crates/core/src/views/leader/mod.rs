@@ -21,7 +21,6 @@ use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
 use detector::{FailureDetector, Peer, Standing};
-use fallback::Fallback;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -63,11 +62,9 @@ impl Leader {
         ousted: Option<NodeId>,
         stays_until: Time,
         is_heir: bool,
-        former_leaders: Vec<NodeId>,
     ) -> Leader {
         cx.node.reached(Rare::Elected);
         let mut leader = Leader { stays_until, is_heir, ..Leader::default() };
-        leader.view_changer.fallback = Fallback::after(former_leaders);
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
             leader.link_broken(cx, group, ousted, Lane::Data);
@@ -264,8 +261,7 @@ impl Leader {
         let state = group.state();
         self.view_changer.probe(cx, state, &self.detector);
         let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
-        let gives_way = must_go || disk_hangs || self.lags(cx) || self.has_tried_everything(state);
-        let successor = self.successor(cx, group, gives_way);
+        let successor = self.successor(cx, group, must_go || disk_hangs || self.lags(cx));
         if let Some(successor) = successor {
             self.hand_over(cx, group, successor);
         }
@@ -361,11 +357,6 @@ impl Leader {
         cx.now >= self.stays_until && self.detector.lag_of(cx.node.me, lag::VERDICT) > cx.timeouts.lag
     }
 
-    /// In format 27 it could not tell the next leader, and the lead might go round for ever.
-    fn has_tried_everything(&self, state: &ClusterState) -> bool {
-        state.format >= Format::FIXES && self.view_changer.fallback.is_spent()
-    }
-
     fn hears_majority(&self, cx: &ControlContext, group: &Group, within: Duration) -> bool {
         let answers =
             |voter_id: VoterId, peer: &Peer| peer.may_hold(voter_id) && peer.silent_for(cx.now) < within;
@@ -407,7 +398,6 @@ impl Leader {
                 peer.condition != Some(Condition::CatchingUp),
                 // In format 27 it does not say so, and shows it only by ignoring a handover.
                 Reverse(self.handovers.get(&node).filter(|_| peer.condition.is_none())),
-                !self.view_changer.fallback.former_leaders().contains(&node),
                 connectivity.placing(node),
                 connectivity.allows(node),
                 is_quick,
@@ -423,19 +413,7 @@ impl Leader {
             cx.node.reached(Rare::HandedOverLeadership);
             self.next_handover = cx.now + cx.timeouts.timeout;
             *self.handovers.entry(successor).or_default() += 1;
-            self.tell_of_former_leaders(cx, group.state());
             cx.send(successor, ControlMessage::TakeOver { absentees_in: self.view_changer.absentees_in() });
-        }
-    }
-
-    /// Everybody is told, since another than the successor may win the election.
-    fn tell_of_former_leaders(&self, cx: &mut ControlContext, state: &ClusterState) {
-        let mut former_leaders = self.view_changer.fallback.former_leaders().to_vec();
-        former_leaders.extend(self.has_tried_everything(state).then_some(cx.node.me));
-        if !former_leaders.is_empty() {
-            for node in self.peers_where(|peer| !peer.is_down()) {
-                cx.send(node, ControlMessage::FormerLeaders(former_leaders.clone()));
-            }
         }
     }
 

@@ -44,7 +44,7 @@ pub(super) struct ViewChanger {
     pub connectivity: ConnectivityMatrix,
     /// Whether a connectivity probe ended at the last look.
     has_probed: bool,
-    pub fallback: Fallback,
+    fallback: Fallback,
     slow_holders: SlowHolders,
     /// Since when a better view has been possible, and when to look again.
     improvable_since: Option<Time>,
