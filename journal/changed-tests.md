@@ -228,8 +228,8 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: the log of a node that is down (bug 177) | It is weighed again. It may be over the budget only by a burst that a running node has had too, and two segments | Stricter than before, by a second reader, though looser than the plain budget. It draws nothing, and the limit for nodes that run is the same |
 | The expected failures of bugs 156, 177, and 171's disk | They are ordinary tests now. That of 156 shares its load with new tests, with the same draws | As strict, by a second reader: the same steps, draws and limits |
 | The expected failures of bugs 134, 172 and 174 in `encoding/typed/tests.rs` | They are ordinary tests now. A new test is expected to fail, for what is left of 174. `an_outline_is_what_would_be_stored` ignores a new private field | Each asserts what it was excused from, on the same data. A tester judged them as strict as before, but for the new expected failure: see the next row |
-| `items_of_a_set_that_are_much_alike_find_their_partners` (bug 174) | It would also have excused a failure of `trial`'s own check. That now runs outside the excuse | Stricter, with the same seed. The random types' new sorts have a run of their own, so old seeds make the same values. No second reader yet |
-| `a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk` (bug 171) | Its first version passed though long polls excused nothing. Now each pause begins while a write is out, and it fails then | Not yet checked by a second reader |
-| `what_is_too_large_is_refused_and_changes_nothing` (bug 213) | It demanded that keys which share 128 KiB be refused. It now runs in an older format, where they still are | The same steps and assertions. No second reader yet |
+| `items_of_a_set_that_are_much_alike_find_their_partners` (bug 174) | It would also have excused a failure of `trial`'s own check. That now runs outside the excuse | Stricter, by a second reader's reading. The seed and the symptom are the same. `trial`'s own check, and that the value loses nothing, are now outside the excuse, so only the refusal is excused. The random types' new sorts have a run of their own, so old seeds make the same values |
+| `a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk` (bug 171) | Its first version passed though long polls excused nothing. Now each pause begins while a write is out, and it fails then | Stricter, by a second reader: with the excuse removed, only the new one fails |
+| `what_is_too_large_is_refused_and_changes_nothing` (bug 213) | It demanded that keys which share 128 KiB be refused. It now runs in an older format, where they still are | As strict, by a second reader. The same steps and assertions |
 | Random runs: a node that is cut off must give up | Its time began again with news of a commit from before the cut, and now with news of a view too. In seed 21002309 of `--long-partitions`, a node passed from one minority to another, whose leader had lost its majority 0.5 s before and told it of a view. A view renews the lease, as the promises say, and the node cannot tell how old it is | Not yet checked by a second reader. A minority can assign no view, so the time begins again only for those that a majority had |
 | `a_later_leader_gives_way_too`, `the_lead_does_not_keep_going_round_if_no_leader_does_better` (bug 214) | They guarded only the leader's handover, which was undone, and went with it | The bug's own test keeps its steps and assertions, as an expected failure. No second reader yet |

@@ -12,6 +12,6 @@
 
 **Test.** `a_burst_is_trimmed_though_its_view_ends_and_the_next_has_no_write` in `crates/sim/tests/log/log.rs` fails without the fix. The seed now passes.
 
-**Review.** Not yet attacked.
+**Review.** A tester found no harm. But the old build trimmed too, so that trial did not show the bug.
 
 **Cost.** One empty epoch in a new view, if a hub guesses far too low, as it does while its shard is rebuilt.

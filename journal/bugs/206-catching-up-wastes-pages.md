@@ -13,6 +13,6 @@ But an epoch takes a page on every disk, and here another that opens its segment
 
 **Test.** `a_checkpoint_for_a_member_that_catches_up_fills_its_pages` in `crates/sim/tests/log/log.rs`. Without the fix one copy of 400 kB takes 2.5 MB. The seed passes, but did before this fix too.
 
-**Review.** Not yet attacked.
+**Review.** A tester could not reach it, since real nodes cannot set the size of a segment.
 
 **Cost.** None. Nothing changes with the default segments, on up to 768 nodes.

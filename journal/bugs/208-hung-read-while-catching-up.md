@@ -14,6 +14,7 @@ Two kinds of read are still not timed. Nobody waits for the scrub. And a node th
 **Test.** `a_node_whose_reads_hang_during_the_audit_says_so_and_lets_its_clients_go` and `so_does_one_whose_reads_hang_during_the_load` in `crates/sim/tests/health.rs` fail without the fix. `a_disk_that_reads_slowly_does_not_count_as_hung_at_a_start` guards the other side.
 On real nodes the client now gets `TRYAGAIN` after 10 s, and `status` names the disk.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran about 50 rounds of faults on 3, 5 and 9 real nodes, for bugs 207 and 208 together. The fix held, and all 3,259 confirmed writes were read back byte for byte.
+But it brought [bug 222](222-not-serving-while-it-commits.md).
 
-**Cost.** The load takes eight reads in place of one for each segment that it reads whole, usually two. No format changes.
+**Cost.** The load takes eight reads in place of one for each segment that it reads whole, usually two. So a cold start at 1 s a read takes 38 s, against 17. No format changes.

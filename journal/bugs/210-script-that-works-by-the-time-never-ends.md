@@ -22,7 +22,7 @@ A job does not end because its client has hung up. As in Redis, what was sent is
 `one_that_can_never_catch_up_is_refused_and_changes_nothing` and `a_short_wait_for_its_time_does_not_cost_a_script_all_its_retries`. `a_long_wait_ends_though_no_dry_run_helps` guards the fix itself.
 The tester's scripts are answered within 0.4 s, and no `RPUSH` waits over 0.1 s. Of 2,359 scripts that name keys by the time, about half under kills and pauses, none was behind, early or applied twice.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran about 900 scripts of eight kinds, with and without faults. None was behind, early or applied twice. A count of leases that seemed to have gone early was a fault of the tester's harness.
 
 **Cost.** A script is refused if it needs more than a trip for each trip's worth of time, and no dry run finds its keys. Before bug 164 was fixed it was answered, with a time that was behind.
 Until it is refused, which took 23 s on real nodes, it may keep others from its keys, and in a pinned `WATCH` turn from the token.

@@ -14,7 +14,7 @@ So no headroom is needed, and a transaction that fitted before does nothing new.
 **Test.** `a_token_has_room_for_its_result_whatever_its_neighbour_has`, which also restores a backup, and `results_that_were_spilled_leave_nothing_behind`, in `crates/harbor/tests/library/transactions.rs`. Both failed without the fix.
 `an_older_format_spills_nothing` is beside the code.
 
-**Review.** Not yet attacked.
+**Review.** A tester made 6,500 calls on 86 tokens in 12 shared lists. None got `TooLarge`, also after a restore and sweeping. Before the fix, 182 of 768 did.
 
 **Cost.** It needs format 28; until then the second token is refused as before. The object is discovered, which takes a trip, and [may cost a declared body a run](72-declared-body-runs-again.md).
 As before, the whole list counts towards the bytes that a transaction reads and writes. So does a result that it spills.

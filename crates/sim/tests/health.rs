@@ -537,6 +537,28 @@ fn so_does_one_whose_reads_hang_during_the_load() {
     restart_until_reads_hang(false);
 }
 
+#[test]
+fn a_hub_that_commits_with_a_node_whose_reads_hang_says_that_it_serves() {
+    let mut story = Story::new(3);
+    (0..40).for_each(|n| _ = story.commit(NodeId(0), txn().set(&format!("crate{n}"), 1).padded_to(900_000)));
+    let (hub, node) = (story.hub_of(NodeId(0)), story.plain_members()[0]);
+    let third = (0..3).map(NodeId).find(|&id| id != hub && id != node).unwrap();
+    let status = |story: &Story, id| story.node(id).unwrap().status();
+    story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(2))));
+    story.restart(node);
+    story.run_until("it is admitted", |story| status(story, node).views.admitted);
+    story.run_until("it has loaded its log", |story| !status(story, node).log.loading);
+    story.run_for(ms(100));
+    let hour = Duration::from_hours(1);
+    let hung = DiskTrouble::SlowReadsUntil(story.now() + hour, hour);
+    story.set_disk_trouble(node, Some(hung));
+    story.kill(third);
+    keep_committing(&mut story, hub, 15);
+    harbor_known_bugs::expect_failure(222, "it commits, and denies it", || {
+        assert!(status(&story, hub).serving, "it commits, and denies it");
+    });
+}
+
 /// A whole segment takes longer to read than a disk may take for one operation.
 #[test]
 fn a_disk_that_reads_slowly_does_not_count_as_hung_at_a_start() {

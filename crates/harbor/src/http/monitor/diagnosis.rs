@@ -12,6 +12,7 @@ const MOST_QUOTED: usize = 4;
 const FORCE: &str = "force a start";
 /// The same for `harbor cluster write-off`.
 const WRITE_OFF: &str = "write it off";
+const IN_DOUBT: &str = "In doubt: the majority needs a node whose disk hangs. If only its reads hang, the cluster may still commit.";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Diagnosis {
@@ -63,8 +64,9 @@ impl Diagnosis {
         let serving = poll.serves(nodes);
         let can_lose = if serving { counts.up.saturating_sub(counts.majority()) } else { 0 };
         let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
+        let in_doubt = !half_restored && hinges_on_hung_disks(poll, nodes, &counts);
 
-        let mut problems = missing_nodes(poll, nodes, serving);
+        let mut problems = missing_nodes(poll, nodes, serving, in_doubt);
         problems.extend(half_restored.then(unfinished_restore));
         problems.extend(quoted_troubles(poll, nodes, serving));
         problems.extend(damaged_disks(poll));
@@ -76,6 +78,7 @@ impl Diagnosis {
             true if half_restored => (Health::Unavailable, "Not serving: a restore has not ended.".into()),
             true => counts.describe_service(can_lose),
             false if poll.reports.is_empty() => (Health::Unavailable, "Not serving: no node answers.".into()),
+            false if in_doubt => (Health::Unavailable, IN_DOUBT.into()),
             false => (Health::Unavailable, counts.describe_outage()),
         };
         Diagnosis { health, summary, can_lose, half_restored, problems }
@@ -125,6 +128,16 @@ impl MemberCounts {
     }
 }
 
+/// Whether a view stands, whose majority needs nodes with hung disks. They still store writes if only their reads hang,
+/// and no report says which it is.
+fn hinges_on_hung_disks(poll: &ClusterPoll, nodes: &[NodeStatus], counts: &MemberCounts) -> bool {
+    let in_view = poll.in_newest_view().map(|report| &report.status);
+    let hung = in_view
+        .filter(|status| status.views.disk_hangs && status.views.live && status.views.leader.is_some())
+        .filter(|status| nodes.iter().any(|node| node.member && node.id == status.id));
+    counts.answering < counts.majority() && counts.answering + hung.count() >= counts.majority()
+}
+
 fn unfinished_restore() -> Problem {
     Problem {
         what: "The cluster holds only part of a backup, so it refuses every transaction.".to_owned(),
@@ -159,10 +172,10 @@ fn damaged_disks(poll: &ClusterPoll) -> Option<Problem> {
     })
 }
 
-fn missing_nodes(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
+fn missing_nodes(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool, in_doubt: bool) -> Vec<Problem> {
     let mut groups = BTreeMap::<(String, &str), Vec<NodeId>>::new();
     for node in nodes.iter().filter(|node| node.member && node.state != State::Up) {
-        let group = explain_absence(poll, node, serving);
+        let group = explain_absence(poll, node, serving, in_doubt);
         groups.entry(group).or_default().push(node.id);
     }
     let problem = |((what, advice), ids): ((String, &str), Vec<NodeId>)| Problem {
@@ -173,13 +186,25 @@ fn missing_nodes(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> Vec
 }
 
 /// What is the matter with a node that is not up, and what to do about it.
-fn explain_absence(poll: &ClusterPoll, node: &NodeStatus, serving: bool) -> (String, &'static str) {
+fn explain_absence(
+    poll: &ClusterPoll,
+    node: &NodeStatus,
+    serving: bool,
+    in_doubt: bool,
+) -> (String, &'static str) {
     let report = poll.reports.get(&node.id);
     let refusal = report.and_then(|report| report.refusal.as_ref());
     match (node.state, poll.silent.get(&node.id), refusal) {
         _ if report.is_some_and(|report| report.status.views.disk_hangs) => (
             "Running, but a read or write of the disk has not ended for seconds".into(),
-            "Look at the disk. If it does not come back, kill the process, and start the node on another.",
+            match in_doubt {
+                true => {
+                    "Look at the disk, and bring back any other missing node first. While writes commit, killing this one may stop the cluster."
+                }
+                false => {
+                    "Look at the disk. If it does not come back, kill the process, and start the node on another."
+                }
+            },
         ),
         (State::CatchingUp, ..) if report.is_some_and(|report| report.status.log.loading) => (
             "Still reading the log after a start".into(),
@@ -294,4 +319,53 @@ fn fragile_site(nodes: &[NodeStatus], can_lose: usize) -> Option<Problem> {
         what: format!("Losing site {site}, with {} up, would stop the cluster.", count(largest, "node")),
         advice: Some("Bring back or add nodes in the other sites.".to_owned()),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::NodeReport;
+    use super::*;
+    use crate::internal::Status;
+    use crate::{Format, NodeConfig};
+    use harbor_core::inspect::{LogStatus, ViewStatus};
+
+    /// Node 0 leads, and the disk of node 1 hangs. The others are dead.
+    fn diagnose(members: u16, live: bool) -> String {
+        let report = |id, disk_hangs: bool| {
+            let (leader, down) = (Some(NodeId(0)), (1..members).map(NodeId).collect());
+            let status = Status {
+                id,
+                serving: false,
+                open_txns: 0,
+                waiting_txns: 0,
+                prefers_roles: false,
+                objects_held: 0,
+                views: ViewStatus { live, admitted: true, leader, down, disk_hangs, ..ViewStatus::default() },
+                log: LogStatus { caught_up: !disk_hangs, ..LogStatus::default() },
+            };
+            let report = NodeReport {
+                pid: 0,
+                build: String::new(),
+                newest_format: Format::NEWEST,
+                status,
+                restore_is_unfinished: None,
+                refusal: None,
+                seconds: Vec::new(),
+                slowest_lately: None,
+            };
+            (id, report)
+        };
+        let reports = BTreeMap::from([report(NodeId(0), false), report(NodeId(1), true)]);
+        let config = Config::new((0..members).map(|id| NodeConfig::new(NodeId(id), "")).collect());
+        ClusterPoll { reports, silent: BTreeMap::new(), view: None }.status(&config).diagnosis.to_string()
+    }
+
+    #[test]
+    fn nobody_is_told_to_kill_a_node_that_a_standing_view_needs() {
+        let said = diagnose(3, true);
+        assert!(said.starts_with("In doubt") && !said.contains("kill the process"), "{said}");
+        for said in [diagnose(3, false), diagnose(5, true)] {
+            assert!(said.starts_with("Not serving") && said.contains("kill the process"), "{said}");
+        }
+    }
 }
