@@ -17,6 +17,6 @@ Blame now adds up over failed views, and the stall of a member with no role is h
 
 **Test.** `a_sick_hub_that_has_no_clients_of_its_own_loses_its_roles` and `a_root_that_hears_nobody_and_accuses_each_in_turn_loses_its_roles` in `crates/sim/tests/sick_nodes.rs` failed first.
 
-**Review.** Not yet attacked.
+**Review.** A tester attacked it on 3, 5 and 9 real nodes, and it held.
 
 **Cost.** A new message, `IsMissedBy`, in format 28. In format 27 such a hub still ends no view. A member that misses its hub costs it about one empty record a second.

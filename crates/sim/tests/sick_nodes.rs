@@ -90,6 +90,34 @@ fn a_root_that_hears_nobody_and_accuses_each_in_turn_loses_its_roles() {
     }
 }
 
+/// The hub, its standby and one more lose them. The leader and three others are sound.
+#[test]
+fn a_recovery_ends_beside_a_minority_that_loses_large_packets() {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(7).seed(0) });
+    let (all, leader, root) = (story.nodes(), story.leader().unwrap(), story.view().root);
+    let (sick, sound): (Vec<NodeId>, Vec<NodeId>) = all.iter().partition(|node| (1..=3).contains(&node.0));
+    assert!(sound.contains(&leader) && sick.contains(&root));
+    for number in 0..20 {
+        story.commit(all[number % 7], txn().set(&format!("chart {number}"), 1).padded_to(5000));
+    }
+    story.submit(root, txn().add("chart", 1).padded_to(5000));
+    story.run_for(ms(50));
+    for &a in &sick {
+        for b in all_but(&story, a) {
+            story.lose_large_packets(a, b);
+            story.lose_large_packets(b, a);
+        }
+    }
+    for number in 0..300 {
+        let chart = txn().set(&format!("chart {}", number % 20), 1);
+        story.submit(all[number % 7], if number % 3 == 2 { chart } else { txn().add("berth", 1) });
+        story.run_for(ms(150));
+    }
+    expect_failure(227, "the majority refused", || {
+        assert_eq!(write_for(&mut story, &sound, 10), 0, "the majority refused\n{}", story.describe());
+    });
+}
+
 /// Bug 169. The leader's probe finds nothing, since it calls on the control lane.
 #[test]
 fn a_member_that_has_no_data_link_to_its_next_hub_takes_a_detour() {
