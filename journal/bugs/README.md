@@ -248,9 +248,9 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [218](218-detours-on-a-narrow-line.md) | On a line that is only narrow, a member takes detours, and refuses more | fixed |
 | [219](219-three-detours-then-refusals.md) | After three detours a member refuses for a minute, even if each has worked | fixed |
 | [220](220-several-bad-ways.md) | A member refuses while it tries several ways that lose large packets | open |
-| [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | open |
 | [221](221-large-write-on-a-narrow-line.md) | A large write over a narrow line is refused | open |
 | [222](222-not-serving-while-it-commits.md) | `status` calls a cluster unavailable while it commits | open |
+| [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | open |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
