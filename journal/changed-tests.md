@@ -233,3 +233,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `what_is_too_large_is_refused_and_changes_nothing` (bug 213) | It demanded that keys which share 128 KiB be refused. It now runs in an older format, where they still are | As strict, by a second reader. The same steps and assertions |
 | Random runs: a node that is cut off must give up | Its time began again with news of a commit from before the cut, and now with news of a view too. In seed 21002309 of `--long-partitions`, a node passed from one minority to another, whose leader had lost its majority 0.5 s before and told it of a view. A view renews the lease, as the promises say, and the node cannot tell how old it is | Not yet checked by a second reader. A minority can assign no view, so the time begins again only for those that a majority had |
 | `a_later_leader_gives_way_too`, `the_lead_does_not_keep_going_round_if_no_leader_does_better` (bug 214) | They guarded only the leader's handover, which was undone, and went with it | The bug's own test keeps its steps and assertions, as an expected failure. No second reader yet |
+| `items_of_a_set_that_are_much_alike_find_their_partners` (bug 174) | It would also have excused a failure of `trial`'s own check. That now runs outside the excuse | Stricter, with the same seed. The random types' new sorts have a run of their own, so old seeds make the same values. No second reader yet |
+| `a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk` (bug 171) | Its first version passed though long polls excused nothing. Now each pause begins while a write is out, and it fails then | Not yet checked by a second reader |
+| `what_is_too_large_is_refused_and_changes_nothing` (bug 213) | It demanded that keys which share 128 KiB be refused. It now runs in an older format, where they still are | The same steps and assertions. No second reader yet |
+| Random runs: a node that is cut off must give up | Its time began again with news of a commit from before the cut, and now with news of a view too, if its hub in that view is on its side. In seed 21002309 of `--long-partitions`, a node passed from one minority to another, whose leader had lost its majority 0.5 s before and told it of a view. The hub's word of a view renews the lease, as the promises say, and the node cannot tell how old it is | A second reader found the old check wrong, and a first replacement a little too loose, since it took any new view. The condition on the hub is that reader's |

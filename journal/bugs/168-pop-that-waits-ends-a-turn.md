@@ -31,6 +31,8 @@ So did `also_if_a_command_is_refused_for_memory` in `crates/redis/tests/redis/li
 A tester sent 21,000 writes before `MULTI` to a cluster that kept filling, through 29 faults, and 1,235 pops through 17. The counts were exact, and no loop failed over 4 times, where one had failed 465.
 But the fix had a new bug. Twenty idle workers, each waiting a second for an item, took pinned turns in vain, and held up an unrelated loop for 8 s. Their penalties then kept their own `WATCH` waiting for 31 s.
 Now a wait that no turn would outlast earns none, and a turn that runs out beside a pop bars only turns of that kind. `idle_workers_take_no_turns_that_their_pops_would_outlast` and the test after it failed first.
+Another tester found that this mend held for idle workers, and for 528 pops through 17 faults. But under the new bar a prompt loop failed 321 times in a row. It now waits for the bar to end after three failures, as under the other.
+`a_prompt_loop_keeps_its_bound_though_its_pops_have_outlasted_turns` failed first.
 
 **Cost.** The turns of such loops go one at a time in the whole cluster, and hold their keys while the pop waits, as for a client that thinks. A pop that sleeps inside a turn keeps pushes out, and so may time out while one waits. No format has changed.
 

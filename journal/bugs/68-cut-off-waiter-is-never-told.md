@@ -8,7 +8,7 @@
 
 **Cause.** Only a transaction that is 8 s old is failed, and each waking reset its age.
 
-**Fix.** Its time counts from when it was first submitted, whether it is asleep or awake when the node looks (`Txn::patient_since`). One that has gone on to write still gets the whole time to learn its fate.
+**Fix.** Its time counts from when it was first submitted, whether it is asleep or awake when the node looks (`Txn::patient_since`). An exception for one that had gone on to write was [bug 228](228-woken-writer-is-held-twice-as-long.md).
 
 **Test.** `a_waiter_that_wakes_now_and_then_learns_that_its_node_is_cut_off` in `crates/sim/tests/waiting.rs`, with alarms from 1 ms to 5 s. Without the fix it is never told.
 

@@ -251,6 +251,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [221](221-large-write-on-a-narrow-line.md) | A large write over a narrow line is refused | open |
 | [222](222-not-serving-while-it-commits.md) | `status` calls a cluster unavailable while it commits | open |
 | [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | open |
+| [228](228-woken-writer-is-held-twice-as-long.md) | A node that is cut off holds a waiter for up to twice the time | fixed |
 
 ## What the fixes cost the main job
 Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.

@@ -411,6 +411,19 @@ fn a_waiter_that_wakes_now_and_then_learns_that_its_node_is_cut_off() {
 }
 
 #[test]
+fn so_does_one_that_is_woken_there_and_goes_on_to_write() {
+    let mut story = Story::new(5);
+    let (hub, _) = story.hub_and_member();
+    let pop = suspend_one(&mut story, hub, txn().take("jobs"));
+    story.isolate(&[hub]);
+    story.submit(hub, txn().add("other", 1));
+    story.run_for(ms(5000));
+    story.submit(hub, txn().add("jobs", 1));
+    assert!(story.happens_within(ms(5000), |story| story.outcome(pop).is_some()));
+    assert_eq!(story.outcome(pop), Some(Outcome::Failed(Failure::Unknown)));
+}
+
+#[test]
 fn a_waiter_whose_node_has_lost_its_hub_is_woken_or_told() {
     let mut story = Story::with(port());
     let (hub, [crane, ship]) = cell(&story, 3);

@@ -2,6 +2,7 @@
 
 use crate::world::{Body, Ticket, World};
 use harbor_core::settings::Timing;
+use harbor_core::views::View;
 use harbor_core::{Node, NodeId, Time, ViewId};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +13,7 @@ pub(super) struct Isolated {
     open: BTreeMap<NodeId, (Time, Vec<Ticket>, News)>,
 }
 
-/// How many transactions a node has committed, and its view.
+/// How many transactions a node has committed, and the last of its views in which it could hear its hub.
 type News = (u64, ViewId);
 
 impl Isolated {
@@ -40,10 +41,11 @@ impl Isolated {
             let (open, (since, old, known)) = (world.open_txns(id), self.open.entry(id).or_default());
             old.retain(|ticket| open.contains(ticket));
             // A link that comes back within the minority may bring news of a commit or a view from before the cut. That renews the lease.
-            let news = world
-                .node(id)
-                .and_then(|node| Some((node.counters().committed, node.view()?.id)))
-                .unwrap_or_default();
+            let node = world.node(id).expect("it is awake");
+            let hears_hub =
+                |view: &&View| view.cell_of(id).is_some_and(|cell| side.contains(&view.cells[cell].hub));
+            let view = node.view().map(|view| &**view).filter(hears_hub);
+            let news = (node.counters().committed, view.map_or(known.1, |view| view.id));
             if old.is_empty() || news != *known {
                 (*since, *old, *known) = (now, open, news);
             }

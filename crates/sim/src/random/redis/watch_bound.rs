@@ -794,6 +794,38 @@ fn workers_whose_pops_outlast_some_turns_soon_get_few_and_are_not_kept_from_othe
     assert!(longest.iter().all(|&watch| watch < ms(2000)), "{longest:?}");
 }
 
+#[test]
+fn a_prompt_loop_keeps_its_bound_though_its_pops_have_outlasted_turns() {
+    let failures = simulate(Setup::new(1), ms(120_000), async move |handle| {
+        let (mut client, mut writer) =
+            (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
+        let clock = handle.clone();
+        handle.spawn(async move {
+            loop {
+                writer.ask("INCR hot").await;
+                clock.sleep(ms(3)).await;
+            }
+        });
+        let mut fails = async |timeout| {
+            client.ask("WATCH hot").await;
+            client.ask(&format!("BLPOP none {timeout}")).await;
+            client.ask("MULTI; INCR hot; EXEC").await == Reply::Nil
+        };
+        for last_bar_ms in [0, 1000, 2000, 4000] {
+            handle.sleep(ms(last_bar_ms + 1000)).await;
+            while !fails(0.3).await {}
+            fails(0.7).await;
+        }
+        let (mut in_a_row, mut most) = (0, 0);
+        for _ in 0..3 * BOUND {
+            in_a_row = if fails(0.03).await { in_a_row + 1 } else { 0 };
+            most = most.max(in_a_row);
+        }
+        most
+    });
+    assert!(failures <= BOUND, "it lost {failures} times");
+}
+
 /// The failures of a loop on `hot` that sends `between` before its `MULTI`, beside a busy writer.
 fn failures_after(preparation: &'static str, between: &'static str, block: &'static str) -> usize {
     simulate(Setup::new(1), ms(60_000), async move |handle| {
