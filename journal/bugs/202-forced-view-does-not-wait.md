@@ -14,7 +14,8 @@ These write-offs count in no quorum. So who may vote, coordinate or count is unc
 
 **Test.** `crates/sim/tests/log/forced.rs`: a slow link, a report that is held up, a pause, a restart, and a return after the write-off. Each reads 0 for an acknowledged 7 without its part of the fix. One more shows that the wait for a dead node ends. The tester's script holds.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that it held for links 300 to 4,000 ms slower, in partial partitions, and with 15 and 21 nodes, but for bugs [223](223-crash-loop-holds-up-a-forced-start.md), [224](224-old-root-of-a-forced-view.md), [225](225-silent-survivor-is-written-off.md) and [226](226-bare-majority-with-a-slow-node.md).
+Of 182 random forced starts, 180 were clean, one was bug 224, and one was rightly refused. 18 runs of ordinary cold starts and write-offs had no violation.
 
 **Cost.** A member that answers the leader and cannot report holds a forced start up, until its link is mended or it is stopped. `status` names it. A round trip of 3 s is such a case.
-A survivor that dies in the recovery costs 12 s and one more view. No message has changed. In format 27 the leader may be too old to write the dead off, so there the root waits for 12 s at most.
+A survivor that dies in the recovery costs 12 s, one more view, and the writes that only it had (bug 225). No message has changed. In format 27 the leader may be too old to write the dead off, so there the root waits for 12 s at most.

@@ -13,6 +13,6 @@ It lasts as long as the failure detector gives a slow node, and asks everybody t
 
 **Test.** `a_forced_start_whose_roll_call_fails_leaves_out_only_the_dead` in `crates/core/src/views/tests/cold_start.rs` ends with one member without the fix. `a_forced_start_keeps_a_survivor_whose_link_is_slow` in `crates/sim/tests/log/forced.rs` covers slow links. The tester's scripts lose no key and no sound node.
 
-**Review.** Not yet attacked.
+**Review.** It held when a tester ran its case.
 
 **Cost.** The census takes 1.8 s in place of 1 s, and up to 12 s if a member has just died. The library's order lapses after 16 s, and may then need repeating. It does not wait for a node that the census has never heard; the command does, if that node answers it.

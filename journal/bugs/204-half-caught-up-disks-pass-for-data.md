@@ -13,6 +13,6 @@ A disk that was put back to an older copy cannot know it, and still counts.
 
 **Test.** `nor_by_a_majority_of_disks_that_have_fragments_and_are_behind` in `crates/cli/tests/operate/membership.rs` fails without the fix. The tester's script holds.
 
-**Review.** Not yet attacked.
+**Review.** It held when a tester ran its case.
 
 **Cost.** One more field in a node's report. A node of an older release lacks it, and is judged as before.

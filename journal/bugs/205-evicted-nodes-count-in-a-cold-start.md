@@ -12,6 +12,6 @@
 
 **Test.** `evicted_nodes_are_not_counted_in_a_cold_start` in `crates/cli/tests/operate/membership.rs` fails without the fix. The tester's script holds.
 
-**Review.** Not yet attacked.
+**Review.** It held when a tester ran its case.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **Test.** `a_forced_start_that_loses_its_majority_can_be_forced_again` in `crates/core/src/views/tests/cold_start.rs` fails without the fix. The next test there guards the wait. Of 1,500 forced starts with slow links and a pause, restart or cut, 31 stuck before the fix. Now none does, and none loses data.
 
-**Review.** Not yet attacked.
+**Review.** It held when a tester ran its case. A survivor that runs an older release still sticks.
 
 **Cost.** None.

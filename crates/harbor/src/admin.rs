@@ -43,7 +43,7 @@ impl<'a> Admin<'a> {
     }
 
     /// Starts the cluster with the members that are here, though others are missing. It waits for each that this node
-    /// has lately heard.
+    /// has lately heard, unless that falls silent. Every node should run this release.
     /// **Acknowledged writes may be lost.**
     pub fn force_start(self) {
         self.0.runtime().command(Command::ForceStart);

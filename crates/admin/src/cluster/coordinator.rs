@@ -4,8 +4,8 @@ use super::Cluster;
 use crate::monitor::ClusterPoll;
 use crate::words;
 use anyhow::{Result, ensure};
-use harbor::NodeId;
 use harbor::internal::{Command, Status};
+use harbor::{Format, NodeId};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -41,6 +41,9 @@ impl Cluster {
             let nodes = poll.status(self.config()).nodes;
             if poll.view_is_live(&nodes) {
                 return Ok(None);
+            }
+            if is_forced {
+                refuse_mixed_releases(nodes.iter().filter_map(|node| Some((node.id, node.newest_format?))))?;
             }
             // The file may be wrong to call one a joiner. And one that has answered may miss a poll.
             waiting.extend(nodes.iter().map(|node| node.id).filter(|&id| can_coordinate(&poll, id)));
@@ -87,6 +90,18 @@ impl Cluster {
     }
 }
 
+/// As the root of a forced view, a node of an older release does not wait for a slow survivor's log.
+fn refuse_mixed_releases(newest_formats: impl Iterator<Item = (NodeId, Format)>) -> Result<()> {
+    let (old, new): (Vec<_>, Vec<_>) = newest_formats.partition(|&(_, format)| format < Format::FIXES);
+    ensure!(
+        old.is_empty() || new.is_empty(),
+        "nothing was forced: first give {} the release that the others run. An older one may drop the log of a \
+         slow node",
+        words::nodes(old.into_iter().map(|(id, _)| id))
+    );
+    Ok(())
+}
+
 pub(super) fn can_coordinate(poll: &ClusterPoll, node: NodeId) -> bool {
     // One that was evicted while it was cut off does not know that.
     let is_removed = poll.reports.values().any(|report| report.status.views.removed.contains(&node));
@@ -106,4 +121,18 @@ fn heard_by(poll: &ClusterPoll, node: NodeId) -> Option<BTreeSet<NodeId>> {
     }
     let followers = poll.reports.iter().filter(|(_, report)| report.status.views.leader == views.leader);
     Some(followers.map(|(&id, _)| id).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_start_is_forced_while_an_older_release_answers_beside_a_newer() {
+        let (old, new) = (Format(Format::FIXES.0 - 1), Format::FIXES);
+        let check = |formats: [Format; 3]| refuse_mixed_releases((0..).map(NodeId).zip(formats));
+        assert!(check([old; 3]).is_ok() && check([new; 3]).is_ok());
+        let refusal = check([new, old, new]).unwrap_err().to_string();
+        assert!(refusal.contains("first give node 1 the release"), "{refusal}");
+    }
 }

@@ -3,6 +3,7 @@
 use crate::{cut_all_power, start_all};
 use harbor_core::views::Command;
 use harbor_core::{Format, Lane, NodeId};
+use harbor_known_bugs::expect_failure;
 use harbor_sim::{Setup, Story, ms, txn};
 
 const EMPTIED: [NodeId; 2] = [NodeId(0), NodeId(1)];
@@ -126,4 +127,58 @@ fn a_forced_view_does_not_open_if_one_that_it_has_written_off_is_heard_again() {
     story.run_for(ms(2000));
     story.heal();
     story.expect("berth", 7);
+}
+
+#[test]
+fn a_forced_start_keeps_a_survivor_that_takes_half_a_minute_to_restart() {
+    let mut story = forced_until_the_report(Setup::new(3));
+    story.kill(SURVIVOR);
+    story.run_for(ms(30_000));
+    story.start(SURVIVOR);
+    expect_failure(225, "berth", || story.expect("berth", 7));
+}
+
+/// Of five nodes, only `left` start again.
+fn with_only(left: &[NodeId], emptied: &[NodeId]) -> Story {
+    let mut story = Story::with(Setup::new(5));
+    story.commit(left[0], txn().set("berth", 7));
+    story.run_for(ms(100));
+    cut_all_power(&mut story);
+    emptied.iter().for_each(|&node| story.wipe(node));
+    left.iter().for_each(|&node| story.start(node));
+    story.run_for(ms(2000));
+    story
+}
+
+#[test]
+fn a_node_in_a_crash_loop_does_not_hold_up_a_forced_start_that_removes_it() {
+    let (left, late) = ([NodeId(0), NodeId(1)], NodeId(3));
+    for life in [300, 800, 1500] {
+        let mut story = with_only(&left, &[late]);
+        story.slow(left[1], ms(400));
+        force_until(&mut story, |story| {
+            story.node(left[0]).is_some_and(|node| node.status().views.leader.is_some())
+        });
+        let start = story.now();
+        while !serves(&story) {
+            assert!(story.now() - start < ms(45_000), "held up by lives of {life} ms\n{}", story.describe());
+            story.start(late);
+            story.run_for(ms(life));
+            story.kill(late);
+            story.run_for(ms(1000));
+        }
+    }
+}
+
+#[test]
+fn a_bare_majority_with_a_slow_node_is_forced_to_start_within_a_minute() {
+    let left = [NodeId(2), NodeId(3), NodeId(4)];
+    let mut story = with_only(&left, &left[2..]);
+    story.slow(left[0], ms(700));
+    story.run_for(ms(2000));
+    let has_started = (0..30).any(|_| {
+        story.command(left[1], Command::ForceStartWith(left.to_vec()));
+        story.happens_within(ms(2000), |story| story.is_serving(left[1]))
+    });
+    expect_failure(226, "in vain", || assert!(has_started, "the start was forced in vain"));
 }

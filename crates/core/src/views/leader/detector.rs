@@ -45,6 +45,8 @@ pub(super) struct FailureDetector {
 pub(super) struct Peer {
     /// Who it last said it was.
     pub identity: Option<(Incarnation, VoterId)>,
+    /// Whether this leader has heard more than one of its processes.
+    pub has_restarted: bool,
     pub standing: Standing,
     /// If it asks to join: the generation that it knew to be the newest.
     pub requested_after: Generation,
@@ -158,6 +160,7 @@ impl Peer {
         *self = Peer {
             slowest: took.max(self.slowest - self.slowest / 128),
             identity: Some(identity),
+            has_restarted: self.has_restarted || self.identity.is_some_and(|(old, _)| old != identity.0),
             standing,
             answered: Some(now),
             is_caught_up: self.is_caught_up.filter(|_| self.identity == Some(identity)),

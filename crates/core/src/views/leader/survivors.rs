@@ -19,8 +19,13 @@ pub(super) struct Survivors<'a> {
 impl<'a> Survivors<'a> {
     /// `None` unless a start is being forced.
     pub fn of(cx: &ControlContext, state: &'a ClusterState, detector: &'a FailureDetector) -> Option<Self> {
+        let is_minority = 2 * state.leaving.len() >= state.members().len();
         let is_dead = |&node: &NodeId| {
             let Some(peer) = detector.peers.get(&node) else { return true };
+            // A minority has started without it. It gets one chance to report, or a crash loop would hold all up.
+            if is_minority && state.leaving.contains(&node) && peer.has_restarted {
+                return true;
+            }
             let took_part = state.has_taken_part(node) || peer.answered.is_some();
             peer.down_since.is_some_and(|since| !took_part || cx.now - since >= cx.timeouts.longest_absence)
         };

@@ -1,0 +1,20 @@
+# 226. A forced start of a bare majority with one slow node may not end in its minute
+
+**Status:** open
+
+**Found by.** A tester.
+
+**How it showed.** Of five nodes, two were gone, one was empty, and one was 600 ms slower. 3 runs of 6 gave up after a minute, and the others took 31 to 52 s. At 300 ms it takes 11 to 14 s.
+
+**Cause.** Not established. Every vote needs the slow node, whose round trip is three times `suspect_after`. The group is founded, its leader is gone within two seconds, and the start is forced afresh about every 15 s.
+Look first at `hears_majority` in `views/leader/mod.rs`.
+
+**Tried.** Nothing yet.
+
+**Test.** `a_bare_majority_with_a_slow_node_is_forced_to_start_within_a_minute` in `crates/sim/tests/log/forced.rs` is expected to fail.
+
+**Review.** None, as there is no fix.
+
+**Cost.** None.
+
+**Known issue.** A forced start of a bare majority may not end in its minute if one of its nodes has a very slow link, such as 600 ms slower than the others. No data is lost. Mend the link, or run it again.
