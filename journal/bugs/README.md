@@ -229,10 +229,6 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [199](199-replaced-file-leaves-keys.md) | A restore whose file is replaced leaves keys of the other backup | fixed |
 | [200](200-idle-view-keeps-a-burst.md) | A view that has no write never trims the burst of the one before | fixed |
 | [201](201-hub-loses-large-packets.md) | A hub whose every link loses large packets keeps its roles for five views | fixed |
-| [223](223-crash-loop-holds-up-a-forced-start.md) | A node in a crash loop holds up the forced start that is to remove it | fixed |
-| [224](224-old-root-of-a-forced-view.md) | One node of an older release makes a forced start drop a slow survivor's log | fixed |
-| [225](225-silent-survivor-is-written-off.md) | A forced start drops the log of a survivor that falls silent for 12 s, and reports success | open |
-| [226](226-bare-majority-with-a-slow-node.md) | A forced start of a bare majority with one slow node may not end in its minute | open |
 | [202](202-forced-view-does-not-wait.md) | A forced start drops the log of a survivor that is a little slow | fixed |
 | [203](203-abandoned-forced-start.md) | After a failed roll call, a forced start goes on alone | fixed |
 | [204](204-half-caught-up-disks-pass-for-data.md) | `force-start` takes disks that have only begun to catch up for a majority with data | fixed |
@@ -254,6 +250,10 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [220](220-several-bad-ways.md) | A member refuses while it tries several ways that lose large packets | open |
 | [221](221-large-write-on-a-narrow-line.md) | A large write over a narrow line is refused | open |
 | [222](222-not-serving-while-it-commits.md) | `status` calls a cluster unavailable while it commits | open |
+| [223](223-crash-loop-holds-up-a-forced-start.md) | A node in a crash loop holds up the forced start that is to remove it | fixed |
+| [224](224-old-root-of-a-forced-view.md) | One node of an older release makes a forced start drop a slow survivor's log | fixed |
+| [225](225-silent-survivor-is-written-off.md) | A forced start drops the log of a survivor that falls silent for 12 s, and reports success | open |
+| [226](226-bare-majority-with-a-slow-node.md) | A forced start of a bare majority with one slow node may not end in its minute | open |
 | [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | open |
 | [228](228-woken-writer-is-held-twice-as-long.md) | A node that is cut off holds a waiter for up to twice the time | fixed |
 
