@@ -806,16 +806,22 @@ fn a_prompt_loop_keeps_its_bound_though_its_pops_have_outlasted_turns() {
                 clock.sleep(ms(3)).await;
             }
         });
-        let mut fails = async |timeout| {
+        let mut fails = async |timeout: f64| {
             client.ask("WATCH hot").await;
-            client.ask(&format!("BLPOP none {timeout}")).await;
+            match timeout > 0.0 {
+                true => client.ask(&format!("BLPOP none {timeout}")).await,
+                false => client.ask("PING").await,
+            };
             client.ask("MULTI; INCR hot; EXEC").await == Reply::Nil
         };
         for last_bar_ms in [0, 1000, 2000, 4000] {
-            handle.sleep(ms(last_bar_ms + 1000)).await;
-            while !fails(0.3).await {}
-            fails(0.7).await;
+            // A success, and time for the node to forget. So the next turn is one beside a pop.
+            while fails(0.0).await {}
+            handle.sleep(ms(last_bar_ms + 2000)).await;
+            assert!(fails(0.3).await && fails(0.7).await);
         }
+        while fails(0.0).await {}
+        handle.sleep(ms(2000)).await;
         let (mut in_a_row, mut most) = (0, 0);
         for _ in 0..3 * BOUND {
             in_a_row = if fails(0.03).await { in_a_row + 1 } else { 0 };
