@@ -14,5 +14,7 @@ A disk that was put back to an older copy cannot know it, and still counts.
 **Test.** `nor_by_a_majority_of_disks_that_have_fragments_and_are_behind` in `crates/cli/tests/operate/membership.rs` fails without the fix. The tester's script holds.
 
 **Review.** It held when a tester ran its case.
+But `a_start_is_not_forced_by_a_node_that_is_cut_off` then failed once. Its founders were killed before they had marked their new disks as sound, and so counted as behind. A founder's first disk now counts until the members change.
+`founders_that_die_before_they_have_marked_their_disks_as_sound_are_not_behind` failed first.
 
 **Cost.** One more field in a node's report. A node of an older release lacks it, and is judged as before.

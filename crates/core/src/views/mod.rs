@@ -334,7 +334,9 @@ impl Views {
             down: self.control.down(),
             sound: self.control.sound(),
             disk_hangs: self.control.disk_hangs(),
-            disk_is_behind: self.store.is_behind(),
+            // Until the members change, a new disk is a founder's, and has all that it has acknowledged.
+            disk_is_behind: self.store.is_behind()
+                && !(self.store.is_new() && self.control.state().last_order() == 0),
             retiring: self.control.joining.retiring,
             joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
             removed: self.control.state().seen_off().collect(),

@@ -329,3 +329,13 @@ fn any_member_that_reaches_all_others_may_lead_a_cold_start() {
         assert!(!cluster.view().forced && cluster.view().previous.is_some());
     }
 }
+
+#[test]
+fn founders_that_die_before_they_have_marked_their_disks_as_sound_are_not_behind() {
+    let mut cluster = Cluster::new(1, &members(9, 1, 1), 9, |_| {});
+    cluster.run_until(ms(10_000), |cluster| !cluster.views.is_empty());
+    (0..9).for_each(|node| cluster.kill(node));
+    (0..5).for_each(|node| cluster.start(node));
+    cluster.run(ms(1000));
+    assert!((0..5).all(|node| !cluster.status(node).disk_is_behind));
+}
