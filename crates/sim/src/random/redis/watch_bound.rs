@@ -818,7 +818,7 @@ fn a_prompt_loop_keeps_its_bound_though_its_pops_have_outlasted_turns() {
             // A success, and time for the node to forget. So the next turn is one beside a pop.
             while fails(0.0).await {}
             handle.sleep(ms(last_bar_ms + 2000)).await;
-            assert!(fails(0.3).await && fails(0.7).await);
+            assert!(fails(0.03).await && fails(0.3).await && fails(0.7).await);
         }
         while fails(0.0).await {}
         handle.sleep(ms(2000)).await;
