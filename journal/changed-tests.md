@@ -222,7 +222,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_script_that_reads_a_large_hash_waits_for_no_writer` | It was expected to fail (bug 157), and now has a second script too. A new test is expected to fail, for what is left of that | Stricter, by a second reader |
 | `a_key_with_many_seconds_to_live_is_not_about_to_expire` (bugs 167, 185) | The function that it called is gone. It is in the simulator now, and times a rival behind a turn: on a key with 50 s to live, and on one with 1.5 s | Stricter, by a second reader: it checks both sides, from end to end |
 | `and_then_retry_on_another_connection`, `a_loop_may_wait_in_vain_for_an_item` (bugs 70, 168) | They were expected failures, and are ordinary tests now, with more cases. They allow 2 failures and 1, where they allowed 8. One new case allows 8 | Stricter, by a second reader |
-| Random runs: when a scan is stuck (bug 175) | All scans still have 120 s together. That is extended by the lesser of two times: that in which links waited for credit, and that which the window needs for the objects that the walks have got | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. Where no link waits for credit, the limit is the old one. A limit for each walk, from its last new object, **was looser** on every seed, as a tester found, and is undone. The present check has no second reader yet |
+| Random runs: when a scan is stuck (bug 175) | All scans still have 120 s together. That is extended by the lesser of two times: that in which links waited for credit, and that which the window needs for the objects that the walks have got | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. Where no link waits for credit, the limit is the old one. A limit for each walk, from its last new object, **was looser** on every seed, as a tester found, and is undone. A second reader read the present check, and found it as strict wherever a window does not explain the time: beyond 120 s, both of its bounds must hold |
 | The expected failures of bugs 169, 170 and 175 | They are ordinary tests now | The same steps and limits. As strict, by a tester's reading |
 | `a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead` (bug 169) | It asked for a refusal, and the waiter now gets its item by a detour. It is two tests: the same fault must end in a commit, and with the data lanes from all nodes held, in the same refusal | The same steps and limits. As strict, by a tester's reading |
 | Random runs: the log of a node that is down (bug 177) | It is weighed again. It may be over the budget only by a burst that a running node has had too, and two segments | Stricter than before, by a second reader, though looser than the plain budget. It draws nothing, and the limit for nodes that run is the same |
@@ -231,8 +231,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `items_of_a_set_that_are_much_alike_find_their_partners` (bug 174) | It would also have excused a failure of `trial`'s own check. That now runs outside the excuse | Stricter, by a second reader's reading. The seed and the symptom are the same. `trial`'s own check, and that the value loses nothing, are now outside the excuse, so only the refusal is excused. The random types' new sorts have a run of their own, so old seeds make the same values |
 | `a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk` (bug 171) | Its first version passed though long polls excused nothing. Now each pause begins while a write is out, and it fails then | Stricter, by a second reader: with the excuse removed, only the new one fails |
 | `what_is_too_large_is_refused_and_changes_nothing` (bug 213) | It demanded that keys which share 128 KiB be refused. It now runs in an older format, where they still are | As strict, by a second reader. The same steps and assertions |
-| Random runs: a node that is cut off must give up | Its time began again with news of a commit from before the cut, and now with news of a view too. In seed 21002309 of `--long-partitions`, a node passed from one minority to another, whose leader had lost its majority 0.5 s before and told it of a view. A view renews the lease, as the promises say, and the node cannot tell how old it is | Not yet checked by a second reader. A minority can assign no view, so the time begins again only for those that a majority had |
-| `a_later_leader_gives_way_too`, `the_lead_does_not_keep_going_round_if_no_leader_does_better` (bug 214) | They guarded only the leader's handover, which was undone, and went with it | The bug's own test keeps its steps and assertions, as an expected failure. No second reader yet |
+| `a_later_leader_gives_way_too`, `the_lead_does_not_keep_going_round_if_no_leader_does_better` (bug 214) | They guarded only the leader's handover, which was undone, and went with it | The bug's own test keeps its steps and assertions, as an expected failure. A second reader agreed, by reading: they came with the handover, and tested nothing else |
 | `items_of_a_set_that_are_much_alike_find_their_partners` (bug 174) | It would also have excused a failure of `trial`'s own check. That now runs outside the excuse | Stricter, with the same seed. The random types' new sorts have a run of their own, so old seeds make the same values. No second reader yet |
 | `a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk` (bug 171) | Its first version passed though long polls excused nothing. Now each pause begins while a write is out, and it fails then | Not yet checked by a second reader |
 | `what_is_too_large_is_refused_and_changes_nothing` (bug 213) | It demanded that keys which share 128 KiB be refused. It now runs in an older format, where they still are | The same steps and assertions. No second reader yet |

@@ -66,6 +66,10 @@ The reading that found [the bugs](bugs/README.md) also suspected things that it 
 | No promise bounds a wait, or the runs that are no retries (F16) | The wait now has [a bound](starvation.md#the-bound), in rounds and not in seconds, since it grows with the load. It holds for a waiter from each waking. How often one is woken in vain has no bound, and that [starves nobody else](bugs/118-waiters-take-every-thread.md) |
 
 ## Leads from testing the fixes
+Two tests failed once at 85e815a6, on a machine with a load of 100 whose host took a quarter of its time. Neither failure was traced, and neither came again in two runs of that test.
+In `three_hundred_watch_loops_on_one_key_stay_within_the_bound` a client timed out after 60 s. A client that is starved overruns its turns, and may then wait for 64 s; the test took as long at 9458b94e.
+In `scripts_that_together_hold_too_much_memory_wait_and_none_is_refused` a lone node answered `TRYAGAIN`, which takes 8 s without a commit.
+
 | Suspected | Verdict |
 |---|---|
 | An uncertain epoch on just k nodes, one of whose reads hang, stalls every recovery | Real: [bug 155](bugs/155-hung-read-stalls-recovery.md) |
