@@ -258,7 +258,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [228](228-woken-writer-is-held-twice-as-long.md) | A node that is cut off holds a waiter for up to twice the time | fixed |
 
 ## What the fixes cost the main job
-Nothing that these runs can tell from noise, but for 2% more processor time. They are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified, and refused nothing. The full rate was not run.
+About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
 
 `harbor bench workloads/NAME.toml --rate-scale 0.33 --objects 1000000 --warmup 5 --duration 15 --seed 1`
 
@@ -267,5 +267,7 @@ Nothing that these runs can tell from noise, but for 2% more processor time. The
 | `shift-change`, at 4e673f3 | 91, 85, 89 | 110, 87, 86 | 360, 333, 353 | 385, 352, 353 |
 | `shift-peak`, at 1899ff3 | 172, 164, 164 | 168, 175, 167 | 387, 378, 384 | 392, 405, 388 |
 | `shift-change`, at f339f93 | not kept | not kept | 385, 373, 340 | 407, 347, 347 |
+| `shift-peak`, at 8145cce | 174, 156, 5,273 | 158, over 10,000, 2,161 | 352, 341, 381 | 376, 375, 405 |
 
-In that last row the host was busy during the first three runs. In the quiet ones, the log's p99 was 59 ms against 60 and 61.
+At f339f93 the host was busy during the first three runs. In the quiet ones, the log's p99 was 59 ms against 60 and 61.
+At 8145cce it was busy during the last three, when the cores waited for it for 458, 351 and 206 s in all. In the worst, which had the fixes, 1.3% of the transactions missed their deadline. No other run refused any.
