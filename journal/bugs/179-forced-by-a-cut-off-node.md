@@ -8,7 +8,7 @@
 
 **Cause.** The command chose the highest id, whomever that heard, and reported only on the nodes that did not answer.
 
-**Fix.** A node reports whom its census has, and a write-off of nobody makes it take one. The command asks one node after another, and chooses one that hears all that answer, or else the one that hears the most (`crates/admin/src/cluster/coordinator.rs`). If those with a log are no majority, and it misses a node that answers, nothing is forced. Afterwards it names every node that was removed or left out.
+**Fix.** A node reports whom its census has, and a write-off of nobody makes it take one. The command asks one node after another, and chooses one that hears all that answer, or else the one that hears the most (`crates/admin/src/cluster/coordinator.rs`). If it misses a node that answers, nothing is forced (since [bug 204](204-half-caught-up-disks-pass-for-data.md), not even by a majority). Afterwards it names every node that was removed or left out.
 
 **Test.** `a_start_is_not_forced_by_a_node_that_is_cut_off` and `a_start_is_not_forced_by_a_minority_that_misses_a_node_that_answers` in `crates/cli/tests/operate/membership.rs`. Both fail without the fix. The tester's script holds.
 

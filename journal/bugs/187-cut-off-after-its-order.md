@@ -12,6 +12,6 @@
 
 **Test.** `a_start_is_not_forced_without_those_that_its_order_names` in `crates/core/src/views/tests/cold_start.rs`, and on real processes `a_node_that_is_cut_off_once_it_has_its_order_forces_no_start_alone` in `crates/cli/tests/operate/membership.rs`. Both fail without the fix.
 
-**Review.** A tester cut the coordinator off after its order, and the fix held. A named node that falls silent once the group is founded is still dropped: bug [225](225-silent-survivor-is-written-off.md).
+**Review.** A tester cut the coordinator off after its order, and the fix held. A named node that falls silent once the group is founded was still dropped: bug [225](225-silent-survivor-is-written-off.md).
 
 **Cost.** If a named node dies in those seconds, the command gives up after a minute, and must be run again. The HTTP port takes one more command, which is never sent to a node of an older release.

@@ -18,4 +18,4 @@ These write-offs count in no quorum. So who may vote, coordinate or count is unc
 Of 182 random forced starts, 180 were clean, one was bug 224, and one was rightly refused. 18 runs of ordinary cold starts and write-offs had no violation.
 
 **Cost.** A member that answers the leader and cannot report holds a forced start up, until its link is mended or it is stopped. `status` names it. A round trip of 3 s is such a case.
-A survivor that dies in the recovery costs 12 s, one more view, and the writes that only it had (bug 225). No message has changed. In format 27 the leader may be too old to write the dead off, so there the root waits for 12 s at most.
+No message has changed. Since bug 225, only the operator gives up a survivor that dies in the recovery.

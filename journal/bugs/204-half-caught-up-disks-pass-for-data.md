@@ -8,13 +8,11 @@
 
 **Cause.** The last mend of [bug 179](179-forced-by-a-cut-off-node.md) counted every disk that had a segment. An emptied one has that as soon as it enters a view.
 
-**Fix.** A node reports whether its disk is behind, which it remembers across restarts. Such a disk does not count, nor does a node that has missed the last poll (`has_data` in `crates/admin/src/cluster/coordinator.rs`).
-A disk that was put back to an older copy cannot know it, and still counts.
+**Fix.** `force-start` forces nothing while a node answers that its coordinator does not hear (`crates/admin/src/cluster/coordinator.rs`). It no longer judges which disks have data.
+The first fix did, by whether a disk knew that it was behind. But one that was put back to an older copy cannot know, so two of those still left out the third.
 
-**Test.** `nor_by_a_majority_of_disks_that_have_fragments_and_are_behind` in `crates/cli/tests/operate/membership.rs` fails without the fix. The tester's script holds.
+**Test.** `nor_by_a_majority_of_disks_that_have_fragments_and_are_behind` and `nor_by_a_majority_of_disks_that_were_put_back` in `crates/cli/tests/operate/membership.rs`.
 
-**Review.** It held when a tester ran its case.
-But `a_start_is_not_forced_by_a_node_that_is_cut_off` then failed once. Its founders were killed before they had marked their new disks as sound, and so counted as behind. A founder's first disk now counts until the members change.
-`founders_that_die_before_they_have_marked_their_disks_as_sound_are_not_behind` failed first.
+**Review.** The first fix held when a tester ran its case. The second is not yet attacked.
 
-**Cost.** One more field in a node's report. A node of an older release lacks it, and is judged as before.
+**Cost.** A node that is cut off must be stopped before a start is forced without it, even if its data is old.

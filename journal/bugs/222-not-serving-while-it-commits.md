@@ -10,6 +10,7 @@ But `status` said "Not serving", and advised killing the node whose reads hung, 
 **Cause.** A node whose reads hang now says that its disk hangs. So the leader has no working majority, no node says that it serves, and `status` does not count that one. But it still stores writes in the view that stands.
 
 **Tried.** The words are mended (`monitor/diagnosis.rs`). If a view stands, and its majority needs a node whose disk hangs, `status` says "In doubt". It advises bringing back the other nodes first, and warns against killing that one.
+`force-start` refuses in that state.
 
 What is left: `health` is still `unavailable`, and the hub still says that it does not serve, to a readiness probe too. No report tells a hung read from a hung write.
 To mend that, a node must tell the leader which it is, and the leader must count it for the view that stands but for no new one. That was not tried.

@@ -8,11 +8,12 @@
 
 **Cause.** It is the root that waits for the survivors, and the old node was the root.
 
-**Fix.** `force-start` refuses while a node that does not speak format 28 answers beside one that does, and names it (`crates/admin/src/cluster/coordinator.rs`).
+**Fix.** `force-start` refuses while a member that does not speak format 28 answers, and names it (`crates/admin/src/cluster/coordinator.rs`). It looks again at each poll.
+A leader gives such a node no role in a forced view (`views/leader/view_changer.rs`), which also covers the library's `force_start`.
 
-**Test.** `no_start_is_forced_while_an_older_release_answers_beside_a_newer`, in that file. It tests the rule, and runs no old program. In the tester's script, the command now refuses.
+**Test.** `no_start_is_forced_while_an_older_release_answers`, beside the command's rule, and `a_node_of_an_older_release_is_not_made_the_root_of_a_forced_view` in `crates/sim/tests/log/forced.rs`.
+Neither runs an old program. In the tester's script, the command now refuses.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that the root of a cluster in format 27 still gave up after 12 s. That went with [bug 225](225-silent-survivor-is-written-off.md).
 
-**Cost.** In the middle of an upgrade, the old nodes need the new program before a start is forced. Old nodes still have bug 202 where the command does not check:
-if all are old, if one starts after the order, or if the order comes from the library's `force_start`.
+**Cost.** Old nodes need the new program before a start is forced. An old node that leads is left: [bug 235](235-old-leader-of-a-forced-start.md).

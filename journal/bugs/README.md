@@ -252,10 +252,11 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [222](222-not-serving-while-it-commits.md) | `status` calls a cluster unavailable while it commits | open |
 | [223](223-crash-loop-holds-up-a-forced-start.md) | A node in a crash loop holds up the forced start that is to remove it | fixed |
 | [224](224-old-root-of-a-forced-view.md) | One node of an older release makes a forced start drop a slow survivor's log | fixed |
-| [225](225-silent-survivor-is-written-off.md) | A forced start drops the log of a survivor that falls silent for 12 s, and reports success | open |
+| [225](225-silent-survivor-is-written-off.md) | A forced start drops the log of a survivor that falls silent for 12 s, and reports success | fixed |
 | [226](226-bare-majority-with-a-slow-node.md) | A forced start of a bare majority with one slow node may not end in its minute | open |
 | [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | open |
 | [228](228-woken-writer-is-held-twice-as-long.md) | A node that is cut off holds a waiter for up to twice the time | fixed |
+| [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | open |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

@@ -43,7 +43,8 @@ impl<'a> Admin<'a> {
     }
 
     /// Starts the cluster with the members that are here, though others are missing. It waits for each that this node
-    /// has lately heard, unless that falls silent. Every node should run this release.
+    /// has heard in the last 12 s or hears meanwhile, and for each that has joined a leader. To do without one that
+    /// has fallen silent since, [write it off](Admin::write_off) and call this again. Every node should run this release.
     /// **Acknowledged writes may be lost.**
     pub fn force_start(self) {
         self.0.runtime().command(Command::ForceStart);

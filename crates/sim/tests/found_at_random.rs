@@ -171,6 +171,8 @@ fn a_forced_start_asks_everybody_even_after_waiting_for_a_log_that_never_came() 
     story.run_until("the log is on its way", |story| story.is_holding(dying, forcing));
     story.kill(dying);
     story.start(survivor);
+    story.run_for(ms(13_000));
+    story.command(forcing, Command::ForceStart);
     story.run_until("the last disk is part of the cluster", |story| story.serves_newest(survivor));
 }
 

@@ -128,6 +128,7 @@ fn a_forced_start_goes_on_without_a_survivor_that_has_died_while_it_read() {
     story.run_until("there is a leader", |story| story.leader().is_some());
     story.run_for(ms(1000));
     story.kill(NodeId(2));
+    story.command(NodeId(0), Command::WriteOff(vec![NodeId(2)]));
     story.run_until("it serves", |story| story.is_serving(NodeId(0)));
 }
 

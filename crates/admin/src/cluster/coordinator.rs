@@ -4,7 +4,7 @@ use super::Cluster;
 use crate::monitor::ClusterPoll;
 use crate::words;
 use anyhow::{Result, ensure};
-use harbor::internal::{Command, Status};
+use harbor::internal::Command;
 use harbor::{Format, NodeId};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -15,16 +15,15 @@ const SEARCH_TIME: Duration = Duration::from_secs(30);
 
 pub(super) struct Coordinator {
     pub node: NodeId,
-    /// `None` for a node of an older release, which does not say.
-    heard: Option<BTreeSet<NodeId>>,
+    /// A node of an older release does not say.
+    heard: BTreeSet<NodeId>,
 }
 
 impl Coordinator {
-    /// It may be cut off before it acts, so an order to force a start names those for whom it was chosen.
-    pub fn order_for(&self, command: &Command) -> Command {
-        match (command, &self.heard) {
-            (Command::ForceStart, Some(heard)) => Command::ForceStartWith(heard.iter().copied().collect()),
-            _ => command.clone(),
+    /// It may be cut off before it acts, so an order to force a start also names those for whom it was chosen.
+    pub fn add_names_to(&self, command: &mut Command) {
+        if let Command::ForceStartWith(named) = command {
+            *named = Vec::from_iter(&self.heard | &BTreeSet::from_iter(named.iter().copied()));
         }
     }
 }
@@ -32,7 +31,7 @@ impl Coordinator {
 impl Cluster {
     /// A node that hears all that answer, or else the one that hears the most. `None` if there is nobody to ask.
     ///
-    /// A minority that `is_forced` to start removes all others for good, so it must miss none that answers.
+    /// A start that `is_forced` drops the logs that it does without, so it must miss no node that answers.
     pub(super) fn choose_coordinator(&self, is_forced: bool) -> Result<Option<Coordinator>> {
         let (start, mut asked, mut asked_at) = (Instant::now(), BTreeSet::new(), None::<Instant>);
         let (mut waiting, mut best) = (BTreeSet::new(), None::<(NodeId, BTreeSet<NodeId>)>);
@@ -41,9 +40,6 @@ impl Cluster {
             let nodes = poll.status(self.config()).nodes;
             if poll.view_is_live(&nodes) {
                 return Ok(None);
-            }
-            if is_forced {
-                refuse_mixed_releases(nodes.iter().filter_map(|node| Some((node.id, node.newest_format?))))?;
             }
             // The file may be wrong to call one a joiner. And one that has answered may miss a poll.
             waiting.extend(nodes.iter().map(|node| node.id).filter(|&id| can_coordinate(&poll, id)));
@@ -56,7 +52,7 @@ impl Cluster {
             // Of older releases, which do not say whom they hear, the first is the rightful coordinator.
             let Some((node, heard)) = &best else {
                 let first = waiting.into_iter().find(|&id| can_coordinate(&poll, id));
-                return Ok(first.map(|node| Coordinator { node, heard: None }));
+                return Ok(first.map(|node| Coordinator { node, heard: BTreeSet::new() }));
             };
 
             let unheard = Vec::from_iter(waiting.difference(heard).copied());
@@ -65,15 +61,13 @@ impl Cluster {
             let is_due = asked_at.is_none_or(|at| at.elapsed() > CENSUS_TIME);
             let mut unasked = Vec::from_iter(waiting.difference(&asked).copied());
             if hears_all || is_majority && is_due && unasked.is_empty() || start.elapsed() > SEARCH_TIME {
-                let has_data =
-                    |id: &&NodeId| poll.reports.get(id).is_some_and(|report| has_data(&report.status));
                 ensure!(
-                    !is_forced || unheard.is_empty() || 2 * heard.iter().filter(has_data).count() > members,
-                    "nothing was forced: node {node} hears the most, but no majority that has data, and not {}. Those answer here, \
-                     and may have the newest data. Mend the network, or stop the nodes that you would do without",
+                    !is_forced || unheard.is_empty(),
+                    "nothing was forced: node {node} hears the most, but not {}. Those answer here, and may have the \
+                     newest data. Mend the network, or stop the nodes that you would do without",
                     words::nodes(unheard)
                 );
-                return Ok(Some(Coordinator { node: *node, heard: Some(heard.clone()) }));
+                return Ok(Some(Coordinator { node: *node, heard: heard.clone() }));
             }
             if is_due {
                 if unasked.is_empty() {
@@ -90,14 +84,13 @@ impl Cluster {
     }
 }
 
-/// As the root of a forced view, a node of an older release does not wait for a slow survivor's log.
-fn refuse_mixed_releases(newest_formats: impl Iterator<Item = (NodeId, Format)>) -> Result<()> {
-    let (old, new): (Vec<_>, Vec<_>) = newest_formats.partition(|&(_, format)| format < Format::FIXES);
+/// A node of an older release may not wait for a slow survivor's log, if it leads a forced start or is its root.
+pub(super) fn refuse_older_releases(newest_formats: impl Iterator<Item = (NodeId, Format)>) -> Result<()> {
+    let old = Vec::from_iter(newest_formats.filter(|&(_, format)| format < Format::FIXES).map(|(id, _)| id));
     ensure!(
-        old.is_empty() || new.is_empty(),
-        "nothing was forced: first give {} the release that the others run. An older one may drop the log of a \
-         slow node",
-        words::nodes(old.into_iter().map(|(id, _)| id))
+        old.is_empty(),
+        "first give {} this release, and run this again. In a forced start, an older one may drop the log of a slow node",
+        words::nodes(old)
     );
     Ok(())
 }
@@ -106,11 +99,6 @@ pub(super) fn can_coordinate(poll: &ClusterPoll, node: NodeId) -> bool {
     // One that was evicted while it was cut off does not know that.
     let is_removed = poll.reports.values().any(|report| report.status.views.removed.contains(&node));
     !is_removed && poll.reports.get(&node).is_some_and(|report| !report.status.views.cannot_coordinate)
-}
-
-/// An emptied disk vouches for nothing until it has caught up. Older releases say only whether it is still empty.
-fn has_data(status: &Status) -> bool {
-    !status.views.disk_is_behind && (status.log.loading || status.log.disk_bytes > 0)
 }
 
 /// Those in its census, or if it has a leader, those that have the same.
@@ -128,11 +116,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn no_start_is_forced_while_an_older_release_answers_beside_a_newer() {
+    fn no_start_is_forced_while_an_older_release_answers() {
         let (old, new) = (Format(Format::FIXES.0 - 1), Format::FIXES);
-        let check = |formats: [Format; 3]| refuse_mixed_releases((0..).map(NodeId).zip(formats));
-        assert!(check([old; 3]).is_ok() && check([new; 3]).is_ok());
+        let check = |formats: [Format; 3]| refuse_older_releases((0..).map(NodeId).zip(formats));
+        assert!(check([old; 3]).is_err() && check([new; 3]).is_ok());
         let refusal = check([new, old, new]).unwrap_err().to_string();
-        assert!(refusal.contains("first give node 1 the release"), "{refusal}");
+        assert!(refusal.contains("first give node 1 this release"), "{refusal}");
     }
 }

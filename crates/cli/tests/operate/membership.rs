@@ -250,6 +250,8 @@ fn a_start_is_not_forced_by_a_node_that_is_cut_off() {
         others.for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
         wait_until_leaderless(&cluster, &Vec::from_iter(1..9));
 
+        cluster.refuses("cluster force-start --accept-data-loss", &format!("but not node {lone}."));
+        cluster.run(&format!("cluster fault kill nodes:{lone}-{}", lone + 1));
         let said = cluster.run("cluster force-start --accept-data-loss");
         assert!(!said.contains("removed"), "{said}");
         assert_eq!(eventually(|| cluster.redis::<String>(2, "GET berth:1")), "Borealis");
@@ -288,6 +290,17 @@ fn nor_by_a_majority_of_disks_that_have_fragments_and_are_behind() {
         (0..2).for_each(|copy| _ = std::fs::remove_file(dir.join(format!("views-{copy}"))));
         cluster.run(&format!("cluster start --node {node}"));
     }
+    wait_until_leaderless(&cluster, &[0, 1, 2]);
+    cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
+}
+
+#[test]
+fn nor_by_a_majority_of_disks_that_were_put_back() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.redis::<()>(2, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster fault isolate nodes:2-3");
+    cluster.run("cluster fault rewind nodes:0-2");
+    (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
     wait_until_leaderless(&cluster, &[0, 1, 2]);
     cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
 }
@@ -338,5 +351,27 @@ fn a_node_that_is_cut_off_once_it_has_its_order_forces_no_start_alone() {
             "{said}{}",
             String::from_utf8_lossy(&output.stderr)
         );
+    });
+}
+
+#[test]
+fn a_node_that_dies_once_it_has_its_order_is_still_counted_on() {
+    let cluster = Cluster::up("--nodes 5");
+    cluster.run("cluster fault kill nodes:0-3");
+    wait_until_leaderless(&cluster, &[3, 4]);
+    std::thread::scope(|scope| {
+        let force = scope.spawn(|| cluster.command("cluster force-start --accept-data-loss").output());
+        let node = loop {
+            match (3..5).find(|&node| force.is_finished() || cluster.log(node).contains("ForceStart")) {
+                Some(node) => break node,
+                None => std::thread::sleep(std::time::Duration::from_millis(5)),
+            }
+        };
+        cluster.run(&format!("cluster fault kill nodes:{node}-{}", node + 1));
+        std::thread::sleep(std::time::Duration::from_secs(20));
+        cluster.run(&format!("cluster start --node {node}"));
+        let output = force.join().unwrap().unwrap();
+        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        assert!(said.contains("has removed nodes 0 to 2."), "{said}");
     });
 }

@@ -178,9 +178,6 @@ pub struct ViewStatus {
     /// A write to this node's disk has been out for seconds.
     #[serde(default)]
     pub disk_hangs: bool,
-    /// Its disk was emptied, or has been found to lack writes, and it has not caught up since.
-    #[serde(default)]
-    pub disk_is_behind: bool,
     /// It is about to stop.
     #[serde(default)]
     pub retiring: bool,

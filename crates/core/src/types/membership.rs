@@ -18,12 +18,13 @@ pub enum Command {
     /// the minority that may fail, exactly as if it had been started on an empty disk.
     WriteOff(Vec<NodeId>),
     /// Start with whoever is here, though members are missing. Acknowledged writes may be lost.
+    /// A member that has joined the group is waited for until it is written off.
     ForceStart,
     /// This node is about to stop: give its roles and its leadership to others.
     StepDown,
     /// Use this format from the next view on. It waits until every member is up, and speaks it.
     Upgrade(Format),
-    /// [`Command::ForceStart`], but not without these members. It never leaves the node that takes it.
+    /// [`Command::ForceStart`], but not without these members, and it writes off the rest. It never leaves the node that takes it.
     ForceStartWith(Vec<NodeId>),
 }
 

@@ -31,7 +31,7 @@ pub struct View {
     /// The recovery point of the last view that went live. `None` only in a cluster that has never served.
     pub previous: Option<RecoveryPoint>,
     /// Members whose disks this view's recovery counts as lost, on the operator's word, unless they report.
-    /// In a forced view: those that the leader takes for dead. Its recovery waits for all others.
+    /// In a forced view: those of them that the leader takes for dead. Its recovery waits for all others.
     pub written_off: BTreeSet<NodeId>,
     /// The operator has said to recover from whoever is here, whatever that may lose.
     pub forced: bool,

@@ -12,7 +12,8 @@
 //! most advanced log has them all. The new group starts from it. For the same reason its number is greater than
 //! that of any earlier group, even one that only a missing member has joined.
 //!
-//! A forced start asks for no quorum. But it waits for every member that it has heard, until that has long been silent.
+//! A forced start asks for no quorum. But it waits for every member that it has heard, unless that had long been silent
+//! when the order came.
 
 use super::context::ControlContext;
 use super::crash_loops::CrashLoops;
@@ -56,8 +57,8 @@ pub(super) struct BootstrapCoordinator {
 /// What the operator has told this node.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Orders {
-    /// To force a start, once these members are here.
-    pub force_with: Option<Vec<NodeId>>,
+    /// To force a start, once these members are here; and when.
+    pub force_with: Option<(Vec<NodeId>, Time)>,
     pub census: bool,
     pub written_off: Vec<NodeId>,
 }
@@ -326,9 +327,12 @@ impl BootstrapCoordinator {
         let is_awaited = |node: &NodeId| {
             // An earlier forced start, which has opened no view, has heard those that took part in it.
             let heard_then = self.forced_since.filter(|_| state.forced && state.has_taken_part(*node));
-            let heard = self.last_heard.get(node).copied().max(heard_then);
-            self.orders.force_with.as_ref().is_some_and(|named| named.contains(node))
-                || heard.is_some_and(|heard| cx.now - heard < cx.timeouts.longest_absence)
+            let is_recent = |heard: Time, at: Time| at - heard < cx.timeouts.longest_absence;
+            self.orders.force_with.as_ref().is_some_and(|(named, ordered)| {
+                named.contains(node)
+                    || self.last_heard.get(node).is_some_and(|&heard| is_recent(heard, *ordered))
+                    || heard_then.is_some_and(|heard| is_recent(heard, cx.now))
+            })
         };
         // The leader's failure detector gives a slow node as long.
         let census_time = 4 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;
@@ -581,7 +585,7 @@ fn objection(
     })
 }
 
-fn list(nodes: &[NodeId]) -> String {
+pub(super) fn list(nodes: &[NodeId]) -> String {
     const SHOWN: usize = 8;
     let shown: Vec<String> = nodes.iter().take(SHOWN).map(NodeId::to_string).collect();
     let more = if nodes.len() > SHOWN { format!(" and {} more", nodes.len() - SHOWN) } else { String::new() };

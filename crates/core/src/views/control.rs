@@ -1,6 +1,6 @@
 //! The control plane of one node, once its log is loaded: routes each message to the piece that owns it.
 
-use super::bootstrap::{BootstrapCoordinator, Orders, is_worth_asking_around};
+use super::bootstrap::{BootstrapCoordinator, Orders, is_worth_asking_around, list};
 use super::condition::SelfCheck;
 use super::consensus::RaftStore;
 use super::context::ControlContext;
@@ -335,6 +335,9 @@ impl Control {
         if from == to {
             // It has coordinated a cold start, and so has links to everybody.
             self.follower.campaign_now(cx.now);
+            if self.state().forced {
+                self.requests.note_forced_founding();
+            }
         }
     }
 
@@ -543,6 +546,13 @@ impl Control {
         }
         if let Some(refusal) = self.joining.refusal {
             return Some(refusal.into());
+        }
+        if let Some((_, leader)) = self.leader.as_ref().filter(|(_, leader)| !leader.awaited.is_empty()) {
+            return Some(format!(
+                "the forced start waits for {}, which may have the newest data; bring back those that you can, \
+                 and write off the rest, or force a start again",
+                list(&leader.awaited)
+            ));
         }
         if let Some(leader) = self.leader(me, now) {
             let waiting = || format!("waiting for the leader, node {leader}, to admit this node");

@@ -194,7 +194,7 @@ impl Views {
             Command::StepDown => control.retire(cx),
             command => {
                 let order = Order { command, after: control.state().last_order() };
-                control.requests.command(order, cx.node.now + 4 * cx.timeouts.calm);
+                control.requests.command(cx, order);
             }
         });
     }
@@ -334,9 +334,6 @@ impl Views {
             down: self.control.down(),
             sound: self.control.sound(),
             disk_hangs: self.control.disk_hangs(),
-            // Until the members change, a new disk is a founder's, and has all that it has acknowledged.
-            disk_is_behind: self.store.is_behind()
-                && !(self.store.is_new() && self.control.state().last_order() == 0),
             retiring: self.control.joining.retiring,
             joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
             removed: self.control.state().seen_off().collect(),

@@ -1,8 +1,8 @@
-//! A forced start leaves out no node that can be heard, however slow, and waits only so long for one that has died.
+//! A forced start leaves out no node that can be heard, however slow, and one that has died only on the operator's word.
 
 use crate::{cut_all_power, start_all};
 use harbor_core::views::Command;
-use harbor_core::{Format, Lane, NodeId};
+use harbor_core::{Format, Lane, NodeId, Rare};
 use harbor_known_bugs::expect_failure;
 use harbor_sim::{Setup, Story, ms, txn};
 
@@ -101,13 +101,19 @@ fn a_forced_view_waits_for_a_survivor_that_stalls_or_restarts_before_it_reports(
     }
 }
 
+fn in_format(format: Format) -> Setup {
+    Setup::new(3).with(|settings| settings.newest_format = format)
+}
+
 #[test]
-fn a_forced_start_goes_on_without_a_survivor_that_dies_before_it_reports() {
+fn a_forced_start_goes_on_without_a_survivor_that_dies_before_it_reports_once_it_is_told_to() {
     for format in [Format::OLDEST, Format::NEWEST] {
-        let mut story =
-            forced_until_the_report(Setup::new(3).with(|settings| settings.newest_format = format));
-        story.kill(SURVIVOR);
-        story.run_until("it serves", serves);
+        for order in [Command::ForceStartWith(EMPTIED.to_vec()), Command::WriteOff(vec![SURVIVOR])] {
+            let mut story = forced_until_the_report(in_format(format));
+            story.kill(SURVIVOR);
+            story.command(EMPTIED[1], order);
+            story.run_until("it serves", serves);
+        }
     }
 }
 
@@ -115,6 +121,7 @@ fn a_forced_start_goes_on_without_a_survivor_that_dies_before_it_reports() {
 fn a_forced_view_does_not_open_if_one_that_it_has_written_off_is_heard_again() {
     let mut story = forced_until_the_report(Setup::new(3));
     story.pause(SURVIVOR);
+    story.command(EMPTIED[0], Command::WriteOff(vec![SURVIVOR]));
     story.run_until("it is written off", |story| story.view().written_off.contains(&SURVIVOR));
     // The recovery needs what the other member stores. So it lasts until the leader has heard the survivor.
     let root = story.view().root;
@@ -131,11 +138,71 @@ fn a_forced_view_does_not_open_if_one_that_it_has_written_off_is_heard_again() {
 
 #[test]
 fn a_forced_start_keeps_a_survivor_that_takes_half_a_minute_to_restart() {
+    for format in [Format::OLDEST, Format::NEWEST] {
+        let mut story = forced_until_the_report(in_format(format));
+        story.kill(SURVIVOR);
+        story.run_for(ms(30_000));
+        story.start(SURVIVOR);
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
+fn a_survivor_that_an_order_names_is_kept_whenever_it_falls_silent() {
+    let order = Command::ForceStartWith(vec![EMPTIED[0], EMPTIED[1], SURVIVOR]);
+    for (step, delay) in (0..60).flat_map(|step| [(step, 0), (step, 150)]) {
+        let mut story = with_one_copy(Setup::new(3));
+        story.slow(SURVIVOR, ms(delay));
+        story.command(EMPTIED[0], order.clone());
+        story.run_until("a group is founded", |story| story.reached(Rare::ForcedColdStart) > 0);
+        story.run_for(ms(step * (1 + delay / 2)));
+        story.kill(SURVIVOR);
+        for _ in 0..10 {
+            story.command(EMPTIED[0], order.clone());
+            story.run_for(ms(3000));
+        }
+        story.start(SURVIVOR);
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
+fn a_forced_start_says_which_silent_survivor_it_waits_for() {
     let mut story = forced_until_the_report(Setup::new(3));
     story.kill(SURVIVOR);
     story.run_for(ms(30_000));
-    story.start(SURVIVOR);
-    expect_failure(225, "berth", || story.expect("berth", 7));
+    let troubles = EMPTIED.map(|node| story.node(node).unwrap().status().views.trouble);
+    assert!(troubles.iter().flatten().any(|trouble| trouble.contains("waits for node 2")), "{troubles:?}");
+}
+
+#[test]
+fn a_forced_view_of_an_older_format_waits_as_long_for_a_report() {
+    let mut story = forced_until_the_report(in_format(Format::OLDEST));
+    EMPTIED.into_iter().for_each(|node| story.hold(SURVIVOR, node, Lane::Data));
+    story.run_for(ms(40_000));
+    story.heal();
+    story.expect("berth", 7);
+}
+
+/// The root of a view that is forced by `EMPTIED[0]`, when all but `new` run an older release.
+fn root_beside_older_nodes(new: NodeId) -> NodeId {
+    let mut story = with_one_copy(in_format(Format::OLDEST));
+    story.install_build(Format::NEWEST);
+    story.restart(new);
+    story.run_for(ms(2000));
+    force_until(&mut story, has_view);
+    story.view().root
+}
+
+#[test]
+fn a_node_of_an_older_release_is_not_made_the_root_of_a_forced_view() {
+    assert_eq!(root_beside_older_nodes(EMPTIED[0]), EMPTIED[0]);
+}
+
+#[test]
+fn not_even_by_a_leader_of_an_older_release() {
+    let root = root_beside_older_nodes(SURVIVOR);
+    expect_failure(235, "an older release", || assert!(root == SURVIVOR, "the root runs an older release"));
 }
 
 /// Of five nodes, only `left` start again.
@@ -148,6 +215,22 @@ fn with_only(left: &[NodeId], emptied: &[NodeId]) -> Story {
     left.iter().for_each(|&node| story.start(node));
     story.run_for(ms(2000));
     story
+}
+
+#[test]
+fn a_member_that_was_missing_is_counted_on_once_it_is_back() {
+    let (left, late) = ([NodeId(0), NodeId(1), NodeId(2), NodeId(3)], NodeId(4));
+    let mut story = with_only(&left, &[]);
+    story.command(left[0], Command::ForceStartWith(left.to_vec()));
+    story.run_until("a group is founded", |story| story.reached(Rare::ForcedColdStart) > 0);
+    story.kill(left[3]);
+    story.start(late);
+    story.run_for(ms(5000));
+    story.kill(late);
+    story.command(left[0], Command::ForceStartWith(vec![left[0], left[1], left[2], late]));
+    assert!(!story.happens_within(ms(30_000), serves));
+    story.start(late);
+    story.expect("berth", 7);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::types::planted::Bug;
 use crate::types::quorum::{has_heard_enough, largest_minority};
 use crate::types::recovery_point::{RecoveryPoint, Span, before};
 use crate::types::view::View;
-use crate::types::{Epoch, Format, NodeId, Time};
+use crate::types::{Epoch, NodeId, Time};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -26,8 +26,6 @@ pub(super) struct Reports {
     grace: Option<(Time, bool)>,
     /// When to complain, if too few have reported and no more do.
     complain_at: Option<Time>,
-    /// When a forced view of format 27 stops waiting. Its leader may be too old to write the dead off.
-    forced_until: Option<Time>,
     trouble: Option<String>,
 }
 
@@ -55,7 +53,7 @@ impl Reports {
 
     pub fn wake(&self) -> Time {
         let grace = self.grace.filter(|&(_, over)| !over).map(|(until, _)| until);
-        grace.into_iter().chain(self.complain_at).chain(self.forced_until).min().unwrap_or(Time::NEVER)
+        grace.into_iter().chain(self.complain_at).min().unwrap_or(Time::NEVER)
     }
 
     pub fn plan(&mut self, cx: &mut Context, view: &View) -> Option<Plan> {
@@ -64,9 +62,6 @@ impl Reports {
         }
         if self.complain_at.is_some_and(|at| cx.now >= at) {
             self.complain(cx, view);
-        }
-        if self.forced_until.is_some_and(|until| cx.now >= until) {
-            (self.forced_until, self.changed) = (Some(Time::NEVER), true);
         }
         // Hubs have the newest tables and watermarks. If a needed node is dead, the view is over anyway.
         let changed = std::mem::take(&mut self.changed);
@@ -104,22 +99,18 @@ impl Reports {
         (over || everyone).then_some(plan)
     }
 
-    /// Whoever misses a forced view's plan loses its log. So only the leader, who hears it or not, gives up on a member.
+    /// Whoever misses a forced view's plan loses its log. So the root gives up on nobody.
     fn awaits_survivors(&mut self, cx: &Context, view: &View) -> bool {
         let members = view.previous.iter().flat_map(|previous| &previous.members).map(|member| member.id);
         let awaited =
             Vec::from_iter(members.filter(|id| !self.has_heard(*id) && !view.written_off.contains(id)));
-        if awaited.is_empty() || self.forced_until == Some(Time::NEVER) {
+        if awaited.is_empty() {
             return false;
         }
-        let timeout = cx.settings.timing.suspect_after;
-        if view.format < Format::FIXES {
-            self.forced_until.get_or_insert(cx.now + timeout * 30);
-        }
-        self.complain_at.get_or_insert(cx.now + timeout * 2);
+        self.complain_at.get_or_insert(cx.now + cx.settings.timing.suspect_after * 2);
         self.trouble = Some(format!(
             "the forced start waits to hear what is on the disk of node {}; mend the network, or stop the nodes \
-             that you would do without",
+             that you would do without and force a start again",
             list(&awaited)
         ));
         true

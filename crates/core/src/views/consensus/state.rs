@@ -204,9 +204,7 @@ impl ClusterState {
                     };
                     self.resizing |= nodes(&voter_config.voters) != nodes(&voter_config.outgoing);
                     self.voter_config = voter_config;
-                    joined
-                        .into_iter()
-                        .for_each(|(node, process)| self.generations.note_joined(node, process));
+                    joined.into_iter().for_each(|(node, process)| self.note_joined(node, process));
                 }
             }
             ClusterEntry::Settle => self.voter_config.outgoing.clear(),
@@ -260,6 +258,14 @@ impl ClusterState {
         self.leaving.retain(|&node| Member::find(members, node).is_some());
     }
 
+    /// A forced start counts on a member that is back, unless it is removing that one.
+    fn note_joined(&mut self, node: NodeId, process: Incarnation) {
+        self.generations.note_joined(node, process);
+        if self.forced && self.format >= Format::FIXES && !self.leaving.contains(&node) {
+            self.written_off.remove(&node);
+        }
+    }
+
     fn note_order(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         let number = self.last_order().saturating_add(1);
         self.orders.extend(nodes.into_iter().map(|node| (node, number)));
@@ -309,10 +315,10 @@ impl ClusterState {
         if !has_majority {
             // The few who are here can only serve by becoming the whole cluster.
             self.note_order(absent.iter().copied());
-            self.leaving = absent.into_iter().collect();
+            self.leaving = absent.iter().copied().collect();
         }
         if forced {
-            self.forced = true;
+            (self.forced, self.written_off) = (true, absent.into_iter().collect());
             self.last_view = ViewId((self.last_view.0 / FORCED_VIEW_GAP + 1).saturating_mul(FORCED_VIEW_GAP));
         }
         if let Some(newest) = &mut self.newest {
@@ -325,10 +331,10 @@ impl ClusterState {
         self.voter_config.voter_id_of(node).is_some_and(|id| id != VoterId::vacant(node))
     }
 
-    /// Whether the group lacks a member that is not written off.
+    /// Whether the group lacks a member that does not count as an empty disk.
     pub fn starts_without_one(&self) -> bool {
-        let is_missing =
-            |&id: &VoterId| id == VoterId::vacant(id.node()) && !self.written_off.contains(&id.node());
+        let is_lost = |node: NodeId| !self.forced && self.written_off.contains(&node);
+        let is_missing = |&id: &VoterId| id == VoterId::vacant(id.node()) && !is_lost(id.node());
         self.voter_config.voters.iter().any(is_missing)
     }
 

@@ -40,6 +40,8 @@ pub(super) struct Leader {
     orders: VecDeque<Order>,
     /// Deciding takes a pass over all members, so it is done only on news, and at each heartbeat.
     news: bool,
+    /// The silent members that a forced start waits for, as of the last decision.
+    pub awaited: Vec<NodeId>,
     next_decision: Time,
     next_handover: Time,
     /// How often each node has been asked to take over.
@@ -259,6 +261,7 @@ impl Leader {
             return cx.now;
         }
         let state = group.state();
+        self.awaited = Survivors::of(cx, state, &self.detector).map_or(Vec::new(), |all| all.silent());
         self.view_changer.probe(cx, state, &self.detector);
         let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
         let successor = self.successor(cx, group, must_go || disk_hangs || self.lags(cx));

@@ -1,8 +1,8 @@
 //! Whom a forced start may do without.
 //!
 //! A forced view drops the logs of those who miss its recovery. So that waits for every member's report, however
-//! slow, unless the view writes the member off. The leader writes off only those that it takes for dead, and ends
-//! the view if it changes its mind.
+//! slow, unless the view writes the member off. The leader writes off only those that the operator has given up
+//! and that it takes for dead, and ends the view if it changes its mind.
 
 use super::detector::{FailureDetector, Peer, Standing};
 use crate::types::NodeId;
@@ -22,6 +22,9 @@ impl<'a> Survivors<'a> {
         let is_minority = 2 * state.leaving.len() >= state.members().len();
         let is_dead = |&node: &NodeId| {
             let Some(peer) = detector.peers.get(&node) else { return true };
+            if !state.written_off.contains(&node) {
+                return false;
+            }
             // A minority has started without it. It gets one chance to report, or a crash loop would hold all up.
             if is_minority && state.leaving.contains(&node) && peer.has_restarted {
                 return true;
@@ -38,6 +41,12 @@ impl<'a> Survivors<'a> {
         self.peers().all(|(_, peer)| {
             !peer.is_down() && matches!(peer.standing, Standing::Admitted | Standing::Retiring)
         })
+    }
+
+    /// Those that hold the start up until they return, or the operator gives them up.
+    pub fn silent(&self) -> Vec<NodeId> {
+        let is_awaited = |node: &NodeId| !self.state.written_off.contains(node);
+        self.peers().filter(|(_, peer)| peer.is_down()).map(|(node, _)| node).filter(is_awaited).collect()
     }
 
     /// Whether the newest view has written off one that has been heard since. It must not open.

@@ -14,7 +14,7 @@ use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Complaint};
 use crate::types::quorum::write_quorum;
 use crate::types::view::{Placement, Reason};
-use crate::types::{Incarnation, NodeId, Time, ViewId};
+use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
 use crate::views::consensus::{ClusterEntry, Group};
 use crate::views::context::{ControlContext, Timeouts};
 use crate::views::placement::{PlacementInput, assign};
@@ -399,8 +399,15 @@ impl ViewChanger {
         let storing = self.connectivity.within_reach(
             up.iter().filter(|(member, _)| !detector.seems_to_lag(member.id, cx.timeouts)).count(),
         );
-        let eligible =
-            [quick, allowed, up, answering(Standing::Retiring)].into_iter().find(|l| !l.is_empty())?;
+        let mut choices = [quick, allowed, up, answering(Standing::Retiring)];
+        if state.forced {
+            // As the root, a node of an older release would not wait for a slow survivor.
+            let oldest = Some(cx.node.settings.newest_format.min(Format::FIXES));
+            for choice in &mut choices {
+                choice.retain(|(member, _)| detector.peers[&member.id].newest_format >= oldest);
+            }
+        }
+        let eligible = choices.into_iter().find(|choice| !choice.is_empty())?;
         let mut preferred = self.slow_holders.preferred(cx.now, detector);
         preferred.retain(|&node| eligible.iter().any(|(member, _)| member.id == node));
         let (settings, survivors) = (&cx.node.settings, Survivors::of(cx, state, detector));

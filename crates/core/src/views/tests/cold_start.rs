@@ -112,7 +112,10 @@ fn a_forced_start_whose_roll_call_fails_leaves_out_only_the_dead() {
         cluster.command(0, Command::ForceStart);
         cluster.run(ms(900));
         if dies {
-            cluster.kill(3)
+            cluster.kill(3);
+            cluster.run(ms(30_000));
+            assert!(cluster.views.values().all(|view| !view.forced), "it was here when the order came");
+            cluster.command(0, Command::ForceStart);
         } else {
             cluster.pause(3, ms(5000))
         }
@@ -147,6 +150,14 @@ fn a_forced_start_that_loses_its_majority_can_be_forced_again() {
         cluster.settle(ms(15_000));
         assert_eq!(cluster.view().members.len(), if restarts { 2 } else { 1 });
     }
+}
+
+#[test]
+fn but_not_by_the_same_order() {
+    let mut cluster = half_forced();
+    cluster.kill(3);
+    cluster.run(ms(30_000));
+    assert!(cluster.views.values().all(|view| !view.forced));
 }
 
 #[test]
@@ -328,14 +339,4 @@ fn any_member_that_reaches_all_others_may_lead_a_cold_start() {
         cluster.run_until(ms(60_000), |cluster| cluster.recovery_points.len() > 1);
         assert!(!cluster.view().forced && cluster.view().previous.is_some());
     }
-}
-
-#[test]
-fn founders_that_die_before_they_have_marked_their_disks_as_sound_are_not_behind() {
-    let mut cluster = Cluster::new(1, &members(9, 1, 1), 9, |_| {});
-    cluster.run_until(ms(10_000), |cluster| !cluster.views.is_empty());
-    (0..9).for_each(|node| cluster.kill(node));
-    (0..5).for_each(|node| cluster.start(node));
-    cluster.run(ms(1000));
-    assert!((0..5).all(|node| !cluster.status(node).disk_is_behind));
 }

@@ -83,6 +83,11 @@ impl Diagnosis {
         };
         Diagnosis { health, summary, can_lose, half_restored, problems }
     }
+
+    /// Whether the cluster may commit, though it counts as unavailable.
+    pub fn is_in_doubt(&self) -> bool {
+        self.summary == IN_DOUBT
+    }
 }
 
 impl MemberCounts {
@@ -330,7 +335,7 @@ mod tests {
     use harbor_core::inspect::{LogStatus, ViewStatus};
 
     /// Node 0 leads, and the disk of node 1 hangs. The others are dead.
-    fn diagnose(members: u16, live: bool) -> String {
+    fn diagnose(members: u16, live: bool) -> Diagnosis {
         let report = |id, disk_hangs: bool| {
             let (leader, down) = (Some(NodeId(0)), (1..members).map(NodeId).collect());
             let status = Status {
@@ -357,14 +362,15 @@ mod tests {
         };
         let reports = BTreeMap::from([report(NodeId(0), false), report(NodeId(1), true)]);
         let config = Config::new((0..members).map(|id| NodeConfig::new(NodeId(id), "")).collect());
-        ClusterPoll { reports, silent: BTreeMap::new(), view: None }.status(&config).diagnosis.to_string()
+        ClusterPoll { reports, silent: BTreeMap::new(), view: None }.status(&config).diagnosis
     }
 
     #[test]
     fn nobody_is_told_to_kill_a_node_that_a_standing_view_needs() {
-        let said = diagnose(3, true);
+        assert!(diagnose(3, true).is_in_doubt() && !diagnose(3, false).is_in_doubt());
+        let said = diagnose(3, true).to_string();
         assert!(said.starts_with("In doubt") && !said.contains("kill the process"), "{said}");
-        for said in [diagnose(3, false), diagnose(5, true)] {
+        for said in [diagnose(3, false), diagnose(5, true)].map(|diagnosis| diagnosis.to_string()) {
             assert!(said.starts_with("Not serving") && said.contains("kill the process"), "{said}");
         }
     }
