@@ -22,6 +22,8 @@ use std::sync::Arc;
 const MAGIC: u32 = u32::from_le_bytes(*b"HbLg");
 pub(super) const VERSION: u32 = 1;
 const PREFIX: usize = 16;
+/// No file is this long, and a sum with a length cannot overflow.
+const MAX_OFFSET: u64 = 1 << 60;
 
 pub(super) struct DiskRecord<'a> {
     pub offset: usize,
@@ -125,6 +127,9 @@ fn intact(salt: u32, pages: &[u8]) -> Option<(u32, &[u8])> {
 
 fn parse(offset: usize, bytes: &[u8]) -> Option<DiskRecord<'_>> {
     let (head, mut rest) = postcard::take_from_bytes::<Head>(&bytes[PREFIX..]).ok()?;
+    if head.previous.iter().flat_map(|listing| &listing.records).any(|entry| entry.offset > MAX_OFFSET) {
+        return None;
+    }
     let batches = head.batches.iter().map(|&(key, len)| Some((key, rest.split_off(..len)?)));
     let batches = batches.collect::<Option<_>>()?;
     Some(DiskRecord {
@@ -175,6 +180,16 @@ mod tests {
             assert_eq!(epochs(&pages), [1, 3]);
         }
         assert_eq!(epochs(&pages[..2 * ALIGN + 3]), [1]);
+    }
+
+    #[test]
+    fn a_listing_with_a_place_beyond_any_disk_is_damage() {
+        let opening = |offset| {
+            let records = vec![RecordEntry { offset, len: ALIGN as u32, keys: Vec::new() }];
+            write(SALT, Label::default(), Some(Listing { segment: 0, serial: 0, records }), &[])
+        };
+        assert_eq!(read_all(SALT, &opening(1 << 40)).unwrap().len(), 1);
+        assert!(read_all(SALT, &opening(u64::MAX - 1)).unwrap().is_empty());
     }
 
     #[test]
