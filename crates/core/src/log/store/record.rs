@@ -14,6 +14,7 @@
 
 use crate::types::Epoch;
 use crate::types::disk::ALIGN;
+use crate::types::ids::LARGEST_COUNT;
 use crate::types::recovery_point::{LogPosition, Progress, ViewTag};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -22,8 +23,6 @@ use std::sync::Arc;
 const MAGIC: u32 = u32::from_le_bytes(*b"HbLg");
 pub(super) const VERSION: u32 = 1;
 const PREFIX: usize = 16;
-/// No file is this long, and a sum with a length cannot overflow.
-const MAX_OFFSET: u64 = 1 << 60;
 
 pub(super) struct DiskRecord<'a> {
     pub offset: usize,
@@ -127,7 +126,7 @@ fn intact(salt: u32, pages: &[u8]) -> Option<(u32, &[u8])> {
 
 fn parse(offset: usize, bytes: &[u8]) -> Option<DiskRecord<'_>> {
     let (head, mut rest) = postcard::take_from_bytes::<Head>(&bytes[PREFIX..]).ok()?;
-    if head.previous.iter().flat_map(|listing| &listing.records).any(|entry| entry.offset > MAX_OFFSET) {
+    if head.previous.iter().flat_map(|listing| &listing.records).any(|entry| entry.offset > LARGEST_COUNT) {
         return None;
     }
     let batches = head.batches.iter().map(|&(key, len)| Some((key, rest.split_off(..len)?)));
