@@ -133,7 +133,7 @@ So a prompt loop with a new key in each attempt fails twice, where it failed 8 t
 
 ### Pops that wait
 A turn that holds a list keeps out the push that its pop waits for. So after an attempt whose pop found nothing, the turn declares only the watched keys, and commands on other keys run beside it.
-That is to hold and wait, so the turn is pinned: a writer that waits for the token's holder claims nothing, and so closes no cycle. A reader would, so the turn has its keys only for reading until its `EXEC`. The wait for an item counts as the client's own time. A wait that no turn would outlast earns none, and a turn that runs out beside a pop bars only turns of that kind. [Bug 168](bugs/168-pop-that-waits-ends-a-turn.md) has the corners.
+That is to hold and wait, so the turn is pinned: a writer that waits for the token's holder claims nothing, and so closes no cycle. A reader would, so the turn has its keys only for reading until its `EXEC`. The wait for an item counts as the client's own time. A wait that no turn would outlast earns none, and a turn that runs out beside a pop bars only turns of that kind. Three prompt failures in a row earn one all the same. [Bug 168](bugs/168-pop-that-waits-ends-a-turn.md) has the corners.
 
 ### An `EXEC` that is sent again
 `TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.

@@ -20,6 +20,10 @@ So a pop goes beside the turn only once one has had to wait: a loop whose pops f
 A watched key that is missing needs a placeholder, and so is held for writing. A rival that reads it, and writes what the loop then wants beside its turn, closes a cycle that only the turn's timer ends.
 In a simulated crowd that kept deleting its keys, such a loop failed 3 times, and one attempt of others took 2.1 s.
 
+We tried running a command beside the turn if it only reads, and names both a watched key and another. The open test's loop then failed once, and not 9 times.
+But a read of a large collection may take a turn, and then waits for a watched key that is missing, which its own loop holds for writing.
+A loop with `SUNION` of such a key and a large set went from 1 failure to 9. So that was undone.
+
 A turn also still ends at two [published limits](../../docs/redis.md#limits): if a reply must wait for room, or in a full cluster if a placeholder is over its quota.
 
 **Test.** In `crates/sim/src/random/redis/watch_bound.rs`, `a_loop_may_wait_in_vain_for_an_item`, `also_on_a_list_that_its_turn_holds` and `a_loop_may_wait_for_an_item_that_comes` each lost 9 times before.
@@ -31,9 +35,18 @@ So did `also_if_a_command_is_refused_for_memory` in `crates/redis/tests/redis/li
 A tester sent 21,000 writes before `MULTI` to a cluster that kept filling, through 29 faults, and 1,235 pops through 17. The counts were exact, and no loop failed over 4 times, where one had failed 465.
 But the fix had a new bug. Twenty idle workers, each waiting a second for an item, took pinned turns in vain, and held up an unrelated loop for 8 s. Their penalties then kept their own `WATCH` waiting for 31 s.
 Now a wait that no turn would outlast earns none, and a turn that runs out beside a pop bars only turns of that kind. `idle_workers_take_no_turns_that_their_pops_would_outlast` and the test after it failed first.
-Another tester found that this mend held for idle workers, and for 528 pops through 17 faults. But under the new bar a prompt loop failed 321 times in a row. It now waits for the bar to end after three failures, as under the other.
+Another tester found that this mend held for idle workers, and for 528 pops through 17 faults. But under the new bar a prompt loop failed 321 times in a row. So it was made to wait for the bar to end after three failures, as under the other.
 `a_prompt_loop_keeps_its_bound_though_its_pops_have_outlasted_turns` failed first.
 
-**Cost.** The turns of such loops go one at a time in the whole cluster, and hold their keys while the pop waits, as for a client that thinks. A pop that sleeps inside a turn keeps pushes out, and so may time out while one waits. No format has changed.
+A second reader broke that mend twice, in the simulator.
+- A loop whose pops wait only in every other attempt failed 100 times of 100. It took ordinary turns in between, and each began the count of failures anew. Now every prompt failure under a bar counts.
+  `also_if_only_some_of_its_pops_wait` failed first. In 80 runs of 100 prompt attempts, mixed at random, no barred loop then failed over 4 times.
+- A worker whose items came at random, ten a second, waited 63 s in one `WATCH`: a few long gaps had doubled its bar. Now the third failure earns a turn at once.
+  `nor_does_it_wait_for_the_bar_to_end` failed first. Among 20 workers with an item a second each, the longest `WATCH` fell from 59 s to 1.6. That of an unrelated pinned loop stayed at 1.4 s, and its mean rose from 24 ms to 49.
+
+Nobody else has attacked these two mends.
+
+**Cost.** The turns of such loops go one at a time in the whole cluster, and hold their keys while the pop waits, as for a client that thinks. A pop that sleeps inside a turn keeps pushes out, and so may time out while one waits.
+While a bar lasts, a loop on a busy key fails three times for each success. No format has changed.
 
 **Known issue.** A `WATCH` loop has no bound on its failures if, in each attempt, a blocking pop with a timeout of over 500 ms waits for a list that the attempt has used in a script, or in one command with a watched key, or that others write in one block with a watched key, if they are thousands or that key is missing. Pop before the `WATCH`.

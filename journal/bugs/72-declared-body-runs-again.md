@@ -16,13 +16,25 @@
 Rivals could also cost it a run if it wrote over 4 KiB, and its node's [budget](../large-values.md) of 16 MiB was spent: it gave its objects back while it waited for room. **That is mended.** It now waits with them (`admission/budget.rs`).
 Those who have the shares may be queued behind it, so it goes without room whenever none of them has a record out. It has a line of its own, which gets as many bytes as the other.
 
-**Rivals alone can still cost it a run if its key is that of a large collection, or of one that it makes large,** and so the bug is open. The parts cannot be declared, so the body lets go of its keys to fetch them. No fix is built, for these reasons:
+**Rivals alone can still cost it a run if its key is that of a large collection, or of one that it makes large,** and so the bug is open. The parts cannot be declared, so the body lets go of its keys to fetch them. Two fixes were tried, and neither is kept.
+They ran on three real nodes, in a test build on a very busy machine, three times or more. 24 clients sent bodies that each declared a counter and a large queue, added to the one, and pushed on the other.
+
+| | 960 bodies on one queue | 96 bodies of 50 ms on 24 queues |
+|---|---|---|
+| As it is | 892 to 922 lost runs, in 0.4 to 0.6 s | None, in 0.3 s |
+| A declared body's first run is extended for parts | 863 to 918, in 0.3 to 0.4 s | None, in 0.3 s |
+| It has the priority token from the start | None, in 1.4 to 1.5 s | None, in 4.9 s |
+
+The extension passes this bug's test, and mends next to nothing. The first body that gives its turn back queues for the part, and so has the next one's extension withdrawn, and so on for as long as the load lasts. It went the same way with no cached objects, which cannot be extended.
+The token keeps the sentence, so we cannot claim that nothing could. But bodies that share no key then wait for each other. In full:
 - To keep the keys meanwhile can deadlock. A rival that declares the key and a part, as Redis commands do, is first in that part's queue and waits for the key. So an [extension](../extensions.md) must be withdrawn just when there are rivals.
 - Reservations let an older holder in.
 - The priority token would do, if it were taken before the body is called. But all such bodies would then go one at a time in the whole cluster, on whatever collections, for up to 5 s each.
   Every transaction that needs the token to keep its bound on retries would wait behind them. We think that the worse bug.
 - Every operation reads the root, so whoever has that for writing could read the parts with no locks. But it must still get those that it writes, past the rivals in their queues.
   That breaks the one order on which handoffs and freedom from deadlock rest. To keep the changed parts in the root instead would change what every reader does, and holds only 1 MiB.
+
+What we would try is locks in two levels: nobody queues for a part before it has the collection's key. That changes every request on a large collection, and costs a Redis command a second trip.
 
 A token's result that is [spilled](212-large-results-share-a-list.md) is fetched as a part is, and may cost a run in the same way.
 

@@ -794,9 +794,13 @@ fn workers_whose_pops_outlast_some_turns_soon_get_few_and_are_not_kept_from_othe
     assert!(longest.iter().all(|&watch| watch < ms(2000)), "{longest:?}");
 }
 
-#[test]
-fn a_prompt_loop_keeps_its_bound_though_its_pops_have_outlasted_turns() {
-    let failures = simulate(Setup::new(1), ms(120_000), async move |handle| {
+/// Its item comes after 30 ms.
+const POP_THAT_GETS_AN_ITEM: &str = "BLPOP jobs 5";
+
+/// A connection is barred from turns beside pops for 8 s. Its attempts then send these commands in turn.
+/// Returns its most failures in a row, and its longest attempt.
+fn under_the_bar(commands: &'static [&'static str]) -> (usize, Duration) {
+    simulate(Setup::new(1), ms(120_000), async move |handle| {
         let (mut client, mut writer) =
             (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
         let clock = handle.clone();
@@ -806,30 +810,55 @@ fn a_prompt_loop_keeps_its_bound_though_its_pops_have_outlasted_turns() {
                 clock.sleep(ms(3)).await;
             }
         });
-        let mut fails = async |timeout: f64| {
+        let mut fails = async |command: &str| {
             client.ask("WATCH hot").await;
-            match timeout > 0.0 {
-                true => client.ask(&format!("BLPOP none {timeout}")).await,
-                false => client.ask("PING").await,
-            };
+            if command == POP_THAT_GETS_AN_ITEM {
+                let (mut producer, clock) = (Client::log_in(&handle, "writer").await, handle.clone());
+                handle.spawn(async move {
+                    clock.sleep(ms(30)).await;
+                    producer.ask("RPUSH jobs a").await;
+                });
+            }
+            client.ask(command).await;
             client.ask("MULTI; INCR hot; EXEC").await == Reply::Nil
         };
         for last_bar_ms in [0, 1000, 2000, 4000] {
             // A success, and time for the node to forget. So the next turn is one beside a pop.
-            while fails(0.0).await {}
+            while fails("PING").await {}
             handle.sleep(ms(last_bar_ms + 2000)).await;
-            assert!(fails(0.03).await && fails(0.3).await && fails(0.7).await);
+            for timeout in [0.03, 0.3, 0.7] {
+                assert!(fails(&format!("BLPOP none {timeout}")).await);
+            }
         }
-        while fails(0.0).await {}
+        while fails("PING").await {}
         handle.sleep(ms(2000)).await;
-        let (mut in_a_row, mut most) = (0, 0);
-        for _ in 0..3 * BOUND {
-            in_a_row = if fails(0.03).await { in_a_row + 1 } else { 0 };
-            most = most.max(in_a_row);
+        let (mut in_a_row, mut most, mut longest) = (0, 0, Duration::ZERO);
+        for command in commands.iter().cycle().take(3 * BOUND) {
+            let began = handle.now();
+            in_a_row = if fails(command).await { in_a_row + 1 } else { 0 };
+            (most, longest) = (most.max(in_a_row), longest.max(handle.now() - began));
         }
-        most
-    });
+        (most, longest)
+    })
+}
+
+#[test]
+fn a_prompt_loop_keeps_its_bound_though_its_pops_have_outlasted_turns() {
+    let (failures, _) = under_the_bar(&["BLPOP none 0.03"]);
     assert!(failures <= BOUND, "it lost {failures} times");
+}
+
+/// An attempt that did not wait earns an ordinary turn, which the next attempt's pop ends.
+#[test]
+fn also_if_only_some_of_its_pops_wait() {
+    let (failures, _) = under_the_bar(&[POP_THAT_GETS_AN_ITEM, "RPUSH jobs a; BLPOP jobs 4; GET hot"]);
+    assert!(failures <= BOUND, "it lost {failures} times");
+}
+
+#[test]
+fn nor_does_it_wait_for_the_bar_to_end() {
+    let (_, longest) = under_the_bar(&[POP_THAT_GETS_AN_ITEM]);
+    assert!(longest < ms(500), "an attempt took {longest:?}");
 }
 
 /// The failures of a loop on `hot` that sends `between` before its `MULTI`, beside a busy writer.
