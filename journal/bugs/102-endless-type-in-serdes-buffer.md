@@ -20,6 +20,7 @@ So none of Harbor's code runs between the end of the copying and the overflow. O
 A later trial found a probe that is safe: a null within several `Some`. `Endless` reads that to its end, and `struct W(Option<u32>)` refuses it.
 But a struct stops at the first field that refuses, so the fields after it are not probed. It still takes a reading for each part at every `get`, and was not kept.
 Nor can a look at the remaining stack help, since nothing of ours runs to take it.
+Nor can a write be refused. The fatal data is any number or text, and the type that writes it is another, with no fault.
 
 The fix belongs in serde, as a limit like that of [bug 53](53-recursive-type.md).
 

@@ -13,11 +13,19 @@ In the flattened enum, `[1, 1]` also reads as the set `{1}`, as it did at 9c169a
 **Tried.** The check no longer asks what a type refuses. A stored entry with no partner needs an explanation, which is an edit after which the type reads the very same value (`encoding/typed/doubts.rs`).
 It is skipped if it can be spoiled. It is renamed if it can be given the new name, and then the two are compared as any others.
 Where the type takes its old fields and its new ones together, it is supplied with the new ones whenever an old one is taken away. So a renaming is found beside a conversion, and the type's own code has the one or the others.
-A field that is converted on purpose, as from `secs` to `millis`, passes neither test. Its value is read, unless a lost part turns up rounded.
-If nothing can be supplied, as with `deny_unknown_fields` on each version, it is also refused if a part turns up as a smaller set or map. Those two checks go by likeness, and are not exact.
 
-**What is left** is where they are all that there is. An item of a set may be supplied from the wrong partner, so that two items become one, and the renaming is not found.
-A dropped number can then hide a rounded one. Of 70,000 random values with such upgrades among their sorts, one lost something, and one sound one was refused.
+An entry that passes neither test is read by the type's own code. Its value is then put under each likely new name in *what the value itself would store*. If that reads the same, the upgrade only carries the field over, and the two are compared.
+This needs nothing of the old version, so it also works where versions have a tag, or refuse each other's fields. Nor does it need the right partner in a set: there it asks only for the same leaves in the same fields.
+What is not carried over is converted on purpose, as from `secs` to `millis`, or moved. Its value is read, unless a lost part turns up rounded, or without its duplicates.
+If nothing can be supplied, it is also refused if a part turns up as a smaller set or map. Those checks go by likeness, and are not exact.
+
+**What is left, and why no check can be exact.** The old version may declare a field with a type that loses something, which the upgrade then computes with or moves.
+Say that `[1, 1]` is stored. In one program the old version has `ids: BTreeSet<u8>`, and the upgrade takes `ids.len()`. In another it has `ids: Vec<u8>`, as was stored, and the upgrade counts the distinct ones.
+Behind serde's buffer both make the same calls and the same errors, and give the same value for all data. The first has lost an item, and the second has no fault.
+The same pair can be built for any loss. So a check that misses none must refuse each upgrade that forgets anything, such as the greatest of a list, or `millis` to `secs`.
+
+One more case is left, and is not proved beyond a fix. Among a set's items that have no id and are much alike, a field that is carried over can still be missed. Where that was traced, only some items had been renamed, and the others kept the wrong partners.
+To leave all such renamings to the new check was tried, and missed more.
 
 Python has no sibling: it walks the declared type, and has no aliases. 20,000 random types and values, 3,180 of them lossy, were all judged rightly there (run once, by hand).
 
@@ -25,7 +33,9 @@ Python has no sibling: it walks the declared type, and has no aliases. 20,000 ra
 `no_number_is_rounded_on_its_way_to_a_new_name` failed without an earlier mend.
 `a_random_type_reads_its_older_data_unless_it_would_lose_some` in `tests/generated.rs` there builds types of 21 sorts, with data whose losses are known. Of its 20,000 values, the old check let 125 lose something, and refused 375 sound ones.
 The new one errs in none. In 3 million more it let none lose anything, and refused one sound value ([bug 174](174-sound-renamings-are-refused.md)).
-`upgraded_items_of_a_set_that_are_much_alike_lose_nothing` there is expected to fail.
+`upgraded_items_of_a_set_that_are_much_alike_lose_nothing` there fails without the check of what is carried over. So do `nothing_is_changed_on_its_way_from_a_strict_or_a_tagged_version` and `nor_on_its_way_into_another_struct` in `tests/migrations.rs`.
+By hand, the random types were made mostly of upgrades within sets. Of 15,000 values, 3 lost something before this check. With it, 1 of 120,000 did. With `deny_unknown_fields` on the versions, 434 of 15,000 did before, and none with it.
+`nor_before_an_upgrade_computes_with_it` is expected to fail.
 
 **Review.** A tester ran some 200 cases through the public library, before the first fix and after it. The flattened variants held, in each setting tried. But that fix had caused four faults, and left one:
 - Under an `alias`, bytes could lose items, and a `Saturating` number was clamped, with no error. Such a field now needs an explanation.
@@ -35,11 +45,12 @@ The new one errs in none. In 3 million more it let none lose anything, and refus
 - A dropped list hid a lost duplicate in an upgrade between versions.
 
 The tester also found [bug 217](217-a-flattened-option-hides-an-error.md). All those cases are in `encoding/typed/tests/migrations.rs`, where nine tests fail without the mending.
-So does `also_if_it_clamps_retires_or_converts_a_field`, which adds four sorts to the random types: the first fix erred in 390 of its first 3,000 values. The mending has not been attacked.
+So does `also_if_it_clamps_retires_or_converts_a_field`, which adds four sorts to the random types: the first fix erred in 390 of its first 3,000 values. The mending has not been attacked, nor has the check of what is carried over.
 
 **Cost.** The check is some 650 lines longer. A dropped field takes one more reading if its struct has gained another, until the value is written again.
 A list that is converted to a list takes about ten, and some 2.5 times as long as before the first fix. A set whose items have a struct that is no longer written took 3 to 6 times as long.
-A type's own code is still given data that nobody stored, such as an old field's value under a new name. If it panics at that, the panic is printed and caught; with `panic = "abort"` it ends the process.
+An upgrade takes one to three more readings for each name that a field may be carried over to. 3,000 tagged versions took about twice as long.
+A type's own code is given data that nobody stored, which is [bug 240](240-an-upgrade-is-given-invented-data.md).
 A conversion that does just what serde would, such as dropping the duplicates of a list, is refused. So is a retired list that would become its neighbour's default in that way.
 
-**Known issue.** In Rust, a type that upgrades old values with `#[serde(from)]` may have a number rounded, or a duplicate dropped, with no error, in a field that changes both its name and its type. That takes another field that is converted, and either a set whose items have no id and are much alike, or versions that refuse each other's fields. Keep the field's old type in the old version, and convert it in your own code.
+**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may round a number or drop a duplicate there. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct; and, very rarely, in a set whose items have no id and are much alike. Keep the field's old type in the old version, and convert it in your own code.

@@ -36,6 +36,9 @@ Serde asks `B` only if `A` has failed, so the two programs read all data alike. 
 The first must be refused. In the second, every value reads back. So any check that goes through serde either stores a wrong value, or refuses a type that has no fault.
 All that is left is the value's memory, where a tag cannot be told from padding or a pointer without knowing the type. A fix needs a new bound in the API, which programs that compile today would not meet.
 
+*Refusing the write.* `set` could refuse every untagged enum that it cannot see, since the reader knows when serde starts to buffer. But it does not know what for: a tagged enum does the same, and within the buffer nothing is seen.
+So that would refuse each `Option` of an untagged enum and, to be safe, each tagged, untagged or flattened type. Those are ordinary, and `ordinary_values_that_choose_their_own_shape_are_stored` stores them.
+
 **Test.** In `crates/harbor/tests/library/values.rs`, these fail without the fixes: `a_variant_that_would_read_back_as_another_is_refused`, `so_is_such_a_variant_within_a_value`, `small_numbers_in_a_tuple_an_array_or_a_set_are_not_digits`, `integers_and_floats_read_as_each_other_if_they_fit`,
 `a_list_of_bytes_reads_as_one_of_wider_numbers`, `a_set_drops_none_of_a_strings_bytes` and `a_float_reads_as_an_integer_within_a_tagged_type_and_only_where_it_must`.
 `a_list_of_bytes_is_a_string_to_redis_clients_of_either_build` in `crates/cli/tests/operate/upgrade.rs` checks that the new kind waits for its format.

@@ -14,7 +14,6 @@ use super::outline::{Form, Forms, Outline};
 use super::pairing::{Content, identity, line_up, pair_all};
 use super::reordering::is_reordering;
 use super::rereading::{MapEntry, Rereading};
-use super::runaway::overflows;
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
@@ -26,9 +25,13 @@ const COMPARISONS_PER_BYTE: usize = 16;
 /// All walks together may take as many as this number of the longest.
 const LONGEST_WALKS: usize = 3;
 
-/// The `value` has just been read. `read` reads other data as the value's type.
-pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outline>) -> Checked<()> {
-    let overflows = overflows();
+/// `had_errors` is whether any were swallowed while the `value` was read. `read` reads other data as the value's type.
+pub fn check(
+    cbor: &[u8],
+    value: &impl Serialize,
+    had_errors: bool,
+    read: fn(&[u8]) -> Option<Outline>,
+) -> Checked<()> {
     if cbor == to_cbor(value)? {
         return Ok(());
     }
@@ -41,7 +44,7 @@ pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outl
         let what = field.map_or("it".to_owned(), |field| format!("`{field}`"));
         format!("{what} would be changed to fit the type")
     };
-    let mut rereading = Rereading::new(cbor, &outline, overflows, read);
+    let mut rereading = Rereading::new(cbor, &outline, had_errors, read);
     let (mut misfits, mut namings) = (Misfits::default(), BTreeSet::new());
     let most_comparisons = COMPARISONS + COMPARISONS_PER_BYTE * cbor.len();
     let mut left_in_all = most_comparisons * LONGEST_WALKS;
@@ -62,6 +65,9 @@ pub fn check(cbor: &[u8], value: &impl Serialize, read: fn(&[u8]) -> Option<Outl
             Finding::Renamed(renamed) if !namings.insert(identity(&renamed)) => return Err(refusal(None)),
             Finding::Renamed(renamed) => (stored, misfits) = (renamed, Misfits::default()),
             Finding::Mispaired(more) => misfits.extend(more),
+            Finding::Swallowed => {
+                return Err("a flattened field cannot read its part, which would be lost".into());
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Learning what became of a stored entry whose key the value lacks.
 //!
 //! Each explanation is an edit to the stored data, after which the type must [read the same](super::rereading):
-//! - the type *skips* the entry, if it can be spoiled;
+//! - the type *skips* the entry, if it can be spoiled, and no flattened `Option` then swallows other errors;
 //! - it is *renamed*, if it can be given another of the value's keys;
 //! - it is *not written*, as by `skip_serializing_if`, if it can be removed.
 //!
@@ -12,13 +12,14 @@
 //! entry is only taken away while the new fields are *supplied*. So one field is also seen renamed beside another that
 //! is converted.
 //!
-//! An entry with no explanation is taken as *converted* by the type's own code, as from `secs` to `millis`, unless serde
-//! could have lost it.
+//! An entry with no explanation is read by the type's own code. That *carries it over* to a new name, if the field of
+//! that name reads it as its own value. Else it is taken as *converted*, as from `secs` to `millis`, unless serde seems
+//! to have changed it.
 
 use super::fingerprint::hash;
 use super::outline::{Form, Forms, parts};
 use super::pairing::{Content, blank, identity, surface};
-use super::rereading::{Edit, Edits, MapEntry, Rereading, Spent, Supplies, edits};
+use super::rereading::{Edit, Edits, MapEntry, Rereading, Spent, Supplies, edits, spoiled};
 use ciborium::Value;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,6 +63,8 @@ pub enum Finding {
     /// The stored data, with some new names.
     Renamed(Value),
     Mispaired(Misfits),
+    /// A flattened `Option` has failed to read an entry.
+    Swallowed,
 }
 
 /// One lost entry.
@@ -140,6 +143,9 @@ pub fn settle<'a>(
         unwritten: Vec::new(),
         unexplained: Vec::new(),
     };
+    if inquiry.is_any_swallowed().map_err(|Spent| first)? {
+        return Ok(Finding::Swallowed);
+    }
     inquiry.explain_all().map_err(|Spent| first)?;
     if !inquiry.renamings.is_empty() {
         return inquiry.renamed().ok().flatten().map(Finding::Renamed).ok_or(first);
@@ -149,21 +155,25 @@ pub fn settle<'a>(
     if !misfits.is_empty() {
         return Ok(Finding::Mispaired(misfits));
     }
+    // What is supplied may be all that made an entry removable.
+    let replaced = inquiry.unwritten.iter().filter(|case| inquiry.is_supplied(case));
+    let converted = Vec::from_iter(inquiry.unexplained.iter().chain(replaced).copied());
+    let carried = inquiry.carried_over(&converted).map_err(|Spent| first)?;
+    if !carried.is_empty() {
+        return Ok(Finding::Renamed(inquiry.rereading.rename(stored, &carried, &Edits::new())));
+    }
     if inquiry.have_merged().map_err(|Spent| first)? {
         return Err(&inquiry.unwritten[0].entry.0);
     }
-    let merged = inquiry.unexplained.iter().find(|case| case.doubt.keys.is_some()).map(|case| &case.entry.0);
-    if let Some(key) = merged.or(inquiry.overflowing_key().map_err(|Spent| first)?) {
-        return Err(key);
+    if let Some(merged) = inquiry.unexplained.iter().find(|case| case.doubt.keys.is_some()) {
+        return Err(&merged.entry.0);
     }
-    // What is supplied may be all that made an entry removable.
-    let replaced = inquiry.unwritten.iter().filter(|case| inquiry.is_supplied(case));
-    let mut converted = BTreeMap::<_, Vec<_>>::new();
-    for case in inquiry.unexplained.iter().chain(replaced) {
-        converted.entry(case.doubt.class).or_default().push(*case);
+    let mut classes = BTreeMap::<_, Vec<_>>::new();
+    for case in converted {
+        classes.entry(case.doubt.class).or_default().push(case);
     }
     let may_be_renamed = |case: &Case| !inquiry.is_supplied(case);
-    converted
+    classes
         .into_values()
         .find(|cases| !may_be_converted(cases, doubts, cases.iter().any(may_be_renamed), forms))
         .map_or(Ok(Finding::Sound), |cases| Err(&cases[0].entry.0))
@@ -407,21 +417,76 @@ impl<'a> Inquiry<'a, '_, '_> {
         Ok(false)
     }
 
-    /// A key that seems skipped because an integer under it is out of range: a flattened `Option` is then `None`.
-    fn overflowing_key(&mut self) -> Result<Option<&'a Value>, Spent> {
-        if self.rereading.overflows == 0 {
-            return Ok(None);
+    /// Whether an entry only seems skipped: a flattened `Option` reads it, fails, and is then `None`.
+    fn is_any_swallowed(&mut self) -> Result<bool, Spent> {
+        if !self.rereading.had_errors {
+            return Ok(false);
         }
-        for Group { cases, .. } in groups(self.doubts) {
-            let spoiled = edits(cases.iter().map(|case| case.entry), Edit::Spoil);
-            let has_integer = |case: &Case| {
-                case.doubt.may_flatten && parts(&case.entry.1).into_iter().any(Value::is_integer)
-            };
-            if cases.iter().any(has_integer) && self.rereading.spares_an_overflow(self.stored, &spoiled)? {
-                return Ok(Some(&cases[0].entry.0));
+        // Another map may use the key. Then it has more new fields, or the one value that is not written.
+        let (mut parts, mut firsts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (index, group) in groups(self.doubts.iter().filter(|doubt| doubt.may_flatten)).iter().enumerate()
+        {
+            // No default holds what varies.
+            if !group.has_twin || group.cases.iter().all(|case| case.entry.1 == group.cases[0].entry.1) {
+                for &Case { entry, doubt } in &group.cases {
+                    let first = *firsts.entry((index, doubt.new.len())).or_insert(&entry.1);
+                    parts.entry((index, doubt.new.len(), entry.1 == *first)).or_default().push(entry);
+                }
             }
         }
-        Ok(None)
+        let spoiled = spoiled();
+        let mut unused = Vec::from_iter(parts.values().flatten().copied());
+        if !self.allows_all(&edits(unused.clone(), Edit::Replace(&spoiled)))? {
+            unused.clear();
+            for entries in parts.into_values() {
+                if self.allows_all(&edits(entries.clone(), Edit::Replace(&spoiled)))? {
+                    unused.extend(entries);
+                }
+            }
+        }
+        Ok(!unused.is_empty() && self.rereading.are_read_in_vain(self.stored, &unused)?)
+    }
+
+    /// The new names of those that the type's own code only carries over from an old version.
+    fn carried_over(&mut self, converted: &[Case<'a>]) -> Result<Edits<'a>, Spent> {
+        let converted = BTreeSet::from_iter(converted.iter().map(|case| from_ref(case.entry)));
+        let (mut renamings, mut taken) = (Edits::new(), BTreeSet::new());
+        for Group { mut cases, names, .. } in groups(self.doubts) {
+            let is_converted = |case: &Case| converted.contains(&from_ref(case.entry));
+            if !cases.iter().any(|case| is_converted(case) && blank(&case.entry.1).is_none()) {
+                continue;
+            }
+            // The partner of one item may be that of any other.
+            cases.retain(|case| is_converted(case) || !case.doubt.is_in_order);
+            for name in names {
+                let field =
+                    |case: &Case<'a>| case.doubt.new_fields.iter().copied().find(|new| new.0 == *name);
+                let pairs = cases.iter().filter_map(|case| Some((*case, field(case)?)));
+                let pairs = Vec::from_iter(pairs.filter(|(_, new)| !taken.contains(&from_ref(*new))));
+                if self.is_carried_over(&pairs)? {
+                    taken.extend(pairs.iter().map(|(_, new)| from_ref(*new)));
+                    renamings.extend(edits(pairs.iter().map(|(case, _)| case.entry), Edit::Rename(name)));
+                    break;
+                }
+            }
+        }
+        Ok(renamings)
+    }
+
+    /// Whether each new field reads the old one's value as its own. See [`Self::is_renamed`] for the other conditions.
+    fn is_carried_over(&mut self, pairs: &[(Case<'a>, &'a MapEntry)]) -> Result<bool, Spent> {
+        let in_order = pairs.iter().all(|(case, _)| case.doubt.is_in_order);
+        if in_order && !pairs.iter().any(|(case, new)| case.may_become(&new.0)) {
+            return Ok(false);
+        }
+        let put = |to: &MapEntry, from: &'a MapEntry| (from_ref(to), Edit::Replace(&from.1));
+        let old_in_new = pairs.iter().map(|(case, new)| put(new, case.entry)).collect();
+        let new_in_old = pairs.iter().map(|(case, new)| put(case.entry, new)).collect();
+        let spoiled = spoiled();
+        let spoiled = edits(pairs.iter().map(|(_, new)| *new), Edit::Replace(&spoiled));
+        Ok(self.rereading.allows_in_own_data(&old_in_new, in_order)?
+            && self.rereading.takes(self.stored, &new_in_old)?
+            && !self.rereading.allows_in_own_data(&spoiled, in_order)?)
     }
 
     /// `None` if the renamings do not hold together.
@@ -447,7 +512,9 @@ impl<'a> Inquiry<'a, '_, '_> {
         let renamings = std::mem::take(&mut self.renamings);
         for edits in [&at_each_level].into_iter().chain(is_recursive.then_some(&renamings)) {
             if self.allows_renamings(edits)? {
-                return Ok(Some(self.rereading.rename(self.stored, edits, &self.supplies)));
+                let mut aliases = edits.clone();
+                aliases.retain(|entry, _| !self.supplies.contains_key(entry));
+                return Ok(Some(self.rereading.rename(self.stored, edits, &aliases)));
             }
         }
         Ok(None)
@@ -515,7 +582,8 @@ pub fn shape(entries: &[&MapEntry]) -> u64 {
     entries.iter().map(|(key, _)| surface(key)).fold(0, u64::wrapping_add)
 }
 
-/// Not if a lost part turns up rounded. Nor if it turns up as a smaller set or map, where nothing could be supplied.
+/// The type's own code may have moved a part that serde has changed. So not if one turns up rounded, or without its
+/// duplicates. Nor if it turns up as a smaller set or map, where nothing could be supplied.
 fn may_be_converted(cases: &[Case], all: &[Doubt], may_be_renamed: bool, forms: &Forms) -> bool {
     let content = |part: &Value| (Content::of(part), part.as_map().map(Vec::len));
     let lost = Vec::from_iter(cases.iter().flat_map(|case| parts(&case.entry.1)));
@@ -551,7 +619,20 @@ fn may_be_converted(cases: &[Case], all: &[Doubt], may_be_renamed: bool, forms: 
         }
         _ => false,
     };
+    let distinct = |part: &Value| Some(BTreeSet::from_iter(part.as_array()?.iter().map(identity)));
+    let sets = new
+        .iter()
+        .filter(|part| is_gained(content(part)))
+        .filter_map(|part| Some((Content::of(part), distinct(part)?)));
+    let sets = BTreeSet::from_iter(sets);
+    let has_lost_duplicates = |part: &&Value| {
+        distinct(part).is_some_and(|items| {
+            let content = Content::List { length: items.len() };
+            content != Content::of(part) && sets.contains(&(content, items))
+        })
+    };
     !(lost.iter().any(is_rounded)
+        || gone().any(has_lost_duplicates)
         || may_be_mispaired && lost.iter().any(is_clamped)
         || may_be_renamed && new.iter().any(has_shrunk))
 }

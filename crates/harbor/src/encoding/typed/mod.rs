@@ -58,15 +58,16 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
     let outline = |cbor: &[u8]| Outline::of(&read::<T>(cbor).ok()?).ok();
     match kind {
         Kind::Typed => {
-            let value = read(bytes)?;
-            coercion::check(bytes, &value, outline).map(|()| value)
+            let (value, errors) = runaway::with_errors(|| read(bytes));
+            let value = value?;
+            coercion::check(bytes, &value, errors.count > 0, outline).map(|()| value)
         }
         Kind::Integer => {
             let value = string::read(kind, bytes)?;
             // It may have become its digits as text, or a float.
             if string::from_cbor(&to_cbor(&value)?, &value).is_none_or(|(_, again)| again != bytes) {
                 let stored = to_cbor(&string::read::<ciborium::Value>(kind, bytes)?)?;
-                coercion::check(&stored, &value, outline)
+                coercion::check(&stored, &value, false, outline)
                     .map_err(|_| "it is an integer, which the type would turn into something else")?;
             }
             Ok(value)

@@ -3,7 +3,7 @@
 use super::fingerprint::hash;
 use super::outline::{Form, Outline};
 use super::pairing::surface;
-use super::runaway::overflows;
+use super::runaway::with_errors;
 use super::to_cbor;
 use ciborium::Value;
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,8 +54,8 @@ pub struct Rereading<'a> {
     outline: &'a Outline,
     read: fn(&[u8]) -> Option<Outline>,
     readings_left: usize,
-    /// See [`overflows`].
-    pub overflows: usize,
+    /// Whether serde swallowed an error in the first reading.
+    pub had_errors: bool,
     /// The data without those new names that the type reads only beside its [`Supplies`].
     original: Option<Value>,
     /// Fields that differ from one reading to the next, such as one whose default is the time. They are not compared.
@@ -68,12 +68,12 @@ impl<'a> Rereading<'a> {
     pub fn new(
         cbor: &'a [u8],
         outline: &'a Outline,
-        overflows: usize,
+        had_errors: bool,
         read: fn(&[u8]) -> Option<Outline>,
     ) -> Self {
         let readings_left = MOST_READINGS.max(MOST_BYTES_READ / cbor.len());
         let (volatile, aliases) = Default::default();
-        Rereading { cbor, outline, read, readings_left, overflows, original: None, volatile, aliases }
+        Rereading { cbor, outline, read, readings_left, had_errors, original: None, volatile, aliases }
     }
 
     /// Whether the value stays the same.
@@ -99,13 +99,12 @@ impl<'a> Rereading<'a> {
         allows
     }
 
-    /// The data with these new names, about which all further questions will be.
-    pub fn rename(&mut self, stored: &Value, renamings: &Edits, supplies: &Supplies) -> Value {
-        let (mut unsupplied, none) = (renamings.clone(), Supplies::new());
-        unsupplied.retain(|entry, _| !supplies.contains_key(entry));
-        if self.original.is_some() || unsupplied.len() < renamings.len() {
-            self.original =
-                Some(edited(stored, self.original.as_ref().unwrap_or(stored), &unsupplied, &none));
+    /// The data with these new names, about which all further questions will be. The type goes on getting the old name of
+    /// an entry that is not among the `aliases`.
+    pub fn rename(&mut self, stored: &Value, renamings: &Edits, aliases: &Edits) -> Value {
+        let none = Supplies::new();
+        if self.original.is_some() || aliases.len() < renamings.len() {
+            self.original = Some(edited(stored, self.original.as_ref().unwrap_or(stored), aliases, &none));
         }
         edited(stored, stored, renamings, &none)
     }
@@ -127,17 +126,40 @@ impl<'a> Rereading<'a> {
         Ok(both.is_some_and(|(one, other)| self.are_same(&one, &other)))
     }
 
-    /// Whether the value stays the same, while fewer integers are out of range.
-    pub fn spares_an_overflow(&mut self, stored: &Value, edits: &Edits) -> Result<bool, Spent> {
-        let outline = self.read(stored, edits, &Supplies::new())?;
-        Ok(overflows() < self.overflows
-            && outline.is_some_and(|outline| self.are_same(&outline, self.outline)))
+    /// Of entries that the value does not depend on: whether something reads one of them, and fails.
+    pub fn are_read_in_vain(&mut self, stored: &Value, entries: &[&MapEntry]) -> Result<bool, Spent> {
+        let mut errors = |edit| {
+            let edits = edits(entries.iter().copied(), edit);
+            let (outline, errors) = with_errors(|| self.read(stored, &edits, &Supplies::new()));
+            outline.map(|_| errors)
+        };
+        let (spoiled, unknown) = (spoiled(), Value::from("\0"));
+        let (with, without) = (errors(Edit::Replace(&spoiled))?, errors(Edit::Remove)?);
+        // A map reads any name. If it fails without these entries too, it is in another variant of an untagged enum.
+        Ok(with != without && (without.count < with.count || with != errors(Edit::SpoilAs(&unknown))?))
+    }
+
+    /// Whether these edits to what the value would store leave it the same. Unless they are `in_order`, they may be in the
+    /// wrong items of a set. Then it is enough that the same leaves are in the same fields.
+    pub fn allows_in_own_data(&mut self, edits: &Edits, in_order: bool) -> Result<bool, Spent> {
+        let tree = &self.outline.tree;
+        let Some(outline) = self.read_data(&edited(tree, tree, edits, &Supplies::new()))? else {
+            return Ok(false);
+        };
+        if in_order {
+            return Ok(self.are_same(&outline, self.outline));
+        }
+        self.finds_volatile_fields();
+        Ok(leaves(&outline.tree, &self.volatile) == leaves(tree, &self.volatile))
     }
 
     fn read(&mut self, stored: &Value, edits: &Edits, supplies: &Supplies) -> Result<Option<Outline>, Spent> {
+        self.read_data(&edited(stored, self.original.as_ref().unwrap_or(stored), edits, supplies))
+    }
+
+    fn read_data(&mut self, data: &Value) -> Result<Option<Outline>, Spent> {
         self.readings_left = self.readings_left.checked_sub(1).ok_or(Spent)?;
-        let original = self.original.as_ref().unwrap_or(stored);
-        let Ok(cbor) = to_cbor(&edited(stored, original, edits, supplies)) else { return Ok(None) };
+        let Ok(cbor) = to_cbor(data) else { return Ok(None) };
         // The type's own code may panic at data that nobody would store.
         Ok(catch_unwind(|| (self.read)(&cbor)).ok().flatten())
     }
@@ -201,6 +223,29 @@ fn digest(outline: &Outline, leaf: &mut impl FnMut(u64, u64) -> u64) -> u64 {
     of(&outline.tree, 0, &mut outline.forms.iter(), leaf)
 }
 
+/// A hash of each leaf with the keys on the way to it, but for those under a `volatile` field.
+fn leaves(tree: &Value, volatile: &BTreeSet<u64>) -> BTreeSet<u64> {
+    let (mut found, mut pending) = (BTreeSet::new(), vec![(tree, 0)]);
+    while let Some((part, path)) = pending.pop() {
+        match part {
+            Value::Tag(_, tagged) => pending.push((tagged, path)),
+            Value::Array(items) => pending.extend(items.iter().map(|item| (item, path))),
+            Value::Map(entries) => {
+                for (key, value) in entries.iter().filter(|(key, _)| !volatile.contains(&surface(key))) {
+                    pending.extend([(key, path), (value, hash((path, surface(key))))]);
+                }
+            }
+            _ => _ = found.insert(hash((path, surface(part)))),
+        }
+    }
+    found
+}
+
+/// What hardly a type can read.
+pub fn spoiled() -> Value {
+    Value::Map(vec![(Value::Null, Value::Null)])
+}
+
 /// `original` differs from `value` only in some names. A map has those, unless it is supplied.
 fn edited(value: &Value, original: &Value, edits: &Edits, supplies: &Supplies) -> Value {
     let copy = |value, original| edited(value, original, edits, supplies);
@@ -216,7 +261,6 @@ fn edited(value: &Value, original: &Value, edits: &Edits, supplies: &Supplies) -
                 Edit::Spoil | Edit::Replace(_) | Edit::Repeat => None,
                 _ => supplies.get(&entry).map(|fields| &fields[..]),
             });
-            let spoiled = || Value::Map(vec![(Value::Null, Value::Null)]);
             let (mut kept, mut last) = (Vec::with_capacity(entries.len()), Vec::new());
             for (entry, original) in entries.iter().zip(originals) {
                 let key = || if supply.is_some() { entry.0.clone() } else { copy(&entry.0, &original.0) };

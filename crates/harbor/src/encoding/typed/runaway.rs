@@ -4,10 +4,10 @@
 //! No reader of ours is asked there. But serde makes an error of our type for each variant that fails. So that error
 //! looks at the depth of the stack, and unwinds it, since a returned error would only lead to the next variant.
 //!
-//! The same error counts the integers that are out of range, since serde may swallow it.
+//! The same error leaves a trace, since serde may swallow it.
 
 use super::Checked;
-use super::fingerprint::TOO_DEEP;
+use super::fingerprint::{TOO_DEEP, hash};
 use serde::de;
 use std::cell::Cell;
 use std::fmt;
@@ -19,12 +19,21 @@ const MOST_BYTES: usize = 2 << 20;
 thread_local! {
     /// The lowest address that the reading under way may reach.
     static FLOOR: Cell<usize> = const { Cell::new(0) };
-    static OVERFLOWS: Cell<usize> = const { Cell::new(0) };
+    /// All that this thread has made.
+    static ERRORS: Cell<Errors> = const { Cell::new(Errors { count: 0, sum: 0 }) };
 }
 
-/// How often the last reading found an integer out of range.
-pub fn overflows() -> usize {
-    OVERFLOWS.get()
+#[derive(Clone, Copy, PartialEq)]
+pub struct Errors {
+    pub count: u64,
+    /// Of the hashes of their texts.
+    sum: u64,
+}
+
+/// With the errors that `read` made, whether or not it returns one.
+pub fn with_errors<T>(read: impl FnOnce() -> T) -> (T, Errors) {
+    let (before, result, after) = (ERRORS.get(), read(), ERRORS.get());
+    (result, Errors { count: after.count - before.count, sum: after.sum.wrapping_sub(before.sum) })
 }
 
 /// An error that is made only while there is room on the stack.
@@ -37,7 +46,6 @@ struct Runaway;
 
 pub fn watch<T>(read: impl FnOnce() -> T) -> Checked<T> {
     let outer = FLOOR.replace(stack_address().saturating_sub(MOST_BYTES));
-    OVERFLOWS.set(0);
     let result = catch_unwind(AssertUnwindSafe(read));
     FLOOR.set(outer);
     result.map_err(|panic| if panic.is::<Runaway>() { TOO_DEEP.into() } else { resume_unwind(panic) })
@@ -55,14 +63,9 @@ impl<E: de::Error> de::Error for Watched<E> {
         if cfg!(panic = "unwind") && stack_address() < FLOOR.get() {
             resume_unwind(Box::new(Runaway));
         }
+        let (problem, Errors { count, sum }) = (problem.to_string(), ERRORS.get());
+        ERRORS.set(Errors { count: count + 1, sum: sum.wrapping_add(hash(&problem)) });
         Watched(E::custom(problem))
-    }
-
-    fn invalid_value(found: de::Unexpected, expected: &dyn de::Expected) -> Self {
-        if matches!(found, de::Unexpected::Signed(_) | de::Unexpected::Unsigned(_)) {
-            OVERFLOWS.set(OVERFLOWS.get() + 1);
-        }
-        Self::custom(format_args!("invalid value: {found}, expected {expected}"))
     }
 }
 

@@ -476,5 +476,5 @@ fn items_of_a_set_that_are_much_alike_find_their_partners() {
 fn upgraded_items_of_a_set_that_are_much_alike_lose_nothing() {
     let (is_lossy, fault) = trial(412_684, true);
     assert!(is_lossy);
-    harbor_known_bugs::expect_failure(172, "something was lost", || assert_eq!(fault, None));
+    assert_eq!(fault, None);
 }

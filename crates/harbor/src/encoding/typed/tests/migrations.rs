@@ -1,11 +1,13 @@
 //! Fields that are renamed, retired, or converted by the type's own code.
 
 use super::*;
+use harbor_known_bugs::expect_failure;
 use serde_json::Value as Json;
 use std::cell::Cell;
 use std::num::Saturating;
 
 stored! {
+    #[derive(Eq, PartialOrd, Ord)]
     struct Renamed<T> { #[serde(alias = "field")] new: T }
     #[derive(Eq, PartialOrd, Ord)]
     struct Sku(String);
@@ -74,8 +76,166 @@ fn a_number_that_does_not_fit_does_not_empty_a_flattened_option() {
 
 #[test]
 fn nor_does_a_new_field_with_no_default() {
-    let read = change::<Flattened<Option<Seat>>>(&json!({"id": 1, "row": 7}));
-    harbor_known_bugs::expect_failure(217, "was lost", || assert!(read.is_err(), "the row was lost"));
+    stored! {
+        struct Priced { price: u32, row: u32 }
+        struct Grown<T> { #[serde(default)] count: u8, #[serde(flatten)] rest: Option<T> }
+        struct Open { #[serde(flatten)] seat: Option<Priced>, #[serde(flatten)] rest: BTreeMap<String, u8> }
+    }
+    is_no::<Flattened<Option<Seat>>>(json!({"id": 1, "row": 7}));
+    is_no::<Flattened<Option<Priced>>>(json!({"id": 1, "row": 7, "dropped": 1}));
+    is_no::<Grown<Priced>>(json!({"row": 0}));
+    is_no::<Open>(json!({"deck": 1, "row": 7, "tier": 2}));
+    becomes(json!({"dropped": 0}), Grown::<Priced> { count: 0, rest: None });
+}
+
+#[test]
+fn nor_does_any_other_error() {
+    type Open<T> = Flattened<Option<T>>;
+    for field in [json!("text"), json!(null), json!(1.5), json!([]), json!({"a": 1})] {
+        is_no::<Open<Field<u8>>>(json!({"id": 1, "field": field}));
+        is_no::<Open<Untagged<Seat, Field<u8>>>>(json!({"id": 1, "field": field}));
+        is_no::<Open<Tagged<u8>>>(json!({"id": 1, "type": "Full", "field": field}));
+        is_no::<Open<Load<u8>>>(json!({"id": 1, "New": field}));
+    }
+    is_no::<Open<BTreeMap<String, u8>>>(json!({"id": 1, "a": "text", "b": "text"}));
+    is_no::<Open<Field<Seat>>>(json!({"id": 1, "field": {"row": 7}}));
+    is_no::<Open<Field<Class>>>(json!({"id": 1, "field": "Third"}));
+    is_no::<Open<Tagged<u8>>>(json!({"id": 1, "type": "Gone"}));
+    becomes(json!({"id": 1, "dropped": 1}), Flattened { id: 1, rest: None::<Tagged<u8>> });
+    becomes(json!({"id": 1, "dropped": 1}), Flattened { id: 1, rest: None::<Untagged<Seat, Field<u8>>> });
+}
+
+#[test]
+fn nor_one_beside_an_item_that_reads_the_field_and_does_not_write_it() {
+    fn usual() -> u8 {
+        5
+    }
+    stored! { struct Sparse { #[serde(default = "usual", skip_serializing_if = "is_usual")] field: u8, row: u8 } }
+    fn is_usual(field: &u8) -> bool {
+        *field == usual()
+    }
+    let items = |fields: [u32; 3]| json!(fields.map(|field| json!({"id": 1, "field": field, "row": 7})));
+    is_no::<Vec<Flattened<Option<Sparse>>>>(items([5, 300, 5]));
+    is_no::<Vec<Flattened<Option<Sparse>>>>(items([300, 5, 6]));
+    is_read::<Vec<Flattened<Option<Sparse>>>>(items([5, 6, 5]));
+}
+
+/// Neither takes its old fields beside its new ones.
+#[test]
+fn nothing_is_changed_on_its_way_from_a_strict_or_a_tagged_version() {
+    macro_rules! versions {
+        ($(#[$attribute:meta])*, $version:ident, $job:ident, $name:literal) => {
+            stored! {
+                $(#[$attribute])*
+                enum $version<T> { Old { secs: u32, old: T, laps: Vec<u8> }, New { millis: u32, new: T } }
+                #[derive(Eq, PartialOrd, Ord)]
+                #[serde(from = $name, into = $name)]
+                struct $job<T: Clone> { millis: u32, new: T }
+            }
+            impl<T: Clone> From<$version<T>> for $job<T> {
+                fn from(version: $version<T>) -> Self {
+                    match version {
+                        $version::Old { secs, old, .. } => $job { millis: secs * 1000, new: old },
+                        $version::New { millis, new } => $job { millis, new },
+                    }
+                }
+            }
+            impl<T: Clone> From<$job<T>> for $version<T> {
+                fn from($job { millis, new }: $job<T>) -> Self {
+                    $version::New { millis, new }
+                }
+            }
+            {
+                fn check<T: Stored + Clone + Ord>(bad: impl Stored + Clone, sound: impl Stored + Clone, new: T) {
+                    fn job<T>(secs: u32, old: T) -> $version<T> {
+                        $version::Old { secs, old, laps: vec![1] }
+                    }
+                    is_no::<$job<T>>(job(1, bad.clone()));
+                    is_no::<BTreeSet<$job<T>>>([3, 1, 2].map(|secs| job(secs, bad.clone())));
+                    is_read::<BTreeSet<$job<T>>>([3, 1, 2].map(|secs| job(secs, sound.clone())));
+                    becomes(job(1, sound), $job { millis: 1000, new });
+                }
+                check(vec![1u16, 1], vec![2u16, 1], BTreeSet::from([1u8, 2]));
+                check(300u16, 255u16, Saturating(255u8));
+                check(json!({"Oil": 1, "Ore": 1}), json!({"Oil": 1}), BTreeMap::from([(Bulk::Other, 1u8)]));
+                check(json!({"field": [1, 1]}), json!({"field": [1], "dropped": 1}), Renamed { new: BTreeSet::from([1u8]) });
+            }
+        };
+    }
+    versions!(#[serde(untagged, deny_unknown_fields)], Strict, StrictJob, "Strict<T>");
+    versions!(#[serde(tag = "version")], Inner, InnerJob, "Inner<T>");
+    versions!(, Outer, OuterJob, "Outer<T>");
+}
+
+/// The upgrade counts the items of the old `field`, and may keep them `within`.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Untagged<Current, Field<BTreeSet<u8>>>")]
+struct Moved<const KEEPS: bool> {
+    count: usize,
+    within: Option<Field<BTreeSet<u8>>>,
+}
+
+stored! { struct Current { count: usize, within: Option<Field<BTreeSet<u8>>> } }
+
+impl<const KEEPS: bool> From<Untagged<Current, Field<BTreeSet<u8>>>> for Moved<KEEPS> {
+    fn from(version: Untagged<Current, Field<BTreeSet<u8>>>) -> Self {
+        match version {
+            Untagged::A(Current { count, within }) => Moved { count, within },
+            Untagged::B(old) => Moved { count: old.field.len(), within: KEEPS.then_some(old) },
+        }
+    }
+}
+
+#[test]
+fn nor_on_its_way_into_another_struct() {
+    assert_eq!(change::<Moved<true>>(&Field { field: [1, 1] }).ok(), None);
+    is_read::<Moved<true>>(Field { field: [2, 1] });
+}
+
+#[test]
+fn nor_before_an_upgrade_computes_with_it() {
+    let read = change::<Moved<false>>(&Field { field: [1, 1] });
+    expect_failure(172, "count: 1", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn a_flattened_option_is_not_emptied_before_it_looks_at_its_fields() {
+    let read = change::<Flattened<Option<Flattened<Seat>>>>(&json!({"id": 1, "row": 7, "price": 199}));
+    expect_failure(217, "rest: None", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn a_variant_that_gains_a_field_does_not_read_as_a_smaller_one() {
+    stored! { struct Full { field: u8, name: String, added: u8 } }
+    let read = change::<Untagged<Full, Field<u8>>>(&json!({"field": 1, "name": "Ark"}));
+    expect_failure(239, "B(Field", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn a_flattened_variant_drops_a_field_that_an_earlier_one_has() {
+    stored! { struct Row { field: u8, rows: u8 } }
+    let read =
+        change::<Flattened<Untagged<Row, Seat>>>(&json!({"id": 1, "field": 1, "row": 7, "price": 199}));
+    expect_failure(174, "would be lost", || assert_eq!(read.err(), None));
+}
+
+/// It may panic at that, which ends a process that is built with `panic = "abort"`.
+#[test]
+fn an_upgrade_is_given_only_what_some_version_stores() {
+    thread_local!(static HAD_BOTH: Cell<bool> = const { Cell::new(false) });
+    stored! {
+        struct Raw { secs: Option<u32>, millis: Option<u32> }
+        #[serde(from = "Raw")]
+        struct Job { millis: u32 }
+    }
+    impl From<Raw> for Job {
+        fn from(Raw { secs, millis }: Raw) -> Job {
+            HAD_BOTH.set(HAD_BOTH.get() || secs.is_some() && millis.is_some());
+            Job { millis: millis.or(secs.map(|secs| secs * 1000)).unwrap_or(0) }
+        }
+    }
+    is_read::<Job>(json!({"secs": 5}));
+    expect_failure(240, "both", || assert!(!HAD_BOTH.get(), "it was given both fields"));
 }
 
 #[test]

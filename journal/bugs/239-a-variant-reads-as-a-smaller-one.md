@@ -1,0 +1,24 @@
+# 239. A variant of an untagged enum that no longer fits reads as a smaller one
+
+**Status:** open
+
+**Found by.** A developer, by looking for siblings of [bug 217](217-a-flattened-option-hides-an-error.md). It is older than that mend.
+
+**How it showed.** In Rust, an untagged enum has `Full { id, name }` and then `Ref { id }`, and `Full` gains a field with no default. A stored `Full` read as `Ref`, with no error, so the next `set` lost its `name`.
+
+**Cause.** Serde swallows the error of `Full`, and tries the next variant. `name` then passes for a field that the type lacks.
+
+**Tried.** Bug 217's check was run on every struct, and not only on those with a flattened field. The doubtful entries were put last, so that only a variant which had taken all the others would reach them.
+That refused this value. But it also refused `Circle { name, r }` and `Rect { w, h }` once `Rect` had dropped its `name`, and one sound value of the random types' test. And each field that is dropped beside any untagged enum took three more readings.
+It would still have missed a variant that fails at a field which the later one takes. It was undone.
+
+*Why no check can be exact.* Let the old type be `Full { id, name, added }` and `Ref { id, name }`, and let `Ref` drop its `name`, which `Object` allows.
+A stored `Ref` is then the very same bytes as above, read by the very same type, and `Ref` is the right answer. Only a stored variant could tell the two apart, and serde does not name it to a serializer.
+
+**Test.** `a_variant_that_gains_a_field_does_not_read_as_a_smaller_one` in `encoding/typed/tests/migrations.rs` is expected to fail.
+
+**Review.** Not yet attacked.
+
+**Cost.** None.
+
+**Known issue.** In Rust, if a variant of an untagged enum no longer fits what it stored, as when it gains a field with no default, and a later variant takes some of those fields, the value reads as the later one with no error. The next `set` loses the other fields. Give new fields a default, and the enum a tag or `deny_unknown_fields`.

@@ -1,0 +1,24 @@
+# 240. A typed `get` gives a type's own code data that nobody stored
+
+**Status:** open
+
+**Found by.** A tester of the fix of [bug 172](172-a-type-that-takes-both-names.md), which caused it.
+
+**How it showed.** In Rust, an upgrade by `#[serde(from)]` expects its old field or its new one. It was given neither, and panicked. With `panic = "abort"` the process ended.
+That case is mended. But an upgrade that asserts that it never has both still panics.
+
+**Cause.** The check of a `get` learns what became of a stored field by editing the data, and reading it again. Serde has no way to read a type without running its code.
+
+**Tried.** The new fields are supplied whenever an old one is taken away. An old field is tried only under names that it may have become, where that is known. A panic is caught, and counts as a refusal of the edit.
+With `panic = "abort"` it cannot be caught. Such a build could edit nothing, and refuse wherever it would have to. That was tried: 36 of the 64 tests of typed values that are not random then fail, and even a plain `alias` is refused.
+Nor can the edits be kept for types with no code of their own, since serde does not say which those are.
+
+The fix of bug 172 stays. Without it an answer is silently wrong. This bug changes no data, and ends once the value is written again.
+
+**Test.** `an_upgrade_is_given_only_what_some_version_stores` in `encoding/typed/tests/migrations.rs` is expected to fail. `an_upgrade_is_never_given_neither_its_old_fields_nor_its_new` there fails without the mend.
+
+**Review.** Not yet attacked.
+
+**Cost.** None.
+
+**Known issue.** In Rust, a `get` of a value that an older type stored may run the type's own reading code, such as a `#[serde(from)]`, on data that no version stores: an old field beside its new one, or one field's value in another. A panic there is printed and caught, but ends a process that is built with `panic = "abort"`. Use `try_from`, and return an error.
