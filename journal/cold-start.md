@@ -2,7 +2,7 @@
 
 **Decision.** A cluster with an even number of members starts by itself without any one of them. No rule can spare more, or any in an odd cluster, and keep the first promise.
 Beyond that the operator *writes off* the missing members, which counts their disks among the f that may be lost. That keeps the promise, as a forced start does not.
-The rules are three functions in `crates/core/src/types/quorum.rs`, and `crates/core/tests/model` checks those same functions.
+The rules are functions in `crates/core/src/types/quorum.rs`, and `crates/core/tests/model` checks those same functions.
 
 ## The problem
 After a power cut no node can vouch for its disk, so the cluster waited for all of them. One dead machine among 600 kept the rest down. The ways out were to start

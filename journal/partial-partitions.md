@@ -26,7 +26,7 @@ again, across the same cut. Each of those views also told a cut-off node that it
 - While links are dead, the probe is repeated every 4 s. So a view improves when the network has, and not before.
 - One that finds a member parted from its hub ends the view. While a recovery waits for absentees, a probe also [names the best leader](simulator-bugs.md#bug-21-leaders-that-kept-giving-way).
 - The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`fallback.rs`). Between a member and its hub, such a link gets [a detour](#detours).
-- Its last step puts every role on the leader. If that fails too, [nothing follows](bugs/214-sick-leader-keeps-every-role.md): a handover was tried, and undone. A hub that its members miss [tests its own links](bugs/215-sick-hub-ends-no-view.md).
+- Its last step puts every role on the leader. If that fails twice with k = 1, [the leader gives way](bugs/214-sick-leader-keeps-every-role.md) to a node drawn at random. A hub that its members miss [tests its own links](bugs/215-sick-hub-ends-no-view.md).
 
 ## Routes
 All that rests on a leader that reaches everybody, and [there may be none](bugs/135-no-leader-reaches-everybody.md). But two nodes that each reach a majority have a neighbour in common. From format 28 on:
@@ -47,7 +47,7 @@ A link may pass calls, and lose [large packets](bugs/169-link-loses-large-packet
 - Behind a packet of 8 kB or more, either way, the line may [only be narrow](bugs/218-detours-on-a-narrow-line.md). Then only a broken connection counts, until the probe has been out for 4.8 s.
 - Only the data lane goes that way. The hub answers by the way that the member's newest packet came.
 - A detour ends if its first hop breaks, if a probe has been out for 3.6 s, if the member gets another hub, or once it has lasted a minute and the member is idle.
-- After three stalls in a row that together last a lease, the member refuses what has waited that long. While the stalls go on, it then takes a way that has failed only once a minute.
+- After three stalls in a row that together last a lease, the member refuses what has waited that long. But for two leases, [a way not yet tried](bugs/220-several-bad-ways.md) gets its chance first. While the stalls go on, it then takes a way that has failed only once a minute.
 - Such a streak is over once all that it held up has been answered, and nothing refused.
 
 ## Measured

@@ -11,6 +11,7 @@ We must keep all that may have been acknowledged, and what we drop must never co
 1. **Seal and report.** A node that enters the view acknowledges nothing older, and tells the root which epochs it holds.
 2. **Plan.** The root waits until the missing, and at most f of those who have not [caught up](log.md#believing-a-disk), number no more than ⌊N/2⌋.
    D is the highest epoch that anyone knew to be durable. C is the last epoch up to which k members report every one. The epochs between them are the *tail*.
+   After a failed recovery, the tail also [ends before any epoch that cannot be durable](bugs/227-recovery-beside-a-sick-minority.md), since its holders may be unable to supply it.
 3. **Load.** Each home brings its table to D: its own, or a copy of another node's. A shard with no table is [rebuilt from the log](rebuilding.md) while the others serve.
 4. **Log again.** The tail is logged again, as the first epochs of the new view, under the new k.
 5. **Commit.** Once that is durable the root proposes the recovery point. It commits only while its view is the newest.
@@ -34,6 +35,7 @@ The points are put for an odd cluster, where the write quorum is k + f. An even 
    does not matter who can vouch for what: at most f are wrong, and the k are among the rest.
 2. **No epoch above C ever becomes durable.** Of the members in point 1 that can be believed, fewer than k hold epoch
    C + 1, and they have sealed. The others are at most f. This also stops a cut-off hub from answering a read, since reads wait for an epoch or a [roll call](roll-calls.md) too.
+   Where the tail is cut short, both points hold directly: all but fewer than k + f members have sealed, can be believed, and lack epoch C + 1.
 3. **The seal needs no disk.** A restarted node is a new incarnation, and `views` admits it to no view older than one
    that was committed before it started. Our first design had the seal on disk, which a rewound disk would have defeated.
 4. **What is kept is durable before it is shown.** The tail may be on only k disks. It is on k + f of the new view's

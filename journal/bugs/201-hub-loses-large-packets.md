@@ -12,6 +12,6 @@
 
 **Test.** `the_others_serve_if_every_link_of_their_hub_loses_large_packets` in `crates/sim/tests/black_holes.rs` failed first.
 
-**Review.** A tester attacked it on real nodes, after the fix of [bug 215](215-sick-hub-ends-no-view.md). It held in 12 of 12 runs. With busier clients, healthy nodes still had one or two refusals in 5 of 14. The known issue of [bug 214](214-sick-leader-keeps-every-role.md) says so.
+**Review.** A tester attacked it on real nodes, after the fix of [bug 215](215-sick-hub-ends-no-view.md). It held in 12 of 12 runs. With busier clients, healthy nodes still had one or two refusals in 5 of 14. That is part of [bug 237](237-pauses-beside-a-sick-minority.md).
 
 **Cost.** If views stall for another reason, roles begin to move after two of them, and not five.

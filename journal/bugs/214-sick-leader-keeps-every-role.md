@@ -1,12 +1,12 @@
 # 214. A leader whose data links fail keeps every role, and stops the cluster for good
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the core, at 9458b94e.
 
 **How it showed.** The leader of five nodes lost its large packets, or could make no new connection. Its heartbeats still passed. The other four were sound, and committed nothing for as long as the fault lasted. No data was at risk.
 
-**Cause.** The last fallback puts every role on the leader, and no step followed it. The fix of [bug 201](201-hub-loses-large-packets.md) mended the tester's two cases, which now end sooner. But a leader that had come to that step still never gives way.
+**Cause.** The last fallback puts every role on the leader, and no step followed it. The fix of [bug 201](201-hub-loses-large-packets.md) mended the tester's two cases, which now end sooner. But a leader that had come to that step still never gave way.
 
 **Tried, and undone.** A leader whose view failed with every role on itself handed the lead over (baccfca9). It told all nodes who had given way in a row, and the next leader gave those no role.
 The cause may lie with all nodes, so the second leader allowed 8 such failures, the third 64, and so on.
@@ -18,14 +18,18 @@ With the leader among the four, it mended nothing either. The tester found these
 3. The successor shunned the former leader, and so ended the view that worked. It knew nothing of the stalls or the blame, and went back to k = 2.
 4. Each sick leader then held out eight times as long as the last.
 
-**Left to try.** The tester's ideas, for another handover:
-- Use k = 1 in the last fallback, or count only failures at k = 1 towards giving way.
-- Prefer a successor that is not shunned, and then the least blamed.
-- Pass the stalls and the shunned nodes on to it.
-- Cap how long a leader holds out.
+**Fix.** A smaller handover, with no new message (`views/leader/fallback.rs`):
+- Only a view with every role on the leader *and* k = 1 counts. A sound leader's works beside any sick minority, since bugs [227](227-recovery-beside-a-sick-minority.md) and [236](236-sick-member-ends-long-recoveries.md) are fixed.
+- The leader gives way when a second such view in a row is failing, and never while one serves.
+- It draws its successor at random from those that it has not shunned. So the lead does not go round among the sick.
+- If the successor's first failure is of that view, it takes the roles from the former leader at once, and keeps k low.
+- The cause may lie with all nodes. So while no recovery ends, each leader holds out a third as long as all that went before.
 
-**Test.** `a_leader_whose_views_fail_with_every_role_on_itself_gives_way` in `crates/sim/tests/sick_nodes.rs` is expected to fail.
+**Test.** In `crates/sim/tests/sick_nodes.rs`, `a_leader_whose_views_fail_with_every_role_on_itself_gives_way` was expected to fail, and `the_lead_does_not_stay_among_a_sick_minority` fails without the fix.
+`a_sound_leader_does_not_give_way_to_sick_nodes` guards against what the first fix broke.
+On real nodes, with the leader among four sick of nine, the sound ones served again within about 30 s. With a sound leader the tester's four cases paused for 12 to 17 s, as they do with no handover.
 
-**Review.** A tester broke the handover on real nodes, at da685682, as told above.
+**Review.** A tester broke the first handover on real nodes, at da685682, as told above. The second has been attacked only by its author, with that tester's cases and with simulated clusters of 5 to 40 nodes under six kinds of fault.
+In none did a sound leader give way. The pause that is left is [bug 237](237-pauses-beside-a-sick-minority.md).
 
-**Cost.** None remains. The handover's message has left format 28.
+**Cost.** If no leader can do better, the lead moves on every 20 s or more, and each new leader first tries the earlier steps again.

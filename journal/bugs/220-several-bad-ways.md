@@ -9,12 +9,18 @@
 **Cause.** The test of a way is a few bytes, so only the request itself shows that a way is bad. Each takes 3.6 s, and three stalls that last a lease end in a refusal.
 
 **Tried.** Large tests were the first fix of [bug 169](169-link-loses-large-packets.md), and were undone: they block links that small requests need.
-Not built: refusing only once every way has failed. A member that no way helps would then hold its requests for half a minute.
 
-**Test.** `a_member_with_several_bad_ways_refuses_nothing` in `crates/sim/tests/black_holes.rs` is expected to fail.
+**Fix, in part.** Each way that the member has not yet tried renews its lease, for the first two leases of a streak (`member/stalls.rs`).
+In the simulator that gets a request of 5 kB past seven bad ways, and one of 100 kB, for which it waits longer on each, past two.
 
-**Review.** None, as there is no fix.
+**Left.** More bad ways than that. And in a large cluster it tests only a sample of the nodes, which may all be bad. Refusing only once every way has failed would hold requests for minutes.
+A tester also saw a member refuse for 30 to 50 s after its ways were mended, since it tries one that has failed only once a minute. Trying sooner costs the others a turn that never ends, each time.
 
-**Cost.** None.
+**Test.** In `crates/sim/tests/black_holes.rs`, `a_member_with_several_bad_ways_refuses_nothing` was expected to fail, and passes. `nor_does_one_whose_every_tested_way_is_bad` is expected to fail.
+On real nodes the tester's request committed after 9 s.
 
-**Known issue.** If a member's links to its hub and to several other nodes all lose large packets, its first large requests may get `UNKNOWN` though it has sound links to a majority. It then finds a way that works. Send them again with their tokens, and mend the MTU.
+**Review.** Not yet attacked.
+
+**Cost.** A member that no way helps refuses after 11 to 21 s, where it took 8 to 15. A real one that had first to lose its roles took 26 s.
+
+**Known issue.** If a member's links to its hub and to many other nodes all lose large packets, its large requests may get `UNKNOWN` though it has sound links to a majority. That takes several bad ways in a row, of the eight or so that it tests; if all of those are bad, it lasts as long as the fault, and up to a minute after some are mended. Send the requests again with their tokens, at another node, and mend the MTU.

@@ -255,6 +255,9 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [225](225-silent-survivor-is-written-off.md) | A forced start drops the log of a survivor that falls silent for 12 s, and reports success | fixed |
 | [226](226-bare-majority-with-a-slow-node.md) | A forced start of a bare majority with one slow node may not end in its minute | open |
 | [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | open |
+| [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
+| [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | open |
+| [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | open |
 | [228](228-woken-writer-is-held-twice-as-long.md) | A node that is cut off holds a waiter for up to twice the time | fixed |
 | [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | open |
 | [238](238-forged-place-in-a-listing.md) | A forged place in a listing overflows | fixed |

@@ -302,9 +302,23 @@ fn a_member_tries_a_fourth_way() {
 
 #[test]
 fn a_member_with_several_bad_ways_refuses_nothing() {
+    for first in 0..7 {
+        let (mut story, member) = spoil_four_links(first);
+        story.commit(member, chart());
+    }
+}
+
+/// It tests only every third node. Its links to a third of all are bad.
+#[test]
+fn nor_does_one_whose_every_tested_way_is_bad() {
     expect_failure(220, "did not commit", || {
-        for first in 0..7 {
-            let (mut story, member) = spoil_four_links(first);
+        for first in 0..3 {
+            let mut story = Story::with(Setup { thorough: false, ..Setup::new(23) });
+            let (member, hub) = member_and_hub(&story);
+            let others = story.nodes().into_iter().filter(|node| ![member, hub].contains(node));
+            for node in others.skip(first).step_by(3).chain([hub]) {
+                lose_both_ways(&mut story, member, node);
+            }
             story.commit(member, chart());
         }
     });
@@ -350,7 +364,46 @@ fn but_one_whose_link_loses_a_larger_value_does() {
 #[test]
 fn a_member_on_a_narrow_line_keeps_committing_large_values() {
     let (mut story, member) = narrow_member(500_000);
+    (0..10).for_each(|_| _ = story.commit(member, txn().set("chart", 1).padded_to(1_000_000)));
+}
+
+/// It takes 5 s, which is longer than a hub ever waits.
+#[test]
+fn a_value_that_is_too_large_for_its_line_is_answered() {
+    let (mut story, member) = narrow_member(50_000);
+    for _ in 0..3 {
+        let ticket = story.submit(member, txn().set("chart", 1).padded_to(250_000));
+        assert!(story.happens_within(ms(45_000), |story| story.outcome(ticket).is_some()), "no answer");
+    }
+}
+
+#[test]
+fn such_a_value_commits() {
+    let (mut story, member) = narrow_member(50_000);
+    let ticket = story.submit(member, txn().set("chart", 1).padded_to(250_000));
+    story.happens_within(ms(45_000), |story| story.outcome(ticket).is_some());
     expect_failure(221, "did not commit", || {
-        (0..10).for_each(|_| _ = story.commit(member, txn().set("chart", 1).padded_to(1_000_000)));
+        assert_eq!(story.outcome(ticket), Some(Outcome::Committed), "it did not commit");
+    });
+}
+
+/// Another node writes ten times as much as its line carries.
+#[test]
+fn a_member_on_a_narrow_line_refuses_nothing_for_the_writes_of_others() {
+    let (mut story, member) = narrow_member(50_000);
+    let hub = story.hub_of(member);
+    let waiter = story.submit(member, txn().await_value("jobs", 1..=1));
+    let mut tickets = Vec::from_iter((0..40).map(|_| {
+        story.commit(hub, txn().set("chart", 1).padded_to(500_000));
+        story.run_for(ms(1000));
+        story.submit(member, txn().add("berth", 1))
+    }));
+    story.commit(hub, txn().set("jobs", 1));
+    tickets.push(waiter);
+    story.run_for(ms(60_000));
+    expect_failure(221, "did not commit", || {
+        for ticket in tickets {
+            assert_eq!(story.outcome(ticket), Some(Outcome::Committed), "it did not commit");
+        }
     });
 }

@@ -1,8 +1,8 @@
 //! A *sick* node answers every heartbeat and call, but its data links carry nothing.
 
-use harbor_core::{Lane, NodeId, Rare};
+use harbor_core::{Lane, NodeId, Rare, Time};
 use harbor_known_bugs::expect_failure;
-use harbor_sim::{Outcome, Setup, Story, ms, txn};
+use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
 
 fn start(nodes: usize) -> Story {
     Story::with(Setup { thorough: false, ..Setup::new(nodes) })
@@ -45,16 +45,78 @@ fn with_every_role_on_a_sick_leader(nodes: usize) -> (Story, NodeId) {
 
 #[test]
 fn a_leader_whose_views_fail_with_every_role_on_itself_gives_way() {
-    expect_failure(214, "the others refused", || {
-        for nodes in [3, 5, 9, 40] {
-            let (mut story, sick) = with_every_role_on_a_sick_leader(nodes);
-            let others = all_but(&story, sick);
-            let failed = write_for(&mut story, &others, 15);
-            assert_eq!(failed, 0, "the others refused, of {nodes} nodes\n{}", story.describe());
-            assert_ne!(story.leader(), Some(sick));
-            assert_eq!(story.read_on(others[0], "crane"), 7);
-        }
+    for nodes in [3, 5, 9, 40] {
+        let (mut story, sick) = with_every_role_on_a_sick_leader(nodes);
+        let others = all_but(&story, sick);
+        let failed = write_for(&mut story, &others, 15);
+        assert_eq!(failed, 0, "the others refused, of {nodes} nodes\n{}", story.describe());
+        assert_ne!(story.leader(), Some(sick));
+        assert_eq!(story.read_on(others[0], "crane"), 7);
+    }
+}
+
+/// These fall sick, and all nodes write for so many seconds.
+fn write_beside(story: &mut Story, sick: &[NodeId], seconds: usize) {
+    sick.iter().for_each(|&node| sicken(story, node));
+    write_for(story, &story.nodes(), seconds);
+}
+
+/// The first fix of bug 214 broke this.
+#[test]
+fn a_sound_leader_does_not_give_way_to_sick_nodes() {
+    for nodes in [7, 9, 15] {
+        let mut story = start(nodes);
+        let leader = story.leader().unwrap();
+        let sick = all_but(&story, leader)[..nodes / 2].to_vec();
+        write_beside(&mut story, &sick, 100);
+        assert_eq!(story.reached(Rare::HandedOverLeadership), 0, "{nodes} nodes");
+    }
+}
+
+/// The next by rank are as sick as the leader.
+#[test]
+fn the_lead_does_not_stay_among_a_sick_minority() {
+    for seed in 0..4 {
+        let mut story = Story::with(Setup { thorough: false, ..Setup::new(9).seed(seed) });
+        let all = story.nodes();
+        let (sick, sound) = all.split_at(4);
+        assert!(sick.contains(&story.leader().unwrap()));
+        write_beside(&mut story, sick, 200);
+        assert!(sound.contains(&story.leader().unwrap()), "seed {seed}\n{}", story.describe());
+        assert!(write_for(&mut story, sound, 60) < 60, "seed {seed}\n{}", story.describe());
+    }
+}
+
+#[test]
+fn nobody_else_refuses_while_the_roles_leave_a_sick_minority() {
+    let mut story = start(9);
+    let (all, leader) = (story.nodes(), story.leader().unwrap());
+    let sick = all_but(&story, leader)[..4].to_vec();
+    sick.iter().for_each(|&node| sicken(&mut story, node));
+    let sound = Vec::from_iter(all.into_iter().filter(|node| !sick.contains(node)));
+    expect_failure(237, "the majority refused", || {
+        assert_eq!(write_for(&mut story, &sound, 60), 0, "the majority refused");
     });
+}
+
+/// Bug 236. The home and its standby die, and the disks take 20 s to read the log back.
+#[test]
+fn one_sick_member_does_not_end_every_long_recovery() {
+    let mut story = start(7);
+    let (view, leader) = (story.view(), story.leader().unwrap());
+    for number in 0..100 {
+        story.commit(leader, txn().set(&format!("chart {number}"), 1).padded_to(200_000));
+    }
+    let sick = story.plain_members().into_iter().rfind(|&node| node != leader).unwrap();
+    sicken(&mut story, sick);
+    for node in story.nodes() {
+        story.set_disk_trouble(node, Some(DiskTrouble::SlowReadsUntil(Time::NEVER, ms(500))));
+    }
+    story.kill(view.shards[0].home);
+    story.kill(view.shards[0].standby.unwrap());
+    let ticket = story.submit(leader, txn().add("berth", 1));
+    story.happens_within(ms(90_000), |story| story.outcome(ticket).is_some());
+    assert_eq!(story.outcome(ticket), Some(Outcome::Committed), "{}", story.describe());
 }
 
 /// No request reaches it, so it has no epoch that could stall.
@@ -90,7 +152,7 @@ fn a_root_that_hears_nobody_and_accuses_each_in_turn_loses_its_roles() {
     }
 }
 
-/// The hub, its standby and one more lose them. The leader and three others are sound.
+/// Bug 227. The hub, its standby and one more lose them. The leader and three others are sound.
 #[test]
 fn a_recovery_ends_beside_a_minority_that_loses_large_packets() {
     let mut story = Story::with(Setup { thorough: false, ..Setup::new(7).seed(0) });
@@ -113,9 +175,7 @@ fn a_recovery_ends_beside_a_minority_that_loses_large_packets() {
         story.submit(all[number % 7], if number % 3 == 2 { chart } else { txn().add("berth", 1) });
         story.run_for(ms(150));
     }
-    expect_failure(227, "the majority refused", || {
-        assert_eq!(write_for(&mut story, &sound, 10), 0, "the majority refused\n{}", story.describe());
-    });
+    assert_eq!(write_for(&mut story, &sound, 10), 0, "the majority refused\n{}", story.describe());
 }
 
 /// Bug 169. The leader's probe finds nothing, since it calls on the control lane.
@@ -130,4 +190,22 @@ fn a_member_that_has_no_data_link_to_its_next_hub_takes_a_detour() {
     assert_eq!(write_for(&mut story, &[member], 30), 0);
     assert_eq!(story.hub_of(member), heir);
     assert!(story.reached(Rare::DetourTaken) > 0);
+}
+
+/// Only the hub has stored a large epoch, and no disk can be vouched for.
+#[test]
+fn a_cold_start_ends_beside_a_node_that_loses_large_packets() {
+    let mut story = start(5);
+    let hub = story.view().root;
+    let others = all_but(&story, hub);
+    story.commit(hub, txn().set("crane", 7));
+    others.iter().for_each(|&node| story.lose_large_packets(hub, node));
+    story.submit(hub, txn().set("chart", 1).padded_to(20_000));
+    story.run_for(ms(500));
+    story.nodes().into_iter().for_each(|node| story.cut_power(node));
+    story.nodes().into_iter().for_each(|node| story.start(node));
+    write_for(&mut story, &others, 40);
+    expect_failure(246, "the majority refused", || {
+        assert_eq!(write_for(&mut story, &others, 10), 0, "the majority refused");
+    });
 }

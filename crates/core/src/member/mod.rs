@@ -232,9 +232,19 @@ impl LocalMember {
         }
     }
 
-    pub fn hear_echo(&mut self, peer: NodeId) {
+    pub fn hear_echo(&mut self, cx: &Context, peer: NodeId) {
         if self.hub == Some(peer) {
             let opened = self.txns.values().map(|txn| txn.patient_since());
+            if self.is_led
+                && self.stalls.has_waited_for_large(cx)
+                && let Some(oldest) = opened.clone().min()
+            {
+                self.lease.note_late_packet(
+                    cx.outbox.view(),
+                    cx.now - oldest,
+                    cx.settings.timing.give_up_after,
+                );
+            }
             self.stalls.hear_echo(opened.chain(self.scans.asked_at()));
         }
     }
@@ -245,7 +255,9 @@ impl LocalMember {
         }
         self.restart_session(cx);
         self.stalls.end_stall(cx, peer);
-        if self.stalls.is_hopeless(cx) {
+        if self.is_led && self.stalls.has_new_hope(cx) {
+            self.hear_of_transfer(cx, peer);
+        } else if self.stalls.is_hopeless(cx) {
             self.give_up(cx);
             self.scans.give_up(cx);
         }

@@ -7,7 +7,7 @@
 //! A hub also fences a member whose line is only narrow. So behind a large packet, a fence counts only after a longer wait.
 //!
 //! If no way is better, small packets still get through between the stalls, and renew the [lease](super::lease). So after
-//! a streak of stalls the member gives up as if that had run out.
+//! a streak of stalls the member gives up as if that had run out, unless it has a new way to try.
 
 use super::session::Session;
 use crate::context::Context;
@@ -48,6 +48,8 @@ struct Streak {
     ended: Time,
     /// The detours that it has taken.
     tried: Vec<NodeId>,
+    /// Whether the last stall ended in a detour that was not among those.
+    is_on_new_way: bool,
     /// Whether a transaction has been refused since the last stall.
     has_refused: bool,
 }
@@ -116,6 +118,11 @@ impl Stalls {
         cx.now - self.chosen_at >= cx.settings.timing.longest_round_trip() * TERM
     }
 
+    /// Whether an echo that comes now has waited for a large packet, and so long that the hub may have fenced this member.
+    pub fn has_waited_for_large(&self, cx: &Context) -> bool {
+        self.is_behind_large && self.probed.is_some_and(|at| cx.now - at > cx.settings.timing.turn_deadline)
+    }
+
     /// The echo may be behind large values that are still moving.
     fn overdue_at(&self, cx: &Context, hub: NodeId, round_trips: u32) -> Time {
         let patience = cx.settings.timing.longest_round_trip() * round_trips;
@@ -131,15 +138,21 @@ impl Stalls {
         }
         (self.streak.count, self.streak.ended) = (self.streak.count.saturating_add(1), cx.now);
         self.streak.has_refused = false;
-        if let Some(via) = via {
-            if !self.streak.tried.contains(&via) {
-                self.streak.tried.push(via);
-            }
+        let new_way = via.filter(|via| !self.streak.tried.contains(via));
+        self.streak.tried.extend(new_way);
+        self.streak.is_on_new_way = new_way.is_some();
+        if via.is_some() {
             self.chosen_at = cx.now;
             cx.reached(Rare::DetourTaken);
         }
         cx.outbox.detours.choose(hub, via);
         self.probed = None;
+    }
+
+    /// Whether the stall that has just ended has led to a way not yet tried. That is worth waiting for, for two leases in all.
+    pub fn has_new_hope(&self, cx: &Context) -> bool {
+        let Streak { began, ended, is_on_new_way, .. } = self.streak;
+        ended == cx.now && is_on_new_way && ended - began < cx.settings.timing.give_up_after * 2
     }
 
     /// Whether the stall that has just ended makes a streak as long as the lease.

@@ -21,6 +21,11 @@ pub fn has_heard_enough(members: usize, missing: usize, doubtful: usize) -> bool
     missing + doubtful.min(largest_minority(members)) <= members / 2
 }
 
+/// Whether an epoch may be durable, though so many members `lack` it that have sealed its view and vouch for their disks.
+pub fn may_be_durable(members: usize, k: usize, lack: usize) -> bool {
+    members - lack >= write_quorum(members, k)
+}
+
 /// How many of those that are known to be behind must vote in a cold start, beside the `others` who are there.
 pub fn early_votes(members: usize, others: usize) -> usize {
     (members / 2 + 1).saturating_sub(others)

@@ -97,6 +97,11 @@ impl RecoveryPoint {
         Member::find(&self.members, node).is_some() && !self.history.unheard.contains(&node)
     }
 
+    /// How many views have followed the one that it opened, up to and including `view`.
+    pub(crate) fn views_since(&self, view: ViewId) -> u64 {
+        view.0.saturating_sub(self.history.tag().view.0)
+    }
+
     pub(crate) fn progress(&self) -> Progress {
         let History { log_id, log_start, .. } = self.history;
         Progress { view: self.history.tag().view, log_id, durable: before(self.first_epoch), log_start }

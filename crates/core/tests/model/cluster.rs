@@ -22,6 +22,8 @@ pub struct Rules {
     /// From the number of members, and how many are missing and doubtful.
     pub may_start: fn(usize, usize, usize) -> bool,
     pub may_recover: fn(usize, usize, usize) -> bool,
+    /// From the number of members, k, and how many lack the write and vouch for their disks.
+    pub may_be_durable: fn(usize, usize, usize) -> bool,
     /// A member that enters a view stores nothing more of older ones.
     pub seals: bool,
     /// A restarted member says that it cannot vouch for its disk.
@@ -136,6 +138,8 @@ pub enum Step {
     Plan {
         view: u8,
         reports: Set,
+        /// As after a failed recovery, it keeps only what may be durable.
+        shortens: bool,
     },
     CommitRecoveryPoint {
         group: u8,
@@ -181,7 +185,9 @@ impl Model for Cluster {
                 let doubtful = (reports & self.set_of(state, |member| member.doubtful)).count_ones();
                 self.has_heard(state, reports, doubtful as usize, self.rules.may_recover)
             };
-            steps.extend(subsets(sealed).filter(enough).map(|reports| Step::Plan { view, reports }));
+            for reports in subsets(sealed).filter(enough) {
+                steps.extend([false, true].map(|shortens| Step::Plan { view, reports, shortens }));
+            }
         }
         if state.group_ids().count() <= self.cold_starts.into()
             && (self.has_views_left(state) || !self.writes)
@@ -324,11 +330,14 @@ impl Cluster {
                 state.views[id] = View { k, previous: log.live, keeps: None, live: false };
                 state.commit(group, on, Log { newest: id as u8, ..log });
             }
-            Step::Plan { view, reports } => {
+            Step::Plan { view, reports, shortens } => {
                 let previous = state.view(view).previous;
                 let holders = reports & self.set_of(state, |member| member.held >> previous & 1 == 1);
+                let lack = (reports & !holders & self.set_of(state, |member| !member.doubtful)).count_ones();
+                let k = usize::from(state.view(previous).k);
+                let is_left_out = shortens && !(self.rules.may_be_durable)(self.members, k, lack as usize);
                 state.views[usize::from(view)].keeps =
-                    Some(holders.count_ones() >= state.view(previous).k.into());
+                    Some(holders.count_ones() as usize >= k && !is_left_out);
             }
             Step::CommitRecoveryPoint { group, on, view } => {
                 state.views[usize::from(view)].live = true;

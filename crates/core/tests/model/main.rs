@@ -10,8 +10,8 @@ use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WI
 use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
 use growth::{Growth, ONE_CLUSTER, STARTS_WITHOUT_JOINER};
 use harbor_core::quorum::{
-    early_votes, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority, may_hide_growth,
-    write_quorum,
+    early_votes, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority, may_be_durable,
+    may_hide_growth, write_quorum,
 };
 use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
 use stateright::{Checker, HasDiscoveries, Model};
@@ -20,6 +20,7 @@ const RULES: Rules = Rules {
     write_quorum,
     may_start: has_heard_enough,
     may_recover: has_heard_enough,
+    may_be_durable,
     seals: true,
     doubts_disks: true,
     logs_again: true,
@@ -107,6 +108,15 @@ fn a_cold_start_that_spares_more_loses_a_write_though_recovery_is_strict() {
 fn a_recovery_can_spare_no_more() {
     for members in [3, 5] {
         breaks(WRITE_SURVIVES, cluster(members, 1, 0), |rules| rules.may_recover = spares_one_more);
+    }
+}
+
+#[test]
+fn a_recovery_can_leave_out_no_more() {
+    for members in [3, 4, 5] {
+        breaks(WRITE_SURVIVES, cluster(members, 1, 0), |rules| {
+            rules.may_be_durable = |members, k, lack| may_be_durable(members, k + 1, lack)
+        });
     }
 }
 

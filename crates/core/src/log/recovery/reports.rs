@@ -4,6 +4,9 @@
 //! them have reported it. So every epoch that fewer than k report was never durable, and never will be, since
 //! those members have sealed its view.
 //!
+//! An epoch that k report may still be on too few disks to be durable, and those may be unable to supply it. So once a
+//! recovery has failed, the next leaves out [whatever it safely can](may_be_durable).
+//!
 //! A forced view can rely on no quorum. It takes what there is, once all have reported that it has not written off.
 
 use crate::context::Context;
@@ -11,7 +14,7 @@ use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{Complaint, Plan, RecoveryReport};
 use crate::types::planted::Bug;
-use crate::types::quorum::{has_heard_enough, largest_minority};
+use crate::types::quorum::{has_heard_enough, largest_minority, may_be_durable};
 use crate::types::recovery_point::{RecoveryPoint, Span, before};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
@@ -82,6 +85,10 @@ impl Reports {
         let timing = &cx.settings.timing;
         let (plan, grace) = match (verdict, &view.previous) {
             (Ok(plan), None) => return Some(plan),
+            // A late member may show that the tail can be shorter still.
+            (Ok(plan), Some(previous)) if plan.last > plan.durable && follows_failed_recovery(view) => {
+                (self.shorten_tail(previous, plan), timing.widest_rtt * 2 + timing.suspect_after / 8)
+            }
             (Ok(plan), _) if plan.sources.iter().all(Option::is_some) => return Some(plan),
             // A late member's table would save a rebuild.
             (Ok(plan), _) => (plan, timing.widest_rtt * 2 + timing.suspect_after / 8),
@@ -228,6 +235,19 @@ impl Reports {
         (Plan { log_start, durable, last, sources: sources.collect(), rewrite, losses: None }, gaps)
     }
 
+    /// Ends the tail before the first epoch that cannot be durable. Any majority that has caught up can supply the rest.
+    fn shorten_tail(&self, previous: &RecoveryPoint, plan: Plan) -> Plan {
+        let is_undurable = |&epoch: &Epoch| {
+            let lacks = |report: &RecoveryReport| !report.runs.iter().rev().any(|run| run.contains(epoch));
+            let reports = self.reports_of(&previous.members);
+            let lack = reports.filter(|(_, report)| report.caught_up && lacks(report)).count();
+            let view_span = previous.history.view_span_of(epoch);
+            view_span.is_some_and(|view_span| !may_be_durable(previous.members.len(), view_span.k, lack))
+        };
+        let first_dropped = (plan.durable.next().0..=plan.last.0).map(Epoch).find(is_undurable);
+        Plan { last: first_dropped.map_or(plan.last, before), ..plan }
+    }
+
     /// The epochs of which k fragments were reported, in order.
     fn rebuildable(&self, previous: &RecoveryPoint) -> Vec<Span> {
         let mut changes: BTreeMap<Epoch, isize> =
@@ -255,6 +275,11 @@ impl Reports {
     fn missing(&self, members: &[Member]) -> usize {
         members.len() - self.reports_of(members).count()
     }
+}
+
+/// A forced view can rely on no quorum, so it keeps all that there is.
+fn follows_failed_recovery(view: &View) -> bool {
+    !view.forced && view.previous.as_ref().is_some_and(|previous| previous.views_since(view.id) > 1)
 }
 
 fn list(nodes: &[NodeId]) -> String {

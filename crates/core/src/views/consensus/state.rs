@@ -115,6 +115,12 @@ impl ClusterState {
         self.newest.as_ref().map(|newest| &newest.placement)
     }
 
+    /// How many views have tried to recover from the same recovery point, the newest included.
+    pub fn recoveries_in_a_row(&self) -> u64 {
+        let both = self.recovery_point_before.as_ref().zip(self.last_placement());
+        both.map_or(0, |(previous, placement)| previous.views_since(placement.id))
+    }
+
     pub fn view(&self) -> Option<View> {
         let previous = self
             .recovery_point_before

@@ -2,7 +2,8 @@
 //! data, say.
 //!
 //! The leader then falls back step by step to simpler placements. The last step, every role on itself, leaves
-//! no link between roles.
+//! no link between roles. With k = 1 that is the *last resort*: it needs only the leader's links to a majority. If even that
+//! keeps failing, those links are the likely cause, and the leader gives way to another.
 
 use crate::types::NodeId;
 use crate::types::messages::Complaint;
@@ -13,6 +14,11 @@ use std::time::Duration;
 /// After this many failures in a row, each costs the most blamed node its roles. One may be a passing fault.
 const SHUN: u32 = 2;
 const LEADER_ALONE: u32 = 5;
+/// So many views of the last resort must have failed before one more failure makes the leader give way.
+const LAST_RESORTS: u64 = 1;
+/// The cause may also lie with all nodes, as overload does, and a new leader begins all over. So each spends at least
+/// one in so many of all the recoveries that have failed in a row on its own last resort.
+const SHARE_OF_LAST_RESORTS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Fallback {
@@ -23,12 +29,23 @@ pub(super) struct Fallback {
     shunned: BTreeSet<NodeId>,
     /// How often a fallback has been called off. The fault may still be there, so each try waits longer.
     returns: u32,
+    /// How many views of the last resort have failed in a row.
+    last_resorts: u64,
 }
 
 impl Fallback {
+    /// For a new leader whose first failure is its predecessor's last resort: that was no passing fault.
+    pub fn resume(&mut self, view: &Placement, leader: NodeId) {
+        if self.failures == 0 && is_bare(view) && !view.holders.contains_key(&leader) {
+            (self.failures, self.stalls) = (SHUN - 1, SHUN - 1);
+        }
+    }
+
     /// Notes a view that ended on these complaints alone. Nobody is blamed if they are `explained` by dead
     /// links.
     pub fn fail(&mut self, view: &Placement, complaints: &BTreeMap<NodeId, Vec<Complaint>>, explained: bool) {
+        self.last_resorts =
+            if self.failures >= LEADER_ALONE && is_bare(view) { self.last_resorts + 1 } else { 0 };
         self.failures += 1;
         self.stalls += u32::from(complaints.values().flatten().any(|&c| c == Complaint::Stalled));
         if explained {
@@ -65,6 +82,15 @@ impl Fallback {
         if self.failures >= LEADER_ALONE { node == leader } else { !self.shunned.contains(&node) }
     }
 
+    pub fn shuns(&self, node: NodeId) -> bool {
+        self.shunned.contains(&node)
+    }
+
+    /// Whether nothing is left to try but another leader, if the current view fails too.
+    pub fn is_spent(&self, recoveries_in_a_row: u64) -> bool {
+        self.last_resorts >= LAST_RESORTS.max(recoveries_in_a_row / SHARE_OF_LAST_RESORTS)
+    }
+
     /// Hubs that keep stalling may reach fewer members than the leader does.
     pub fn max_k(&self, up: usize) -> Option<usize> {
         (self.stalls >= SHUN).then(|| up >> (2 * self.stalls).min(16))
@@ -77,10 +103,18 @@ impl Fallback {
 
     /// Forgets past failures, once a view has served for long enough.
     pub fn note_calm(&mut self, served: Duration, calm: Duration) {
+        if served >= 2 * calm {
+            self.last_resorts = 0;
+        }
         if !self.is_on() && served >= calm {
             *self = Fallback { returns: self.returns, ..Fallback::default() };
         } else if self.is_on() && served >= calm * (2 << self.returns.min(6)) {
             *self = Fallback { returns: self.returns + 1, ..Fallback::default() };
         }
     }
+}
+
+/// Whether one node has every role, and every member stores everything.
+fn is_bare(view: &Placement) -> bool {
+    view.holders.len() == 1 && view.k == 1
 }

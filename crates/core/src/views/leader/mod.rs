@@ -265,6 +265,7 @@ impl Leader {
         self.view_changer.probe(cx, state, &self.detector);
         let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
         let successor = self.successor(cx, group, must_go || disk_hangs || self.lags(cx));
+        let successor = successor.or_else(|| self.draw_successor(cx, group));
         if let Some(successor) = successor {
             self.hand_over(cx, group, successor);
         }
@@ -380,19 +381,16 @@ impl Leader {
         if !gives_way && !misses_some {
             return None;
         }
-        let stays = |node: NodeId| state.is_member(node) && !state.leaving.contains(&node);
         // Even a node that is behind takes over from a removed leader. So that asks one only if no other will do.
         let may_do = |(node, peer): (&NodeId, &Peer)| {
             let has_failed = self.handovers.get(node).is_some_and(|&times| times >= HANDOVERS);
-            stays(*node) && peer.is_up() && peer.is_caught_up != Some(false) && !has_failed
+            stays(state, *node) && peer.is_up() && peer.is_caught_up != Some(false) && !has_failed
         };
         let wants_sound = !state.is_member(cx.node.me) && self.detector.peers.iter().any(may_do);
         let fit = |&(&node, peer): &(&NodeId, &Peer)| {
-            let caught_up =
-                peer.identity.is_some_and(|(_, s)| state.voter_config.votes(s) && group.has_caught_up(s));
             let is_sound_enough = !wants_sound || peer.is_caught_up == Some(true);
             let is_better = gives_way || connectivity.placing(node) > connectivity.placing(cx.node.me);
-            node != cx.node.me && peer.is_up() && caught_up && stays(node) && is_sound_enough && is_better
+            may_take_over(cx, group, node, peer) && is_sound_enough && is_better
         };
         let (&successor, _) = self.detector.peers.iter().filter(fit).max_by_key(|&(&node, peer)| {
             let is_quick = self.detector.is_among_most(peer, cx.timeouts);
@@ -409,6 +407,23 @@ impl Leader {
             )
         })?;
         Some(successor)
+    }
+
+    /// For a leader whose own data links seem to fail. It cannot tell who else is like that, but they are a minority. By
+    /// rank, the lead could go round among them for ever.
+    fn draw_successor(&self, cx: &mut ControlContext, group: &Group) -> Option<NodeId> {
+        let ViewChanger { connectivity, fallback, .. } = &self.view_changer;
+        if !self.view_changer.has_tried_everything(group.state()) {
+            return None;
+        }
+        let fit = self.detector.peers.iter().filter(|&(&node, peer)| {
+            may_take_over(cx, group, node, peer)
+                && peer.is_caught_up != Some(false)
+                && connectivity.allows(node)
+        });
+        let (shunned, others): (Vec<NodeId>, _) =
+            fit.map(|(&node, _)| node).partition(|&node| fallback.shuns(node));
+        cx.node.rng.choice(if others.is_empty() { shunned } else { others })
     }
 
     fn hand_over(&mut self, cx: &mut ControlContext, group: &Group, successor: NodeId) {
@@ -508,6 +523,18 @@ impl Leader {
             Command::Remove(nodes)
         })
     }
+}
+
+fn stays(state: &ClusterState, node: NodeId) -> bool {
+    state.is_member(node) && !state.leaving.contains(&node)
+}
+
+/// Whether another node is up, stays, and has all of Raft's log.
+fn may_take_over(cx: &ControlContext, group: &Group, node: NodeId, peer: &Peer) -> bool {
+    let state = group.state();
+    let has_log =
+        peer.identity.is_some_and(|(_, id)| state.voter_config.votes(id) && group.has_caught_up(id));
+    node != cx.node.me && peer.is_up() && has_log && stays(state, node)
 }
 
 /// This only spares the operator a mistake. A node that does not speak the agreed format stays out, which is safe.

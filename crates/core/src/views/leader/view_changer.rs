@@ -44,7 +44,7 @@ pub(super) struct ViewChanger {
     pub connectivity: ConnectivityMatrix,
     /// Whether a connectivity probe ended at the last look.
     has_probed: bool,
-    fallback: Fallback,
+    pub fallback: Fallback,
     slow_holders: SlowHolders,
     /// Since when a better view has been possible, and when to look again.
     improvable_since: Option<Time>,
@@ -118,6 +118,11 @@ impl ViewChanger {
     /// Whether the view is live, and nothing speaks against it.
     pub fn is_content(&self) -> bool {
         self.live_since.is_some() && !self.ending
+    }
+
+    /// Whether the view is ending on complaints, and no other that this leader could assign would do better.
+    pub fn has_tried_everything(&self, state: &ClusterState) -> bool {
+        self.ending && !self.complaints.is_empty() && self.fallback.is_spent(state.recoveries_in_a_row())
     }
 
     /// In a recovery, role holders open their links and load their shards, and may be slow to answer.
@@ -247,7 +252,7 @@ impl ViewChanger {
         let had_its_chance = cx.now - self.entered >= self.fallback.time_to_recover(cx.timeouts.timeout);
         let ends_view = |complaint: &Complaint| match complaint {
             Complaint::Link(_) => true,
-            Complaint::Stalled => had_its_chance,
+            Complaint::Stalled => had_its_chance && !self.can_recover_anyway(placement, members, detector),
             Complaint::Absentees | Complaint::Restore => false,
         };
         let judges_speed = self.judges_speed(cx, detector);
@@ -284,6 +289,19 @@ impl ViewChanger {
                 .filter(|&since| cx.now - since >= cx.timeouts.calm)
                 .map(|_| Reason::Improvement)
         }
+    }
+
+    /// Whether only members that the recovery can do without have complained. Other views have not helped them, and
+    /// they would otherwise end every recovery that takes long. If it does stall, the root says so.
+    fn can_recover_anyway(&self, view: &Placement, members: &[Member], detector: &FailureDetector) -> bool {
+        let is_content = |member: &&Member| {
+            !self.complaints.contains_key(&member.id)
+                && detector.peers.get(&member.id).is_some_and(Peer::is_up)
+        };
+        self.fallback.is_on()
+            && self.live_since.is_none()
+            && view.needed().all(|node| !self.complaints.contains_key(&node))
+            && members.iter().filter(is_content).count() >= write_quorum(members.len(), view.k)
     }
 
     /// A leader that lags itself leaves this to its successor. In a fallback or a partition, there may be no
@@ -350,6 +368,7 @@ impl ViewChanger {
             && served < 2 * cx.timeouts.calm
             && let Some(view) = state.placement()
         {
+            self.fallback.resume(view, cx.node.me);
             self.fallback.fail(view, &std::mem::take(&mut self.complaints), !self.connectivity.is_clear());
         }
         let members = next_members(cx.node.me, state, detector);

@@ -1,0 +1,20 @@
+# 246. A cold start never ends beside a node that loses large packets
+
+**Status:** open
+
+**Found by.** A tester, at 32882645. It is older than that, and is what is left of [bug 227](227-recovery-beside-a-sick-minority.md).
+
+**How it showed.** The hub of five nodes lost the large packets that it sent, and took one `SET` of 20 kB. Then all lost power. The four sound nodes committed nothing until the fault ended, in 5 of 5 runs. No data is at risk.
+
+**Cause.** With k = 1, the hub's report alone puts that epoch in the tail, and only the hub can supply it. The fix of bug 227 leaves an epoch out only on the word of members that vouch for their disks, and after a power cut none does.
+
+**Tried.** No safe rule can leave it out in an odd cluster. The same reports come if the epoch was acknowledged on three disks, of which two were then put back. Only the operator can say that the third is not needed.
+Not built: `status` could name the member that does not supply. The same holds without a power cut, if restarted and faulty nodes are together more than a minority.
+
+**Test.** `a_cold_start_ends_beside_a_node_that_loses_large_packets` in `crates/sim/tests/sick_nodes.rs` is expected to fail.
+
+**Review.** None, as there is no fix.
+
+**Cost.** None.
+
+**Known issue.** After a power cut, a node that loses the large packets that it sends may keep the cluster from serving until that fault ends, if it alone had stored a large write. `status` then says only that a view has not finished its recovery. Mend the MTU; or stop that node and write it off.
