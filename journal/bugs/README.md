@@ -241,7 +241,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [211](211-used-token-is-refused.md) | A used token is told that nothing was applied | fixed |
 | [212](212-large-results-share-a-list.md) | Two tokens with large results get `TooLarge` | fixed |
 | [213](213-map-keys-that-share-128-kib.md) | Keys of a map that share their first 128 KiB are refused | fixed |
-| [214](214-sick-leader-keeps-every-role.md) | A leader whose data links fail keeps every role, and stops the cluster for good | open |
+| [214](214-sick-leader-keeps-every-role.md) | A leader whose data links fail keeps every role, and stops the cluster for good | fixed |
 | [215](215-sick-hub-ends-no-view.md) | A hub whose data links fail ends no view, or is not blamed for it | fixed |
 | [216](216-slow-disks-block-a-cold-start.md) | A cold start never ends if every disk takes over 2.4 s for a write | fixed |
 | [217](217-a-flattened-option-hides-an-error.md) | A flattened `Option` that no longer fits reads as `None` | open |
@@ -254,15 +254,15 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [224](224-old-root-of-a-forced-view.md) | One node of an older release makes a forced start drop a slow survivor's log | fixed |
 | [225](225-silent-survivor-is-written-off.md) | A forced start drops the log of a survivor that falls silent for 12 s, and reports success | fixed |
 | [226](226-bare-majority-with-a-slow-node.md) | A forced start of a bare majority with one slow node may not end in its minute | open |
-| [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | open |
-| [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
-| [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | open |
-| [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | open |
+| [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | fixed |
 | [228](228-woken-writer-is-held-twice-as-long.md) | A node that is cut off holds a waiter for up to twice the time | fixed |
 | [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | open |
+| [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
+| [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | open |
 | [238](238-forged-place-in-a-listing.md) | A forged place in a listing overflows | fixed |
 | [239](239-a-variant-reads-as-a-smaller-one.md) | A variant of an untagged enum that no longer fits reads as a smaller one | open |
 | [240](240-an-upgrade-is-given-invented-data.md) | A typed `get` gives a type's own code data that nobody stored | open |
+| [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | open |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
