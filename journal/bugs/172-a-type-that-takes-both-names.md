@@ -16,6 +16,7 @@ Where the type takes its old fields and its new ones together, it is supplied wi
 
 An entry that passes neither test is read by the type's own code. Its value is then put under each likely new name in *what the value itself would store*. If that reads the same, the upgrade only carries the field over, and the two are compared.
 This needs nothing of the old version, so it also works where versions have a tag, or refuse each other's fields. Nor does it need the right partner in a set: there it asks only for the same leaves in the same fields.
+It also goes before a renaming of only some items of a set, which could leave the others with the wrong partners. To leave all renamings in sets to it was tried, and missed more.
 What is not carried over is converted on purpose, as from `secs` to `millis`, or moved. Its value is read, unless a lost part turns up rounded, or without its duplicates.
 If nothing can be supplied, it is also refused if a part turns up as a smaller set or map. Those checks go by likeness, and are not exact.
 
@@ -24,9 +25,6 @@ Say that `[1, 1]` is stored. In one program the old version has `ids: BTreeSet<u
 Behind serde's buffer both make the same calls and the same errors, and give the same value for all data. The first has lost an item, and the second has no fault.
 The same pair can be built for any loss. So a check that misses none must refuse each upgrade that forgets anything, such as the greatest of a list, or `millis` to `secs`.
 
-One more case is left, and is not proved beyond a fix. Among a set's items that have no id and are much alike, a field that is carried over can still be missed. Where that was traced, only some items had been renamed, and the others kept the wrong partners.
-To leave all such renamings to the new check was tried, and missed more.
-
 Python has no sibling: it walks the declared type, and has no aliases. 20,000 random types and values, 3,180 of them lossy, were all judged rightly there (run once, by hand).
 
 **Test.** In `encoding/typed/tests.rs`, `a_set_drops_no_duplicate_under_the_alias_of_a_flattened_variant` and `an_upgrade_between_versions_may_convert_a_field_and_drops_no_duplicate` fail without the fix.
@@ -34,7 +32,7 @@ Python has no sibling: it walks the declared type, and has no aliases. 20,000 ra
 `a_random_type_reads_its_older_data_unless_it_would_lose_some` in `tests/generated.rs` there builds types of 21 sorts, with data whose losses are known. Of its 20,000 values, the old check let 125 lose something, and refused 375 sound ones.
 The new one errs in none. In 3 million more it let none lose anything, and refused one sound value ([bug 174](174-sound-renamings-are-refused.md)).
 `upgraded_items_of_a_set_that_are_much_alike_lose_nothing` there fails without the check of what is carried over. So do `nothing_is_changed_on_its_way_from_a_strict_or_a_tagged_version` and `nor_on_its_way_into_another_struct` in `tests/migrations.rs`.
-By hand, the random types were made mostly of upgrades within sets. Of 15,000 values, 3 lost something before this check. With it, 1 of 120,000 did. With `deny_unknown_fields` on the versions, 434 of 15,000 did before, and none with it.
+By hand, the random types were made mostly of upgrades within sets. Of 15,000 values, 3 lost something before this check. With it, 1 of 160,000 did, where only some items had been renamed. That is mended (`nor_do_upgrades_within_such_items` failed before), and then none of 100,000 did. That is no proof: in a set, the check rests on a guess of partners. With `deny_unknown_fields` on the versions, 434 of 15,000 did before, and none with it.
 `nor_before_an_upgrade_computes_with_it` is expected to fail.
 
 **Review.** A tester ran some 200 cases through the public library, before the first fix and after it. The flattened variants held, in each setting tried. But that fix had caused four faults, and left one:
@@ -53,4 +51,4 @@ An upgrade takes one to three more readings for each name that a field may be ca
 A type's own code is given data that nobody stored, which is [bug 240](240-an-upgrade-is-given-invented-data.md).
 A conversion that does just what serde would, such as dropping the duplicates of a list, is refused. So is a retired list that would become its neighbour's default in that way.
 
-**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may round a number or drop a duplicate there. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct; and, very rarely, in a set whose items have no id and are much alike. Keep the field's old type in the old version, and convert it in your own code.
+**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may round a number or drop a duplicate there. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. Keep the field's old type in the old version, and convert it in your own code.

@@ -148,6 +148,13 @@ pub fn settle<'a>(
     }
     inquiry.explain_all().map_err(|Spent| first)?;
     if !inquiry.renamings.is_empty() {
+        // If only some items of a set were renamed, the others could keep the wrong partners.
+        let others =
+            Vec::from_iter(inquiry.unexplained.iter().copied().filter(|case| !case.doubt.is_in_order));
+        let carried = inquiry.carried_over(&others).map_err(|Spent| first)?;
+        if carried.keys().any(|entry| inquiry.renamings.contains_key(entry)) {
+            return Ok(Finding::Renamed(inquiry.rereading.rename(stored, &carried, &Edits::new())));
+        }
         return inquiry.renamed().ok().flatten().map(Finding::Renamed).ok_or(first);
     }
     let guesses = inquiry.unexplained.iter().filter(|case| case.doubt.is_guess);
@@ -449,6 +456,9 @@ impl<'a> Inquiry<'a, '_, '_> {
 
     /// The new names of those that the type's own code only carries over from an old version.
     fn carried_over(&mut self, converted: &[Case<'a>]) -> Result<Edits<'a>, Spent> {
+        if converted.is_empty() {
+            return Ok(Edits::new());
+        }
         let converted = BTreeSet::from_iter(converted.iter().map(|case| from_ref(case.entry)));
         let (mut renamings, mut taken) = (Edits::new(), BTreeSet::new());
         for Group { mut cases, names, .. } in groups(self.doubts) {

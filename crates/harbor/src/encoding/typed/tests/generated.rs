@@ -478,3 +478,23 @@ fn upgraded_items_of_a_set_that_are_much_alike_lose_nothing() {
     assert!(is_lossy);
     assert_eq!(fault, None);
 }
+
+/// Some of them pass for renamed by themselves. The others must not be left with the wrong partners.
+#[test]
+fn nor_do_upgrades_within_such_items() {
+    let of = |sort, children: &[Rc<Type>]| Rc::new(Type { sort, children: children.to_vec() });
+    let nested = [Sort::Upgraded, Sort::Upgraded, Sort::Set, Sort::List];
+    let root = nested.into_iter().fold(of(Sort::Weight, &[]), |child, sort| of(sort, &[child]));
+    let (exact, inexact) = (16_777_216, 16_777_217);
+    let items = json!([
+        {"secs": 2, "x": {"secs": 2, "x": 0, "z": null}, "z": {"secs": 0, "x": exact}},
+        {"secs": 2, "x": {"secs": 0, "x": exact}, "z": {"secs": 2, "x": inexact, "z": inexact}},
+        {"secs": 1, "x": {"secs": 1, "x": 1, "z": exact}, "z": {"secs": 2, "x": 1, "z": 0}},
+        {"secs": 1, "x": {"secs": 1, "x": exact, "z": 1}, "z": {"secs": 2, "x": inexact, "z": null}},
+        {"secs": 2, "x": {"secs": 1, "x": exact, "z": 1}, "z": null},
+        {"secs": 1, "x": {"secs": 0, "x": inexact, "z": null}, "z": {"secs": 0, "x": 0, "z": 0}},
+        {"secs": 0, "x": {"secs": 1, "x": 1, "z": inexact}},
+    ]);
+    PARENT.set(Some(root));
+    assert_eq!(decode::<First>(Kind::Typed, &to_cbor(&items).unwrap()).ok(), None);
+}
