@@ -11,7 +11,7 @@
 **Fix.** `force-start` forces nothing while a node answers that its coordinator does not hear (`crates/admin/src/cluster/coordinator.rs`). It no longer judges which disks have data.
 The first fix did, by whether a disk knew that it was behind. But one that was put back to an older copy cannot know, so two of those still left out the third.
 
-**Test.** `nor_by_a_majority_of_disks_that_have_fragments_and_are_behind` and `nor_by_a_majority_of_disks_that_were_put_back` in `crates/cli/tests/operate/membership.rs`.
+**Test.** `nor_by_a_majority_of_disks_that_have_fragments_and_are_behind` and `nor_by_a_majority_of_disks_that_were_put_back` in `crates/cli/tests/operate/membership.rs`. Each failed first.
 
 **Review.** The first fix held when a tester ran its case. The second is not yet attacked.
 

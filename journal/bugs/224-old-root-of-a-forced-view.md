@@ -12,7 +12,7 @@
 A leader gives such a node no role in a forced view (`views/leader/view_changer.rs`), which also covers the library's `force_start`.
 
 **Test.** `no_start_is_forced_while_an_older_release_answers`, beside the command's rule, and `a_node_of_an_older_release_is_not_made_the_root_of_a_forced_view` in `crates/sim/tests/log/forced.rs`.
-Neither runs an old program. In the tester's script, the command now refuses.
+Both fail without the fix, and neither runs an old program. In the tester's script, the command now refuses.
 
 **Review.** A tester found that the root of a cluster in format 27 still gave up after 12 s. That went with [bug 225](225-silent-survivor-is-written-off.md).
 

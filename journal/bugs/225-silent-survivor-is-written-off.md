@@ -16,7 +16,7 @@ An order with no names, as the library's, founds one group at most, and waits fo
 
 **Test.** In `crates/sim/tests/log/forced.rs`: `a_forced_start_keeps_a_survivor_that_takes_half_a_minute_to_restart`, `a_survivor_that_an_order_names_is_kept_whenever_it_falls_silent`,
 `a_forced_view_of_an_older_format_waits_as_long_for_a_report` and `a_member_that_was_missing_is_counted_on_once_it_is_back`. In `crates/core/src/views/tests/cold_start.rs`: `but_not_by_the_same_order`.
-On real processes: `a_node_that_dies_once_it_has_its_order_is_still_counted_on`. Five older tests demanded the timers, and [now give the order](../changed-tests.md).
+On real processes: `a_node_that_dies_once_it_has_its_order_is_still_counted_on`. Each fails without the fix, and the testers' scripts keep every key. Five older tests demanded the timers, and [now give the order](../changed-tests.md).
 
 **Review.** Not yet attacked.
 

@@ -6,10 +6,10 @@
 
 **How it showed.** Of five nodes, two were gone, one was empty, and one was 600 ms slower. 3 runs of 6 gave up after a minute, and the others took 31 to 52 s. At 300 ms it takes 11 to 14 s.
 
-**Cause.** Not established. Every vote needs the slow node, whose round trip is three times `suspect_after`. The group is founded, its leader is gone within two seconds, and the start is forced afresh about every 15 s.
-Look first at `hears_majority` in `views/leader/mod.rs`.
+**Cause.** Every step needs the slow node, whose round trip is three times `suspect_after`. A trace shows two timers that are too short for it. The first roll call runs out of time just as its last confirmation comes.
+Then the two quick nodes stand for election in turn, each before the slow node's vote for the other has come. The leader's `hears_majority` may be a third.
 
-**Tried.** Nothing yet.
+**Tried.** Only that trace. The timers of elections serve every failover, so no small fix was found.
 
 **Test.** `a_bare_majority_with_a_slow_node_is_forced_to_start_within_a_minute` in `crates/sim/tests/log/forced.rs` is expected to fail.
 

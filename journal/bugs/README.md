@@ -262,7 +262,10 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [238](238-forged-place-in-a-listing.md) | A forged place in a listing overflows | fixed |
 | [239](239-a-variant-reads-as-a-smaller-one.md) | A variant of an untagged enum that no longer fits reads as a smaller one | open |
 | [240](240-an-upgrade-is-given-invented-data.md) | A typed `get` gives a type's own code data that nobody stored | open |
+| [242](242-hung-disk-blocks-a-cold-start.md) | Beside a hung disk, a restart stops the cluster, and `write-off` does nothing | fixed |
+| [243](243-fault-that-reaches-nobody.md) | `cluster fault` reports success for a node that it cannot reach | fixed |
 | [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | open |
+| [248](248-hung-disk-during-a-removal.md) | One disk that hangs during a `remove` stops a sound majority | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

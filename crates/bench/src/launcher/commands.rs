@@ -203,6 +203,7 @@ fn fault(args: FaultArgs) -> Result<()> {
     let target = args.target.context("say which nodes, such as nodes:0-2 or role:hub")?;
     let seed = args.seed.unwrap_or_else(|| fastrand::u64(..));
     let nodes = cluster.resolve(&target, seed)?;
+    cluster.check_launched(&nodes)?;
     if let Some(from) = args.from {
         ensure!(action == Action::Isolate, "only `isolate` takes --from");
         return sever(&cluster, nodes, cluster.resolve(&from, seed.wrapping_add(1))?, args.for_s);

@@ -9,6 +9,7 @@ use harbor::internal::Fault;
 use harbor::{Harbor, NodeId};
 use harbor_admin::monitor::{ClusterStatus, NodeStatus, State, Why};
 use harbor_admin::server::Hook;
+use harbor_admin::words;
 use harbor_workload::{Action, Micros, Observer, Target, Topology};
 use std::fs;
 use std::path::Path;
@@ -32,6 +33,23 @@ impl LocalCluster {
             Action::Isolate => self.inject(&Fault::Isolate { nodes: nodes.to_vec() }),
             Action::Slow => self.inject(&Fault::Slow { nodes: nodes.to_vec(), delay }),
         }
+    }
+
+    /// Refuses nodes of this machine that answer, though the launcher has not started them. No fault would reach those.
+    pub(super) fn check_launched(&self, nodes: &[NodeId]) -> Result<()> {
+        let mut unknown = self.among_local(nodes);
+        unknown.retain(|&node| self.process(node).is_none());
+        if !unknown.is_empty() {
+            let status = self.status();
+            let answers = |id| status.nodes.iter().any(|node| node.id == id && node.pid.is_some());
+            unknown.retain(|&node| answers(node) && self.process(node).is_none());
+        }
+        ensure!(
+            unknown.is_empty(),
+            "nothing was done: faults reach only nodes that `harbor cluster up` or `start` has started, and not {}",
+            words::nodes(unknown)
+        );
+        Ok(())
     }
 
     /// Ends the fault that [`LocalCluster::apply_fault`] began with the same arguments, and no other.

@@ -4,7 +4,7 @@ use crate::{cut_all_power, start_all};
 use harbor_core::views::Command;
 use harbor_core::{Format, Lane, NodeId, Rare};
 use harbor_known_bugs::expect_failure;
-use harbor_sim::{Setup, Story, ms, txn};
+use harbor_sim::{DiskTrouble, Setup, Story, ms, txn};
 
 const EMPTIED: [NodeId; 2] = [NodeId(0), NodeId(1)];
 const SURVIVOR: NodeId = NodeId(2);
@@ -167,6 +167,27 @@ fn a_survivor_that_an_order_names_is_kept_whenever_it_falls_silent() {
 }
 
 #[test]
+fn a_survivor_that_was_being_removed_is_kept_though_it_restarts() {
+    let mut story = Story::new(3);
+    story.commit(SURVIVOR, txn().set("berth", 7));
+    // The power fails before a view has carried out the removal.
+    story.set_disk_trouble(SURVIVOR, Some(DiskTrouble::Slow(ms(50))));
+    story.command(EMPTIED[0], Command::Remove(vec![EMPTIED[1], SURVIVOR]));
+    story.run_for(ms(50));
+    cut_all_power(&mut story);
+    story.set_disk_trouble(SURVIVOR, None);
+    EMPTIED.into_iter().for_each(|node| story.wipe(node));
+    start_all(&mut story);
+    story.slow(SURVIVOR, ms(200));
+    force_until(&mut story, |story| story.leader().is_some());
+    story.run_for(ms(500));
+    story.kill(SURVIVOR);
+    story.run_for(ms(100));
+    story.start(SURVIVOR);
+    story.expect("berth", 7);
+}
+
+#[test]
 fn a_forced_start_says_which_silent_survivor_it_waits_for() {
     let mut story = forced_until_the_report(Setup::new(3));
     story.kill(SURVIVOR);
@@ -178,9 +199,9 @@ fn a_forced_start_says_which_silent_survivor_it_waits_for() {
 #[test]
 fn a_forced_view_of_an_older_format_waits_as_long_for_a_report() {
     let mut story = forced_until_the_report(in_format(Format::OLDEST));
-    EMPTIED.into_iter().for_each(|node| story.hold(SURVIVOR, node, Lane::Data));
-    story.run_for(ms(40_000));
-    story.heal();
+    story.set_disk_trouble(SURVIVOR, Some(DiskTrouble::Slow(ms(25_000))));
+    story.run_for(ms(20_000));
+    story.set_disk_trouble(SURVIVOR, None);
     story.expect("berth", 7);
 }
 
@@ -251,6 +272,42 @@ fn a_node_in_a_crash_loop_does_not_hold_up_a_forced_start_that_removes_it() {
             story.run_for(ms(1000));
         }
     }
+}
+
+#[test]
+fn nor_if_the_latecomers_are_as_many_as_the_survivors() {
+    let (left, late) = (NodeId(0), NodeId(3));
+    for life in [300, 800, 1500] {
+        let mut story = with_only(&[left], &[]);
+        story.set_disk_trouble(left, Some(DiskTrouble::Slow(ms(250))));
+        force_until(&mut story, |story| story.leader().is_some());
+        let start = story.now();
+        while !serves(&story) {
+            assert!(story.now() - start < ms(45_000), "held up by lives of {life} ms\n{}", story.describe());
+            story.start(late);
+            story.run_for(ms(life));
+            story.kill(late);
+            story.run_for(ms(1000));
+        }
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
+fn a_latecomer_that_stays_gives_its_log_to_the_start_that_removes_it() {
+    let (left, late) = (NodeId(0), NodeId(2));
+    let mut story = Story::new(3);
+    story.isolate(&[left]);
+    story.commit(late, txn().set("berth", 7));
+    cut_all_power(&mut story);
+    story.heal();
+    story.start(left);
+    story.set_disk_trouble(left, Some(DiskTrouble::Slow(ms(250))));
+    force_until(&mut story, |story| story.leader().is_some());
+    story.start(late);
+    story.run_until("it serves", serves);
+    assert_eq!(story.read_on(left, "berth"), 7);
+    assert_eq!(story.view().members.len(), 1);
 }
 
 #[test]

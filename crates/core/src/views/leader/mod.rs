@@ -43,6 +43,8 @@ pub(super) struct Leader {
     /// The silent members that a forced start waits for, as of the last decision.
     pub awaited: Vec<NodeId>,
     next_decision: Time,
+    /// When it last had no entry that waited to be committed.
+    idle_at: Time,
     next_handover: Time,
     /// How often each node has been asked to take over.
     handovers: BTreeMap<NodeId, u32>,
@@ -66,7 +68,7 @@ impl Leader {
         is_heir: bool,
     ) -> Leader {
         cx.node.reached(Rare::Elected);
-        let mut leader = Leader { stays_until, is_heir, ..Leader::default() };
+        let mut leader = Leader { stays_until, is_heir, idle_at: cx.now, ..Leader::default() };
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
             leader.link_broken(cx, group, ousted, Lane::Data);
@@ -255,7 +257,11 @@ impl Leader {
             && self.detector.peers.get(&cx.node.me).is_none_or(Peer::has_lost_disk);
         // A majority has saved an entry that this node cannot, so the others would do better.
         let holds_them_up = disk_hangs && group.commit() > group.log().applied;
-        if !has_majority || holds_them_up || store.busy_for(cx.now) > cx.timeouts.calm {
+        if group.is_idle() {
+            self.idle_at = cx.now;
+        }
+        let is_stuck = cx.now - self.idle_at > 3 * cx.timeouts.calm && self.can_admit_nobody(group);
+        if !has_majority || holds_them_up || is_stuck || store.busy_for(cx.now) > cx.timeouts.calm {
             cx.node.reached(Rare::LeaderGaveUp);
             group.step_down();
             return cx.now;
@@ -365,6 +371,13 @@ impl Leader {
         let answers =
             |voter_id: VoterId, peer: &Peer| peer.may_hold(voter_id) && peer.silent_for(cx.now) < within;
         self.has_majority(&group.state().voter_config, answers)
+    }
+
+    /// Whether some ask to join, and the voters' majority needs one that may save nothing. Only a cold start helps then.
+    fn can_admit_nobody(&self, group: &Group) -> bool {
+        let works = |voter_id, peer: &Peer| peer.may_hold(voter_id) && !peer.is_down() && !peer.is_unready();
+        self.detector.peers.values().any(|peer| peer.standing == Standing::Requesting && !peer.is_down())
+            && !self.has_majority(&group.state().voter_config, works)
     }
 
     fn has_majority(&self, voter_config: &VoterConfig, counts: impl Fn(VoterId, &Peer) -> bool) -> bool {
@@ -496,7 +509,11 @@ impl Leader {
             // A removed leader leaves its own removal from Raft to its successor, but may first have to admit
             // a node that restarted.
             let votes_still = !state.is_member(me) && voters::find(&voter_config.voters, node).is_some();
-            if state.is_member(node) || votes_still {
+            // A forced minority is removing such a latecomer. With a vote, its death could end their majority.
+            let is_late = state.forced
+                && state.leaving.contains(&node)
+                && voters::find(&voter_config.voters, node).is_none();
+            if state.is_member(node) && !is_late || votes_still {
                 // Only a forced minority leaves a member without a voter id, and that one is on its way out.
                 let vacant = (!state.leaving.contains(&node)).then_some(VoterId::vacant(node));
                 next.voters.extend(asked_for.or(voter_config.voter_id_of(node)).or(vacant));

@@ -325,10 +325,13 @@ impl ViewChanger {
         let ready = state.joining.iter().filter(|&joiner| is_admitted(detector, joiner.id)).count();
         self.joiners_since = (ready > 0).then(|| self.joiners_since.unwrap_or(cx.now));
         let waited = self.joiners_since.is_none_or(|since| cx.now - since >= 2 * cx.timeouts.timeout);
-        // A removal may be just what a stuck recovery needs. Nothing else is worth interrupting one.
+        // A removal may be just what a stuck recovery needs. So may the old members, if a disk of the new hangs.
+        let members = state.view_members();
+        let has_lost_disk = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::has_lost_disk);
+        let is_stuck = members.iter().any(has_lost_disk) && detector.majority_is_unready(members);
         let may_interrupt =
-            state.is_live() || next.len() < state.view_members().len() && !state.has_recovery_point();
-        next != state.view_members() && may_interrupt && (waited || ready == state.joining.len())
+            state.is_live() || (next.len() < members.len() || is_stuck) && !state.has_recovery_point();
+        next != members && may_interrupt && (waited || ready == state.joining.len())
     }
 
     /// Role holders are waited for until they answer or are down; the others, only for a while.
