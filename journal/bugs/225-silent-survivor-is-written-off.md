@@ -21,4 +21,4 @@ On real processes: `a_node_that_dies_once_it_has_its_order_is_still_counted_on`.
 **Review.** Not yet attacked.
 
 **Cost.** If a survivor dies for good, the command gives up after a minute, and must be run again. The library's caller must write off a dead member that has joined the leader. No message has changed.
-In format 27, a member that was written off and has returned stays written off until the view opens, so 12 s of silence still leave it out.
+A member that was written off and has returned may stay written off: see [bug 235](235-old-leader-of-a-forced-start.md).

@@ -228,7 +228,11 @@ fn not_even_by_a_leader_of_an_older_release() {
 
 /// Of five nodes, only `left` start again.
 fn with_only(left: &[NodeId], emptied: &[NodeId]) -> Story {
-    let mut story = Story::with(Setup::new(5));
+    with_only_in(Format::NEWEST, left, emptied)
+}
+
+fn with_only_in(format: Format, left: &[NodeId], emptied: &[NodeId]) -> Story {
+    let mut story = Story::with(Setup::new(5).with(|settings| settings.newest_format = format));
     story.commit(left[0], txn().set("berth", 7));
     story.run_for(ms(100));
     cut_all_power(&mut story);
@@ -240,8 +244,17 @@ fn with_only(left: &[NodeId], emptied: &[NodeId]) -> Story {
 
 #[test]
 fn a_member_that_was_missing_is_counted_on_once_it_is_back() {
+    count_on_one_that_is_back(Format::NEWEST);
+}
+
+#[test]
+fn so_it_is_in_an_older_format() {
+    expect_failure(235, "it went on without", || count_on_one_that_is_back(Format::OLDEST));
+}
+
+fn count_on_one_that_is_back(format: Format) {
     let (left, late) = ([NodeId(0), NodeId(1), NodeId(2), NodeId(3)], NodeId(4));
-    let mut story = with_only(&left, &[]);
+    let mut story = with_only_in(format, &left, &[]);
     story.command(left[0], Command::ForceStartWith(left.to_vec()));
     story.run_until("a group is founded", |story| story.reached(Rare::ForcedColdStart) > 0);
     story.kill(left[3]);
@@ -249,7 +262,7 @@ fn a_member_that_was_missing_is_counted_on_once_it_is_back() {
     story.run_for(ms(5000));
     story.kill(late);
     story.command(left[0], Command::ForceStartWith(vec![left[0], left[1], left[2], late]));
-    assert!(!story.happens_within(ms(30_000), serves));
+    assert!(!story.happens_within(ms(30_000), serves), "it went on without one that the order names");
     story.start(late);
     story.expect("berth", 7);
 }
