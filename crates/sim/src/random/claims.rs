@@ -64,7 +64,10 @@ impl Claims {
                 let lacks_majority = is_cut_off && node.view().is_some_and(|view| is_minority(view));
                 let is_behind = |other: &&NodeId| {
                     let follows = |other: &Status| other.views.admitted && other.views.leader == Some(id);
-                    !world.twin_is_alive(**other)
+                    // A frozen twin that wakes still follows its old leader, which cannot know if it is cut off.
+                    let is_out_of_sight = lacks_majority && !side.contains(other);
+                    !is_out_of_sight
+                        && !world.twin_is_alive(**other)
                         && statuses.get(other).is_some_and(|s| follows(s) && is_new(s))
                 };
                 let untruths = (status.views.sound.iter().filter(is_behind))
