@@ -80,13 +80,13 @@ impl Cluster {
     }
 
     /// Waits until each of `nodes` has given a report that is `good`. After each poll, `on_poll` gets the nodes
-    /// that are still awaited, and may end the wait with an error.
+    /// that are still awaited. It may give some up, or end the wait with an error.
     pub fn wait_for(
         &self,
         nodes: &[NodeId],
         good: impl Fn(&NodeReport) -> bool,
         timeout: Duration,
-        on_poll: impl Fn(&[NodeId]) -> Result<()>,
+        mut on_poll: impl FnMut(&mut Vec<NodeId>) -> Result<()>,
     ) -> Result<()> {
         let (start, mut awaited) = (Instant::now(), nodes.to_vec());
         loop {
@@ -94,7 +94,7 @@ impl Cluster {
             let reports = self.block_on(self.client.get_each(awaited, "/api/node", Duration::from_secs(2)));
             let pending = reports.into_iter().filter(|(_, report)| !report.as_ref().is_ok_and(&good));
             awaited = pending.map(|(node, _)| node).collect();
-            on_poll(&awaited)?;
+            on_poll(&mut awaited)?;
             if awaited.is_empty() {
                 return Ok(());
             }

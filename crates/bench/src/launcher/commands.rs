@@ -98,21 +98,27 @@ fn up(args: Up) -> Result<()> {
         cluster.wait_until_serving(Duration::from_secs(args.wait_s), |ready| bar.set_position(ready as u64))
     });
     drop(bar);
-    match started {
-        Ok(()) if is_new => cluster.save_disks(nodes)?,
-        Ok(()) => {}
+    let removed = match started {
+        Ok(removed) => removed,
         Err(error) if is_new => return cluster.down().and(Err(error)),
         // They may only be slow, and any remedy needs them.
         Err(error) => bail!("{error:#}\nThe other nodes keep running; `harbor cluster down` stops them."),
+    };
+    if is_new {
+        cluster.save_disks(nodes)?;
     }
 
-    let first = &cluster.config().nodes[0];
-    println!("Serving: {} in {}", count(nodes.len(), "node"), cluster.dir().display());
+    let first = cluster.config().nodes.iter().find(|node| !removed.contains(&node.id));
+    let first = first.context("the cluster has removed every node of its file")?;
+    println!("Serving: {} in {}", count(nodes.len() - removed.len(), "node"), cluster.dir().display());
     println!(
         "  Redis protocol  {}  (`harbor status --nodes` lists the others)",
         first.resp.as_deref().unwrap_or("-")
     );
     println!("  Web page        {}", page_address(cluster.config(), first));
+    if !removed.is_empty() {
+        println!("It has removed {}. `harbor cluster remove` mends the file.", words::nodes(removed));
+    }
     Ok(())
 }
 

@@ -161,13 +161,25 @@ impl LocalCluster {
     }
 
     /// Until every member of every host serves and has caught up. `progress` is told how many do.
-    pub fn wait_until_serving(&self, timeout: Duration, progress: impl Fn(usize)) -> Result<()> {
+    /// Returns the nodes of the file that it has not waited for, since the cluster has removed them.
+    pub fn wait_until_serving(&self, timeout: Duration, progress: impl Fn(usize)) -> Result<Vec<NodeId>> {
         let founders = self.config().nodes.iter().filter(|node| !node.joiner).map(|node| node.id);
-        let founders = Vec::from_iter(founders);
+        let (founders, mut removed) = (Vec::from_iter(founders), Vec::new());
         self.wait_for(&founders, NodeReport::is_ready, timeout, |awaited| {
+            let ready = founders.iter().filter(|node| !awaited.contains(node) && !removed.contains(*node));
+            let gone = self.removed_according_to(ready.copied().take(3).collect());
+            removed.extend(awaited.extract_if(.., |node| gone.contains(node)));
             progress(founders.len() - awaited.len());
             self.check_running(awaited)
-        })
+        })?;
+        Ok(removed)
+    }
+
+    /// A removal is for good, so the word of any of these nodes will do.
+    fn removed_according_to(&self, nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let asking = self.client().get_each::<NodeReport>(nodes, "/api/node", Duration::from_secs(2));
+        let reports = self.block_on(asking).into_iter().filter_map(|(_, report)| report.ok());
+        reports.flat_map(|report| report.status.views.removed).collect()
     }
 
     /// Fails if one of `nodes` was started here, and has exited.

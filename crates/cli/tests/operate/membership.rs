@@ -159,6 +159,19 @@ fn a_node_is_a_member_until_its_removal_has_ended() {
     assert!(cluster.run("cluster write-off --node 1").contains("has removed node 1"));
 }
 
+/// As when a `remove` is under way, or was interrupted.
+#[test]
+fn up_does_not_wait_for_a_removed_node_that_is_still_in_the_file() {
+    let cluster = Cluster::up("--nodes 3");
+    harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap().end_membership(&[NodeId(0)]).unwrap();
+    for _ in ["while it runs", "once it is down"] {
+        let said = cluster.run("cluster up");
+        assert!(said.contains("Serving: 2 nodes") && said.contains("has removed node 0"), "{said}");
+        assert!(said.contains(&cluster.resp_address(1)), "{said}");
+        cluster.run("cluster down");
+    }
+}
+
 #[test]
 fn a_forced_start_says_whom_it_has_removed() {
     let cluster = Cluster::up("--nodes 3");

@@ -26,6 +26,8 @@ use std::time::Duration;
 const BACKOFF_STEPS: u32 = 8;
 /// How many calm periods a standby is given to load its shard, before the shard may move to it.
 const WARM_UP: u32 = 8;
+/// For how many calm periods the old members serve, before a change of membership that has failed is tried again.
+const CHANGE_PAUSE: u32 = 4;
 const COMPLAINTS_A_NODE: usize = 8;
 
 #[derive(Default)]
@@ -53,6 +55,8 @@ pub(super) struct ViewChanger {
     stranded_at: Time,
     /// Since when some of the joining nodes have been ready.
     joiners_since: Option<Time>,
+    /// Until then the membership stays as it is.
+    change_paused_until: Time,
 }
 
 impl ViewChanger {
@@ -187,7 +191,7 @@ impl ViewChanger {
         if !detector.peers.values().any(Peer::is_unready) {
             return false;
         }
-        if detector.majority_is_unready(&next_members(cx.node.me, state, detector)) {
+        if detector.majority_is_unready(&self.next_members(cx, state, detector)) {
             self.held_back = Some(cx.now);
         }
         self.held_back.is_some_and(|at| cx.now - at < 4 * cx.timeouts.timeout)
@@ -321,17 +325,35 @@ impl ViewChanger {
             self.joiners_since = None;
             return false;
         }
-        let next = next_members(cx.node.me, state, detector);
+        let next = self.next_members(cx, state, detector);
         let ready = state.joining.iter().filter(|&joiner| is_admitted(detector, joiner.id)).count();
         self.joiners_since = (ready > 0).then(|| self.joiners_since.unwrap_or(cx.now));
         let waited = self.joiners_since.is_none_or(|since| cx.now - since >= 2 * cx.timeouts.timeout);
         // A removal may be just what a stuck recovery needs. So may the old members, if a disk of the new hangs.
         let members = state.view_members();
-        let has_lost_disk = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::has_lost_disk);
-        let is_stuck = members.iter().any(has_lost_disk) && detector.majority_is_unready(members);
+        let is_stuck = needs_a_hung_disk(members, detector);
         let may_interrupt =
             state.is_live() || (next.len() < members.len() || is_stuck) && !state.has_recovery_point();
         next != members && may_interrupt && (waited || ready == state.joining.len())
+    }
+
+    fn next_members(
+        &self,
+        cx: &ControlContext,
+        state: &ClusterState,
+        detector: &FailureDetector,
+    ) -> Vec<Member> {
+        match cx.now < self.change_paused_until && !state.forced {
+            true => state.members().to_vec(),
+            false => wanted_members(cx.node.me, state, detector),
+        }
+    }
+
+    /// Whether the view's new membership answers, and does not store. It may soon seem fit again, and each try stalls all.
+    fn change_fails(&self, reason: Reason, state: &ClusterState, detector: &FailureDetector) -> bool {
+        let new = state.view_members();
+        let keeps_failing = reason == Reason::Complaints && self.fallback.is_on();
+        new != state.members() && (keeps_failing || needs_a_hung_disk(new, detector))
     }
 
     /// Role holders are waited for until they answer or are down; the others, only for a while.
@@ -374,7 +396,10 @@ impl ViewChanger {
             self.fallback.resume(view, cx.node.me);
             self.fallback.fail(view, &std::mem::take(&mut self.complaints), !self.connectivity.is_clear());
         }
-        let members = next_members(cx.node.me, state, detector);
+        if self.change_fails(reason, state, detector) {
+            self.change_paused_until = cx.now + CHANGE_PAUSE * cx.timeouts.calm;
+        }
+        let members = self.next_members(cx, state, detector);
         let placement = self.draft(cx, state, &members, detector, reason)?;
         assert!(placement.fits(&members), "assigned an unsound view: {placement:?}");
         cx.node.reached(placement.reason.rare());
@@ -472,6 +497,11 @@ fn needed<'a>(
     })
 }
 
+fn needs_a_hung_disk(members: &[Member], detector: &FailureDetector) -> bool {
+    let has_lost_disk = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::has_lost_disk);
+    members.iter().any(has_lost_disk) && detector.majority_is_unready(members)
+}
+
 /// If an epoch cannot be durable without a slow member, every commit is as slow.
 fn count_quick(cx: &ControlContext, members: &[Member], detector: &FailureDetector) -> usize {
     let is_up = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::is_up);
@@ -487,7 +517,7 @@ pub(super) fn is_admitted(detector: &FailureDetector, node: NodeId) -> bool {
 
 /// The membership that operators have asked for, as far as it can work now: a majority of it must be up, and
 /// the leader must stay in it. It changes only once the last change is complete.
-fn next_members(me: NodeId, state: &ClusterState, detector: &FailureDetector) -> Vec<Member> {
+fn wanted_members(me: NodeId, state: &ClusterState, detector: &FailureDetector) -> Vec<Member> {
     let mut next = state.members().to_vec();
     next.extend(
         state.joining.iter().filter(|m| !state.is_member(m.id) && is_admitted(detector, m.id)).cloned(),

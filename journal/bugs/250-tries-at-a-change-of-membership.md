@@ -1,0 +1,17 @@
+# 250. Tries at a change of membership fail requests while the new members' data links are dead
+
+**Status:** open
+
+**Found by.** A developer, in the simulator. It is what is left of bug [249](249-change-of-membership-keeps-failing.md).
+
+**How it showed.** Half of the new members answered heartbeats, but their data links carried nothing. In some kinds of change, a few of a minute's 120 writes failed at a sound node.
+
+**Cause.** No probe shows a fault of the data lane alone, so the leader learns of it only from views that fail. It tries the change again after each pause, and commits stall meanwhile.
+
+**Tried.** The pause of bug 249. Before it, no write committed.
+
+**Test.** `and_those_tries_fail_no_write` in `crates/sim/tests/failing_changes.rs`, expected to fail.
+
+**Review.** Not yet attacked.
+
+**Cost.** None.
