@@ -66,9 +66,13 @@ The reading that found [the bugs](bugs/README.md) also suspected things that it 
 | No promise bounds a wait, or the runs that are no retries (F16) | The wait now has [a bound](starvation.md#the-bound), in rounds and not in seconds, since it grows with the load. It holds for a waiter from each waking. How often one is woken in vain has no bound, and that [starves nobody else](bugs/118-waiters-take-every-thread.md) |
 
 ## Leads from testing the fixes
-Two tests failed once at 85e815a6, on a machine with a load of 100 whose host took a quarter of its time. Neither failure was traced, and neither came again in two runs of that test.
-In `three_hundred_watch_loops_on_one_key_stay_within_the_bound` a client timed out after 60 s. A client that is starved overruns its turns, and may then wait for 64 s; the test took as long at 9458b94e.
-In `scripts_that_together_hold_too_much_memory_wait_and_none_is_refused` a lone node answered `TRYAGAIN`, which takes 8 s without a commit.
+Two tests failed once at 85e815a6, on a machine with a load of 100. Both failed again when starved on one core, beside busy loops.
+
+In `scripts_that_together_hold_too_much_memory_wait_and_none_is_refused` a lone node answered `TRYAGAIN`. That was [bug 230](bugs/230-long-turns-make-a-node-give-up.md).
+
+In `three_hundred_watch_loops_on_one_key_stay_within_the_bound` a client timed out after 60 s. That breaks no promise: its `WATCH` stood in line. The 300 loops take turns, so a round lasts a minute once a turn takes 200 ms.
+Three of six starved runs failed so. In two, nine nodes and the client had a thirteenth of a core or less. While a `WATCH` waited for a minute, 520 to 710 others committed, which is about two rounds of the 16 that [the bound](starvation.md#the-bound) allows.
+In the third only the client was starved, and it took a minute for 160 to 280 commits. Of 253 waits of a minute, 235 were in a loop's first three attempts, which wait for no penalty.
 
 | Suspected | Verdict |
 |---|---|
@@ -77,6 +81,7 @@ In `scripts_that_together_hold_too_much_memory_wait_and_none_is_refused` a lone 
 | `EVAL_RO` on a large hash waits for a writer | Real, and open: [bug 157](bugs/157-reader-of-large-collection-waits.md) |
 | Long bodies on other nodes exhaust a shutdown's patience | Real: [bug 158](bugs/158-shutdown-gives-up-in-a-queue.md) |
 | An overfull list cannot be renamed to a very long key | Real: [bug 159](bugs/159-overfull-collection-cannot-be-renamed.md) |
+| A fallback that is called off gives roles back to a node that is still sick | Real, if that node is preferred for roles, but no promise is broken. Commits pause for 4 to 9 s, half as often each time, down to once in nine minutes. On 3 to 16 simulated nodes that refused nothing: `a_fallback_that_is_called_off_too_soon_fails_no_transaction`. The search found [bug 241](bugs/241-sick-hub-of-an-old-view.md) |
 | A `wipe` fails an `add` | Real: [bug 160](bugs/160-wipe-fails-an-add.md) |
 | Large writers of a hot key are overtaken without bound: 210 had a worst wait of 13 to 19 s, where it was 4 s before they waited for the budget with their objects | Not in the simulator, but the wait can be long: see below |
 

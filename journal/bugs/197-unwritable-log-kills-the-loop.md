@@ -12,6 +12,6 @@
 
 **Test.** `a_node_whose_log_cannot_be_written_serves_and_stops` in `crates/cli/tests/operate/health.rs` fails without the fix. The tester's script holds.
 
-**Review.** A tester tried a full disk and a dead pipe, for the program and for Python, and it held. A Python program that is started with stderr closed may log into one of the node's own descriptors; no damage was seen.
+**Review.** A tester tried a full disk and a dead pipe, for the program and for Python, and it held. A Python program that is started with stderr closed logged into one of the node's own descriptors. That was [bug 229](229-file-becomes-stderr.md).
 
 **Cost.** Such lines are lost. A reader of stderr that stalls still pauses the node, until it reads on.

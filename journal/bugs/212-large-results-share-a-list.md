@@ -17,4 +17,4 @@ So no headroom is needed, and a transaction that fitted before does nothing new.
 **Review.** A tester made 6,500 calls on 86 tokens in 12 shared lists. None got `TooLarge`, also after a restore and sweeping. Before the fix, 182 of 768 did.
 
 **Cost.** It needs format 28; until then the second token is refused as before. The object is discovered, which takes a trip, and [may cost a declared body a run](72-declared-body-runs-again.md).
-As before, the whole list counts towards the bytes that a transaction reads and writes. So does a result that it spills.
+That the whole list counts towards a transaction's limits is [bug 232](232-receipt-of-a-neighbour-counts.md).

@@ -14,6 +14,6 @@ The library now tells the tree the cluster's format. That also mends bug 26's ot
 **Test.** `keys_may_differ_only_at_their_ends`, against a model, and the one after it, in `crates/harbor/src/tree/tests.rs`. `keys_of_a_map_may_differ_only_at_their_ends` and the one after it, in `crates/harbor/tests/library/collections.rs`.
 `names_with_one_checksum_may_differ_only_at_their_ends` in `crates/redis/tests/redis/large.rs`. Each failed without the fix.
 
-**Review.** A tester's 7,000 commands matched a model, on collections that the old build began. Format 27 was not tried. `HSCAN` with `COUNT 1` is refused on 56 MB of fields that share one CRC.
+**Review.** A tester's 7,000 commands matched a model, on collections that the old build began. Format 27 was not tried. `HSCAN` with `COUNT 1` is refused on 56 MB of fields that share one CRC: [bug 233](233-scan-of-names-with-one-checksum.md).
 
 **Cost.** It needs format 28; until then such keys are refused as before. A lookup among them reads several paths of large nodes: under 16 MiB for a short range among 600 keys of 140 kB.

@@ -15,4 +15,4 @@
 **Review.** A tester cut the power of 1 to 9 nodes whose disks took 2.5 to 3.7 s a write. It held: they served after 68 to 112 s.
 
 **Cost.** Such a start takes one to two minutes. A disk that really hangs after those 20 s is left out 2.4 s later than before.
-Disks that take 4 s or more for every write still count as failed, since a leader gives up on its own after that long. A commit of two such writes would outlast its client's 8 s anyway. Raise `suspect_after_ms` and `give_up_after_ms` for them.
+Disks that take 4 s or more for every write still count as failed: [bug 234](234-disks-that-take-four-seconds.md).

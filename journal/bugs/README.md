@@ -256,6 +256,12 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [226](226-bare-majority-with-a-slow-node.md) | A forced start of a bare majority with one slow node may not end in its minute | open |
 | [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | fixed |
 | [228](228-woken-writer-is-held-twice-as-long.md) | A node that is cut off holds a waiter for up to twice the time | fixed |
+| [229](229-file-becomes-stderr.md) | With stderr closed, what a program prints overwrites a node's files | fixed |
+| [230](230-long-turns-make-a-node-give-up.md) | With a long `turn_deadline_ms`, a sound node refuses transactions | open |
+| [231](231-too-many-keys-in-a-turn.md) | In a `WATCH` turn, a command may use more keys than the limit | fixed |
+| [232](232-receipt-of-a-neighbour-counts.md) | The receipt of another token counts toward a transaction's limits | open |
+| [233](233-scan-of-names-with-one-checksum.md) | `HSCAN` is refused if tens of megabytes of fields share one CRC | open |
+| [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | open |
 | [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | open |
 | [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
 | [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | open |
@@ -269,6 +275,11 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [249](249-change-of-membership-keeps-failing.md) | A change of membership that cannot be stored stops a sound majority | fixed |
 | [250](250-tries-at-a-change-of-membership.md) | Tries at a change of membership fail requests while the new members' data links are dead | open |
 | [251](251-up-waits-for-a-removed-node.md) | `cluster up` waits for a node that has been removed | fixed |
+| [241](241-sick-hub-of-an-old-view.md) | A sick hub keeps its roles for one more view if the cluster has been running for a while | open |
+| [244](244-watchers-queue-to-be-refused.md) | On a node that is cut off, the `WATCH` loops of read-only users are refused one at a time | fixed |
+| [245](245-pooled-watch-loops-are-forgotten.md) | A node forgets the failure of a `WATCH` loop whose client has a pool | fixed |
+| [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | open |
+| [247](247-field-that-is-only-read.md) | A field that is read and no longer written can be changed with no error | open |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

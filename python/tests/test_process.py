@@ -83,6 +83,22 @@ def test_exit_finishes_what_was_submitted(script: Spawn, tmp_path: Path) -> None
         assert node.atomically(lambda tx: tx.get("n")) == 1000
 
 
+@pytest.mark.parametrize("closed", ["before", "after"])
+def test_no_file_of_a_node_takes_the_place_of_a_closed_stream(script: Spawn, closed: str) -> None:
+    process = script(f"""
+        def close(when):
+            for stream in (0, 2) if when == "{closed}" else ():
+                os.close(stream)
+        close("before")
+        node = Harbor.open("data")
+        close("after")
+        for number in range(40):
+            node.atomically(lambda tx: tx.set(str(number), bytes(500_000)))
+        print(os.readlink("/proc/self/fd/0"), os.readlink("/proc/self/fd/2"))
+    """)
+    assert read_line(process) == "/dev/null /dev/null"
+
+
 def test_close_waits_for_bodies_that_share_the_gil_and_all_end_late(tmp_path: Path) -> None:
     def plan(tx: Tx) -> None:
         end = time.thread_time() + 0.3

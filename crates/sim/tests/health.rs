@@ -613,3 +613,25 @@ fn a_disk_that_reads_slowly_does_not_count_as_hung_at_a_start() {
     assert!(!story.happens_within(ms(40_000), |story| story.node(node).unwrap().status().views.disk_hangs));
     assert!(story.is_caught_up(node));
 }
+
+#[test]
+fn a_cold_start_goes_on_though_every_write_takes_over_four_seconds() {
+    let mut story = restarted_with_slow_disks(3, 0..3, ms(4200));
+    let serves = story.happens_within(ms(900_000), |story| story.is_serving(NodeId(1)));
+    harbor_known_bugs::expect_failure(234, "it never serves", || assert!(serves, "it never serves"));
+}
+
+#[test]
+fn it_does_if_the_timeouts_are_raised() {
+    let mut story = Story::with(Setup::new(3).with(|settings| {
+        (settings.timing.suspect_after, settings.timing.give_up_after) = (ms(2000), ms(40_000));
+    }));
+    story.commit(NodeId(1), txn().set("berth", 7));
+    story.nodes().into_iter().for_each(|node| story.cut_power(node));
+    for node in story.nodes() {
+        story.start(node);
+        story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(4200))));
+    }
+    assert!(story.happens_within(ms(240_000), |story| story.is_serving(NodeId(1))));
+    story.commit(NodeId(1), txn().add("berth", 1));
+}

@@ -209,3 +209,38 @@ fn a_cold_start_ends_beside_a_node_that_loses_large_packets() {
         assert_eq!(write_for(&mut story, &others, 10), 0, "the majority refused");
     });
 }
+
+/// Its root, which the operator prefers for roles, falls sick after 20 s. Returns the others too.
+fn with_a_sick_favourite(nodes: usize) -> (Story, NodeId, Vec<NodeId>) {
+    let favourite = NodeId(1);
+    let mut story =
+        Story::with(Setup { thorough: false, prefer_roles: [favourite].into(), ..Setup::new(nodes) });
+    story.run_for(ms(20_000));
+    assert_eq!(story.view().root, favourite);
+    sicken(&mut story, favourite);
+    let others = all_but(&story, favourite);
+    (story, favourite, others)
+}
+
+#[test]
+fn a_sick_hub_loses_its_roles_as_soon_in_an_old_view_as_in_a_young_one() {
+    expect_failure(241, " nodes", || {
+        for nodes in [9, 16, 3] {
+            let (mut story, _, others) = with_a_sick_favourite(nodes);
+            let first = story.view().id;
+            assert_eq!(write_for(&mut story, &others, 7), 0, "{nodes} nodes");
+            assert_eq!(story.view().id.0, first.0 + 2, "{nodes} nodes");
+        }
+    });
+}
+
+/// The leader cannot know whether the fault is over, so it tries that node again, more and more seldom.
+#[test]
+fn a_fallback_that_is_called_off_too_soon_fails_no_transaction() {
+    let (mut story, sick, others) = with_a_sick_favourite(9);
+    write_for(&mut story, &others, 12);
+    let view = story.view();
+    assert!(!view.holders.contains_key(&sick));
+    assert_eq!(write_for(&mut story, &others, 150), 0);
+    assert!(story.view().id.0 > view.id.0, "it was never tried again");
+}

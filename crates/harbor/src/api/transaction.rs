@@ -285,10 +285,11 @@ impl<'a> Transaction<'a> {
                     if (reads_marker || late > 0) && read_marker(tx)?.is_some() {
                         return Err(Error::Restoring);
                     }
+                    tx.most_keys = most_objects + late;
                     tx.body_type = std::any::Any::type_id(&body);
                     let left = waits_until.map(|until| until.saturating_duration_since(Instant::now()));
                     let result = tx.with_patience(left, hidden + late, &body);
-                    tx.check_keys(most_objects + late)?;
+                    tx.check_keys(tx.most_keys)?;
                     if is_alerted() && read_marker(tx)?.is_some() {
                         return Err(Error::Restoring);
                     }

@@ -39,6 +39,7 @@ impl Draft {
         let place = others.iter().map(|((place, _), _)| place.saturating_add(1)).max().unwrap_or(0);
         let rank = (place, u64::from_le_bytes(random_bytes()));
         let path = target.with_added_extension(format!("partial.{}-{}", rank.0, rank.1));
+        crate::os::fill_standard_streams();
         let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
         let file = file.map_err(cannot_write(&path))?;
         // Where there are no locks, nobody takes it for dead either.

@@ -17,6 +17,7 @@ const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Net {
     pub(super) fn accept(&mut self, now: Time, listener: usize) {
+        crate::os::fill_standard_streams();
         for _ in 0..ACCEPT_AT_ONCE {
             let Some(listener) = self.listeners.get(listener) else { return };
             match listener.accept().map(|(stream, _)| self.open(now, stream, None)) {

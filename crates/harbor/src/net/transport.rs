@@ -21,6 +21,7 @@ const LOCAL_BUFFER: usize = 1 << 20;
 
 /// Starts to connect. The stream becomes writable once that has succeeded or failed.
 pub(super) fn dial(address: SocketAddr) -> io::Result<Socket> {
+    crate::os::fill_standard_streams();
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     // Our end's port may be the very one on which a stopped node will want to listen again.
     socket.set_reuse_address(true)?;
@@ -32,6 +33,7 @@ pub(super) fn dial(address: SocketAddr) -> io::Result<Socket> {
 
 /// `None` unless the node with that address runs on this machine.
 pub(super) fn dial_local(address: &str) -> Option<Socket> {
+    crate::os::fill_standard_streams();
     let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None).ok()?;
     socket.connect(&name_of(address).ok()?).ok()?;
     // Any user may take any name, that of a node on another machine too.

@@ -26,5 +26,6 @@ pub(crate) fn write_private_in(folder: &File, name: &OsStr, contents: &[u8]) -> 
 
 /// If this creates the file, only its owner may read it.
 pub(crate) fn open_in(folder: &File, name: impl AsRef<OsStr>, flags: OFlags) -> io::Result<File> {
+    super::fill_standard_streams();
     Ok(openat(folder, name.as_ref(), flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
 }

@@ -347,3 +347,28 @@ fn a_reader_waits_for_no_writer_unless_it_locks_its_keys() {
     drop(closed);
     assert_eq!((writer.wait().unwrap(), locking.wait().unwrap()), (2, Some(2)));
 }
+
+/// With a token whose neighbour has a result of a megabyte, it reads and writes so many values of 1 MiB, less a little.
+fn beside_a_large_receipt(reads: u8, writes: u8) -> Result<()> {
+    let cluster = one_node();
+    let (node, value) = (&cluster.nodes[0], || vec![0; MAX_OBJECT_BYTES - 1000]);
+    (0..reads).for_each(|key| node.atomically(move |tx| tx.set_raw([key], value())).unwrap());
+    node.transaction().token(NEIGHBOURS[0]).run(|_| Ok("x".repeat(1_000_000))).unwrap();
+    let keys = (0..reads.max(writes)).map(|key| [key]);
+    node.transaction().writes(keys).token(NEIGHBOURS[1]).run(move |tx| {
+        (0..reads).try_for_each(|key| tx.get_raw([key]).map(drop))?;
+        (0..writes).try_for_each(|key| tx.set_raw([key], value()))
+    })
+}
+
+#[test]
+fn the_receipt_of_a_neighbour_leaves_room_for_all_that_may_be_written() {
+    beside_a_large_receipt(0, 16).unwrap();
+    assert!(matches!(beside_a_large_receipt(0, 17), Err(Error::Failed(Failure::TooLarge))));
+}
+
+#[test]
+fn and_for_all_that_may_be_read() {
+    beside_a_large_receipt(63, 1).unwrap();
+    harbor_known_bugs::expect_failure(232, "TooLarge", || beside_a_large_receipt(64, 1).unwrap());
+}

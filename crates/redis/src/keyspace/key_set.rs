@@ -44,7 +44,11 @@ impl KeySet {
 
     /// The memory that it takes, roughly.
     pub fn weight(&self) -> usize {
-        self.keys.keys().map(|key| key.len() + 64).sum()
+        self.keys.keys().map(|key| KeySet::weight_of(key)).sum()
+    }
+
+    pub fn weight_of(key: &[u8]) -> usize {
+        key.len() + 64
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {

@@ -30,6 +30,7 @@ pub struct Contention {
 /// What a failed attempt earns the next.
 #[derive(Clone)]
 pub struct Claim {
+    /// None, if they were too many for a node to remember.
     pub keys: Arc<KeySet>,
     pub grip: Grip,
     /// Whether it wrote before its `MULTI`.
@@ -68,10 +69,16 @@ impl Contention {
         let mut recent = self.recent[usize::from(read_only)].lock();
         let longest = if recent.len() < MOST_KEYS { LONGEST_MEMORY } else { MEMORY };
         recent.retain(|_, failure| now < failure.at + if failure.unclaimed > 0 { longest } else { MEMORY });
-        if claim.keys.weight() > LARGEST_CLAIM || recent.len() >= MOST_KEYS {
-            return Vec::new();
+        if recent.len() >= MOST_KEYS {
+            // The older half has most likely had its retries.
+            let mut times = Vec::from_iter(recent.values().map(|failure| failure.at));
+            let middle = *times.select_nth_unstable(MOST_KEYS / 2).1;
+            recent.retain(|_, failure| failure.at > middle);
         }
-        let watched = Vec::from_iter(watched.cloned());
+        let keys = if claim.keys.weight() > LARGEST_CLAIM { Arc::default() } else { claim.keys.clone() };
+        let (claim, mut room) = (Claim { keys, ..claim.clone() }, LARGEST_CLAIM);
+        let fits = |key: &&Arg| room.checked_sub(KeySet::weight_of(key)).map(|left| room = left).is_some();
+        let watched = Vec::from_iter(watched.filter(fits).cloned());
         for key in &watched {
             let last = recent.get(key);
             let pinned_until = match claim.grip {
@@ -88,7 +95,7 @@ impl Contention {
         watched
     }
 
-    /// The connection whose failure was `noted` has begun another attempt.
+    /// The connection whose failure was `noted` watches those keys again.
     pub fn note_retry(&self, read_only: bool, noted: &[Arg]) {
         for key in noted {
             if let Some(failure) = self.recent[usize::from(read_only)].lock().get_mut(key) {
@@ -122,5 +129,22 @@ impl Contention {
         left.retain(|turn| !turn.has_ended());
         let place = left.iter().position(|turn| keys.iter().all(|key| turn.keys.contains(key)))?;
         Some(left.remove(place)).inspect(|turn| turn.set_vacant(false))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_is_remembered_however_many_came_before() {
+        let contention = Contention::default();
+        let claim = Claim { keys: Arc::default(), grip: Grip::Locked, has_written: false, has_waited: false };
+        for number in 0..3 * MOST_KEYS {
+            let (now, keys) = (Duration::from_micros(number as u64), [Arg::from(number.to_string())]);
+            contention.note(now, false, keys.iter(), &claim);
+            assert!(contention.claim_for(now, false, &keys).is_some(), "failure {number} is forgotten");
+            assert!(contention.recent[0].lock().len() <= MOST_KEYS);
+        }
     }
 }

@@ -21,8 +21,8 @@ use std::time::{Duration, Instant};
 
 /// How many commands over all keys run at once in a process. Each takes a thread.
 const WALKS: usize = 8;
-/// How often one that waits for its place looks whether the node is cut off.
-const WALK_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a command that waits outside a transaction looks whether the node is cut off.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a body returned, with its type erased.
 pub type Returned = harbor::Result<Box<dyn Any + Send>>;
@@ -146,6 +146,26 @@ impl dyn Host {
         outcome.await.unwrap_or_else(|_| (Err(Failure::Unknown.into()), Trace::default()))
     }
 
+    /// For a wait outside any transaction, where no lease runs. Those ahead may be waiting only to be refused.
+    /// A read finds that out, and takes no thread.
+    pub(super) async fn unless_cut_off<T>(&self, wait: impl Future<Output = T>) -> harbor::Result<T> {
+        let mut wait = pin!(async { Some(wait.await) });
+        loop {
+            let lapse = async {
+                self.clock().sleep(PROBE_INTERVAL).await;
+                None
+            };
+            if let Some(outcome) = or(&mut wait, lapse).await {
+                return Ok(outcome);
+            }
+            let keys = KeySet::from_iter([(&b""[..], Mode::Read)]);
+            let (read, _) = self.commit(&keys, Reads::Snapshot, None, |tx| tx.get_raw("").map(drop)).await;
+            if let Err(error @ harbor::Error::Failed(Failure::Unavailable)) = read {
+                return Err(error);
+            }
+        }
+    }
+
     /// Runs `walk`, which blocks, on a thread that serves no connection.
     pub(super) async fn walk<T: Send + 'static>(
         &self,
@@ -153,21 +173,7 @@ impl dyn Host {
     ) -> Outcome<T> {
         static PLACES: Semaphore = Semaphore::new(WALKS);
         let harbor = self.library().ok_or("ERR this node cannot list keys")?.clone();
-        let mut acquire = pin!(async { Some(PLACES.acquire().await) });
-        let place = loop {
-            let lapse = async {
-                self.clock().sleep(WALK_PROBE_INTERVAL).await;
-                None
-            };
-            if let Some(place) = or(&mut acquire, lapse).await {
-                break place;
-            }
-            // Those that have the places may be waiting only to be refused. A read finds that out, and takes no thread.
-            let read = harbor.transaction().reads([""]).run_async(|tx| tx.get_raw("").map(drop));
-            if let Err(error @ harbor::Error::Failed(Failure::Unavailable)) = read.await {
-                return Err(error.into());
-            }
-        };
+        let place = self.unless_cut_off(PLACES.acquire()).await?;
         let walking = blocking::unblock(move || {
             let _place = place;
             walk(&harbor)

@@ -45,6 +45,31 @@ fn commands_over_all_keys_do_not_queue_to_be_refused() {
     assert!(start.elapsed() < Duration::from_secs(12), "the last was refused after {:?}", start.elapsed());
 }
 
+/// They take their turns one at a time, with pauses. One after another, these would take over two minutes.
+#[test]
+fn nor_do_the_watch_loops_of_read_only_users() {
+    let cluster = Cluster::start_with(5, |config, _| {
+        (config.settings.give_up_after_ms, config.users) = (Some(2000.0), crate::security::users())
+    });
+    let log_in = |user| {
+        let mut client = cluster.client(4);
+        assert_eq!(client.ask(&format!("AUTH {user} {user}-secret")), "+OK");
+        client
+    };
+    let (mut viewers, mut writer) = (Vec::from_iter((0..40).map(|_| log_in("viewer"))), log_in("default"));
+    viewers.iter_mut().for_each(|viewer| assert_eq!(viewer.ask("WATCH berth"), "+OK"));
+    writer.ask("INCR berth");
+    viewers.iter_mut().for_each(|viewer| assert_eq!(viewer.exec(&["GET berth"]), "*-1"));
+    isolate(&cluster, 4);
+    let start = std::time::Instant::now();
+    std::thread::scope(|scope| {
+        for mut viewer in viewers {
+            scope.spawn(move || assert!(viewer.ask("WATCH berth").starts_with("-TRYAGAIN ")));
+        }
+    });
+    assert!(start.elapsed() < Duration::from_secs(12), "the last was refused after {:?}", start.elapsed());
+}
+
 /// The node has each key in hand, and could work out every one of these errors by itself.
 #[test]
 fn trap_13_an_error_reveals_state_and_so_waits_like_a_read() {

@@ -438,3 +438,15 @@ fn names_with_one_checksum_may_differ_only_at_their_ends() {
     assert_eq!(client.call(&["SREM", "set", &a]), ":1");
     assert_eq!(client.call(&["SMISMEMBER", "set", &a, &b]), "*[:0, :1]");
 }
+
+#[test]
+fn a_hash_can_be_scanned_though_all_its_names_have_one_checksum() {
+    let cluster = Cluster::start(1);
+    let (mut client, value) = (cluster.client(0), "x".repeat(1_000_000));
+    for number in 0..70 {
+        let name = String::from_iter((0..7).map(|bit| ["plumless", "buckeroo"][number >> bit & 1]));
+        assert_eq!(client.call(&["HSET", "hash", &name, &value]), ":1");
+    }
+    let page = client.ask("HSCAN hash 0 COUNT 1");
+    harbor_known_bugs::expect_failure(233, "over a size limit", || assert!(page.starts_with('*'), "{page}"));
+}

@@ -310,3 +310,20 @@ fn a_client_that_reads_steadily_gets_every_reply_before_its_quit() {
     }
     assert_eq!(client.reply(), "+OK");
 }
+
+#[test]
+fn a_command_in_a_watch_turn_may_use_as_many_keys_as_any_other() {
+    let cluster = Cluster::start(1);
+    let (mut client, mut rival) = (cluster.client(0), cluster.client(0));
+    let keys = |count| (0..count).map(|number| format!("k{number}"));
+    for count in [10_050, 10_001, 10_000] {
+        client.converse("SET k7 1 -> +OK \n WATCH hot -> +OK");
+        rival.ask("INCR hot");
+        assert_eq!(client.exec(&["INCR hot"]), "*-1");
+        client.ask("WATCH hot");
+        let reply = call(&mut client, "DEL", keys(count));
+        assert_eq!(reply.contains("over a size limit"), count > 10_000, "{count} keys: {reply}");
+        client.ask("UNWATCH");
+        assert_eq!(client.ask("EXISTS k7") == ":1", count > 10_000);
+    }
+}

@@ -50,6 +50,8 @@ pub enum DiskTrouble {
     Full,
     /// Every operation takes this much longer.
     Slow(Duration),
+    /// Only a flush of the whole device does.
+    SlowFlushes(Duration),
     /// No operation begins before this time.
     HungUntil(Time),
     /// Until this time, each read of the log takes so much longer.
@@ -83,7 +85,10 @@ impl DiskModel {
             Op::Write { .. } | Op::Stage { .. } => self.access,
             Op::Read { len, .. } => self.access + self.read_megabyte.mul_f64(*len as f64 / 1e6),
         };
-        let extra = if let Some(DiskTrouble::Slow(extra)) = trouble { extra } else { Duration::ZERO };
+        let extra = match (trouble, op) {
+            (Some(DiskTrouble::Slow(extra)), _) | (Some(DiskTrouble::SlowFlushes(extra)), Op::Flush) => extra,
+            _ => Duration::ZERO,
+        };
         usual.mul_f64(1.0 + self.jitter * rng.f64()) + extra
     }
 

@@ -55,12 +55,13 @@ pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kin
 }
 
 pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
-    let outline = |cbor: &[u8]| Outline::of(&read::<T>(cbor).ok()?).ok();
+    let outline = |cbor: &[u8]| Outline::of(&read::<T>(cbor).ok()?.0).ok();
     match kind {
         Kind::Typed => {
             let (value, errors) = runaway::with_errors(|| read(bytes));
-            let value = value?;
-            coercion::check(bytes, &value, errors.count > 0, outline).map(|()| value)
+            let (value, has_rounded) = value?;
+            coercion::check(bytes, &value, errors.count > 0, outline)?;
+            if has_rounded { Err("it holds a number that the type would round".into()) } else { Ok(value) }
         }
         Kind::Integer => {
             let value = string::read(kind, bytes)?;
@@ -80,8 +81,12 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
     }
 }
 
-fn read<T: DeserializeOwned>(cbor: &[u8]) -> Checked<T> {
-    from_cbor(cbor).or_else(|problem| floats::read_as_integers(cbor).ok_or(problem)?)
+/// With whether a number was seen to be rounded.
+fn read<T: DeserializeOwned>(cbor: &[u8]) -> Checked<(T, bool)> {
+    match reader::read(cbor, Manner::AsStored) {
+        Ok((value, notes)) => Ok((value, notes.has_rounded.get())),
+        Err(problem) => floats::read_as_integers(cbor).ok_or(problem)?.map(|value| (value, false)),
+    }
 }
 
 fn to_cbor(value: &impl Serialize) -> Checked<Vec<u8>> {

@@ -2,8 +2,8 @@
 //!
 //! - The library limits the depth of lists and maps, but not of options and newtypes, which take no byte. A type that
 //!   wraps only itself would go on asking for ever. So these are counted here.
-//! - It keeps integers and floats apart. Here one may stand for the other, and [`coercion`](super::coercion) then
-//!   refuses any that was rounded.
+//! - It keeps integers and floats apart. Here one may stand for the other. A float that would be rounded is noted,
+//!   since [`coercion`](super::coercion) sees only the fields that are written again.
 //! - Only a reader can learn the types within a value, which [`variants`](super::variants) needs.
 
 use super::Checked;
@@ -37,6 +37,7 @@ pub struct Notes {
     /// The names of those whose field may be an untagged enum.
     newtypes: RefCell<BTreeSet<&'static str>>,
     pub whole_floats: Cell<usize>,
+    pub has_rounded: Cell<bool>,
 }
 
 impl Notes {
@@ -93,6 +94,8 @@ struct Relay<'a, X> {
 #[derive(Clone, Copy)]
 enum Recipient {
     Integer,
+    Single,
+    Double,
     /// It is that of a field or an item.
     Part(fn() -> [Probe; 2]),
     /// It is a newtype of this name, or its field.
@@ -109,6 +112,21 @@ impl<'a, X> Relay<'a, X> {
         match self.wrappers < MAX_DEPTH {
             true => Ok(Relay { wrappers: self.wrappers + 1, ..self }),
             false => Err(E::custom(TOO_DEEP)),
+        }
+    }
+
+    /// What the recipient makes of this number, if it is a float.
+    fn as_received(&self, number: f64) -> Option<f64> {
+        match self.recipient {
+            Recipient::Single => Some((number as f32).into()),
+            Recipient::Double => Some(number),
+            _ => None,
+        }
+    }
+
+    fn note_integer(&self, integer: i128) {
+        if self.as_received(integer as f64).is_some_and(|float| float as i128 != integer) {
+            self.notes.has_rounded.set(true);
         }
     }
 
@@ -155,7 +173,8 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<'_, D> {
 
     numbers!(Integer: deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64 deserialize_i128);
     numbers!(Integer: deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128);
-    numbers!(Other: deserialize_f32 deserialize_f64);
+    numbers!(Single: deserialize_f32);
+    numbers!(Double: deserialize_f64);
 
     requests! {
         deserialize_bool() deserialize_char() deserialize_str() deserialize_string()
@@ -182,7 +201,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<'_, D> {
         match self.recipient {
             Recipient::Part(pair) => self.notes.probes.add(pair()),
             Recipient::Newtype(name) => _ = self.notes.newtypes.borrow_mut().insert(name),
-            Recipient::Integer | Recipient::Other => {}
+            Recipient::Integer | Recipient::Single | Recipient::Double | Recipient::Other => {}
         }
         let visitor = self.wrap(visitor);
         self.inner.deserialize_any(visitor).map_err(Watched)
@@ -209,11 +228,24 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
     }
 
     scalars!(
-        visit_bool bool, visit_i64 i64, visit_i128 i128, visit_u64 u64, visit_u128 u128, visit_char char,
+        visit_bool bool, visit_i128 i128, visit_u128 u128, visit_char char,
         visit_str &str, visit_string String, visit_bytes &[u8], visit_byte_buf Vec<u8>
     );
 
+    fn visit_i64<E: de::Error>(self, integer: i64) -> Result<V::Value, E> {
+        self.note_integer(integer.into());
+        self.inner.visit_i64(integer)
+    }
+
+    fn visit_u64<E: de::Error>(self, integer: u64) -> Result<V::Value, E> {
+        self.note_integer(integer.into());
+        self.inner.visit_u64(integer)
+    }
+
     fn visit_f64<E: de::Error>(self, float: f64) -> Result<V::Value, E> {
+        if self.as_received(float).is_some_and(|received| received != float && !float.is_nan()) {
+            self.notes.has_rounded.set(true);
+        }
         let whole = (float.fract() == 0.0 && self.takes_integer()).then_some(float as i128);
         match whole.map(|whole| (u64::try_from(whole), i64::try_from(whole))) {
             Some((Ok(whole), _)) => self.inner.visit_u64(whole),

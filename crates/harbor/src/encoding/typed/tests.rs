@@ -865,3 +865,20 @@ fn strings_and_integers_are_stored_as_redis_stores_them() {
     assert!(decode::<String>(Kind::String, b"\xff").is_err());
     assert!(decode::<[u8; 2]>(Kind::String, b"abc").is_err());
 }
+
+stored! { struct Retired<T> { #[serde(default, skip_serializing)] field: T } }
+
+#[test]
+fn a_field_that_is_only_read_is_not_rounded() {
+    assert_eq!(change::<Retired<f32>>(&Field { field: 16_777_217 }).ok(), None);
+    assert_eq!(change::<Retired<f64>>(&Field { field: i64::MIN + 1 }).ok(), None);
+    assert_eq!(change::<Retired<f32>>(&Field { field: 0.1f64 }).ok(), None);
+    assert_eq!(change(&Field { field: 1u64 << 63 }), Ok(Retired { field: 2f32.powi(63) }));
+    assert_eq!(change(&Field { field: 0.1f32 }), Ok(Retired { field: 0.1f32 }));
+}
+
+#[test]
+fn nor_does_it_drop_a_duplicate() {
+    let read = change::<Retired<BTreeSet<u32>>>(&Field { field: vec![7, 7] });
+    harbor_known_bugs::expect_failure(247, "it was changed", || assert!(read.is_err(), "it was changed"));
+}

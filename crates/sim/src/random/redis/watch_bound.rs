@@ -56,6 +56,8 @@ struct Loop {
     nodes: usize,
     /// For how long it backs off after a failure.
     back_off_ms: u64,
+    /// What its connection sends meanwhile, as one of a pool may.
+    meanwhile: Option<&'static str>,
     fields: usize,
     /// What the other client keeps sending.
     rival: &'static str,
@@ -70,6 +72,7 @@ const PLAIN: Loop = Loop {
     reconnects: false,
     nodes: 1,
     back_off_ms: 0,
+    meanwhile: None,
     fields: 1,
     rival: "HINCRBY hot 0 1",
 };
@@ -87,8 +90,19 @@ fn contend(seed: u64, each: Loop) -> (usize, Duration) {
 }
 
 fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
-    let Loop { user, before, think_ms, pause_ms, block, reconnects, nodes, back_off_ms, fields, rival } =
-        each;
+    let Loop {
+        user,
+        before,
+        think_ms,
+        pause_ms,
+        block,
+        reconnects,
+        nodes,
+        back_off_ms,
+        meanwhile,
+        fields,
+        rival,
+    } = each;
     simulate(setup, ms(60_000), async move |handle| {
         let (mut client, mut writer) =
             (Client::log_in(&handle, user).await, Client::log_in(&handle, "writer").await);
@@ -119,6 +133,9 @@ fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
                 break;
             }
             failures += 1;
+            if let Some(commands) = meanwhile {
+                client.ask(commands).await;
+            }
             if back_off_ms > 0 {
                 handle.sleep(ms(back_off_ms)).await;
             }
@@ -241,6 +258,23 @@ fn and_then_retry_on_another_connection() {
     for back_off_ms in [1100, 5000] {
         assert_bounded(2, Loop { back_off_ms, reconnects: true, ..PLAIN });
     }
+}
+
+#[test]
+fn also_if_its_connection_watches_other_keys_meanwhile() {
+    let meanwhile = Some("WATCH cold; MULTI; INCR cold; EXEC");
+    for reconnects in [false, true] {
+        assert_bounded(2, Loop { back_off_ms: 1200, meanwhile, reconnects, ..PLAIN });
+    }
+}
+
+#[test]
+fn a_loop_on_hundreds_of_keys_may_retry_on_another_connection() {
+    let keys = |each: &str| String::from_iter((0..300).map(|number| format!(" crate{number}{each}")));
+    let block = format!("HINCRBY hot 0 1; MSET{}", keys(" x")).leak();
+    let before = vec![&*format!("WATCH hot{}", keys("")).leak()].leak();
+    assert_bounded(1, Loop { block, reconnects: true, ..PLAIN });
+    assert_bounded(1, Loop { before, reconnects: true, ..PLAIN });
 }
 
 /// Whether a new connection's `WATCH` takes a turn, 2 s after the last of two failures that were 2 s apart.

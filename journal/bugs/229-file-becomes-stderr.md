@@ -1,0 +1,18 @@
+# 229. With stderr closed, what a program prints overwrites a node's files
+
+**Status:** fixed
+
+**Found by.** A tester, as a lead in the review of [bug 197](197-unwritable-log-kills-the-loop.md). A developer reproduced it.
+
+**How it showed.** A Python program was started with stderr closed, and had a file open while it started its node. Raft's file then became descriptor 2, and lines of the log were written into it, in 5 runs of 6.
+The lone node still started again with its data. A segment became descriptor 2 as well, and only direct I/O kept the lines out of it.
+
+**Cause.** A new descriptor gets the lowest free number. A Rust program fills the standard three as it starts, but an interpreter does not, and any program may close them later.
+
+**Fix.** Before a node opens its directory, a file in it, a backup's draft or a link to a peer, it opens `/dev/null` in place of each of the three that is closed (`os/standard_streams.rs`).
+
+**Test.** `test_no_file_of_a_node_takes_the_place_of_a_closed_stream` in `python/tests/test_process.py` fails both ways without the fix.
+
+**Review.** Not yet attacked.
+
+**Cost.** Three system calls for each file and link. A program that closes a stream while a node runs may find it open again.

@@ -1,0 +1,20 @@
+# 245. A node forgets the failure of a `WATCH` loop whose client has a pool
+
+**Status:** fixed
+
+**Found by.** A tester of the clients, at 32882645. The third case, by reading.
+
+**How it showed.** Beside a busy writer, two prompt loops lost every attempt. One backed off for 1.2 s, while its connection watched another key. The other used 100 keys, and retried at once on a new connection.
+
+**Cause.** There were three, in [the node's memory of failures](70-watch-loops-lose-for-ever.md).
+- Any next `WATCH` on the connection passed for the retry, so the failure was kept for only a second.
+- A failure with over 8 KiB of keys was not noted.
+- Nor was any, while 1,024 keys had failed in the last second.
+
+**Fix.** Only the next attempt is a retry, and only of the keys that it watches. A wide failure is noted under as many of its watched keys as fit, and earns a pinned turn, which discovers the rest. A full memory drops its older half (`session/contention.rs`).
+
+**Test.** `also_if_its_connection_watches_other_keys_meanwhile` and `a_loop_on_hundreds_of_keys_may_retry_on_another_connection`, in `crates/sim/src/random/redis/watch_bound.rs`, lost 9 times without the fix. `a_failure_is_remembered_however_many_came_before` is beside the code.
+
+**Review.** Not yet attacked.
+
+**Cost.** For a second after a wide loop has failed, new connections' turns on its keys are pinned. A connection that has watched other keys since its failure counts as another, so after a long back-off its loop fails twice.

@@ -1,0 +1,19 @@
+# 247. A field that is read and no longer written can be changed with no error
+
+**Status:** open
+
+**Found by.** A tester of the clients, at 32882645.
+
+**How it showed.** With `#[serde(default, skip_serializing)]`, 16777217 read as the `f32` 16777216, and `[7, 7]` as the set `{7}`.
+
+**Cause.** A typed `get` is checked by writing the value out again, and this field is not written.
+
+**Tried.** The reader itself now notes a number that a float would round, and the value is refused (`encoding/typed/reader.rs`). It cannot see into serde's own buffer, nor what a set does with its items. And no edit of the stored data shows in a field that is never written.
+
+**Test.** In `encoding/typed/tests.rs`, `a_field_that_is_only_read_is_not_rounded` covers the mended part, which the tester's program showed. `nor_does_it_drop_a_duplicate` is expected to fail.
+
+**Review.** Not yet attacked.
+
+**Cost.** A number that does not fit a float is refused even if the type's own code would have converted it.
+
+**Known issue.** In Rust, a `#[serde(skip_serializing)]` field whose type has changed may lose a duplicate with no error, as when a list is read as a set. Within a tagged, untagged or flattened type, its number may be rounded too. Keep the old type for a field that is only read.
