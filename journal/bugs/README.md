@@ -268,18 +268,17 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [238](238-forged-place-in-a-listing.md) | A forged place in a listing overflows | fixed |
 | [239](239-a-variant-reads-as-a-smaller-one.md) | A variant of an untagged enum that no longer fits reads as a smaller one | open |
 | [240](240-an-upgrade-is-given-invented-data.md) | A typed `get` gives a type's own code data that nobody stored | open |
+| [241](241-sick-hub-of-an-old-view.md) | A sick hub keeps its roles for one more view if the cluster has been running for a while | open |
 | [242](242-hung-disk-blocks-a-cold-start.md) | Beside a hung disk, a restart stops the cluster, and `write-off` does nothing | fixed |
 | [243](243-fault-that-reaches-nobody.md) | `cluster fault` reports success for a node that it cannot reach | fixed |
-| [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | open |
-| [248](248-hung-disk-during-a-removal.md) | One disk that hangs during a `remove` stops a sound majority | fixed |
-| [249](249-change-of-membership-keeps-failing.md) | A change of membership that cannot be stored stops a sound majority | fixed |
-| [250](250-tries-at-a-change-of-membership.md) | Tries at a change of membership fail requests while the new members' data links are dead | open |
-| [251](251-up-waits-for-a-removed-node.md) | `cluster up` waits for a node that has been removed | fixed |
-| [241](241-sick-hub-of-an-old-view.md) | A sick hub keeps its roles for one more view if the cluster has been running for a while | open |
 | [244](244-watchers-queue-to-be-refused.md) | On a node that is cut off, the `WATCH` loops of read-only users are refused one at a time | fixed |
 | [245](245-pooled-watch-loops-are-forgotten.md) | A node forgets the failure of a `WATCH` loop whose client has a pool | fixed |
 | [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | open |
 | [247](247-field-that-is-only-read.md) | A field that is read and no longer written can be changed with no error | open |
+| [248](248-hung-disk-during-a-removal.md) | One disk that hangs during a `remove` stops a sound majority | fixed |
+| [249](249-change-of-membership-keeps-failing.md) | A change of membership that cannot be stored stops a sound majority | fixed |
+| [250](250-tries-at-a-change-of-membership.md) | Tries at a change of membership fail requests while the new members' data links are dead | open |
+| [251](251-up-waits-for-a-removed-node.md) | `cluster up` waits for a node that has been removed | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
