@@ -1,6 +1,6 @@
 # 230. With a long `turn_deadline_ms`, a sound node refuses transactions
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A test of the Redis layer, once, on a very busy machine. A developer traced it.
 
@@ -9,12 +9,10 @@
 **Cause.** A member looked at its clocks every half of a turn's deadline, which that test sets to 60 s. Each look charges the lease with all the time since the last, and only a look tests the cluster.
 So the first look found the lease spent, however much had committed meanwhile. Missed deadlines were told as late.
 
-**Tried.** A look at least every 100 ms mends the test.
+**Fix.** A member with open transactions looks at least every 100 ms, as it does by default (`member/mod.rs::check_timeouts`).
 
-**Test.** `long_turns_do_not_make_a_sound_node_give_up` is expected to fail.
+**Test.** `long_turns_do_not_make_a_sound_node_give_up` in `crates/sim/tests/turns.rs` fails without the fix.
 
-**Review.** None, as there is no fix.
+**Review.** Not yet attacked.
 
-**Cost.** None.
-
-**Known issue.** If `turn_deadline_ms` is many seconds, a sound node may refuse transactions that have been open for 8 s, and missed deadlines are told late. Keep it far below `give_up_after_ms`.
+**Cost.** None, unless `turn_deadline_ms` is over 200.

@@ -257,7 +257,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | fixed |
 | [228](228-woken-writer-is-held-twice-as-long.md) | A node that is cut off holds a waiter for up to twice the time | fixed |
 | [229](229-file-becomes-stderr.md) | With stderr closed, what a program prints overwrites a node's files | fixed |
-| [230](230-long-turns-make-a-node-give-up.md) | With a long `turn_deadline_ms`, a sound node refuses transactions | open |
+| [230](230-long-turns-make-a-node-give-up.md) | With a long `turn_deadline_ms`, a sound node refuses transactions | fixed |
 | [231](231-too-many-keys-in-a-turn.md) | In a `WATCH` turn, a command may use more keys than the limit | fixed |
 | [232](232-receipt-of-a-neighbour-counts.md) | The receipt of another token counts toward a transaction's limits | open |
 | [233](233-scan-of-names-with-one-checksum.md) | `HSCAN` is refused if tens of megabytes of fields share one CRC | open |

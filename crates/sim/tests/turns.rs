@@ -346,17 +346,15 @@ fn a_turn_ends_at_once_if_its_transaction_fails_while_the_hub_holds_its_confirma
 /// The member looks at its clocks as often as ever, so its tests of the cluster renew its lease in time.
 #[test]
 fn long_turns_do_not_make_a_sound_node_give_up() {
-    harbor_known_bugs::expect_failure(230, "did not commit", || {
-        for nodes in [1, 5] {
-            let mut story = Story::with(Setup::new(nodes).with(|settings| {
-                (settings.timing.turn_deadline, settings.timing.body_limit) = (ms(60_000), ms(60_000));
-            }));
-            let node = *story.nodes().last().unwrap();
-            let holder = story.submit(node, txn().add("crane", 1).work(ms(40_000)));
-            story.run_for(ms(100));
-            let waiter = story.submit(node, txn().add("crane", 1));
-            story.run_for(ms(41_000));
-            [holder, waiter].into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
-        }
-    });
+    for nodes in [1, 5] {
+        let mut story = Story::with(Setup::new(nodes).with(|settings| {
+            (settings.timing.turn_deadline, settings.timing.body_limit) = (ms(60_000), ms(60_000));
+        }));
+        let node = *story.nodes().last().unwrap();
+        let holder = story.submit(node, txn().add("crane", 1).work(ms(40_000)));
+        story.run_for(ms(100));
+        let waiter = story.submit(node, txn().add("crane", 1));
+        story.run_for(ms(41_000));
+        [holder, waiter].into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    }
 }

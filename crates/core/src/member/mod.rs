@@ -69,6 +69,9 @@ use std::time::Duration;
 use txn::{Hold, Txn};
 use waiting::Suspended;
 
+/// However long a turn may be. Deadlines and the lease are no more exact than this.
+const CHECK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub(crate) struct LocalMember {
     txns: Map<TxnId, Box<Txn>>,
@@ -396,7 +399,7 @@ impl LocalMember {
             self.lease.note_progress();
             return Time::NEVER;
         }
-        let interval = cx.settings.timing.turn_deadline / 2;
+        let interval = (cx.settings.timing.turn_deadline / 2).min(CHECK_AT_LEAST_EVERY);
         let last = *self.last_check.get_or_insert(cx.now);
         if cx.now - last < interval / 2 {
             return last + interval;
