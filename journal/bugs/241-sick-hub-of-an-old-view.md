@@ -1,6 +1,6 @@
 # 241. A sick hub keeps its roles for one more view if the cluster has been running for a while
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A developer, while testing a fallback that is called off.
 
@@ -8,12 +8,10 @@
 
 **Cause.** A view that had served for 8 s did not count as a failure. So the fallback began a view later, and the hub's members, who hear of no view, outlasted their lease.
 
-**Tried.** Counting such a view as the first failure of a row mends the test. That has not had enough random runs.
+**Fix.** Such a view counts as the first failure of a row, unless dead links explain it or a fallback is on. And a view that has failed is no sign of calm while it waits for the next (`views/leader/view_changer.rs`). Who may vote, coordinate or count is unchanged.
 
-**Test.** `a_sick_hub_loses_its_roles_as_soon_in_an_old_view_as_in_a_young_one` is expected to fail.
+**Test.** `a_sick_hub_loses_its_roles_as_soon_in_an_old_view_as_in_a_young_one` in `crates/sim/tests/sick_nodes.rs` fails without the fix.
 
-**Review.** None, as there is no fix.
+**Review.** Not yet attacked.
 
-**Cost.** None.
-
-**Known issue.** A hub whose data links fail after its view has served for 8 s is replaced one view later than otherwise, and its members may refuse meanwhile. Send those requests again with their tokens.
+**Cost.** Each step of a fallback comes one view sooner than it did in a running cluster. After a single complaint, the next view has twice as long to recover.

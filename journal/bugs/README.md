@@ -268,7 +268,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [238](238-forged-place-in-a-listing.md) | A forged place in a listing overflows | fixed |
 | [239](239-a-variant-reads-as-a-smaller-one.md) | A variant of an untagged enum that no longer fits reads as a smaller one | open |
 | [240](240-an-upgrade-is-given-invented-data.md) | A typed `get` gives a type's own code data that nobody stored | open |
-| [241](241-sick-hub-of-an-old-view.md) | A sick hub keeps its roles for one more view if the cluster has been running for a while | open |
+| [241](241-sick-hub-of-an-old-view.md) | A sick hub keeps its roles for one more view if the cluster has been running for a while | fixed |
 | [242](242-hung-disk-blocks-a-cold-start.md) | Beside a hung disk, a restart stops the cluster, and `write-off` does nothing | fixed |
 | [243](243-fault-that-reaches-nobody.md) | `cluster fault` reports success for a node that it cannot reach | fixed |
 | [244](244-watchers-queue-to-be-refused.md) | On a node that is cut off, the `WATCH` loops of read-only users are refused one at a time | fixed |

@@ -224,14 +224,12 @@ fn with_a_sick_favourite(nodes: usize) -> (Story, NodeId, Vec<NodeId>) {
 
 #[test]
 fn a_sick_hub_loses_its_roles_as_soon_in_an_old_view_as_in_a_young_one() {
-    expect_failure(241, " nodes", || {
-        for nodes in [9, 16, 3] {
-            let (mut story, _, others) = with_a_sick_favourite(nodes);
-            let first = story.view().id;
-            assert_eq!(write_for(&mut story, &others, 7), 0, "{nodes} nodes");
-            assert_eq!(story.view().id.0, first.0 + 2, "{nodes} nodes");
-        }
-    });
+    for nodes in [9, 16, 3] {
+        let (mut story, _, others) = with_a_sick_favourite(nodes);
+        let first = story.view().id;
+        assert_eq!(write_for(&mut story, &others, 7), 0, "{nodes} nodes");
+        assert_eq!(story.view().id.0, first.0 + 2, "{nodes} nodes");
+    }
 }
 
 /// The leader cannot know whether the fault is over, so it tries that node again, more and more seldom.

@@ -5,9 +5,9 @@
 //! no link between roles. With k = 1 that is the *last resort*: it needs only the leader's links to a majority. If even that
 //! keeps failing, those links are the likely cause, and the leader gives way to another.
 
-use crate::types::NodeId;
 use crate::types::messages::Complaint;
 use crate::types::view::{Cell, Placement};
+use crate::types::{NodeId, ViewId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -24,6 +24,7 @@ const SHARE_OF_LAST_RESORTS: u64 = 4;
 pub(super) struct Fallback {
     failures: u32,
     stalls: u32,
+    last_failed: Option<ViewId>,
     /// It adds up, so a node that accuses one peer after another is soon the most blamed itself.
     blame: BTreeMap<NodeId, u32>,
     shunned: BTreeSet<NodeId>,
@@ -48,6 +49,7 @@ impl Fallback {
             if self.failures >= LEADER_ALONE && is_bare(view) { self.last_resorts + 1 } else { 0 };
         self.failures += 1;
         self.stalls += u32::from(complaints.values().flatten().any(|&c| c == Complaint::Stalled));
+        self.last_failed = Some(view.id);
         if explained {
             return;
         }
@@ -72,6 +74,11 @@ impl Fallback {
             suspects.retain(|node| !self.shunned.contains(node));
             self.shunned.extend(suspects.into_iter().max_by_key(|node| self.blame[node]));
         }
+    }
+
+    /// It stands until Raft has committed the next, but is no sign of calm.
+    pub fn has_failed(&self, view: &Placement) -> bool {
+        self.last_failed == Some(view.id)
     }
 
     pub fn is_on(&self) -> bool {

@@ -224,7 +224,9 @@ impl ViewChanger {
             return;
         }
         self.next_look = cx.now + cx.timeouts.calm / 8;
-        self.fallback.note_calm(cx.now - since, cx.timeouts.calm);
+        if !self.fallback.has_failed(current) {
+            self.fallback.note_calm(cx.now - since, cx.timeouts.calm);
+        }
         let better = self.draft(cx, state, state.view_members(), detector, Reason::Improvement);
         let improvable = better.is_some_and(|better| {
             better.improves_on(current, state.view_members(), &self.slow_holders.preferred(cx.now, detector))
@@ -389,8 +391,10 @@ impl ViewChanger {
         detector: &FailureDetector,
     ) -> Option<ClusterEntry> {
         let served = self.live_since.map_or(Duration::ZERO, |since| cx.now - since);
+        // However long it has served, a view may be the first of a row. A sick hub's members cannot wait for one more.
+        let begins_row = !self.fallback.is_on() && self.connectivity.is_clear();
         if matches!(reason, Reason::Complaints | Reason::DeadLinks)
-            && served < 2 * cx.timeouts.calm
+            && (served < 2 * cx.timeouts.calm || begins_row)
             && let Some(view) = state.placement()
         {
             self.fallback.resume(view, cx.node.me);
