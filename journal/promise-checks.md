@@ -702,3 +702,14 @@ A first try at B7 had a workload that did not fit its flags.
 | D80 | Held | A killed `bench`. A failed verification not checked |
 | D81 | Held | 2 Python histories, and the 8 mixed ones. Bug 72 and finds 2 and 3 count under their own promises |
 | D82 | Held | `fork`, cancels and `close`; 40 exits beside busy threads; the reproductions of 19, 32 and 50 |
+
+## At 3288264
+**71 promises held, and 21 are broken:** B1 to B6, B9, B10, D5, D10, D18, D20, D27, D41, D44 to D47, D49, D52 and D78. All 92 were checked, and each breach showed on real processes, at a load of 80 to 140.
+None of nine histories, on 3 to 67 nodes and with 212,000 acknowledged transactions, had a wrong answer or a lost write. Staged cases did: bugs 101, 225, 25, 217 and 247.
+
+The check is now 200 jobs. 183 passed, and 17 showed an open bug or a new one: 244, 245, 247, and a `RANK` of `LPOS`. Of the first 100 bugs' reproductions only 88 shows; that of 47 was not built.
+Other testers' finds at this commit (242, 246, 248, and holes in the fixes of 219, 223 and 224) are not counted here. Their 15 further histories, with 630,000 transactions, had no wrong answer.
+
+The result joins two runs, since the build of the Rust clients ran out of its time. Bug 36's reproduction once ran out of 240 s, at a load of 120, and later took 52 and 61 s.
+Once the cluster did not come back after all three disks had been full. We think that the script missed a node that stopped late, but kept no logs; with a wait of 2 s it passed three times.
+Two earlier checks were dropped: one asked more than D72 promises, and the other is bug 186.
