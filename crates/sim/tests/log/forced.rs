@@ -197,6 +197,15 @@ fn a_forced_start_says_which_silent_survivor_it_waits_for() {
 }
 
 #[test]
+fn a_forced_view_of_an_older_format_waits_as_long_for_a_slow_link() {
+    let mut story = forced_until_the_report(in_format(Format::OLDEST));
+    EMPTIED.into_iter().for_each(|node| story.hold(SURVIVOR, node, Lane::Data));
+    story.run_for(ms(40_000));
+    story.heal();
+    story.expect("berth", 7);
+}
+
+#[test]
 fn a_forced_view_of_an_older_format_waits_as_long_for_a_report() {
     let mut story = forced_until_the_report(in_format(Format::OLDEST));
     story.set_disk_trouble(SURVIVOR, Some(DiskTrouble::Slow(ms(25_000))));
