@@ -232,9 +232,6 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk` (bug 171) | Its first version passed though long polls excused nothing. Now each pause begins while a write is out, and it fails then | Stricter, by a second reader: with the excuse removed, only the new one fails |
 | `what_is_too_large_is_refused_and_changes_nothing` (bug 213) | It demanded that keys which share 128 KiB be refused. It now runs in an older format, where they still are | As strict, by a second reader. The same steps and assertions |
 | `a_later_leader_gives_way_too`, `the_lead_does_not_keep_going_round_if_no_leader_does_better` (bug 214) | They guarded only the leader's handover, which was undone, and went with it | The bug's own test keeps its steps and assertions, as an expected failure. A second reader agreed, by reading: they came with the handover, and tested nothing else |
-| `items_of_a_set_that_are_much_alike_find_their_partners` (bug 174) | It would also have excused a failure of `trial`'s own check. That now runs outside the excuse | Stricter, with the same seed. The random types' new sorts have a run of their own, so old seeds make the same values. No second reader yet |
-| `a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk` (bug 171) | Its first version passed though long polls excused nothing. Now each pause begins while a write is out, and it fails then | Not yet checked by a second reader |
-| `what_is_too_large_is_refused_and_changes_nothing` (bug 213) | It demanded that keys which share 128 KiB be refused. It now runs in an older format, where they still are | The same steps and assertions. No second reader yet |
 | Random runs: a node that is cut off must give up | Its time began again with news of a commit from before the cut, and now with news of a view too, if its hub in that view is on its side. In seed 21002309 of `--long-partitions`, a node passed from one minority to another, whose leader had lost its majority 0.5 s before and told it of a view. The hub's word of a view renews the lease, as the promises say, and the node cannot tell how old it is | A second reader found the old check wrong, and a first replacement a little too loose, since it took any new view. The condition on the hub is that reader's |
 | `a_forced_start_goes_on_without_a_survivor_that_dies_before_it_reports`, `a_forced_view_does_not_open_if_one_that_it_has_written_off_is_heard_again`, `a_forced_start_goes_on_without_a_survivor_that_has_died_while_it_read`, `a_forced_start_asks_everybody_even_after_waiting_for_a_log_that_never_came`, `a_forced_start_whose_roll_call_fails_leaves_out_only_the_dead` (bug 225) | They demanded that silence alone gives up a survivor, which was the bug. Each now gives the operator's order. The first has a longer name, and the last also checks that nothing is forced before that order | The same assertions. A second reader agreed, by reading |
 | `a_start_is_not_forced_by_a_node_that_is_cut_off` (bug 204) | It demanded a start without a node that answers. It now expects a refusal, stops that node, and goes on as before | The same assertions, and one more. A second reader agreed, by reading |
