@@ -238,4 +238,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `founders_that_die_before_they_have_marked_their_disks_as_sound_are_not_behind` (bug 204) | It went with the field of the report that it tested | A second reader agreed, by reading |
 | `no_start_is_forced_while_an_older_release_answers` (bug 224) | It allowed a forced start if all nodes are old, and now demands a refusal | Stricter. A second reader agreed, by reading |
 | `nor_does_a_new_field_with_no_default` (bug 217), `upgraded_items_of_a_set_that_are_much_alike_lose_nothing` (bug 172) | They were expected to fail, and are ordinary tests now | Each asserts what it was excused from, on the same data. The first has more cases. No second reader yet |
-| Random runs: the leader must not call a node sound before it has caught up | In seed 22015816 of `--stand-ins`, at 3288264, the leader had been cut off for 0.16 s when a stand-in was killed, and its frozen twin woke. That one still named the leader, which had not heard it since. A leader with no majority is no longer held to this for nodes on another side. It must still stop serving in time | Not yet checked by a second reader |
+| Random runs: the leader must not call a node sound before it has caught up | In seed 22015816 of `--stand-ins`, at 3288264, the leader had been cut off for 0.16 s when a stand-in was killed, and its frozen twin woke. That one still named the leader, which had not heard it since. A leader with no majority is no longer held to this for such a twin on another side. It must still stop serving in time | A second reader found the old check wrong, and a first replacement a little too wide, since it took any node on another side. The condition on the twin is that reader's |

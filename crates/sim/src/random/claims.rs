@@ -65,7 +65,8 @@ impl Claims {
                 let is_behind = |other: &&NodeId| {
                     let follows = |other: &Status| other.views.admitted && other.views.leader == Some(id);
                     // A frozen twin that wakes still follows its old leader, which cannot know if it is cut off.
-                    let is_out_of_sight = lacks_majority && !side.contains(other);
+                    let has_woken = world.started_at(**other) < world.last_started_at(**other);
+                    let is_out_of_sight = has_woken && lacks_majority && !side.contains(other);
                     !is_out_of_sight
                         && !world.twin_is_alive(**other)
                         && statuses.get(other).is_some_and(|s| follows(s) && is_new(s))
