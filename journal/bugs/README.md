@@ -279,6 +279,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [249](249-change-of-membership-keeps-failing.md) | A change of membership that cannot be stored stops a sound majority | fixed |
 | [250](250-tries-at-a-change-of-membership.md) | Tries at a change of membership fail requests while the new members' data links are dead | open |
 | [251](251-up-waits-for-a-removed-node.md) | `cluster up` waits for a node that has been removed | fixed |
+| [252](252-failed-forced-start-drops-later-writes.md) | A forced start that has failed drops the later writes of nodes that turn up | fixed |
+| [253](253-write-off-is-not-taken-back.md) | A forced start does without a node that it names, if that was written off before | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

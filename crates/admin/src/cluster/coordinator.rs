@@ -95,6 +95,31 @@ pub(super) fn refuse_older_releases(newest_formats: impl Iterator<Item = (NodeId
     Ok(())
 }
 
+/// An earlier command, though it has failed, may keep a forced start from using the logs that it has `counted_on`.
+pub(super) fn refuse_unannounced_loss(poll: &ClusterPoll, counted_on: &[NodeId]) -> Result<()> {
+    let views = || poll.reports.iter().map(|(&id, report)| (id, &report.status.views));
+    let ahead = Vec::from_iter(views().filter(|(_, views)| views.is_ahead_of_forced_start).map(|(id, _)| id));
+    ensure!(
+        ahead.is_empty(),
+        "a forced start has begun from older disks, and would lose the later writes of {}. To keep them, stop every \
+         node, put back the disks of that start as they were before it, or empty them, and start all. To give them \
+         up, stop the nodes that have them, and run this again",
+        words::nodes(ahead)
+    );
+    // In an older format only a cold start takes a write-off back.
+    let leaders =
+        views().filter(|(id, views)| views.leader == Some(*id) && views.format < Some(Format::FIXES));
+    let written_off = leaders.flat_map(|(_, views)| &views.written_off).copied();
+    let given_up = Vec::from_iter(written_off.filter(|id| counted_on.contains(id)));
+    ensure!(
+        given_up.is_empty(),
+        "an earlier command has written off {}, so a forced start may not wait for their logs. Stop every node, start \
+         those first and then the rest, and run this again",
+        words::nodes(given_up)
+    );
+    Ok(())
+}
+
 pub(super) fn can_coordinate(poll: &ClusterPoll, node: NodeId) -> bool {
     // One that was evicted while it was cut off does not know that.
     let is_removed = poll.reports.values().any(|report| report.status.views.removed.contains(&node));

@@ -187,6 +187,15 @@ pub struct ViewStatus {
     /// Nodes that have been removed. Their ids are never used again.
     #[serde(default)]
     pub removed: Vec<NodeId>,
+    /// Members that the next recovery may do without.
+    #[serde(default)]
+    pub written_off: Vec<NodeId>,
+    /// Members that are to be removed.
+    #[serde(default)]
+    pub leaving: Vec<NodeId>,
+    /// It keeps out of a forced start that would lose its later writes.
+    #[serde(default)]
+    pub is_ahead_of_forced_start: bool,
     /// It has no leader, and could not coordinate a cold start: it is no member in the best log that it knows, or
     /// keeps out for its disk's sake. An order to start is lost on it.
     #[serde(default)]

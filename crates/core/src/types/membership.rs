@@ -24,7 +24,8 @@ pub enum Command {
     StepDown,
     /// Use this format from the next view on. It waits until every member is up, and speaks it.
     Upgrade(Format),
-    /// [`Command::ForceStart`], but not without these members, and it writes off the rest. It never leaves the node that takes it.
+    /// [`Command::ForceStart`], but not without these members, and it writes off the rest.
+    /// To the leader and in the log, from `Format::FIXES` on, it only takes back the write-offs of these.
     ForceStartWith(Vec<NodeId>),
 }
 

@@ -63,6 +63,12 @@ pub(super) struct Orders {
     pub written_off: Vec<NodeId>,
 }
 
+impl Orders {
+    fn named(&self) -> &[NodeId] {
+        self.force_with.as_ref().map_or(&[], |(named, _)| named)
+    }
+}
+
 /// Why this node coordinates.
 #[derive(PartialEq)]
 enum Mandate {
@@ -303,7 +309,8 @@ impl BootstrapCoordinator {
         let ask_around = is_worth_asking_around(cx, leaderless)
             || self.orders != Orders::default()
             || self.present.len() > 1;
-        let written_off = Vec::from_iter(state.written_off.iter().chain(&self.orders.written_off).copied());
+        let written_off = state.written_off.iter().chain(&self.orders.written_off).copied();
+        let written_off = Vec::from_iter(written_off.filter(|node| !self.orders.named().contains(node)));
         let here = best.needed.iter().filter_map(|node| Some((*node, self.present.get(node)?.0.clone())));
         let mut here: BTreeMap<NodeId, Presence> = here.collect();
         // A node in a crash loop may never confirm. So it counts as missing, if it can be spared with no loss.
@@ -359,8 +366,8 @@ impl BootstrapCoordinator {
         }
         // If enough voter ids seem to be alive, an ordinary election gets its chance first. So does the last
         // member, which would otherwise miss epochs and have to catch up.
-        let awaits_one =
-            !forced && best.needed.iter().any(|id| !here.contains_key(id) && !written_off.contains(id));
+        let may_come = |id: &NodeId| state.forced || !written_off.contains(id);
+        let awaits_one = !forced && best.needed.iter().any(|id| !here.contains_key(id) && may_come(id));
         let alive = |voter_id: VoterId| {
             here.get(&voter_id.node()).is_some_and(|presence| presence.voter_id == voter_id)
         };
@@ -464,6 +471,10 @@ impl BootstrapCoordinator {
         let mut state = best.log.state.clone();
         state.refound(voter_id_of, attempt.forced);
         state.write_off(&attempt.written_off);
+        // Those that are here, or that the operator counts on, are not lost, whatever was said of them before.
+        let counted_on = attempt.called.iter().chain(self.orders.named()).copied();
+        let was_in_doubt = |node: &NodeId| state.forced || state.written_off.contains(node);
+        state.count_on(&Vec::from_iter(counted_on.filter(was_in_doubt)));
         for (&node, presence) in
             attempt.pledges.iter().filter(|(_, p)| state.voter_config.contains(p.voter_id))
         {

@@ -544,6 +544,9 @@ impl Control {
         if let Some(why) = &self.joining.wrong_format {
             return Some(format!("the cluster uses {why}"));
         }
+        if self.joining.is_ahead_of_forced_start {
+            return Some(super::joining::AHEAD.into());
+        }
         if let Some(refusal) = self.joining.refusal {
             return Some(refusal.into());
         }

@@ -5,7 +5,7 @@ use super::context::ControlContext;
 use crate::types::membership::Command;
 use crate::types::messages::{ClusterState, Complaint, ControlMessage, Order};
 use crate::types::recovery_point::RecoveryPoint;
-use crate::types::{NodeId, Time, ViewId};
+use crate::types::{Format, NodeId, Time, ViewId};
 use std::collections::VecDeque;
 
 const COMPLAINTS: usize = 8;
@@ -123,7 +123,8 @@ fn forces(order: &Order) -> bool {
 }
 
 /// A leader gets an order to force a start in two steps. The second writes off those that it does without: all that it
-/// does not name, or if it names none, those that have taken no part.
+/// does not name, or if it names none, those that have taken no part. Before both, it takes back the write-offs of
+/// those that it names, if the format allows.
 fn for_leader(order: &Order, state: &ClusterState) -> Order {
     let all_but = |is_kept: &dyn Fn(NodeId) -> bool| {
         let members = state.members().iter().map(|member| member.id);
@@ -132,6 +133,11 @@ fn for_leader(order: &Order, state: &ClusterState) -> Order {
         )
     };
     let command = match &order.command {
+        Command::ForceStartWith(named) if state.format >= Format::FIXES && !state.heeds(&order.command) => {
+            Command::ForceStartWith(
+                named.iter().copied().filter(|id| state.written_off.contains(id)).collect(),
+            )
+        }
         Command::ForceStart | Command::ForceStartWith(_) if !state.forced => Command::ForceStart,
         Command::ForceStart => all_but(&|node| state.has_taken_part(node)),
         Command::ForceStartWith(named) => all_but(&|node| named.contains(&node)),

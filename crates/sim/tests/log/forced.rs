@@ -277,6 +277,117 @@ fn count_on_one_that_is_back(format: Format) {
 }
 
 #[test]
+fn and_so_is_one_that_did_not_have_to_rejoin() {
+    let mut story = forced_until_the_report(Setup::new(3));
+    EMPTIED.into_iter().for_each(|node| story.hold(SURVIVOR, node, Lane::Data));
+    story.command(EMPTIED[0], Command::WriteOff(vec![SURVIVOR]));
+    story.run_for(ms(2000));
+    story.command(EMPTIED[0], force_with(0..3));
+    story.run_for(ms(1000));
+    expect_a_wait_for_the_survivor(&mut story);
+}
+
+fn force_with(nodes: std::ops::Range<u16>) -> Command {
+    Command::ForceStartWith(nodes.map(NodeId).collect())
+}
+
+fn expect_a_wait_for_the_survivor(story: &mut Story) {
+    story.kill(SURVIVOR);
+    assert!(!story.happens_within(ms(30_000), serves), "it went on without one that the order names");
+    story.heal();
+    story.start(SURVIVOR);
+    story.expect("berth", 7);
+}
+
+#[test]
+fn a_write_off_that_has_failed_does_not_hold_in_a_forced_start() {
+    for (format, told) in [Format::OLDEST, Format::NEWEST].into_iter().flat_map(|f| EMPTIED.map(|n| (f, n))) {
+        let mut story = with_one_copy(in_format(format));
+        story.slow(SURVIVOR, ms(150));
+        story.run_for(ms(2000));
+        story.command(told, Command::WriteOff(vec![SURVIVOR]));
+        story.command(EMPTIED[0], force_with(0..3));
+        story.run_until("it has a leader", |story| story.leader().is_some());
+        expect_a_wait_for_the_survivor(&mut story);
+    }
+}
+
+#[test]
+fn nor_does_that_of_an_earlier_forced_start() {
+    for format in [Format::OLDEST, Format::NEWEST] {
+        let mut story = forced_until_the_report(in_format(format));
+        story.kill(SURVIVOR);
+        story.command(EMPTIED[0], force_with(0..2));
+        story.run_for(ms(2000));
+        cut_all_power(&mut story);
+        start_all(&mut story);
+        story.command(EMPTIED[0], force_with(0..3));
+        story.run_until("it has a leader", |story| story.leader().is_some());
+        expect_a_wait_for_the_survivor(&mut story);
+    }
+}
+
+/// Nodes 0 to 2 of seven have missed a view, and a write. A start is forced with them, and fails, since node 2 dies.
+/// Then the other four turn up.
+fn with_latecomers_from_a_later_view() -> Story {
+    let mut story = Story::new(7);
+    story.run_for(ms(1000));
+    let before = story.view().id;
+    (0..3).for_each(|node| story.kill(NodeId(node)));
+    story.commit(NodeId(3), txn().set("berth", 7));
+    assert!(story.view().id > before);
+    story.run_for(ms(100));
+    cut_all_power(&mut story);
+    (0..3).for_each(|node| story.start(NodeId(node)));
+    story.slow(NodeId(2), ms(100));
+    story.command(NodeId(0), force_with(0..3));
+    story.run_until("it has a leader", |story| story.leader().is_some());
+    story.run_for(ms(150));
+    story.kill(NodeId(2));
+    story.run_for(ms(20_000));
+    (3..7).for_each(|node| story.start(NodeId(node)));
+    story.run_for(ms(4000));
+    story
+}
+
+#[test]
+fn a_forced_start_that_has_failed_does_not_go_on_over_the_later_writes_of_a_latecomer() {
+    for is_forced_again in [true, false] {
+        let mut story = with_latecomers_from_a_later_view();
+        match is_forced_again {
+            true => story.command(NodeId(0), Command::ForceStartWith([0, 1, 3, 4, 5, 6].map(NodeId).into())),
+            false => story.start(NodeId(2)),
+        }
+        assert!(!story.happens_within(ms(30_000), serves), "it has dropped the later writes");
+        let trouble = story.node(NodeId(3)).unwrap().status().views.trouble.unwrap();
+        assert!(trouble.contains("would lose them"), "{trouble}");
+
+        // As that advises.
+        cut_all_power(&mut story);
+        (0..3).for_each(|node| story.wipe(NodeId(node)));
+        start_all(&mut story);
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
+fn it_does_once_the_operator_has_stopped_that_one() {
+    let mut story = with_latecomers_from_a_later_view();
+    (3..7).for_each(|node| story.kill(NodeId(node)));
+    story.command(NodeId(0), force_with(0..2));
+    story.run_until("it serves", serves);
+}
+
+#[test]
+fn a_latecomer_with_later_writes_is_kept_though_it_restarts() {
+    let mut story = with_latecomers_from_a_later_view();
+    (3..7).for_each(|node| story.restart(NodeId(node)));
+    story.start(NodeId(2));
+    let goes_on = story.happens_within(ms(30_000), serves);
+    expect_failure(235, "later writes", || assert!(!goes_on, "it has dropped the later writes"));
+}
+
+#[test]
 fn a_node_in_a_crash_loop_does_not_hold_up_a_forced_start_that_removes_it() {
     let (left, late) = ([NodeId(0), NodeId(1)], NodeId(3));
     for life in [300, 800, 1500] {

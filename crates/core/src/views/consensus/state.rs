@@ -157,6 +157,12 @@ impl ClusterState {
         Some(with_members(self.newest.as_ref()?.recovery_point.as_ref()?, self.members()))
     }
 
+    /// The last view that has opened, or was about to.
+    pub fn last_recovered(&self) -> Option<ViewId> {
+        let newest = self.newest.as_ref().and_then(|newest| newest.recovery_point.as_ref());
+        Some(newest.or(self.recovery_point_before.as_ref())?.history.tag().view)
+    }
+
     pub fn awaits_recovery_point(&self, view: ViewId) -> bool {
         self.placement().is_some_and(|placement| placement.id == view) && !self.has_recovery_point()
     }
@@ -170,10 +176,10 @@ impl ClusterState {
         let is_newer = |node: &NodeId| self.orders.get(node).is_some_and(|&last| last > order.after);
         match &order.command {
             Command::Add(members) => members.iter().map(|member| &member.id).any(is_newer),
-            Command::Remove(nodes) | Command::WriteOff(nodes) => nodes.iter().any(is_newer),
-            Command::ForceStart | Command::ForceStartWith(_) | Command::StepDown | Command::Upgrade(_) => {
-                false
+            Command::Remove(nodes) | Command::WriteOff(nodes) | Command::ForceStartWith(nodes) => {
+                nodes.iter().any(is_newer)
             }
+            Command::ForceStart | Command::StepDown | Command::Upgrade(_) => false,
         }
     }
 
@@ -189,7 +195,8 @@ impl ClusterState {
             Command::WriteOff(nodes) => {
                 self.is_live() || self.members_among(nodes).all(|node| self.written_off.contains(&node))
             }
-            Command::ForceStart | Command::ForceStartWith(_) => self.forced || self.is_live(),
+            Command::ForceStart => self.forced || self.is_live(),
+            Command::ForceStartWith(nodes) => !nodes.iter().any(|node| self.written_off.contains(node)),
             Command::StepDown => true,
             Command::Upgrade(format) => self.format >= *format,
         }
@@ -222,7 +229,8 @@ impl ClusterState {
             ClusterEntry::Command(Command::Remove(nodes)) => self.remove(&nodes),
             ClusterEntry::Command(Command::WriteOff(nodes)) => self.write_off(&nodes),
             ClusterEntry::Command(Command::ForceStart) => self.forced |= !self.is_live(),
-            ClusterEntry::Command(Command::StepDown | Command::ForceStartWith(_)) => {}
+            ClusterEntry::Command(Command::ForceStartWith(nodes)) => self.count_on(&nodes),
+            ClusterEntry::Command(Command::StepDown) => {}
             ClusterEntry::Command(Command::Upgrade(format)) => self.format = self.format.max(format),
         }
     }
@@ -308,6 +316,13 @@ impl ClusterState {
             self.note_order(nodes.iter().copied());
             self.written_off.extend(nodes);
         }
+    }
+
+    /// Takes back the write-offs of these members, and overrules any that are still on their way.
+    pub fn count_on(&mut self, nodes: &[NodeId]) {
+        let nodes: Vec<NodeId> = self.members_among(nodes).collect();
+        self.written_off.retain(|node| !nodes.contains(node));
+        self.note_order(nodes);
     }
 
     /// Starts a new Raft group with the voter ids of those who are here.

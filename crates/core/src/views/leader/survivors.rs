@@ -49,10 +49,11 @@ impl<'a> Survivors<'a> {
         self.peers().filter(|(_, peer)| peer.is_down()).map(|(node, _)| node).filter(is_awaited).collect()
     }
 
-    /// Whether the newest view has written off one that has been heard since. It must not open.
+    /// Whether the newest view has written off one that has been heard since, or is counted on again. It must not open.
     pub fn are_left_out(&self) -> bool {
+        let counts = |node, peer: &Peer| peer.answered.is_some() || !self.state.written_off.contains(&node);
         self.state.placement().is_some_and(|placement| {
-            self.peers().any(|(node, peer)| peer.answered.is_some() && placement.written_off.contains(&node))
+            self.peers().any(|(node, peer)| counts(node, peer) && placement.written_off.contains(&node))
         })
     }
 

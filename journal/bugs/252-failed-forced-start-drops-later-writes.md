@@ -1,0 +1,20 @@
+# 252. A forced start that has failed drops the later writes of nodes that turn up
+
+**Status:** fixed
+
+**Found by.** A tester of the fix of [bug 225](225-silent-survivor-is-written-off.md).
+
+**How it showed.** Three stale nodes of seven were forced to start. One died, and the command failed. The other four turned up with every write. A second `force-start` said that it would do without the dead node only.
+It reported success with 0 of 200 keys, in 6 runs of 6.
+
+**Cause.** The first founding is durable, and its Raft log outranks the latecomers'. They took it in place of their own, which alone told of the later views. So what they had stored in those was dropped.
+
+**Fix.** A node takes no log of a forced start that has not opened, if its own has a later recovery point (`views/joining.rs`). It still answers, so the start waits until it is stopped. `status` says so, and `force-start` refuses.
+Both say how to keep the writes, and how to give them up. A `force-start` that fails says that its order may still be carried out, and the next names those that it may still remove.
+A node only refuses more than it did, so the model checker is unchanged.
+
+**Test.** `a_forced_start_that_has_failed_does_not_go_on_over_the_later_writes_of_a_latecomer` in `crates/sim/tests/log/forced.rs` fails without the fix. It also follows the advice, and finds the write.
+
+**Review.** Not yet attacked.
+
+**Cost.** Such a latecomer holds up the start until the operator acts. What is left is in [bug 235](235-old-leader-of-a-forced-start.md).
