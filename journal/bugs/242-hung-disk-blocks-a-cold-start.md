@@ -13,6 +13,7 @@ Who may vote, coordinate or count is unchanged.
 
 **Test.** `a_restart_beside_a_hung_disk_ends_as_it_would_beside_a_dead_node` in `crates/sim/tests/health.rs` fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that `force-start` still never ended, since it waits for every member that answers. It now refuses while a member's disk hangs, and says to write that off or to stop it (`nor_beside_a_hung_disk`, beside the rule).
+The library's `force_start`, or one that is under way when a disk begins to hang, waits until that node is stopped.
 
-**Cost.** It takes 12 s longer than beside a dead node. A `force-start` that is run in those seconds counts on the hung node, and must be run again.
+**Cost.** It takes 12 s longer than beside a dead node.

@@ -4,7 +4,7 @@ use super::Cluster;
 use crate::monitor::ClusterPoll;
 use crate::words;
 use anyhow::{Result, ensure};
-use harbor::internal::Command;
+use harbor::internal::{Command, Status};
 use harbor::{Format, NodeId};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -96,8 +96,8 @@ pub(super) fn refuse_older_releases(newest_formats: impl Iterator<Item = (NodeId
 }
 
 /// An earlier command, though it has failed, may keep a forced start from using the logs that it has `counted_on`.
-pub(super) fn refuse_unannounced_loss(poll: &ClusterPoll, counted_on: &[NodeId]) -> Result<()> {
-    let views = || poll.reports.iter().map(|(&id, report)| (id, &report.status.views));
+pub(super) fn refuse_unannounced_loss(statuses: &[&Status], counted_on: &[NodeId]) -> Result<()> {
+    let views = || statuses.iter().map(|status| (status.id, &status.views));
     let ahead = Vec::from_iter(views().filter(|(_, views)| views.is_ahead_of_forced_start).map(|(id, _)| id));
     ensure!(
         ahead.is_empty(),
@@ -118,6 +118,23 @@ pub(super) fn refuse_unannounced_loss(poll: &ClusterPoll, counted_on: &[NodeId])
         words::nodes(given_up)
     );
     Ok(())
+}
+
+/// A forced start waits for every member that answers the leader, and one whose disk hangs never reports.
+pub(super) fn refuse_hung_disks(statuses: &[&Status], missing: &[NodeId]) -> Result<()> {
+    let hung = statuses.iter().filter(|status| status.views.disk_hangs).map(|status| status.id);
+    let hung = Vec::from_iter(hung.filter(|id| missing.contains(id)));
+    ensure!(
+        hung.is_empty(),
+        "nothing was forced: a disk hangs at {}, and a forced start would wait for it. Try `harbor cluster write-off`, \
+         or stop the nodes that you would do without",
+        words::nodes(hung)
+    );
+    Ok(())
+}
+
+pub(super) fn statuses(poll: &ClusterPoll) -> Vec<&Status> {
+    poll.reports.values().map(|report| &report.status).collect()
 }
 
 pub(super) fn can_coordinate(poll: &ClusterPoll, node: NodeId) -> bool {
@@ -147,5 +164,26 @@ mod tests {
         assert!(check([old; 3]).is_err() && check([new; 3]).is_ok());
         let refusal = check([new, old, new]).unwrap_err().to_string();
         assert!(refusal.contains("first give node 1 this release"), "{refusal}");
+    }
+
+    #[test]
+    fn nor_beside_a_hung_disk() {
+        let mut status = Status::default();
+        assert!(refuse_hung_disks(&[&status], &[status.id]).is_ok());
+        status.views.disk_hangs = true;
+        assert!(refuse_hung_disks(&[&status], &[status.id]).is_err());
+    }
+
+    #[test]
+    fn nor_if_an_earlier_command_would_drop_a_log_that_it_counts_on() {
+        let mut status = Status::default();
+        let is_refused = |status: &Status| refuse_unannounced_loss(&[status], &[NodeId(2)]).is_err();
+        (status.views.leader, status.views.written_off) = (Some(status.id), vec![NodeId(2)]);
+        status.views.format = Some(Format::OLDEST);
+        assert!(is_refused(&status));
+        status.views.format = Some(Format::FIXES);
+        assert!(!is_refused(&status));
+        status.views.is_ahead_of_forced_start = true;
+        assert!(is_refused(&status));
     }
 }

@@ -57,7 +57,7 @@ impl Counters {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub id: NodeId,
     /// Whether it has caught up since its start, is attached to a hub in a live view, and has lately heard of a working
