@@ -13,7 +13,7 @@ It reported success with 0 of 200 keys, in 6 runs of 6.
 Both say how to keep the writes, and how to give them up. A `force-start` that fails says that its order may still be carried out, and the next names those that it may still remove.
 A node only refuses more than it did, so the model checker is unchanged.
 
-**Test.** `a_forced_start_that_has_failed_does_not_go_on_over_the_later_writes_of_a_latecomer` in `crates/sim/tests/log/forced.rs` fails without the fix. It also follows the advice, and finds the write.
+**Test.** `a_forced_start_that_has_failed_does_not_go_on_over_the_later_writes_of_a_latecomer` in `crates/sim/tests/log/forced.rs` fails without the fix. It also follows the advice, and finds the write. In the tester's scripts the command now refuses, and the advice keeps every key.
 
 **Review.** Not yet attacked.
 

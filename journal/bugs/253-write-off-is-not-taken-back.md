@@ -13,7 +13,7 @@ It then fell silent, and after 12 s the command reported success with 0 of 200 k
 If there is a leader, the order takes them back with an entry (`views/requests.rs`). Below format 28 there is no such entry, so `force-start` refuses, and asks for a restart of all nodes.
 Fewer are written off than before, so the model checker is unchanged.
 
-**Test.** `a_write_off_that_has_failed_does_not_hold_in_a_forced_start`, `nor_does_that_of_an_earlier_forced_start` and `and_so_is_one_that_did_not_have_to_rejoin` in `crates/sim/tests/log/forced.rs`. Each fails without the fix.
+**Test.** `a_write_off_that_has_failed_does_not_hold_in_a_forced_start`, `nor_does_that_of_an_earlier_forced_start` and `and_so_is_one_that_did_not_have_to_rejoin` in `crates/sim/tests/log/forced.rs`. Each fails without the fix, and the tester's scripts keep every key.
 
 **Review.** Not yet attacked.
 
