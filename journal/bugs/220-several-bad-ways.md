@@ -19,7 +19,7 @@ A tester also saw a member refuse for 30 to 50 s after its ways were mended, sin
 **Test.** In `crates/sim/tests/black_holes.rs`, `a_member_with_several_bad_ways_refuses_nothing` was expected to fail, and passes. `nor_does_one_whose_every_tested_way_is_bad` is expected to fail.
 On real nodes the tester's request committed after 9 s.
 
-**Review.** Not yet attacked.
+**Review.** A tester attacked it, on no more than 15 nodes, and it held. A member that is cut off still fails its requests at 8 s.
 
 **Cost.** A member that no way helps refuses after 11 to 21 s, where it took 8 to 15. A real one that had first to lose its roles took 26 s.
 

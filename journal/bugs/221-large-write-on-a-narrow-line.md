@@ -19,7 +19,7 @@ A tester also saw such a member refuse small requests while others wrote two to 
 **Test.** In `crates/sim/tests/black_holes.rs`, `a_member_on_a_narrow_line_keeps_committing_large_values` was expected to fail, and passes. `such_a_value_commits` and `a_member_on_a_narrow_line_refuses_nothing_for_the_writes_of_others` are expected to fail.
 On real nodes the tester's two cases refused nothing.
 
-**Review.** Only by its author. A first version counted the renewals, but other signs of progress set that count back. `a_value_that_is_too_large_for_its_line_is_answered` guards the bound.
+**Review.** A tester attacked it, on no more than 15 nodes, and it held as documented. Its author's first version counted the renewals, but other signs of progress set that count back. `a_value_that_is_too_large_for_its_line_is_answered` guards the bound.
 
 **Cost.** A value that can never pass is refused after about 35 s, where it took 15.
 

@@ -18,6 +18,7 @@ Any majority that has caught up can supply what is left. The root remembers noth
 The model now takes both kinds of plan, and `a_recovery_can_leave_out_no_more` shows that one member fewer would lose a write.
 On real nodes the tester's case served again in 4 of 4 runs, with pauses of up to 18 s.
 
-**Review.** Only by its author, who found [bug 236](236-sick-member-ends-long-recoveries.md). The pause that is left is [bug 237](237-pauses-beside-a-sick-minority.md), and the case of a power cut is [bug 246](246-cold-start-beside-a-sick-node.md).
+**Review.** Its author found [bug 236](236-sick-member-ends-long-recoveries.md). A tester then attacked it, and it held: by reading, and in 257 rounds of faults on 3 to 9 nodes, with confirmed writes on as few disks as the quorum allows. No counter shows how often a tail was shortened in those.
+The pause that is left is [bug 237](237-pauses-beside-a-sick-minority.md), and the case of a power cut is [bug 246](246-cold-start-beside-a-sick-node.md).
 
 **Cost.** After a failed recovery, one that has a tail waits up to 50 ms more for late reports. A few more transactions may run again.

@@ -12,6 +12,7 @@
 
 **Test.** `one_sick_member_does_not_end_every_long_recovery` in `crates/sim/tests/sick_nodes.rs` fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester attacked it on real nodes, no more than 15, and it held: the cluster serves after 22 to 33 s.
+The tester asked whether a member whose disk hangs counts towards that write quorum. It does only until it reports the hang, after 2.4 s, or twice that if most disks are slow. The leader counts anew at each look, so a view ends that much later at worst. The count decides nothing about what is durable.
 
 **Cost.** The first two views still fail, and may cost a sound hub its roles for a while. A member that only another hub would reach waits until the view is live.

@@ -13,8 +13,8 @@ Not built: `status` could name the member that does not supply. The same holds w
 
 **Test.** `a_cold_start_ends_beside_a_node_that_loses_large_packets` in `crates/sim/tests/sick_nodes.rs` is expected to fail.
 
-**Review.** None, as there is no fix.
+**Review.** There is no fix. The remedy was run on three and on five real nodes. Stopping the faulty node was not enough, but `status` then named it. After `write-off` the others served within a second, with every confirmed write, and without the large one, which was never confirmed. The node later joined again on its old disk.
 
 **Cost.** None.
 
-**Known issue.** After a power cut, a node that loses the large packets that it sends may keep the cluster from serving until that fault ends, if it alone had stored a large write. `status` then says only that a view has not finished its recovery. Mend the MTU; or stop that node and write it off.
+**Known issue.** After a power cut, a node that loses the large packets that it sends may keep the cluster from serving until that fault ends, if it alone had stored a large write. `status` then says only that a view has not finished its recovery. Mend the MTU; or stop that node and then run `harbor cluster write-off` for it, since stopping it is not enough.

@@ -242,3 +242,21 @@ fn a_fallback_that_is_called_off_too_soon_fails_no_transaction() {
     assert_eq!(write_for(&mut story, &others, 150), 0);
     assert!(story.view().id.0 > view.id.0, "it was never tried again");
 }
+
+/// Bug 214. While no majority has data links, the lead goes round, and may be with the sick node when the outage ends.
+#[test]
+fn a_sick_leader_gives_way_soon_however_long_the_outage_was() {
+    let mut story = start(3);
+    let (sound, away, sick) = (story.leader().unwrap(), NodeId(1), NodeId(2));
+    sicken(&mut story, sick);
+    let cut = story.isolate(&[away]);
+    story.submit(sound, txn().add("berth", 1));
+    story.run_for(ms(600_000));
+    assert!(story.happens_within(ms(600_000), |story| story.leader() == Some(sound)));
+    assert!(story.happens_within(ms(600_000), |story| story.leader() == Some(sick)));
+    story.run_for(ms(20_000));
+    assert!(story.leader() == Some(sick) && story.view().holders.keys().eq([&sick]), "{}", story.describe());
+    story.mend(cut);
+    story.run_for(ms(20_000));
+    assert_eq!(write_for(&mut story, &[sound, away], 2), 0, "the majority refused\n{}", story.describe());
+}

@@ -19,6 +19,8 @@ const LAST_RESORTS: u64 = 1;
 /// The cause may also lie with all nodes, as overload does, and a new leader begins all over. So each spends at least
 /// one in so many of all the recoveries that have failed in a row on its own last resort.
 const SHARE_OF_LAST_RESORTS: u64 = 4;
+/// But no more than so many, or a sick leader would go on long after such a cause had passed.
+const MOST_LAST_RESORTS: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Fallback {
@@ -95,7 +97,8 @@ impl Fallback {
 
     /// Whether nothing is left to try but another leader, if the current view fails too.
     pub fn is_spent(&self, recoveries_in_a_row: u64) -> bool {
-        self.last_resorts >= LAST_RESORTS.max(recoveries_in_a_row / SHARE_OF_LAST_RESORTS)
+        self.last_resorts
+            >= (recoveries_in_a_row / SHARE_OF_LAST_RESORTS).clamp(LAST_RESORTS, MOST_LAST_RESORTS)
     }
 
     /// Hubs that keep stalling may reach fewer members than the leader does.
