@@ -12,8 +12,9 @@
 
 **Test.** In `encoding/typed/tests.rs`, `a_field_that_is_only_read_is_not_rounded` covers the mended part, which the tester's program showed. `nor_does_it_drop_a_duplicate` is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that the mend had a new bug: an `f32` that its own code writes with two decimals could be set, but not read. Now a rounded number passes if the value, written again, has it as often as it was stored (`coercion::check_rounded`).
+And a number was still rounded if a tagged field beside it read a float as an integer. `a_float_that_is_written_with_two_decimals_is_read_back` and `also_beside_a_float_that_is_read_as_an_integer` failed first. These two mends are not yet attacked.
 
-**Cost.** A number that does not fit a float is refused even if the type's own code would have converted it.
+**Cost.** A number that does not fit a float is refused even if the type's own code would have converted it, unless that code writes the same number again.
 
 **Known issue.** In Rust, a `#[serde(skip_serializing)]` field whose type has changed may lose a duplicate with no error, as when a list is read as a set. Within a tagged, untagged or flattened type, its number may be rounded too. Keep the old type for a field that is only read.

@@ -72,6 +72,39 @@ pub fn check(
     }
 }
 
+/// Of numbers that the reader saw `rounded`. The type's own code may restore them, as when it writes an `f32` with two
+/// decimals. Then the value has each as often as it was stored. A field that is only read has none.
+pub fn check_rounded(cbor: &[u8], value: &impl Serialize, rounded: &BTreeSet<Content>) -> Checked<()> {
+    if rounded.is_empty() {
+        return Ok(());
+    }
+    let again = to_cbor(value)?;
+    if cbor == again {
+        return Ok(());
+    }
+    let (stored, again) = (count_contents(&from_cbor(cbor)?), count_contents(&from_cbor(&again)?));
+    let is_kept = |number| again.contains_key(number) && again.get(number) >= stored.get(number);
+    if rounded.iter().all(is_kept) {
+        Ok(())
+    } else {
+        Err("it holds a number that the type would round".into())
+    }
+}
+
+fn count_contents(whole: &Value) -> BTreeMap<Content, usize> {
+    let (mut counts, mut parts) = (BTreeMap::new(), vec![whole]);
+    while let Some(part) = parts.pop() {
+        *counts.entry(Content::of(part)).or_default() += 1;
+        match part {
+            Value::Array(items) => parts.extend(items),
+            Value::Map(entries) => parts.extend(entries.iter().flat_map(|(key, value)| [key, value])),
+            Value::Tag(_, inner) => parts.push(inner),
+            _ => {}
+        }
+    }
+    counts
+}
+
 /// With the name of the nearest field.
 struct Changed<'a>(Option<&'a str>);
 

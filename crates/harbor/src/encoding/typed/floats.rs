@@ -4,23 +4,23 @@
 //! and give integers. But only where a float will not do: an untagged enum beside it might choose another variant.
 
 use super::Checked;
-use super::reader::{Manner, read};
+use super::reader::{Manner, Notes, read};
 use serde::de::DeserializeOwned;
 
 /// Finding those places takes up to two readings for each float. They may come to so many bytes in all.
 const MOST_BYTES_READ: usize = 64 << 20;
 
 /// `None` if integers are no help.
-pub fn read_as_integers<T: DeserializeOwned>(cbor: &[u8]) -> Option<Checked<T>> {
-    let (mut value, notes) = read(cbor, Manner::Integers(Vec::new())).ok()?;
-    let mut chosen = vec![true; notes.whole_floats.get()];
+pub fn read_as_integers<T: DeserializeOwned>(cbor: &[u8]) -> Option<Checked<(T, Notes)>> {
+    let mut reading = read(cbor, Manner::Integers(Vec::new())).ok()?;
+    let mut chosen = vec![true; reading.1.whole_floats.get()];
     let mut doubtful = Vec::new();
     doubtful.push(0..chosen.len());
     for _ in 0..MOST_BYTES_READ / cbor.len() {
-        let Some(places) = doubtful.pop() else { return Some(Ok(value)) };
+        let Some(places) = doubtful.pop() else { return Some(Ok(reading)) };
         chosen[places.clone()].fill(false);
-        if let Ok((truer, _)) = read(cbor, Manner::Integers(chosen.clone())) {
-            value = truer;
+        if let Ok(truer) = read(cbor, Manner::Integers(chosen.clone())) {
+            reading = truer;
             continue;
         }
         chosen[places.clone()].fill(true);

@@ -23,7 +23,7 @@ mod variants;
 use crate::encoding::envelope::Kind;
 use fingerprint::fingerprint;
 use outline::Outline;
-use reader::Manner;
+use reader::{Manner, Notes};
 use serde::{Serialize, de::DeserializeOwned};
 use variants::{Probes, variant};
 
@@ -59,9 +59,10 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
     match kind {
         Kind::Typed => {
             let (value, errors) = runaway::with_errors(|| read(bytes));
-            let (value, has_rounded) = value?;
+            let (value, notes) = value?;
             coercion::check(bytes, &value, errors.count > 0, outline)?;
-            if has_rounded { Err("it holds a number that the type would round".into()) } else { Ok(value) }
+            coercion::check_rounded(bytes, &value, &notes.rounded.take())?;
+            Ok(value)
         }
         Kind::Integer => {
             let value = string::read(kind, bytes)?;
@@ -81,12 +82,8 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
     }
 }
 
-/// With whether a number was seen to be rounded.
-fn read<T: DeserializeOwned>(cbor: &[u8]) -> Checked<(T, bool)> {
-    match reader::read(cbor, Manner::AsStored) {
-        Ok((value, notes)) => Ok((value, notes.has_rounded.get())),
-        Err(problem) => floats::read_as_integers(cbor).ok_or(problem)?.map(|value| (value, false)),
-    }
+fn read<T: DeserializeOwned>(cbor: &[u8]) -> Checked<(T, Notes)> {
+    reader::read(cbor, Manner::AsStored).or_else(|problem| floats::read_as_integers(cbor).ok_or(problem)?)
 }
 
 fn to_cbor(value: &impl Serialize) -> Checked<Vec<u8>> {

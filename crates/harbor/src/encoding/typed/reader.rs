@@ -8,6 +8,7 @@
 
 use super::Checked;
 use super::fingerprint::{MAX_DEPTH, TOO_DEEP};
+use super::pairing::Content;
 use super::runaway::{self, Watched};
 use super::variants::{Probe, Probes};
 use serde::de::{
@@ -37,7 +38,8 @@ pub struct Notes {
     /// The names of those whose field may be an untagged enum.
     newtypes: RefCell<BTreeSet<&'static str>>,
     pub whole_floats: Cell<usize>,
-    pub has_rounded: Cell<bool>,
+    /// The numbers that were given to a float which cannot hold them.
+    pub rounded: RefCell<BTreeSet<Content>>,
 }
 
 impl Notes {
@@ -126,7 +128,7 @@ impl<'a, X> Relay<'a, X> {
 
     fn note_integer(&self, integer: i128) {
         if self.as_received(integer as f64).is_some_and(|float| float as i128 != integer) {
-            self.notes.has_rounded.set(true);
+            self.notes.rounded.borrow_mut().insert(Content::Integer(integer));
         }
     }
 
@@ -244,7 +246,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
 
     fn visit_f64<E: de::Error>(self, float: f64) -> Result<V::Value, E> {
         if self.as_received(float).is_some_and(|received| received != float && !float.is_nan()) {
-            self.notes.has_rounded.set(true);
+            self.notes.rounded.borrow_mut().insert(Content::of(&float.into()));
         }
         let whole = (float.fract() == 0.0 && self.takes_integer()).then_some(float as i128);
         match whole.map(|whole| (u64::try_from(whole), i64::try_from(whole))) {

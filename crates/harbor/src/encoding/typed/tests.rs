@@ -866,6 +866,19 @@ fn strings_and_integers_are_stored_as_redis_stores_them() {
     assert!(decode::<[u8; 2]>(Kind::String, b"abc").is_err());
 }
 
+#[test]
+fn a_float_that_is_written_with_two_decimals_is_read_back() {
+    fn two_decimals<S: serde::Serializer>(number: &f32, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_f64((f64::from(*number) * 100.0).round() / 100.0)
+    }
+    stored! { struct Draught(#[serde(serialize_with = "two_decimals")] f32); }
+    becomes(Draught(12.3), Draught(12.3));
+    let many = HashMap::<u8, _>::from_iter((0..20).map(|ship| (ship, Draught(12.3))));
+    assert_eq!(change(&many), Ok(many));
+    let old = Flattened { id: 1, rest: Field { field: Draught(12.3) } };
+    assert_eq!(change(&old), Ok(old.rest));
+}
+
 stored! { struct Retired<T> { #[serde(default, skip_serializing)] field: T } }
 
 #[test]
@@ -875,6 +888,17 @@ fn a_field_that_is_only_read_is_not_rounded() {
     assert_eq!(change::<Retired<f32>>(&Field { field: 0.1f64 }).ok(), None);
     assert_eq!(change(&Field { field: 1u64 << 63 }), Ok(Retired { field: 2f32.powi(63) }));
     assert_eq!(change(&Field { field: 0.1f32 }), Ok(Retired { field: 0.1f32 }));
+}
+
+#[test]
+fn also_beside_a_float_that_is_read_as_an_integer() {
+    let old = (Tagged::Full { field: 2.0 }, Field { field: 16_777_217 });
+    assert_eq!(change::<(Tagged<u32>, Retired<f32>)>(&old).ok(), None);
+}
+
+#[test]
+fn or_if_another_field_has_the_same_number() {
+    assert_eq!(change::<(u32, Retired<f32>)>(&(16_777_217, Field { field: 16_777_217 })).ok(), None);
 }
 
 #[test]
