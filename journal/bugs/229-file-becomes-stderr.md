@@ -13,6 +13,7 @@ The lone node still started again with its data. A segment became descriptor 2 a
 
 **Test.** `test_no_file_of_a_node_takes_the_place_of_a_closed_stream` in `python/tests/test_process.py` fails both ways without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that it held with streams closed before the start, after it, and again and again.
+But Python's mailbox (an eventfd) could still take a closed stream's number, and by reading so could a Redis or HTTP client's socket.
 
 **Cost.** Three system calls for each file and link. A program that closes a stream while a node runs may find it open again.

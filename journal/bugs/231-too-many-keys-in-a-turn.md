@@ -12,6 +12,6 @@
 
 **Test.** `a_command_in_a_watch_turn_may_use_as_many_keys_as_any_other` in `crates/redis/tests/redis/limits.rs` fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that it held at 9,998 to 10,001 keys.
 
 **Cost.** An attempt whose commands use over 10,000 keys together loses its turn at that command, and no longer at its `EXEC`.

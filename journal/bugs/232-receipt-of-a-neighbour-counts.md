@@ -13,7 +13,7 @@ Reads are not. The hub counts those before the body runs, and cannot tell a rece
 
 **Test.** In `crates/harbor/tests/library/transactions.rs`, `the_receipt_of_a_neighbour_leaves_room_for_all_that_may_be_written` fails without the fix. `and_for_all_that_may_be_read` is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** A tester only read the change.
 
 **Cost.** No format changes.
 

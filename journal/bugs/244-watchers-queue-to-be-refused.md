@@ -12,6 +12,6 @@
 
 **Test.** `nor_do_the_watch_loops_of_read_only_users` in `crates/redis/tests/redis/faults.rs` had no reply in two minutes without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester found that it held with 300 read-only users.
 
 **Cost.** Two reads a second for each `WATCH` that waits so.

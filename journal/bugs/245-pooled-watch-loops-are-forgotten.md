@@ -11,10 +11,15 @@
 - A failure with over 8 KiB of keys was not noted.
 - Nor was any, while 1,024 keys had failed in the last second.
 
-**Fix.** Only the next attempt is a retry, and only of the keys that it watches. A wide failure is noted under as many of its watched keys as fit, and earns a pinned turn, which discovers the rest. A full memory drops its older half (`session/contention.rs`).
+**Fix.** Only the next attempt is a retry, and only of the keys that it watches. A wide failure is noted under as many of its watched keys as fit, and earns a pinned turn, which discovers the rest. A full memory drops half of its keys (`session/contention.rs`).
 
 **Test.** `also_if_its_connection_watches_other_keys_meanwhile` and `a_loop_on_hundreds_of_keys_may_retry_on_another_connection`, in `crates/sim/src/random/redis/watch_bound.rs`, lost 9 times without the fix. `a_failure_is_remembered_however_many_came_before` is beside the code.
 
-**Review.** Not yet attacked.
+**Review.** A tester found a new bug, and two loops that still lost 20 times of 20.
+- Others' wide failures filled the memory, and pushed out a loop on one key. Now a full memory keeps the failures that await a retry, and of those the first keys of each. `wide_failures_do_not_push_out_one_that_awaits_its_retry` failed first.
+- The keys of a second `WATCH` could crowd out those of the first, by which a retry is known. Now those come first. `also_if_they_come_in_a_second_watch` failed first.
+- On a connection that was barred from turns, another loop's success began the count of failures anew. Now only a success on a key of the last failure does. `also_if_its_connection_then_watches_other_keys_between_attempts` failed first.
+
+These mends are not yet attacked. One more loop, whose connection serves another on the same key, is left to [bug 70](70-watch-loops-lose-for-ever.md).
 
 **Cost.** For a second after a wide loop has failed, new connections' turns on its keys are pinned. A connection that has watched other keys since its failure counts as another, so after a long back-off its loop fails twice.

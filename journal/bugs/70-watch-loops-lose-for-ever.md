@@ -15,15 +15,16 @@ Their siblings are fixed as well. A later `WATCH` joins the turn, and a `WATCH` 
 A client that paused just once then failed 11 prompt attempts, while it was barred from turns. Now it waits for its turn after three.
 What is left is a client that thinks for over 500 ms. It [cannot have a bound](../watch.md#a-turn-must-end) while writers are promised theirs, whatever the design.
 A loop that backs off for over a second, and then retries on a new connection, is mended. A node counts the failures on each key that had no retry on their own connections.
-While there are any, it remembers the last for four times as long as they have gone on, up to 64 s. So such a loop fails twice. A node keeps 1,024 keys, and forgets those first if it needs room.
+While there are any, it remembers the last for four times as long as they have gone on, up to 64 s. So such a loop fails twice. A node keeps 1,024 keys, and [forgets half of them](245-pooled-watch-loops-are-forgotten.md) if it needs room.
 A retry after longer, or at another node, cannot be told from a first attempt. To bound it, every `WATCH` would have to take a turn, or ask the whole cluster.
+Nor can a node tell a retry from another loop on the same key, to which a pool has lent the connection. It then remembers the failure for only a second.
 
 **Test.** In `crates/sim/src/random/redis/watch_bound.rs`, each of these lost 9 times without its fix: `a_client_may_think_for_longer_than_a_first_turn_lasts`, `a_read_only_user_gets_a_turn`, `a_read_only_user_may_retry_on_another_connection`,
 `a_client_may_pause_once_for_longer_than_any_turn_lasts`, `a_loop_may_write_before_its_multi`, `a_loop_may_watch_other_keys_in_each_attempt`, `a_loop_may_watch_a_new_key_and_write_another` and `a_loop_with_a_new_key_each_time_may_retry_on_another_connection`.
 `such_a_write_is_applied_once_though_its_run_is_lost` fails if the receipt is ignored. A third of the random runs on strings now write before `MULTI`.
 `a_loop_may_write_before_its_multi_what_its_block_uses` in `crates/redis/tests/redis/watch_bound.rs` now passes, and the reproduction no longer shows.
 `a_client_may_think_for_longer_than_any_turn_lasts`, in the simulator, is expected to fail. `and_then_retry_on_another_connection` lost 9 times with a memory of one second, and passes. `a_failure_is_soon_forgotten_if_its_own_connection_has_retried` limits the cost.
-`or_at_another_node_each_time` is expected to fail too. Its control is `a_loop_may_retry_at_each_of_a_few_nodes_in_turn`, which fails once at each of three nodes, and then has its turn.
+`or_serves_another_loop_on_the_same_key` and `or_at_another_node_each_time` are expected to fail too. The latter's control is `a_loop_may_retry_at_each_of_a_few_nodes_in_turn`, which fails once at each of three nodes, and then has its turn.
 
 **Review.** The first fix let a turn grow to 4 s, and gave turns to read-only users like anybody else. Both were run against a writer. One slow client kept it out for 1.8 s at a time, and 20 read-only ones cut it to 60 writes, from 833.
 The longer turns are taken out, and read-only users' turns are rationed. The writer then waited 0.52 s at most, beside a client that thought for 450 ms.
@@ -39,4 +40,4 @@ A tester's loop backed off for 1.2 s and retried on a new connection, on real pr
 A `WATCH` may wait for up to 64 s, on a connection that has often overrun its turns. A turn also holds the keys that its loop writes before `MULTI`, and a connection's first such write costs one more commit. For a second after a loop has failed in a turn, new turns on its keys at that node are pinned.
 Where clients with a pool fail on a key now and then, or give up, every `WATCH` of it at that node may take a turn for up to 64 s, and a pinned one if the last failure earned that.
 
-**Known issue.** A `WATCH` loop may lose for ever on a busy key if one attempt takes over 500 ms, or if it retries on a new connection after over a minute. One that retries at another node each time may fail twice at each. Think before the `WATCH`, and retry on the same connection; or use a script.
+**Known issue.** A `WATCH` loop may lose for ever on a busy key if one attempt takes over 500 ms, or if it retries on a new connection after over a minute. So may one that backs off for over a second, while its pool lends its connection to another loop on that key. One that retries at another node each time may fail twice at each. Think before the `WATCH`, and retry on the same connection; or use a script.

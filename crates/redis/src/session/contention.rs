@@ -4,6 +4,7 @@ use super::watch_transaction::{Grip, WatchTransaction};
 use crate::keyspace::KeySet;
 use crate::resp::Arg;
 use parking_lot::Mutex;
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,8 @@ struct Failure {
     /// How many failures on this key have had no retry on their own connections, and since when some have not.
     unclaimed: usize,
     unclaimed_since: Duration,
+    /// The earliest place that this key has among the keys of those failures.
+    place: usize,
 }
 
 impl Failure {
@@ -54,6 +57,11 @@ impl Failure {
     fn is_recent(&self, now: Duration) -> bool {
         let span = if self.unclaimed > 0 { self.at - self.unclaimed_since } else { Duration::ZERO };
         now < self.at + (4 * span).clamp(MEMORY, LONGEST_MEMORY)
+    }
+
+    /// A full memory keeps those that await a retry. Of these it keeps the first keys of each, and then the newest.
+    fn worth(&self) -> (bool, Reverse<usize>, Duration) {
+        (self.unclaimed > 0, Reverse(self.place), self.at)
     }
 }
 
@@ -67,29 +75,32 @@ impl Contention {
         claim: &Claim,
     ) -> Vec<Arg> {
         let mut recent = self.recent[usize::from(read_only)].lock();
-        let longest = if recent.len() < MOST_KEYS { LONGEST_MEMORY } else { MEMORY };
-        recent.retain(|_, failure| now < failure.at + if failure.unclaimed > 0 { longest } else { MEMORY });
+        recent.retain(|_, failure| {
+            now < failure.at + if failure.unclaimed > 0 { LONGEST_MEMORY } else { MEMORY }
+        });
         if recent.len() >= MOST_KEYS {
-            // The older half has most likely had its retries.
-            let mut times = Vec::from_iter(recent.values().map(|failure| failure.at));
-            let middle = *times.select_nth_unstable(MOST_KEYS / 2).1;
-            recent.retain(|_, failure| failure.at > middle);
+            let mut worths = Vec::from_iter(recent.values().map(Failure::worth));
+            let middle = *worths.select_nth_unstable(MOST_KEYS / 2).1;
+            recent.retain(|_, failure| failure.worth() > middle);
         }
         let keys = if claim.keys.weight() > LARGEST_CLAIM { Arc::default() } else { claim.keys.clone() };
         let (claim, mut room) = (Claim { keys, ..claim.clone() }, LARGEST_CLAIM);
         let fits = |key: &&Arg| room.checked_sub(KeySet::weight_of(key)).map(|left| room = left).is_some();
         let watched = Vec::from_iter(watched.filter(fits).cloned());
-        for key in &watched {
+        for (place, key) in watched.iter().enumerate() {
             let last = recent.get(key);
             let pinned_until = match claim.grip {
                 Grip::Pinned => now + MEMORY,
                 _ => last.map_or(Duration::ZERO, |last| last.pinned_until),
             };
-            let (unclaimed, unclaimed_since) = match last {
-                Some(last) if last.unclaimed > 0 => (last.unclaimed + 1, last.unclaimed_since.min(now)),
-                _ => (1, now),
+            let (unclaimed, unclaimed_since, place) = match last {
+                Some(last) if last.unclaimed > 0 => {
+                    (last.unclaimed + 1, last.unclaimed_since.min(now), last.place.min(place))
+                }
+                _ => (1, now, place),
             };
-            let failure = Failure { at: now, claim: claim.clone(), pinned_until, unclaimed, unclaimed_since };
+            let failure =
+                Failure { at: now, claim: claim.clone(), pinned_until, unclaimed, unclaimed_since, place };
             recent.insert(key.clone(), failure);
         }
         watched
@@ -145,6 +156,22 @@ mod tests {
             contention.note(now, false, keys.iter(), &claim);
             assert!(contention.claim_for(now, false, &keys).is_some(), "failure {number} is forgotten");
             assert!(contention.recent[0].lock().len() <= MOST_KEYS);
+        }
+    }
+
+    #[test]
+    fn wide_failures_do_not_push_out_one_that_awaits_its_retry() {
+        let claim = Claim { keys: Arc::default(), grip: Grip::Locked, has_written: false, has_waited: false };
+        for (width, are_retried) in [(120, true), (120, false), (10, true)] {
+            let (contention, hot) = (Contention::default(), [Arg::from("hot".to_owned())]);
+            contention.note(Duration::ZERO, false, hot.iter(), &claim);
+            for number in 1..200 {
+                let keys = Vec::from_iter((0..width).map(|key| Arg::from(format!("{number}:{key}"))));
+                let noted = contention.note(Duration::from_millis(4 * number), false, keys.iter(), &claim);
+                contention.note_retry(false, if are_retried { &noted } else { &[] });
+            }
+            let kept = contention.claim_for(Duration::from_millis(800), false, &hot);
+            assert!(kept.is_some(), "failures on {width} keys pushed it out");
         }
     }
 }

@@ -244,6 +244,14 @@ fn a_client_may_pause_once_for_longer_than_any_turn_lasts() {
 }
 
 #[test]
+fn also_if_its_connection_then_watches_other_keys_between_attempts() {
+    const COLD: &str = "WATCH cold; MULTI; INCR cold; EXEC";
+    for before in [&[COLD, "WATCH hot"][..], &[COLD, COLD, "WATCH hot"]] {
+        assert_bounded(5, Loop { before, think_ms: 10, pause_ms: 700, ..PLAIN });
+    }
+}
+
+#[test]
 fn a_client_may_think_for_longer_than_any_turn_lasts() {
     expect_failure(70, "it lost", || assert_bounded(BOUND, Loop { think_ms: 700, ..PLAIN }));
 }
@@ -269,12 +277,25 @@ fn also_if_its_connection_watches_other_keys_meanwhile() {
 }
 
 #[test]
+fn or_serves_another_loop_on_the_same_key() {
+    let meanwhile = Some("WATCH hot; MULTI; HINCRBY hot 0 1; EXEC");
+    let (failures, _) = contend(0, Loop { back_off_ms: 1200, meanwhile, ..PLAIN });
+    expect_failure(70, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
+}
+
+#[test]
 fn a_loop_on_hundreds_of_keys_may_retry_on_another_connection() {
     let keys = |each: &str| String::from_iter((0..300).map(|number| format!(" crate{number}{each}")));
     let block = format!("HINCRBY hot 0 1; MSET{}", keys(" x")).leak();
     let before = vec![&*format!("WATCH hot{}", keys("")).leak()].leak();
     assert_bounded(1, Loop { block, reconnects: true, ..PLAIN });
     assert_bounded(1, Loop { before, reconnects: true, ..PLAIN });
+}
+
+#[test]
+fn also_if_they_come_in_a_second_watch() {
+    let others = format!("WATCH{}", String::from_iter((0..300).map(|number| format!(" crate{number}"))));
+    assert_bounded(1, Loop { before: vec!["WATCH hot", others.leak()].leak(), reconnects: true, ..PLAIN });
 }
 
 /// Whether a new connection's `WATCH` takes a turn, 2 s after the last of two failures that were 2 s apart.
