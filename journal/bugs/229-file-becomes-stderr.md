@@ -14,6 +14,7 @@ The lone node still started again with its data. A segment became descriptor 2 a
 **Test.** `test_no_file_of_a_node_takes_the_place_of_a_closed_stream` in `python/tests/test_process.py` fails both ways without the fix.
 
 **Review.** A tester found that it held with streams closed before the start, after it, and again and again.
-But Python's mailbox (an eventfd) could still take a closed stream's number, and by reading so could a Redis or HTTP client's socket.
+But Python's mailbox (an eventfd) could still take a closed stream's number. That is mended: `test_nor_does_the_mailbox_of_an_event_loop` failed first.
+By reading, so can a Redis or HTTP client's socket, if a Rust program that serves them closes a stream as it runs. `harbor` itself never does, and no file is at risk.
 
 **Cost.** Three system calls for each file and link. A program that closes a stream while a node runs may find it open again.

@@ -198,6 +198,7 @@ struct Tickets {
 impl Mailbox {
     #[new]
     fn new() -> std::io::Result<Mailbox> {
+        harbor::internal::fill_standard_streams();
         let signal = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         Ok(Mailbox(Arc::new(Tickets { posted: Mutex::default(), signal })))
     }

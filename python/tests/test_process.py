@@ -99,6 +99,16 @@ def test_no_file_of_a_node_takes_the_place_of_a_closed_stream(script: Spawn, clo
     assert read_line(process) == "/dev/null /dev/null"
 
 
+def test_nor_does_the_mailbox_of_an_event_loop(script: Spawn) -> None:
+    process = script("""
+        from harbor._native import Mailbox
+        os.close(2)
+        mailbox = Mailbox()
+        print(os.readlink("/proc/self/fd/2"))
+    """)
+    assert read_line(process) == "/dev/null"
+
+
 def test_close_waits_for_bodies_that_share_the_gil_and_all_end_late(tmp_path: Path) -> None:
     def plan(tx: Tx) -> None:
         end = time.thread_time() + 0.3

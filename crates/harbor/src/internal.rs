@@ -19,6 +19,7 @@ pub use crate::body::moment::Moment;
 pub use crate::encoding::keys::REDIS_RECEIPTS;
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
+pub use crate::os::fill_standard_streams;
 pub use harbor_core::ObjectId;
 pub use harbor_core::client::Reads;
 pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};

@@ -20,6 +20,6 @@ pub(crate) use epoll::{EACH_SIGNAL, Epoll, Events, READABLE, Readiness, WRITABLE
 pub(crate) use pool::BlockingPool;
 pub(crate) use private_file::{open_in, write_private, write_private_in};
 pub(crate) use resolver::Resolver;
-pub(crate) use standard_streams::fill_standard_streams;
+pub use standard_streams::fill_standard_streams;
 pub(crate) use thread::{Activity, OsThread};
 pub(crate) use wakeup::{EventFd, TimerFd};

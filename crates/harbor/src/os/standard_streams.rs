@@ -7,7 +7,7 @@ use std::fs::File;
 use std::os::fd::IntoRawFd;
 
 /// Opens `/dev/null` in place of each one that is closed. Call it before opening anything that can be written.
-pub(crate) fn fill_standard_streams() {
+pub fn fill_standard_streams() {
     // SAFETY: this only asks whether the number is in use.
     let is_closed = |number| unsafe { libc::fcntl(number, libc::F_GETFD) } < 0;
     for _ in (0..=libc::STDERR_FILENO).filter(|&number| is_closed(number)) {
