@@ -15,15 +15,17 @@ It is skipped if it can be spoiled. It is renamed if it can be given the new nam
 Where the type takes its old fields and its new ones together, it is supplied with the new ones whenever an old one is taken away. So a renaming is found beside a conversion, and the type's own code has the one or the others.
 
 An entry that passes neither test is read by the type's own code. Its value is then put under each likely new name in *what the value itself would store*. If that reads the same, the upgrade only carries the field over, and the two are compared.
-This needs nothing of the old version, so it also works where versions have a tag, or refuse each other's fields. Nor does it need the right partner in a set: there it asks only for the same leaves in the same fields.
+This needs nothing of the old version, so it also works where versions have a tag, or refuse each other's fields. Nor does it need the right partner in a set: there it asks only for the same numbers, strings and whole lists in the same fields.
 It also goes before a renaming of only some items of a set, which could leave the others with the wrong partners. To leave all renamings in sets to it was tried, and missed more.
-What is not carried over is converted on purpose, as from `secs` to `millis`, or moved. Its value is read, unless a lost part turns up rounded, or without its duplicates.
+What is not carried over is converted on purpose, as from `secs` to `millis`, or moved. Its value is read, unless a lost part turns up rounded, or as a set without its duplicates.
 If nothing can be supplied, it is also refused if a part turns up as a smaller set or map. Those checks go by likeness, and are not exact.
 
 **What is left, and why no check can be exact.** The old version may declare a field with a type that loses something, which the upgrade then computes with or moves.
 Say that `[1, 1]` is stored. In one program the old version has `ids: BTreeSet<u8>`, and the upgrade takes `ids.len()`. In another it has `ids: Vec<u8>`, as was stored, and the upgrade counts the distinct ones.
 Behind serde's buffer both make the same calls and the same errors, and give the same value for all data. The first has lost an item, and the second has no fault.
-The same pair can be built for any loss. So a check that misses none must refuse each upgrade that forgets anything, such as the greatest of a list, or `millis` to `secs`.
+So a check that misses no lost duplicate must refuse some sound upgrades. Whether other losses have such a pair has not been shown.
+Nor does it show that no fix is possible, since the promise allows a refusal. To refuse every upgrade that computes with a list would be one. This is a trade-off, in favour of reading those.
+Outside serde's buffer, as with a plain struct for the old version, the reader is asked for the float itself. There a rounded number is refused unless the value has it again, by the mend of [bug 247](247-field-that-is-only-read.md) (`a_number_that_an_upgrade_reads_by_itself_is_not_rounded`).
 
 Python has no sibling: it walks the declared type, and has no aliases. 20,000 random types and values, 3,180 of them lossy, were all judged rightly there (run once, by hand).
 
@@ -43,12 +45,16 @@ By hand, the random types were made mostly of upgrades within sets. Of 15,000 va
 - A dropped list hid a lost duplicate in an upgrade between versions.
 
 The tester also found [bug 217](217-a-flattened-option-hides-an-error.md). All those cases are in `encoding/typed/tests/migrations.rs`, where nine tests fail without the mending.
-So does `also_if_it_clamps_retires_or_converts_a_field`, which adds four sorts to the random types: the first fix erred in 390 of its first 3,000 values. The mending has not been attacked, nor has the check of what is carried over.
+So does `also_if_it_clamps_retires_or_converts_a_field`, which adds four sorts to the random types: the first fix erred in 390 of its first 3,000 values.
+
+A second tester attacked the check of what is carried over, beside 32882645. It refused two sorts of sound upgrade. Both are mended, with tests that failed before, and those mends have not been attacked:
+- A tuple or list that is rearranged in the items of a set passed for carried over: 101 of 150 random small sets were refused. Lists are now compared whole, and a field needs no comparison if each old value is among the new ones (`an_upgrade_may_rearrange_a_list_in_the_items_of_a_set`).
+- Any new list passed for a set that had lost duplicates, as when `[1, 2, 1]` is split into its last item and the others. Now a `Vec` or a tuple does not (`an_upgrade_may_split_a_list_that_has_duplicates`). So a set in the old version that is moved and made a `Vec` goes unnoticed again.
 
 **Cost.** The check is some 650 lines longer. A dropped field takes one more reading if its struct has gained another, until the value is written again.
 A list that is converted to a list takes about ten, and some 2.5 times as long as before the first fix. A set whose items have a struct that is no longer written took 3 to 6 times as long.
 An upgrade takes one to three more readings for each name that a field may be carried over to. 3,000 tagged versions took about twice as long.
 A type's own code is given data that nobody stored, which is [bug 240](240-an-upgrade-is-given-invented-data.md).
-A conversion that does just what serde would, such as dropping the duplicates of a list, is refused. So is a retired list that would become its neighbour's default in that way.
+A conversion that does just what serde would, such as making a set of a list with duplicates, is refused. So is a retired list that would become its neighbour's default in that way.
 
-**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may round a number or drop a duplicate there. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. Keep the field's old type in the old version, and convert it in your own code.
+**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may drop a duplicate there, or round a number if a tagged, untagged or flattened type holds it. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. Keep the field's old type in the old version, and convert it in your own code.

@@ -21,6 +21,8 @@ What is left is that the partner of a set's item is a guess. A wrong one is foun
 Of 300 random lists and sets of up to 2,000 items, with three values for each leaf and changes at every level, 13 sets were refused, where 76 values had been before. Of small values, about one in a million is.
 
 The mend of [bug 217](217-a-flattened-option-hides-an-error.md) adds a refusal. A struct with a flattened field has dropped a field, and a variant of an untagged enum reads that field before it fails. The reader cannot tell this from a loss ([bug 239](239-a-variant-reads-as-a-smaller-one.md)).
+By reading, a field is refused too if it is no longer written at a default that is not blank, and a flattened `Option` or the field itself would swallow its error.
+In a value with a `#[serde(from)]` whose old version alone has a flattened field, any struct with a new field counts as one with a flattened field.
 
 **Test.** In `encoding/typed/tests.rs`, these fail without the mend: `one_struct_renames_a_field_that_another_drops`, `items_of_a_set_that_mirror_each_other_have_their_fields_renamed`,
 `a_field_is_dropped_beside_a_default_that_could_not_be_read` and `many_renamed_fields_take_few_readings`.
@@ -28,7 +30,8 @@ The mend of [bug 217](217-a-flattened-option-hides-an-error.md) adds a refusal. 
 
 **Review.** A tester found that the new check refused sound changes that the old one had read. Those are mended: see [bug 172](172-a-type-that-takes-both-names.md).
 The expected failure would also have excused a fault with no change of type. Now it excuses only the refusal.
+A second tester found that the later mends of bugs 172 and [217](217-a-flattened-option-hides-an-error.md) refused sound values which this known issue did not cover. Those are mended: see their reviews.
 
 **Cost.** It searches for longer before it gives up. Of those 300, 22 took over 2 s on a loaded machine, and the worst 20 s. One had taken over 2 s before.
 
-**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. An upgrade by `#[serde(from)]` may be refused too, if it makes a smaller set or map of a list. So may a struct with a flattened field, if it drops a field that an earlier variant of an untagged enum has. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.
+**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. An upgrade by `#[serde(from)]` may be refused too, if it makes a smaller set or map of a list. So may a struct with a flattened field, if it drops a field that an earlier variant of an untagged enum has, or if a flattened `Some` no longer writes any field. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.

@@ -8,23 +8,36 @@
 
 **Cause.** Serde turns any error within a flattened `Option` into `None`. The stored entries then pass for fields that the type lacks.
 
-**Tried.** Serde makes those errors with our type, which keeps a count and a hash of them (`encoding/typed/runaway.rs`).
+**Tried.** Serde makes those errors with our type, which keeps a hash of each (`encoding/typed/runaway.rs`).
 If the reading made any, the entries that seem skipped are read once spoiled and once removed. An entry that nothing looks at makes no difference. So if the errors differ, something reads it and fails, and `get` refuses.
 That holds for any error: a new field with no default, text where a number is wanted, an unknown tag. It replaces an earlier mend, which counted only integers out of range.
+Three differences are excused. A map that fails at another entry once these are removed is a variant of an untagged enum. A variant that denies an unknown field has not read it. And a blank that only adds an error once it is spoiled was read well.
+The check covers structs that are written with a flattened field. If the reader met more such structs than the value writes, as behind a `#[serde(from)]`, it also covers those that have a new field.
 
 **What is left, and why no check can be exact.** The `Option` may fail before it looks at any stored entry. Take `Option<Inner>` with `struct Inner { added: u8, #[serde(flatten)] seat: Seat }`, and the data `{row: 7, price: 199}`.
 Serde reports `added` as missing before `Seat` is asked. So it makes the very same calls and errors if `Seat` has other fields, the `Option` was stored as `None`, and the outer struct has dropped `row` and `price`.
-Only data with an `added` could tell the two apart, and nothing can make a value of an unknown type. If the fields or the variant are renamed with no `alias`, even the two programs are the same.
+Only data with an `added` could tell the two apart. The error names that field but not its type, so a value would have to be guessed. A zero does for a number. That was not built, and no guess suits every type.
+If the fields or the variant are renamed with no `alias`, or the variant is removed, even the two programs are the same.
 To refuse the first is therefore to refuse every field that is dropped beside a flattened `None`, which `Object` allows.
+So no check can be exact. That does not show that no fix is possible, since the promise allows a refusal: this is a trade-off.
+
+Two more cases are left. An old version that alone has the flattened field is not seen within a tagged, untagged or flattened type, where no reader of ours is asked. Nor is it if the upgrade writes no new field.
+And, by reading, an `Option` that fails for a missing field is excused if all that it stored is blank, and is read by parts that swallow their own errors.
 
 **Test.** In `encoding/typed/tests/migrations.rs`, `nor_does_a_new_field_with_no_default`, `nor_does_any_other_error` and `nor_one_beside_an_item_that_reads_the_field_and_does_not_write_it` fail without the mend.
-`a_number_that_does_not_fit_does_not_empty_a_flattened_option` failed before the earlier one. `a_flattened_option_is_not_emptied_before_it_looks_at_its_fields` is expected to fail.
+`a_number_that_does_not_fit_does_not_empty_a_flattened_option` failed before the earlier one. `a_flattened_option_is_not_emptied_before_it_looks_at_its_fields` and `even_if_that_version_is_read_from_serdes_buffer` are expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** A tester attacked the mend through the public library, beside 32882645. Each find has a test there, which failed before it was mended:
+- A flattened map that may not be empty read as `None`, which the earlier mend had refused (`nor_one_in_a_map_that_may_not_be_empty`).
+- Sound changes were refused: `a_field_is_dropped_beside_a_variant_that_denies_unknown_ones`, and `a_field_that_may_fail_unseen_is_no_longer_written`.
+- Two losses were older: `nor_one_in_a_field_that_is_only_read`, and `nor_one_in_an_old_version_that_alone_is_flattened`.
+
+The tester also found the known issue too narrow, and its argument overstated. These later mends have not been attacked.
 
 **Cost.** Only where a struct with a flattened field has a stored entry that it would not write, and the reading swallowed an error, as any flattened `None` or later variant of an untagged enum does.
 That takes three more readings, and up to a few for each such field if some are renamed, converted or not written. 5,000 structs with a dropped field took three times as long, until they are written again.
+5,000 whose 20 `None` fields had gained `skip_serializing_if`, beside a flattened `None`, took nine times as long: 1 s against 113 ms.
 A variant of an untagged enum that fails is not told from a flattened `Option`, so some sound values are refused ([bug 174](174-sound-renamings-are-refused.md)).
-By reading, so is a flattened `Some` that reads some stored field and writes none at all, if an error was swallowed elsewhere. It looks just like `None`.
+By reading, so is a flattened `Some` that reads some stored field and writes none at all, if that field is not blank and an error was swallowed elsewhere. It looks just like `None`.
 
-**Known issue.** In Rust, a `#[serde(flatten)]` `Option` reads as `None`, with no error, if it fails before it looks at any stored field: its struct has gained a field with no default and holds only flattened ones besides, or all its fields or its variant have new names and no `alias`. The next `set` loses its fields. Give new fields a default, and new names an `alias`.
+**Known issue.** In Rust, a `#[serde(flatten)]` `Option` reads as `None`, with no error, if it fails before it looks at any stored field. Its struct has gained a field with no default, and its others are flattened or were absent (or, rarely, blank). Or its stored variant was removed, or that variant or all its fields have new names and no `alias`. If only the old version of a `#[serde(from)]` has the `Option`, any failure may do within a tagged, untagged or flattened type, or where the upgrade writes no new field. The next `set` loses its fields. Give new fields a default and new names an `alias`, and keep old variants and the types of old versions.

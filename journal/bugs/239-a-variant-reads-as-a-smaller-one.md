@@ -12,12 +12,14 @@
 That refused this value. But it also refused `Circle { name, r }` and `Rect { w, h }` once `Rect` had dropped its `name`, and one sound value of the random types' test. And each field that is dropped beside any untagged enum took three more readings.
 It would still have missed a variant that fails at a field which the later one takes. It was undone.
 
-*Why no check can be exact.* Let the old type be `Full { id, name, added }` and `Ref { id, name }`, and let `Ref` drop its `name`, which `Object` allows.
+*Why no check can be exact, and what was chosen.* Let the old type be `Full { id, name, added }` and `Ref { id, name }`, and let `Ref` drop its `name`, which `Object` allows.
 A stored `Ref` is then the very same bytes as above, read by the very same type, and `Ref` is the right answer. Only a stored variant could tell the two apart, and serde does not name it to a serializer.
+That does not show that no fix is possible, since the promise allows a refusal. To refuse every field that is dropped after a variant has failed would end the loss.
+So this is a trade-off: such sound changes stay readable, and this loss stays possible.
 
 **Test.** `a_variant_that_gains_a_field_does_not_read_as_a_smaller_one` in `encoding/typed/tests/migrations.rs` is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** A tester read the argument, and found that it rules out an exact check, and not a fix. The advice to use `deny_unknown_fields` led to a false refusal, which is mended ([bug 217](217-a-flattened-option-hides-an-error.md)).
 
 **Cost.** None.
 

@@ -25,11 +25,13 @@ const COMPARISONS_PER_BYTE: usize = 16;
 /// All walks together may take as many as this number of the longest.
 const LONGEST_WALKS: usize = 3;
 
-/// `had_errors` is whether any were swallowed while the `value` was read. `read` reads other data as the value's type.
+/// `had_errors` is whether any were swallowed while the `value` was read, and `flat_structs` is from the
+/// reader's [`Notes`](super::reader::Notes). `read` reads other data as the value's type.
 pub fn check(
     cbor: &[u8],
     value: &impl Serialize,
     had_errors: bool,
+    flat_structs: usize,
     read: fn(&[u8]) -> Option<Outline>,
 ) -> Checked<()> {
     if cbor == to_cbor(value)? {
@@ -45,6 +47,7 @@ pub fn check(
         format!("{what} would be changed to fit the type")
     };
     let mut rereading = Rereading::new(cbor, &outline, had_errors, read);
+    let has_unflattened = flat_structs > outline.flat_structs();
     let (mut misfits, mut namings) = (Misfits::default(), BTreeSet::new());
     let most_comparisons = COMPARISONS + COMPARISONS_PER_BYTE * cbor.len();
     let mut left_in_all = most_comparisons * LONGEST_WALKS;
@@ -52,8 +55,16 @@ pub fn check(
         let mut walk = |is_choosy| {
             let (forms, misfits, comparisons_left) = (&forms, &misfits, most_comparisons.min(left_in_all));
             let doubts = Vec::new();
-            let mut walk =
-                Walk { forms, misfits, is_choosy, comparisons_left, depth: 0, is_guessing: false, doubts };
+            let mut walk = Walk {
+                forms,
+                misfits,
+                has_unflattened,
+                is_choosy,
+                comparisons_left,
+                depth: 0,
+                is_guessing: false,
+                doubts,
+            };
             let verdict = walk.compare(&stored, &outline.tree);
             left_in_all -= comparisons_left - walk.comparisons_left;
             verdict.map(|()| walk.doubts)
@@ -113,6 +124,8 @@ type Verdict<'a> = Result<(), Changed<'a>>;
 struct Walk<'a> {
     forms: &'a Forms,
     misfits: &'a Misfits,
+    /// Whether some struct was read with a flattened field, and is written with none.
+    has_unflattened: bool,
     /// Whether an item shuns a partner that lacks a key which others of its class have.
     is_choosy: bool,
     comparisons_left: usize,
@@ -247,11 +260,12 @@ impl<'a> Walk<'a> {
         let doubt = Doubt {
             shape: shape(&lost).wrapping_add(shape(&new)),
             new_fields: new.iter().copied().filter(|entry| !is_key(entry)).collect(),
+            // With no new field, its flattened one is retired, and has not moved.
+            may_flatten: origin.may_flatten || self.has_unflattened && !new.is_empty(),
             lost,
             new,
             class: hash((origin.class, origin.first_field, keys.is_some().then_some(self.depth))),
             is_guess: self.is_guessing && !forms.is_uniform(map),
-            may_flatten: origin.may_flatten,
             is_in_order: !self.is_guessing,
             keys,
         };

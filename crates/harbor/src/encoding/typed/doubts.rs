@@ -441,17 +441,30 @@ impl<'a> Inquiry<'a, '_, '_> {
                 }
             }
         }
-        let spoiled = spoiled();
-        let mut unused = Vec::from_iter(parts.values().flatten().copied());
-        if !self.allows_all(&edits(unused.clone(), Edit::Replace(&spoiled)))? {
-            unused.clear();
-            for entries in parts.into_values() {
-                if self.allows_all(&edits(entries.clone(), Edit::Replace(&spoiled)))? {
-                    unused.extend(entries);
+        let mut unused = Vec::from_iter(parts.into_values());
+        if !self.are_ignored(&unused.concat())? {
+            let mut used = Vec::new();
+            for entries in std::mem::take(&mut unused) {
+                if self.are_ignored(&entries)? { &mut unused } else { &mut used }.push(entries);
+            }
+            // An `Option` may have failed at a key that other maps use. Then its other entries are unused.
+            let known = BTreeSet::from_iter(unused.iter().flatten().map(|&entry| from_ref(entry)));
+            let lost = self.doubts.iter().map(|doubt| doubt.lost.iter().map(|&entry| from_ref(entry)));
+            let beside = lost.filter(|lost| lost.clone().any(|entry| known.contains(&entry)));
+            let beside = BTreeSet::from_iter(beside.flatten());
+            for entries in used {
+                let (some, others): (Vec<_>, Vec<_>) =
+                    entries.into_iter().partition(|&entry| beside.contains(&from_ref(entry)));
+                if !some.is_empty() && !others.is_empty() && self.are_ignored(&some)? {
+                    unused.push(some);
                 }
             }
         }
         Ok(!unused.is_empty() && self.rereading.are_read_in_vain(self.stored, &unused)?)
+    }
+
+    fn are_ignored(&mut self, entries: &[&MapEntry]) -> Result<bool, Spent> {
+        self.allows_all(&edits(entries.iter().copied(), Edit::Replace(&spoiled())))
     }
 
     /// The new names of those that the type's own code only carries over from an old version.
@@ -487,6 +500,11 @@ impl<'a> Inquiry<'a, '_, '_> {
     fn is_carried_over(&mut self, pairs: &[(Case<'a>, &'a MapEntry)]) -> Result<bool, Spent> {
         let in_order = pairs.iter().all(|(case, _)| case.doubt.is_in_order);
         if in_order && !pairs.iter().any(|(case, new)| case.may_become(&new.0)) {
+            return Ok(false);
+        }
+        // What the new field holds somewhere, it can hold unchanged.
+        let held = BTreeSet::from_iter(pairs.iter().map(|(_, new)| identity(&new.1)));
+        if !in_order && pairs.iter().all(|(case, _)| held.contains(&identity(&case.entry.1))) {
             return Ok(false);
         }
         let put = |to: &MapEntry, from: &'a MapEntry| (from_ref(to), Edit::Replace(&from.1));
@@ -592,8 +610,8 @@ pub fn shape(entries: &[&MapEntry]) -> u64 {
     entries.iter().map(|(key, _)| surface(key)).fold(0, u64::wrapping_add)
 }
 
-/// The type's own code may have moved a part that serde has changed. So not if one turns up rounded, or without its
-/// duplicates. Nor if it turns up as a smaller set or map, where nothing could be supplied.
+/// The type's own code may have moved a part that serde has changed. So not if one turns up rounded, or as a set without
+/// its duplicates. Nor if it turns up as a smaller set or map, where nothing could be supplied.
 fn may_be_converted(cases: &[Case], all: &[Doubt], may_be_renamed: bool, forms: &Forms) -> bool {
     let content = |part: &Value| (Content::of(part), part.as_map().map(Vec::len));
     let lost = Vec::from_iter(cases.iter().flat_map(|case| parts(&case.entry.1)));
@@ -618,12 +636,10 @@ fn may_be_converted(cases: &[Case], all: &[Doubt], may_be_renamed: bool, forms: 
     let gone = || lost.iter().filter(|part| surplus[&content(part)] < 0);
     let longest_list = gone().filter_map(|part| part.as_array().map(Vec::len)).max().unwrap_or(0);
     let largest_map = gone().filter_map(|part| part.as_map().map(Vec::len)).max().unwrap_or(0);
+    let may_be_set = |list: &Value| matches!(forms.of_list(list), Form::Set | Form::Collection);
     let has_shrunk = |part: &&Value| match part {
         _ if !is_gained(content(part)) => false,
-        Value::Array(items) => {
-            matches!(forms.of_list(part), Form::Set | Form::Collection)
-                && (1..longest_list).contains(&items.len())
-        }
+        Value::Array(items) => may_be_set(part) && (1..longest_list).contains(&items.len()),
         Value::Map(entries) => {
             entries.len() < largest_map && entries.iter().any(|(key, _)| forms.of_key(key) == Form::Key)
         }
@@ -632,7 +648,7 @@ fn may_be_converted(cases: &[Case], all: &[Doubt], may_be_renamed: bool, forms: 
     let distinct = |part: &Value| Some(BTreeSet::from_iter(part.as_array()?.iter().map(identity)));
     let sets = new
         .iter()
-        .filter(|part| is_gained(content(part)))
+        .filter(|part| is_gained(content(part)) && may_be_set(part))
         .filter_map(|part| Some((Content::of(part), distinct(part)?)));
     let sets = BTreeSet::from_iter(sets);
     let has_lost_duplicates = |part: &&Value| {

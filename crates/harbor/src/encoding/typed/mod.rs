@@ -60,7 +60,7 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
         Kind::Typed => {
             let (value, errors) = runaway::with_errors(|| read(bytes));
             let (value, notes) = value?;
-            coercion::check(bytes, &value, errors.count > 0, outline)?;
+            coercion::check(bytes, &value, errors.count() > 0, notes.flat_structs.get(), outline)?;
             coercion::check_rounded(bytes, &value, &notes.rounded.take())?;
             Ok(value)
         }
@@ -69,7 +69,7 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
             // It may have become its digits as text, or a float.
             if string::from_cbor(&to_cbor(&value)?, &value).is_none_or(|(_, again)| again != bytes) {
                 let stored = to_cbor(&string::read::<ciborium::Value>(kind, bytes)?)?;
-                coercion::check(&stored, &value, false, outline)
+                coercion::check(&stored, &value, false, 0, outline)
                     .map_err(|_| "it is an integer, which the type would turn into something else")?;
             }
             Ok(value)

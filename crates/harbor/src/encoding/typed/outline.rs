@@ -70,6 +70,11 @@ impl Outline {
         self.origins.push(Origin::default());
     }
 
+    /// How many of its maps may be structs with a flattened field.
+    pub fn flat_structs(&self) -> usize {
+        self.origins.iter().filter(|origin| origin.may_flatten).count()
+    }
+
     pub fn forms_by_part(&self) -> Forms {
         let (mut found, mut rest) = (Forms::default(), (self.forms.iter(), self.origins.iter()));
         found.add(&self.tree, 0, &mut rest);

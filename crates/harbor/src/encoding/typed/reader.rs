@@ -40,6 +40,8 @@ pub struct Notes {
     pub whole_floats: Cell<usize>,
     /// The numbers that were given to a float which cannot hold them.
     pub rounded: RefCell<BTreeSet<Content>>,
+    /// How many structs with a flattened field were read, outside serde's buffer.
+    pub flat_structs: Cell<usize>,
 }
 
 impl Notes {
@@ -181,7 +183,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<'_, D> {
     requests! {
         deserialize_bool() deserialize_char() deserialize_str() deserialize_string()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_unit() deserialize_seq()
-        deserialize_map() deserialize_identifier() deserialize_ignored_any()
+        deserialize_identifier() deserialize_ignored_any()
         deserialize_unit_struct(name: &'static str)
         deserialize_tuple(length: usize)
         deserialize_tuple_struct(name: &'static str, length: usize)
@@ -196,6 +198,15 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<'_, D> {
     ) -> Result<V::Value, Self::Error> {
         let visitor = Relay { recipient: Recipient::Newtype(name), ..self.wrap(visitor) };
         self.inner.deserialize_newtype_struct(name, visitor).map_err(Watched)
+    }
+
+    /// A derived struct asks this if it has a flattened field.
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
+        if std::any::type_name::<V>().contains("::__Visitor") {
+            self.notes.flat_structs.update(|count| count + 1);
+        }
+        let visitor = self.wrap(visitor);
+        self.inner.deserialize_map(visitor).map_err(Watched)
     }
 
     /// This is what an untagged enum asks.

@@ -1,8 +1,8 @@
 //! Asking the type a question: with these edits to the stored data, would it read the same value?
 
 use super::fingerprint::hash;
-use super::outline::{Form, Outline};
-use super::pairing::surface;
+use super::outline::{Form, Forms, Outline};
+use super::pairing::{blank, surface};
 use super::runaway::with_errors;
 use super::to_cbor;
 use ciborium::Value;
@@ -126,21 +126,47 @@ impl<'a> Rereading<'a> {
         Ok(both.is_some_and(|(one, other)| self.are_same(&one, &other)))
     }
 
-    /// Of entries that the value does not depend on: whether something reads one of them, and fails.
-    pub fn are_read_in_vain(&mut self, stored: &Value, entries: &[&MapEntry]) -> Result<bool, Spent> {
-        let mut errors = |edit| {
-            let edits = edits(entries.iter().copied(), edit);
-            let (outline, errors) = with_errors(|| self.read(stored, &edits, &Supplies::new()));
+    /// Of `parts` that the value does not depend on: whether something reads one of their entries, and fails.
+    pub fn are_read_in_vain(&mut self, stored: &Value, parts: &[Vec<&MapEntry>]) -> Result<bool, Spent> {
+        let (spoiled, unknown) = (spoiled(), Value::from("\0"));
+        let (spoil, disguise) = (Edit::Replace(&spoiled), Edit::SpoilAs(&unknown));
+        let all = parts.concat();
+        let mut errors = |entries: &[&MapEntry], edit| {
+            let mut edited = edits(all.iter().copied(), Edit::Remove);
+            edited.extend(edits(entries.iter().copied(), edit));
+            let (outline, errors) = with_errors(|| self.read(stored, &edited, &Supplies::new()));
             outline.map(|_| errors)
         };
-        let (spoiled, unknown) = (spoiled(), Value::from("\0"));
-        let (with, without) = (errors(Edit::Replace(&spoiled))?, errors(Edit::Remove)?);
-        // A map reads any name. If it fails without these entries too, it is in another variant of an untagged enum.
-        Ok(with != without && (without.count < with.count || with != errors(Edit::SpoilAs(&unknown))?))
+        let (with, without) = (errors(&all, spoil)?, errors(&all, Edit::Remove)?);
+        if with == without {
+            return Ok(false);
+        }
+        // A blank that adds an error only once it is spoiled was read well, and is not written.
+        let others = Vec::from_iter(all.iter().copied().filter(|entry| blank(&entry.1).is_none()));
+        if without.are_among(&with)
+            && without == errors(&all, Edit::Supply)?
+            && (others.is_empty() || without == errors(&others, spoil)?)
+        {
+            return Ok(false);
+        }
+        // A map reads any name. If it fails at an entry without these too, it is in another variant of an untagged enum.
+        if without.count() < with.count() || without.at_entries < with.at_entries {
+            return Ok(true);
+        }
+        if with != errors(&all, disguise)? {
+            return Ok(true);
+        }
+        // What denies one entry does not get to the next.
+        for part in parts.iter().filter(|_| parts.len() > 1) {
+            if errors(part, spoil)? != errors(part, disguise)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether these edits to what the value would store leave it the same. Unless they are `in_order`, they may be in the
-    /// wrong items of a set. Then it is enough that the same leaves are in the same fields.
+    /// wrong items of a set. Then it is enough that the same [`leaves`] are in the same fields.
     pub fn allows_in_own_data(&mut self, edits: &Edits, in_order: bool) -> Result<bool, Spent> {
         let tree = &self.outline.tree;
         let Some(outline) = self.read_data(&edited(tree, tree, edits, &Supplies::new()))? else {
@@ -150,7 +176,7 @@ impl<'a> Rereading<'a> {
             return Ok(self.are_same(&outline, self.outline));
         }
         self.finds_volatile_fields();
-        Ok(leaves(&outline.tree, &self.volatile) == leaves(tree, &self.volatile))
+        Ok(leaves(&outline, &self.volatile) == leaves(self.outline, &self.volatile))
     }
 
     fn read(&mut self, stored: &Value, edits: &Edits, supplies: &Supplies) -> Result<Option<Outline>, Spent> {
@@ -223,19 +249,39 @@ fn digest(outline: &Outline, leaf: &mut impl FnMut(u64, u64) -> u64) -> u64 {
     of(&outline.tree, 0, &mut outline.forms.iter(), leaf)
 }
 
-/// A hash of each leaf with the keys on the way to it, but for those under a `volatile` field.
-fn leaves(tree: &Value, volatile: &BTreeSet<u64>) -> BTreeSet<u64> {
-    let (mut found, mut pending) = (BTreeSet::new(), vec![(tree, 0)]);
-    while let Some((part, path)) = pending.pop() {
+/// A hash of each largest part that has no map in it, with the way to it, but for those under a `volatile` field.
+fn leaves(outline: &Outline, volatile: &BTreeSet<u64>) -> BTreeSet<u64> {
+    fn whole(part: &Value, forms: &Forms) -> Option<u64> {
         match part {
-            Value::Tag(_, tagged) => pending.push((tagged, path)),
-            Value::Array(items) => pending.extend(items.iter().map(|item| (item, path))),
-            Value::Map(entries) => {
+            Value::Tag(_, tagged) => whole(tagged, forms),
+            Value::Array(items) => items.iter().enumerate().try_fold(surface(part), |sum, (index, item)| {
+                let place = (forms.of_list(part) == Form::Tuple).then_some(index);
+                Some(sum.wrapping_add(hash((place, whole(item, forms)?))))
+            }),
+            Value::Map(_) => None,
+            _ => Some(surface(part)),
+        }
+    }
+    let forms = outline.forms_by_part();
+    let (mut found, mut pending) = (BTreeSet::new(), vec![(&outline.tree, 0)]);
+    while let Some((part, path)) = pending.pop() {
+        match (part, whole(part, &forms)) {
+            (Value::Tag(_, tagged), None) => pending.push((tagged, path)),
+            (Value::Array(items), None) => {
+                // With the wrong partners, two items of a set may become one.
+                let place = |index| match forms.of_list(part) {
+                    Form::Tuple => index,
+                    Form::List => items.len(),
+                    _ => 0,
+                };
+                pending.extend(items.iter().enumerate().map(|(at, item)| (item, hash((path, place(at))))));
+            }
+            (Value::Map(entries), _) => {
                 for (key, value) in entries.iter().filter(|(key, _)| !volatile.contains(&surface(key))) {
                     pending.extend([(key, path), (value, hash((path, surface(key))))]);
                 }
             }
-            _ => _ = found.insert(hash((path, surface(part)))),
+            (_, leaf) => _ = found.insert(hash((path, leaf))),
         }
     }
     found

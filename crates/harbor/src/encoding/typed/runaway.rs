@@ -9,7 +9,8 @@
 use super::Checked;
 use super::fingerprint::{TOO_DEEP, hash};
 use serde::de;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
@@ -19,21 +20,40 @@ const MOST_BYTES: usize = 2 << 20;
 thread_local! {
     /// The lowest address that the reading under way may reach.
     static FLOOR: Cell<usize> = const { Cell::new(0) };
-    /// All that this thread has made.
-    static ERRORS: Cell<Errors> = const { Cell::new(Errors { count: 0, sum: 0 }) };
+    /// Those of the reading under way, if they are wanted.
+    static ERRORS: RefCell<Option<Errors>> = const { RefCell::new(None) };
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Default, PartialEq)]
 pub struct Errors {
-    pub count: u64,
-    /// Of the hashes of their texts.
-    sum: u64,
+    /// By the hashes of their texts.
+    counts: BTreeMap<u64, usize>,
+    /// How many only an entry can cause, and not the lack of one.
+    pub at_entries: usize,
+}
+
+impl Errors {
+    pub fn count(&self) -> usize {
+        self.counts.values().sum()
+    }
+
+    pub fn are_among(&self, others: &Errors) -> bool {
+        self.counts.iter().all(|(text, count)| others.counts.get(text) >= Some(count))
+    }
+
+    fn add(&mut self, text: &str) {
+        // To deny a field is not to read it, so its name is left out.
+        const DENIAL: &str = "unknown field";
+        *self.counts.entry(hash(if text.starts_with(DENIAL) { DENIAL } else { text })).or_default() += 1;
+        let at_entries = ["invalid type", "invalid value: integer", "duplicate field"];
+        self.at_entries += usize::from(at_entries.iter().any(|start| text.starts_with(start)));
+    }
 }
 
 /// With the errors that `read` made, whether or not it returns one.
 pub fn with_errors<T>(read: impl FnOnce() -> T) -> (T, Errors) {
-    let (before, result, after) = (ERRORS.get(), read(), ERRORS.get());
-    (result, Errors { count: after.count - before.count, sum: after.sum.wrapping_sub(before.sum) })
+    ERRORS.set(Some(Errors::default()));
+    (read(), ERRORS.take().unwrap_or_default())
 }
 
 /// An error that is made only while there is room on the stack.
@@ -63,8 +83,8 @@ impl<E: de::Error> de::Error for Watched<E> {
         if cfg!(panic = "unwind") && stack_address() < FLOOR.get() {
             resume_unwind(Box::new(Runaway));
         }
-        let (problem, Errors { count, sum }) = (problem.to_string(), ERRORS.get());
-        ERRORS.set(Errors { count: count + 1, sum: sum.wrapping_add(hash(&problem)) });
+        let problem = problem.to_string();
+        ERRORS.with_borrow_mut(|errors| errors.as_mut().map(|errors| errors.add(&problem)));
         Watched(E::custom(problem))
     }
 }

@@ -120,6 +120,139 @@ fn nor_one_beside_an_item_that_reads_the_field_and_does_not_write_it() {
     is_read::<Vec<Flattened<Option<Sparse>>>>(items([5, 6, 5]));
 }
 
+#[test]
+fn nor_one_in_a_field_that_is_only_read() {
+    stored! { struct Retired { #[serde(default, skip_serializing)] field: u8, row: u8 } }
+    let items = |fields: [u32; 3]| json!(fields.map(|field| json!({"id": 1, "field": field, "row": 7})));
+    is_no::<Vec<Flattened<Option<Retired>>>>(items([1, 2, 300]));
+    is_read::<Vec<Flattened<Option<Retired>>>>(items([1, 2, 3]));
+}
+
+stored! {
+    struct OldTicket { id: u8, #[serde(flatten)] old: Option<Seat>, seat: Option<Seat> }
+    #[serde(from = "OldTicket")]
+    struct Ticket { id: u8, seat: Option<Seat> }
+}
+
+impl From<OldTicket> for Ticket {
+    fn from(OldTicket { id, old, seat }: OldTicket) -> Ticket {
+        Ticket { id, seat: seat.or(old) }
+    }
+}
+
+#[test]
+fn nor_one_in_an_old_version_that_alone_is_flattened() {
+    assert_eq!(change::<Ticket>(&json!({"id": 1, "row": -1, "price": 1})).ok(), None);
+    assert_eq!(change::<Ticket>(&json!({"id": 1, "row": 7})).ok(), None);
+    becomes(json!({"id": 1, "dropped": 1}), Ticket { id: 1, seat: None });
+    is_read::<Ticket>(json!({"id": 1, "row": 7, "price": 1, "dropped": 1}));
+    stored! { struct Retired { id: u8, #[serde(flatten, skip_serializing)] seat: Option<Seat> } }
+    is_read::<Vec<Retired>>(json!([{"id": 1, "row": 7, "price": 1}, {"id": 2}]));
+}
+
+#[test]
+fn even_if_that_version_is_read_from_serdes_buffer() {
+    let read = change::<Tagged<Ticket>>(&json!({"type": "Full", "field": {"id": 1, "row": 7}}));
+    expect_failure(217, "seat: None", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn nor_one_in_a_map_that_may_not_be_empty() {
+    stored! {
+        #[serde(try_from = "BTreeMap<String, u8>")]
+        struct Counts(BTreeMap<String, u8>);
+    }
+    impl TryFrom<BTreeMap<String, u8>> for Counts {
+        type Error = &'static str;
+        fn try_from(counts: BTreeMap<String, u8>) -> Result<Counts, &'static str> {
+            if counts.contains_key("a") { Ok(Counts(counts)) } else { Err("it has no `a`") }
+        }
+    }
+    is_no::<Flattened<Option<Counts>>>(json!({"id": 1, "a": 1, "b": 300}));
+    is_no::<Flattened<Option<Counts>>>(json!({"id": 1, "a": "text"}));
+    is_no::<Flattened<Option<Counts>>>(json!({"id": 1, "b": 1}));
+    is_read::<Flattened<Option<Counts>>>(json!({"id": 1, "a": 1, "b": 30}));
+    // This map is a variant, and fails whatever is dropped.
+    for dropped in [json!("text"), json!(5)] {
+        let old = json!({"dropped": dropped, "field": 1, "id": 1});
+        is_read::<Untagged<BTreeMap<String, String>, Flattened<Field<u8>>>>(old);
+    }
+}
+
+#[test]
+fn a_field_is_dropped_beside_a_variant_that_denies_unknown_ones() {
+    stored! {
+        #[serde(deny_unknown_fields)]
+        struct Link { url: String }
+    }
+    type Open = Flattened<Option<Untagged<Link, Seat>>>;
+    is_read::<Untagged<Link, Flattened<Field<u8>>>>(json!({"dropped": 1, "field": 1, "id": 1}));
+    is_read::<Open>(json!({"dropped": 1, "id": 1}));
+    is_read::<Open>(json!({"dropped": 1, "gone": 1, "id": 1}));
+    is_no::<Open>(json!({"dropped": 1, "id": 1, "url": "a"}));
+}
+
+#[test]
+fn a_field_that_may_fail_unseen_is_no_longer_written() {
+    fn or_none<'a, D: serde::Deserializer<'a>>(reader: D) -> Result<Option<u8>, D::Error> {
+        Ok(Option::deserialize(reader).unwrap_or_default())
+    }
+    stored! {
+        struct Sparse<T> { #[serde(skip_serializing_if = "Option::is_none")] field: Option<T> }
+        struct Lenient { #[serde(default, deserialize_with = "or_none", skip_serializing_if = "Option::is_none")] field: Option<u8> }
+        struct Grown { field: Option<Untagged<u8, String>>, added: u8 }
+        struct Seated { #[serde(flatten)] lenient: Lenient, #[serde(flatten)] seat: Seat }
+        struct Query<T> { id: u8, #[serde(flatten)] options: T, #[serde(flatten)] seat: Option<Seat> }
+    }
+    is_read::<Query<Option<Sparse<u8>>>>(json!({"id": 1, "field": null}));
+    is_read::<Query<Lenient>>(json!({"id": 1, "field": null}));
+    is_no::<Query<Option<Grown>>>(json!({"id": 1, "field": null}));
+    is_no::<Query<Option<Sparse<u8>>>>(json!({"id": 1, "field": 300}));
+    is_no::<Query<Option<Sparse<u8>>>>(json!({"id": 1, "field": null, "row": 7}));
+    is_no::<Query<Option<Seated>>>(json!({"id": 1, "field": 5}));
+}
+
+/// Declares a type that is made of an `old` field by the type's own code.
+macro_rules! upgrade {
+    ($name:ident, $raw:ident, $from:literal, |$old:ident: $old_type:ty| -> $new_type:ty $new:block) => {
+        stored! {
+            struct $raw { id: Option<u8>, old: Option<$old_type>, new: Option<$new_type> }
+            #[derive(Eq, PartialOrd, Ord)]
+            #[serde(from = $from)]
+            struct $name { id: Option<u8>, new: $new_type }
+        }
+        impl From<$raw> for $name {
+            fn from($raw { id, old, new }: $raw) -> $name {
+                $name { id, new: new.or(old.map(|$old| $new)).unwrap_or_default() }
+            }
+        }
+    };
+}
+
+#[test]
+fn an_upgrade_may_rearrange_a_list_in_the_items_of_a_set() {
+    upgrade!(Pin, RawPin, "RawPin", |at: (u8, u8)| -> (u8, u8) { (at.1, at.0) });
+    upgrade!(Span, RawSpan, "RawSpan", |at: (u8, u8)| -> (u8, u8) { (at.0, at.0.wrapping_add(at.1)) });
+    upgrade!(Tail, RawTail, "RawTail", |path: Vec<u8>| -> Vec<u8> { path.into_iter().skip(1).collect() });
+    let sets: [&[[u8; 2]]; 4] =
+        [&[[59, 10], [60, 9]], &[[0, 10], [10, 10], [0, 20]], &[[1, 2], [2, 1]], &[[1, 2], [1, 2], [2, 1]]];
+    for set in sets {
+        let items = Vec::from_iter(set.iter().enumerate().map(|(id, old)| json!({"id": id, "old": old})));
+        is_read::<BTreeSet<Pin>>(items.clone());
+        is_read::<BTreeSet<Span>>(items.clone());
+        is_read::<BTreeSet<Tail>>(items);
+    }
+}
+
+#[test]
+fn an_upgrade_may_split_a_list_that_has_duplicates() {
+    upgrade!(Log, RawLog, "RawLog", |states: Vec<u8>| -> (Option<u8>, Vec<u8>) {
+        (states.first().copied(), states.into_iter().skip(1).collect())
+    });
+    is_read::<Log>(json!({"old": [1, 2, 1]}));
+    is_read::<Log>(json!({"old": [1, 1, 2, 3]}));
+}
+
 /// Neither takes its old fields beside its new ones.
 #[test]
 fn nothing_is_changed_on_its_way_from_a_strict_or_a_tagged_version() {
@@ -196,6 +329,13 @@ fn nor_on_its_way_into_another_struct() {
 fn nor_before_an_upgrade_computes_with_it() {
     let read = change::<Moved<false>>(&Field { field: [1, 1] });
     expect_failure(172, "count: 1", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn a_number_that_an_upgrade_reads_by_itself_is_not_rounded() {
+    upgrade!(Weight, Raw, "Raw", |grams: f32| -> u64 { grams as u64 * 1000 });
+    assert_eq!(change::<Weight>(&json!({"old": 16_777_217})).ok(), None);
+    is_read::<Weight>(json!({"old": 16_777_216}));
 }
 
 #[test]
