@@ -94,3 +94,10 @@ Runs four times as long had the same worst case, within an eighth. The tester's 
 | Half of them revocable | 527, in 1.7 s | 4,516, in 15 s | 761, in 2.3 s |
 
 So a mixture on one node waits by the square of their number. By reading, those that give their objects back get a few shares at a time, and each few then queue behind all the declared writers.
+
+## Leads from testing hung disks
+A tester saw these on real processes, while attacking the fixes of bugs 242 to 251. None is settled.
+
+- A removal from 3 nodes to 2 took effect beside a node that loses large packets. `status` then said "Serving" while nothing committed for 50 s.
+- The power was cut during a change of membership, beside an old member whose syncs took 3 s. Nothing served for the 32 s that were watched.
+- `cluster fault stop`, overlapping another and `cluster up`, once did not return in 40 s.

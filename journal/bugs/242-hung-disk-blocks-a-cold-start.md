@@ -9,11 +9,19 @@
 **Cause.** The hung node answered heartbeats, so the leader stayed. But it saved nothing, so the entry that would admit the restarted node never committed. With a leader, no cold start begins.
 
 **Fix.** A leader steps down if it has committed nothing for 12 s, a node asks to join, and the voters' majority needs one that cannot work (`views/leader/mod.rs`). The hung node cannot save a vote, and keeps out of the cold start that follows.
-Who may vote, coordinate or count is unchanged.
+The same holds if the disk hangs halfway through the admission. The disk may be only slow, so a node that is elected again waits four times as long each time. Who may vote, coordinate or count is unchanged.
 
-**Test.** `a_restart_beside_a_hung_disk_ends_as_it_would_beside_a_dead_node` in `crates/sim/tests/health.rs` fails without the fix.
+**Test.** `a_restart_beside_a_hung_disk_ends_as_it_would_beside_a_dead_node` in `crates/sim/tests/health.rs` fails without the fix. So does the test of each find below.
 
 **Review.** A tester found that `force-start` still never ended, since it waits for every member that answers. It now refuses while a member's disk hangs, and says to write that off or to stop it (`nor_beside_a_hung_disk`, beside the rule).
 The library's `force_start`, or one that is under way when a disk begins to hang, waits until that node is stopped.
 
-**Cost.** It takes 12 s longer than beside a dead node.
+A second tester attacked this fix and those of bugs 243 and 248 to 251. All 90 histories were strictly serializable. The first cases held on 3 to 6 nodes, but there were three finds. Their fixes have not been attacked.
+
+| Find | Fix | Test |
+|---|---|---|
+| A regression: beside a disk that took over 12 s for a sync, each leader stepped down just too soon, and a restart never ended | The limit grows | `a_restart_beside_a_very_slow_disk_ends_by_itself` |
+| The bug remained if the disk hung while the voter configuration was joint | A node that waits for its old voter id to be dropped counts as one that asks to join | `a_disk_may_hang_at_any_step_of_an_admission` |
+| After the step-down, `status` said "no majority is within reach", and named a forced start | Where a majority answers, it advises a write-off (`views/bootstrap.rs`) | `a_majority_beside_a_hung_disk_advises_a_write_off_and_no_forced_start` |
+
+**Cost.** It takes 12 s longer than beside a dead node. Beside a disk that takes over 12 s for a sync, a restart needs more elections than it did.

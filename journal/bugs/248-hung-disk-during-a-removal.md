@@ -12,6 +12,6 @@
 
 **Test.** `a_removal_is_put_off_if_a_disk_that_its_view_needs_hangs_in_the_recovery` in `crates/sim/tests/health.rs` fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran 28 rounds. The cluster went back to the old members in about 3 s, but for 5 rounds in which the change had taken effect.
 
 **Cost.** None. Before format 28 no node tells the leader that its disk hangs, so there it must still be stopped. Once the recovery point is committed, the new members must have a majority by themselves.

@@ -14,6 +14,6 @@ Once the view has its recovery point, the new members are the cluster, and it ne
 
 **Test.** `crates/sim/tests/failing_changes.rs`, which also tries bug 248 in ten kinds of change.
 
-**Review.** Not yet attacked.
+**Review.** It held for a tester in six kinds of change. Commits stalled for 5 to 9 s at each try, which is bug 250.
 
 **Cost.** After such a failure, every change of membership waits for 16 s, or for a new leader. Each try stalls commits, which is bug [250](250-tries-at-a-change-of-membership.md).

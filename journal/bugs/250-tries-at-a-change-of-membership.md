@@ -12,6 +12,6 @@
 
 **Test.** `and_those_tries_fail_no_write` in `crates/sim/tests/failing_changes.rs`, expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** A tester saw it on real processes, in six kinds of change: commits stalled for 5 to 9 s at each try.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **Test.** `up_does_not_wait_for_a_removed_node_that_is_still_in_the_file`, on real processes.
 
-**Review.** Not yet attacked.
+**Review.** It held for a tester in 86 rounds of overlapping commands.
 
 **Cost.** Up to three more requests in each poll. It still starts the process of a removed node that the file lists. `cluster remove` stops that.

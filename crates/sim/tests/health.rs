@@ -200,6 +200,67 @@ fn a_restart_beside_a_hung_disk_ends_as_it_would_beside_a_dead_node() {
     }
 }
 
+/// A sound leader, a follower whose disk is to fail, and as many others as make half with it.
+fn cast(story: &Story) -> (NodeId, NodeId, Vec<NodeId>) {
+    let leader = story.leader().unwrap();
+    let mut others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != leader));
+    let sick = others.pop().unwrap();
+    others.truncate((story.nodes().len() - 1) / 2);
+    (leader, sick, others)
+}
+
+#[test]
+fn a_restart_beside_a_very_slow_disk_ends_by_itself() {
+    for (nodes, each) in [(3, 7000), (3, 13_000), (5, 13_000), (3, 20_000)] {
+        let mut story = Story::new(nodes);
+        let (leader, slow, others) = cast(&story);
+        story.set_disk_trouble(slow, Some(DiskTrouble::Slow(ms(each))));
+        story.submit(leader, txn().set("tide", 1));
+        story.run_for(ms(15_000));
+        story.commit(leader, txn().set("berth", 7));
+        others.iter().for_each(|&node| story.restart(node));
+        let serves = story.happens_within(ms(25 * each), |story| story.is_serving(others[0]));
+        assert!(serves, "{nodes} nodes, {each} ms\n{}", story.describe());
+        assert_eq!(story.read_on(others[0], "berth"), 7);
+    }
+}
+
+/// The follower's disk hangs so long after the others have restarted. Its writes took 50 ms until then.
+fn hung_during_a_restart(nodes: usize, after: Duration) -> (Story, NodeId, NodeId) {
+    let mut story = Story::new(nodes);
+    let (leader, hung, others) = cast(&story);
+    story.commit(leader, txn().set("berth", 7));
+    others.iter().for_each(|&node| story.kill(node));
+    story.set_disk_trouble(hung, Some(DiskTrouble::Slow(ms(50))));
+    story.run_for(ms(3000));
+    others.iter().for_each(|&node| story.start(node));
+    story.run_for(after);
+    story.set_disk_trouble(hung, HUNG);
+    story.submit(leader, txn().set("tide", 1));
+    story.run_for(ms(20_000));
+    (story, hung, others[0])
+}
+
+#[test]
+fn a_disk_may_hang_at_any_step_of_an_admission() {
+    for (nodes, step) in (3..=4).flat_map(|nodes| (0..16).map(move |step| (nodes, step))) {
+        let (mut story, hung, restarted) = hung_during_a_restart(nodes, ms(25 * step));
+        if nodes == 3 {
+            story.command(restarted, Command::WriteOff(vec![hung]));
+        }
+        let serves = story.happens_within(ms(20_000), |story| story.is_serving(restarted));
+        assert!(serves, "{nodes} nodes, step {step}\n{}", story.describe());
+        assert_eq!(story.read_on(restarted, "berth"), 7);
+    }
+}
+
+#[test]
+fn a_majority_beside_a_hung_disk_advises_a_write_off_and_no_forced_start() {
+    let (story, _, restarted) = hung_during_a_restart(3, ms(0));
+    let advice = story.node(restarted).unwrap().status().views.trouble.unwrap();
+    assert!(advice.contains("write it off") && !advice.contains("orce a start"), "{advice}");
+}
+
 #[test]
 fn a_removal_is_put_off_if_a_disk_that_its_view_needs_hangs_in_the_recovery() {
     for (removed, hung, sound) in [(0, 1, 2), (0, 2, 1), (1, 0, 2), (1, 2, 0), (2, 0, 1), (2, 1, 0)] {

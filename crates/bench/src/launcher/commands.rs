@@ -169,6 +169,12 @@ fn down(cluster: &LocalCluster, release_ports: bool) -> Result<()> {
     if release_ports {
         ports::release(cluster.dir());
     }
+    let left = cluster.started_by_hand(cluster.local_nodes());
+    ensure!(
+        left.is_empty(),
+        "this stops only nodes that `harbor cluster up` or `start` has started; stop {} by hand",
+        words::nodes(left)
+    );
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 use super::LocalCluster;
 use anyhow::{Context, Result, ensure};
 use harbor::NodeId;
+use harbor_admin::words;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -12,7 +13,7 @@ impl LocalCluster {
     /// Kills the nodes, and erases their disks.
     pub fn wipe(&self, nodes: &[NodeId]) -> Result<()> {
         let _lock = self.lock()?;
-        self.kill(nodes)?;
+        self.vacate(nodes)?;
         for node in self.among_local(nodes) {
             erase(self.data_dir(node)?).with_context(|| format!("cannot erase the disk of node {node}"))?;
         }
@@ -37,11 +38,19 @@ impl LocalCluster {
             ensure!(self.saved_disk(node).exists(), "no old copy of the disk of node {node} was saved");
         }
         let _lock = self.lock()?;
-        self.kill(&nodes)?;
+        self.vacate(&nodes)?;
         for node in nodes {
             replace(self.data_dir(node)?, &self.saved_disk(node))
                 .with_context(|| format!("cannot put back the disk of node {node}"))?;
         }
+        Ok(())
+    }
+
+    /// Kills the nodes. Such a process may only have been waiting for the directory of one that was started by hand.
+    fn vacate(&self, nodes: &[NodeId]) -> Result<()> {
+        self.kill(nodes)?;
+        let left = self.started_by_hand(nodes);
+        ensure!(left.is_empty(), "no disk was touched; first stop {} by hand", words::nodes(left));
         Ok(())
     }
 

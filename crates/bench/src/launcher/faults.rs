@@ -35,15 +35,9 @@ impl LocalCluster {
         }
     }
 
-    /// Refuses nodes of this machine that answer, though the launcher has not started them. No fault would reach those.
+    /// Refuses nodes that were started by hand. No fault would reach those.
     pub(super) fn check_launched(&self, nodes: &[NodeId]) -> Result<()> {
-        let mut unknown = self.among_local(nodes);
-        unknown.retain(|&node| self.process(node).is_none());
-        if !unknown.is_empty() {
-            let status = self.status();
-            let answers = |id| status.nodes.iter().any(|node| node.id == id && node.pid.is_some());
-            unknown.retain(|&node| answers(node) && self.process(node).is_none());
-        }
+        let unknown = self.started_by_hand(nodes);
         ensure!(
             unknown.is_empty(),
             "nothing was done: faults reach only nodes that `harbor cluster up` or `start` has started, and not {}",
@@ -103,12 +97,13 @@ impl LocalCluster {
         fs::rename(file.with_extension("new"), &file)?;
         drop(lock);
 
-        let concerned = |node: &NodeId| faults_of(&before, *node) != faults_of(&after, *node);
-        let processes =
-            self.local.iter().copied().filter(concerned).filter_map(|node| Some((node, self.process(node)?)));
+        let mut concerned = self.local.clone();
+        concerned.retain(|&node| faults_of(&before, node) != faults_of(&after, node));
+        let processes = concerned.iter().filter_map(|&node| Some((node, self.process(node)?)));
         let (paused, running): (Vec<_>, Vec<_>) = processes.partition(|(_, process)| process.is_paused());
-        let [paused, running] =
+        let [paused, mut running] =
             [paused, running].map(|group| Vec::from_iter(group.iter().map(|(node, _)| *node)));
+        running.extend(self.started_by_hand(&concerned));
         let answers = self.ask_all("faults", &running, |_| Vec::new(), Duration::from_secs(10));
         // A paused node finds the notification in its socket when it wakes.
         self.ask_all("faults", &paused, |_| Vec::new(), Duration::from_millis(100));

@@ -33,7 +33,7 @@ use harbor_admin::monitor::{ClusterStatus, NodeReport};
 use harbor_workload::Topology;
 use process::Process;
 use rustix::process::Signal;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::ops::Deref;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -113,6 +113,18 @@ impl LocalCluster {
 
     fn process(&self, node: NodeId) -> Option<Process> {
         Process::find(&self.pid_file(node))
+    }
+
+    /// Those that have a process on this machine, and no pid file for it. Even a paused one holds its directory's lock.
+    fn started_by_hand(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let is_locked = |node| {
+            let dir = self.data_dir(node).ok().and_then(|dir| File::open(dir).ok());
+            dir.is_some_and(|dir| matches!(dir.try_lock_shared(), Err(TryLockError::WouldBlock)))
+        };
+        let mut nodes = self.among_local(nodes);
+        // Another command may be starting or stopping it meanwhile.
+        nodes.retain(|&node| self.process(node).is_none() && is_locked(node) && self.process(node).is_none());
+        nodes
     }
 
     fn pid_file(&self, node: NodeId) -> PathBuf {

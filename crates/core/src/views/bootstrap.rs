@@ -541,9 +541,6 @@ fn objection(
         let nodes = list(&missing);
         let restarted =
             here.values().filter(|presence| !best.log.state.voter_config.contains(presence.voter_id)).count();
-        // The missing may have written with one who has restarted since, on a disk that has forgotten it.
-        let too_few_vouch =
-            restarted > 0 && 2 * here.len() > members && 2 * (restarted + missing.len()) >= members;
         let unlogged = missing.iter().all(|node| !best.logged.contains(node));
         return Some(if !founded {
             format!("a new cluster waits for all of its first members; start {nodes}")
@@ -558,10 +555,12 @@ fn objection(
                  {nodes}. If a minority is gone for good, write it off; if more, force a start, which may lose \
                  acknowledged writes"
             )
-        } else if too_few_vouch {
+        } else if 2 * here.len() > members {
+            // The missing may have written with one who has restarted since, on a disk that has forgotten it. That one
+            // does not count as `restarted` if an entry that is not committed has its new voter id.
             format!(
-                "a majority runs, but some of it has restarted and cannot vouch for its disks, so the cluster waits \
-                 for more; start {nodes}. If a minority is gone for good, write it off"
+                "a majority runs, but some of it may have restarted and cannot vouch for its disks, so the cluster \
+                 waits for more; start {nodes}. If a minority is gone for good, write it off"
             )
         } else {
             format!(

@@ -39,6 +39,8 @@ pub(super) struct Control {
     heir_in_term: Option<u64>,
     /// The view in which it last tried to pass the lead on. If the lead comes back in that view, nobody did better.
     gave_way_in: Option<ViewId>,
+    /// As of the end of its last term as the leader.
+    times_stuck: u32,
     /// Only while there is no leader.
     coordinator: Option<BootstrapCoordinator>,
     next_presence: Time,
@@ -76,6 +78,7 @@ impl Control {
             stays_until: Time(0),
             heir_in_term: None,
             gave_way_in: None,
+            times_stuck: 0,
             coordinator: None,
             next_presence: Time(0),
             is_too_slow_to_start: false,
@@ -433,11 +436,14 @@ impl Control {
             if self.leader.as_ref().is_some_and(|(_, leader)| leader.has_asked_successor()) {
                 self.gave_way_in = view;
             }
+            if let Some((_, leader)) = &self.leader {
+                self.times_stuck = leader.times_stuck;
+            }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));
             self.leader = group.map(|group| {
                 let is_heir =
                     self.heir_in_term == Some(group.term()) || view.is_some() && self.gave_way_in == view;
-                (group.term(), Leader::new(cx, group, ousted, self.stays_until, is_heir))
+                (group.term(), Leader::new(cx, group, ousted, self.stays_until, is_heir, self.times_stuck))
             });
             self.changed = true;
             if self.leader.is_some() || !self.follower.is_led(cx.now) {

@@ -45,6 +45,9 @@ pub(super) struct Leader {
     next_decision: Time,
     /// When it last had no entry that waited to be committed.
     idle_at: Time,
+    /// How often in a row this node has stepped down since it could admit nobody. The disk that it needs may be only
+    /// slow, so it waits four times as long each time.
+    pub times_stuck: u32,
     next_handover: Time,
     /// How often each node has been asked to take over.
     handovers: BTreeMap<NodeId, u32>,
@@ -66,9 +69,10 @@ impl Leader {
         ousted: Option<NodeId>,
         stays_until: Time,
         is_heir: bool,
+        times_stuck: u32,
     ) -> Leader {
         cx.node.reached(Rare::Elected);
-        let mut leader = Leader { stays_until, is_heir, idle_at: cx.now, ..Leader::default() };
+        let mut leader = Leader { stays_until, is_heir, times_stuck, idle_at: cx.now, ..Leader::default() };
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
             leader.link_broken(cx, group, ousted, Lane::Data);
@@ -259,8 +263,13 @@ impl Leader {
         let holds_them_up = disk_hangs && group.commit() > group.log().applied;
         if group.is_idle() {
             self.idle_at = cx.now;
+            if self.times_stuck > 0 && !self.is_admitting(group) {
+                self.times_stuck = 0;
+            }
         }
-        let is_stuck = cx.now - self.idle_at > 3 * cx.timeouts.calm && self.can_admit_nobody(group);
+        let patience = (3 * cx.timeouts.calm).saturating_mul(4u32.saturating_pow(self.times_stuck));
+        let is_stuck = cx.now - self.idle_at > patience && self.can_admit_nobody(group);
+        self.times_stuck += u32::from(is_stuck);
         if !has_majority || holds_them_up || is_stuck || store.busy_for(cx.now) > cx.timeouts.calm {
             cx.node.reached(Rare::LeaderGaveUp);
             group.step_down();
@@ -376,8 +385,16 @@ impl Leader {
     /// Whether some ask to join, and the voters' majority needs one that may save nothing. Only a cold start helps then.
     fn can_admit_nobody(&self, group: &Group) -> bool {
         let works = |voter_id, peer: &Peer| peer.may_hold(voter_id) && !peer.is_down() && !peer.is_unready();
-        self.detector.peers.values().any(|peer| peer.standing == Standing::Requesting && !peer.is_down())
-            && !self.has_majority(&group.state().voter_config, works)
+        self.is_admitting(group) && !self.has_majority(&group.state().voter_config, works)
+    }
+
+    /// Whether a node asks to join, or waits for its old voter id to be dropped.
+    fn is_admitting(&self, group: &Group) -> bool {
+        let outgoing = &group.state().voter_config.outgoing;
+        self.detector.peers.iter().filter(|(_, peer)| !peer.is_down()).any(|(&node, peer)| {
+            let has_old_id = voters::find(outgoing, node).is_some_and(|old| !peer.may_hold(old));
+            peer.standing == Standing::Requesting || peer.standing == Standing::Joined && has_old_id
+        })
     }
 
     fn has_majority(&self, voter_config: &VoterConfig, counts: impl Fn(VoterId, &Peer) -> bool) -> bool {
