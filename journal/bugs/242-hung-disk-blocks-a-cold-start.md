@@ -24,4 +24,4 @@ A second tester attacked this fix and those of bugs 243 and 248 to 251. All 90 h
 | The bug remained if the disk hung while the voter configuration was joint | A node that waits for its old voter id to be dropped counts as one that asks to join | `a_disk_may_hang_at_any_step_of_an_admission` |
 | After the step-down, `status` said "no majority is within reach", and named a forced start | Where a majority answers, it advises a write-off (`views/bootstrap.rs`) | `a_majority_beside_a_hung_disk_advises_a_write_off_and_no_forced_start` |
 
-**Cost.** It takes 12 s longer than beside a dead node. Beside a disk that takes over 12 s for a sync, a restart needs more elections than it did.
+**Cost.** It takes 12 s longer than beside a dead node. Beside a disk that takes over 12 s for a sync, a restart takes longer than before the fix: 91 to 117 s at 13 s a sync, where it was 65 s, and 140 s at 20 s, where it was 100 s.
