@@ -189,3 +189,11 @@ Of 48,250 seeds on 151f48b one failed, and of 29,800 on 53dc0c7 one. None had a 
 | 301140316 | A stall's backlog passed [the memory limit](large-values.md) as a new view began | A hub says that there is room only once the homes have been heard |
 
 The two hangs have one cause: a report that is repeated counts as traffic that something awaited may be behind. With the usual window a report must be over 1 MiB for that. We bounded both waits, and left the cause.
+
+## The last campaigns
+Each of the seven kinds of random run had an equal share. None had a wrong answer.
+
+| Seed | What happened | Verdict |
+|---|---|---|
+| 22015816, `--stand-ins` | A leader that had just been cut off called a node sound, whose frozen twin had woken meanwhile | The judge's mistake: [changed](changed-tests.md) |
+| 23010962, `--collections` | Nothing committed for 8 s under the rival `backoff`. A hot object had 13 turns a second, and all 106 in its line were of runs that had read an older value | The rivals [promise no progress](../docs/promises.md). The judge is unchanged, so this seed still fails |
