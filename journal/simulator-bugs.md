@@ -197,3 +197,4 @@ Each of the seven kinds of random run had an equal share. None had a wrong answe
 |---|---|---|
 | 22015816, `--stand-ins` | A leader that had just been cut off called a node sound, whose frozen twin had woken meanwhile | The judge's mistake: [changed](changed-tests.md) |
 | 23010962, `--collections` | Nothing committed for 8 s under the rival `backoff`. A hot object had 13 turns a second, and all 106 in its line were of runs that had read an older value | The rivals [promise no progress](../docs/promises.md). The judge is unchanged, so this seed still fails |
+| 920108, `--hung-disks` | The same, under `backoff` too: 72 runs were lost in 9 s | The same |

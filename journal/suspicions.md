@@ -102,4 +102,3 @@ A tester saw these on real processes, while attacking the fixes of bugs 242 to 2
 - The power was cut during a change of membership, beside an old member whose syncs took 3 s. Nothing served for the 32 s that were watched.
 - `cluster fault stop`, overlapping another and `cluster up`, once did not return in 40 s.
 
-Seed 920108 of `--hung-disks` fails with "the majority stands still", as it did at 9458b94e, before those fixes. Of three nodes one is killed, and a disk hangs. Whether Harbor or the judge is wrong is not settled.
