@@ -245,3 +245,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `no_start_is_forced_while_an_older_release_answers` (bug 224) | It allowed a forced start if all nodes are old, and now demands a refusal | Stricter. No second reader yet |
 | `nor_does_a_new_field_with_no_default` (bug 217), `upgraded_items_of_a_set_that_are_much_alike_lose_nothing` (bug 172) | They were expected to fail, and are ordinary tests now | Each asserts what it was excused from, on the same data. The first has more cases. A second reader found the first stricter, and the second as strict |
 | Random runs: the leader must not call a node sound before it has caught up | In seed 22015816 of `--stand-ins`, at 3288264, the leader had been cut off for 0.16 s when a stand-in was killed, and its frozen twin woke. That one still named the leader, which had not heard it since. A leader with no majority is no longer held to this for nodes on another side. It must still stop serving in time | Not yet checked by a second reader |
+| Random runs: a sound majority commits (bug 254) | In seed 23011524 of `--hung-disks`, an epoch of 196 kB had to cross a link of 39 kB a second twice. The limit now grows by the time that one link needs for what it has carried meanwhile, up to four times the largest record | The same check wherever records are smaller than a window. Two tests show that it still fails. No second reader yet |

@@ -55,7 +55,7 @@ process. We did not measure either against its alternative.
 
 | Check | Judged by | Catches |
 |---|---|---|
-| The majority commits | Some transaction ends in each lease, while a node that no fault has struck has one open, and [a thread to run it](bugs/176-stuck-thread-is-called-a-standstill.md) | Bug 75 |
+| The majority commits | Some transaction ends in each lease, while a node that no fault has struck has one open, and [a thread to run it](bugs/176-stuck-thread-is-called-a-standstill.md). A record of many windows [gets the time to cross](bugs/254-large-record-is-called-a-standstill.md) | Bug 75 |
 | A node says that it serves only with a majority | Who is awake, and which links are cut | Bug 74 |
 | It does not count itself while its disk hangs | The disk's own queue | Bug 76 |
 | The leader calls nobody sound who has not caught up | That node's process | Bug 5 |

@@ -1,23 +1,33 @@
 //! A sound majority commits. That it refuses nothing is not enough, since a recovery can renew a lease for ever.
 
 use super::chaos::Chaos;
+use super::plan;
 use crate::world::{Body, World};
 use harbor_core::Time;
+use harbor_core::settings::Timing;
 use std::time::Duration;
+
+/// A record's bytes may cross one link as objects, as writes for a home, and as fragments, which count double.
+const MOST_CROSSINGS: usize = 4;
 
 pub(super) struct Standstill {
     limit: Duration,
+    widest_rtt: Duration,
     /// How many transactions had ended, on the nodes that run, and since when.
     ended: (u64, Time),
 }
 
 impl Standstill {
-    pub fn new(limit: Duration) -> Standstill {
-        Standstill { limit, ended: (0, Time(0)) }
+    pub fn new(timing: &Timing) -> Standstill {
+        Standstill {
+            limit: plan::ample_wait(timing.suspect_after),
+            widest_rtt: timing.widest_rtt,
+            ended: (0, Time(0)),
+        }
     }
 
     /// Call it often.
-    pub fn look(&mut self, world: &World<impl Body>, chaos: &Chaos) {
+    pub fn look(&mut self, world: &mut World<impl Body>, chaos: &Chaos) {
         let (now, nodes) = (world.now(), world.nodes());
         let nodes = || nodes.iter().filter_map(|&id| Some((id, world.node(id)?)));
         let ended = nodes().map(|(_, node)| node.counters().committed + node.counters().failed).sum();
@@ -27,13 +37,23 @@ impl Standstill {
                 && node.status().open_txns > node.backing_off()
                 && !world.is_out_of_threads(*id)
         };
-        match nodes().find(waits).filter(|_| ended == self.ended.0) {
-            Some((id, _)) => assert!(
-                now - self.ended.1 <= self.limit,
+        let waiter = nodes().find(waits).map(|(id, _)| id);
+        match waiter.filter(|_| ended == self.ended.0) {
+            Some(id) => assert!(
+                now - self.ended.1 <= self.limit + self.time_in_transit(world),
                 "the majority stands still, and node {id} waits\n{}",
                 world.describe()
             ),
-            None => self.ended = (ended, now),
+            None => {
+                self.ended = (ended, now);
+                world.forget_carried_bytes();
+            }
         }
+    }
+
+    /// A link carries a window in a round trip, and all commits wait behind a record of many windows. Such time must
+    /// be accounted for twice over: one link has carried that much meanwhile, and one record can explain it.
+    fn time_in_transit(&self, world: &World<impl Body>) -> Duration {
+        self.widest_rtt * world.windows_carried().min(MOST_CROSSINGS * world.windows_in_a_record()) as u32
     }
 }

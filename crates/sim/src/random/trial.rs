@@ -86,7 +86,7 @@ impl Trial {
             severity,
             isolated: Isolated::new(&setup.settings.timing),
             claims: Claims::new(&setup.settings.timing),
-            standstill: Standstill::new(plan::ample_wait(setup.settings.timing.suspect_after)),
+            standstill: Standstill::new(&setup.settings.timing),
             space: Space::new(&setup.settings, 0),
             clients: Clients::new(&traffic.workload, seed),
             snapshots: Snapshots::new(rng.fork(), traffic.workload.objects, traffic.shadowed),
@@ -537,7 +537,7 @@ impl Trial {
             self.isolated.look(&self.world);
             self.claims.look(&self.world);
             self.space.look(&self.world);
-            self.standstill.look(&self.world, &self.chaos);
+            self.standstill.look(&mut self.world, &self.chaos);
             self.chaos.tend(&mut self.world);
             let memory = self.memory.as_ref();
             let judge =
@@ -608,12 +608,17 @@ mod tests {
         assert!(trial.world.now() - began > 3 * span, "it ended {}", trial.describe());
     }
 
-    fn begin_scan_through_a_tiny_window() -> Trial {
+    fn found_with_a_tiny_window() -> Trial {
         let mut trial = Trial::new(1, Skew::None, |setup| {
             *setup = Setup::new(3).spread(3, 1).with(|settings| settings.limits.window_bytes = 2 << 10);
             (setup.network.wide_rtt, setup.settings.timing.widest_rtt) = (ms(80), ms(80));
         });
         trial.found();
+        trial
+    }
+
+    fn begin_scan_through_a_tiny_window() -> Trial {
+        let mut trial = found_with_a_tiny_window();
         let home = trial.world.view().unwrap().shards[0].home;
         for name in ["tugs", "pilots", "cranes", "trucks", "tide", "shift"] {
             trial.world.submit(home, Job::Story(Box::new(txn().set(name, 1).padded_to(1_000_000))));
@@ -668,8 +673,56 @@ mod tests {
         }
         for _ in 0..2 * endless.as_millis() / 10 {
             trial.world.run_for(ms(10));
-            trial.standstill.look(&trial.world, &trial.chaos);
+            trial.standstill.look(&mut trial.world, &trial.chaos);
         }
         assert_eq!(trial.world.counters().failed, 2);
+    }
+
+    fn begin_write_through_a_tiny_window() -> (Trial, NodeId) {
+        let mut trial = found_with_a_tiny_window();
+        let node = trial.world.view().unwrap().shards[0].home;
+        trial.world.submit(node, Job::Story(Box::new(txn().set("tugs", 1).padded_to(500_000))));
+        (trial, node)
+    }
+
+    /// Returns how long it took.
+    fn watch_until_answered(trial: &mut Trial, node: NodeId) -> Duration {
+        let began = trial.world.now();
+        while !trial.world.open_txns(node).is_empty() {
+            trial.world.run_for(ms(10));
+            trial.standstill.look(&mut trial.world, &trial.chaos);
+        }
+        trial.world.now() - began
+    }
+
+    /// Bug 254.
+    #[test]
+    fn nor_is_a_large_record_on_its_way_through_a_tiny_window() {
+        let (mut trial, node) = begin_write_through_a_tiny_window();
+        let took = watch_until_answered(&mut trial, node);
+        assert!(took > plan::ample_wait(trial.settings.timing.suspect_after));
+        assert_eq!(trial.world.counters().failed, 0);
+    }
+
+    /// Only the check is told of a shorter round trip.
+    #[test]
+    #[should_panic(expected = "the majority stands still")]
+    fn but_a_record_that_is_slower_than_its_window_is() {
+        let (mut trial, node) = begin_write_through_a_tiny_window();
+        trial.settings.timing.widest_rtt /= 8;
+        trial.standstill = Standstill::new(&trial.settings.timing);
+        watch_until_answered(&mut trial, node);
+    }
+
+    #[test]
+    #[should_panic(expected = "the majority stands still")]
+    fn and_so_are_busy_links_that_no_record_explains() {
+        let (mut trial, node) = begin_write_through_a_tiny_window();
+        while trial.world.windows_in_a_record() == 0 {
+            trial.world.run_for(ms(10));
+        }
+        // From here on the check knows of no large record.
+        trial.world.forget_largest_record();
+        watch_until_answered(&mut trial, node);
     }
 }

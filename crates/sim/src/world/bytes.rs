@@ -14,6 +14,7 @@ const WRITE_BYTES: usize = 16;
 /// A member's runs keep eight windows between turns, and it has one each of grants and of snapshots. Each may be
 /// overstepped by one transaction. The runs of a session that has ended hold the last two once more.
 const MEMBER_WINDOWS: usize = 12;
+const PACKETS_IN_A_WINDOW: usize = 16;
 /// To weigh a node takes a walk over its objects.
 const POLLS_PER_WEIGHING: u64 = 8;
 
@@ -21,6 +22,8 @@ pub(crate) struct Bytes {
     limits: Limits,
     /// By sender and receiver: what has been sent, and not yet read.
     queued: FxHashMap<(NodeId, NodeId), usize>,
+    /// Likewise: what has been read in full packets, such as a link with a backlog sends.
+    pub carried: FxHashMap<(NodeId, NodeId), usize>,
     pub largest_record: usize,
     largest_read: usize,
     polls: u64,
@@ -31,6 +34,7 @@ impl Bytes {
         Bytes {
             limits: limits.clone(),
             queued: FxHashMap::default(),
+            carried: FxHashMap::default(),
             largest_record: 0,
             largest_read: 0,
             polls: 0,
@@ -54,7 +58,11 @@ impl Bytes {
 
     pub fn note_read(&mut self, from: NodeId, to: NodeId, packet: &Packet) {
         if let Some(queued) = self.queued.get_mut(&(from, to)).filter(|_| packet.lane() == Lane::Data) {
-            *queued = queued.saturating_sub(wire::size(packet));
+            let bytes = wire::size(packet);
+            *queued = queued.saturating_sub(bytes);
+            if bytes >= self.limits.window_bytes / PACKETS_IN_A_WINDOW {
+                *self.carried.entry((from, to)).or_default() += bytes;
+            }
         }
     }
 

@@ -126,6 +126,16 @@ impl<B: Body> World<B> {
         self.machine(id).process.as_ref().is_some_and(|process| process.threads.are_stuck(self.now, limit))
     }
 
+    /// How many windows the busiest link has carried in full packets, since [`World::forget_carried_bytes`].
+    pub(crate) fn windows_carried(&self) -> usize {
+        self.bytes.carried.values().max().map_or(0, |bytes| bytes / self.setup.settings.limits.window_bytes)
+    }
+
+    /// How many whole windows the largest record has filled.
+    pub(crate) fn windows_in_a_record(&self) -> usize {
+        self.bytes.largest_record / self.setup.settings.limits.window_bytes
+    }
+
     /// Of every transaction that a running node has come to, and has not answered.
     pub(crate) fn progress(&self) -> impl Iterator<Item = Standing> {
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());

@@ -232,6 +232,10 @@ impl<B: Body> World<B> {
         self.bytes.largest_record = 0;
     }
 
+    pub(crate) fn forget_carried_bytes(&mut self) {
+        self.bytes.carried.clear();
+    }
+
     pub fn command(&mut self, node: NodeId, command: Command) {
         self.give(node, Input::Command(command));
     }
