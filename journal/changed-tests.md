@@ -237,12 +237,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_start_is_not_forced_by_a_node_that_is_cut_off` (bug 204) | It demanded a start without a node that answers. It now expects a refusal, stops that node, and goes on as before | The same assertions, and one more. A second reader agreed, by reading |
 | `founders_that_die_before_they_have_marked_their_disks_as_sound_are_not_behind` (bug 204) | It went with the field of the report that it tested | A second reader agreed, by reading |
 | `no_start_is_forced_while_an_older_release_answers` (bug 224) | It allowed a forced start if all nodes are old, and now demands a refusal | Stricter. A second reader agreed, by reading |
-| `nor_does_a_new_field_with_no_default` (bug 217), `upgraded_items_of_a_set_that_are_much_alike_lose_nothing` (bug 172) | They were expected to fail, and are ordinary tests now | Each asserts what it was excused from, on the same data. The first has more cases. No second reader yet |
-| Random runs: the leader must not call a node sound before it has caught up | In seed 22015816 of `--stand-ins`, at 3288264, the leader had been cut off for 0.16 s when a stand-in was killed, and its frozen twin woke. That one still named the leader, which had not heard it since. A leader with no majority is no longer held to this for such a twin on another side. It must still stop serving in time | A second reader found the old check wrong, and a first replacement a little too wide, since it took any node on another side. The condition on the twin is that reader's |
-| `a_forced_start_goes_on_without_a_survivor_that_dies_before_it_reports`, `a_forced_view_does_not_open_if_one_that_it_has_written_off_is_heard_again`, `a_forced_start_goes_on_without_a_survivor_that_has_died_while_it_read`, `a_forced_start_asks_everybody_even_after_waiting_for_a_log_that_never_came`, `a_forced_start_whose_roll_call_fails_leaves_out_only_the_dead` (bug 225) | They demanded that silence alone gives up a survivor, which was the bug. Each now gives the operator's order. The first has a longer name, and the last also checks that nothing is forced before that order | The same assertions. No second reader yet |
-| `a_start_is_not_forced_by_a_node_that_is_cut_off` (bug 204) | It demanded a start without a node that answers. It now expects a refusal, stops that node, and goes on as before | The same assertions, and one more. No second reader yet |
-| `founders_that_die_before_they_have_marked_their_disks_as_sound_are_not_behind` (bug 204) | It went with the field of the report that it tested | No second reader yet |
-| `no_start_is_forced_while_an_older_release_answers` (bug 224) | It allowed a forced start if all nodes are old, and now demands a refusal | Stricter. No second reader yet |
 | `nor_does_a_new_field_with_no_default` (bug 217), `upgraded_items_of_a_set_that_are_much_alike_lose_nothing` (bug 172) | They were expected to fail, and are ordinary tests now | Each asserts what it was excused from, on the same data. The first has more cases. A second reader found the first stricter, and the second as strict |
-| Random runs: the leader must not call a node sound before it has caught up | In seed 22015816 of `--stand-ins`, at 3288264, the leader had been cut off for 0.16 s when a stand-in was killed, and its frozen twin woke. That one still named the leader, which had not heard it since. A leader with no majority is no longer held to this for nodes on another side. It must still stop serving in time | Not yet checked by a second reader |
-| Random runs: a sound majority commits (bug 254) | In seed 23011524 of `--hung-disks`, an epoch of 196 kB had to cross a link of 39 kB a second twice. The limit now grows by the time that one link needs for what it has carried meanwhile, up to four times the largest record | The same check wherever records are smaller than a window. Two tests show that it still fails. No second reader yet |
+| Random runs: the leader must not call a node sound before it has caught up | In seed 22015816 of `--stand-ins`, at 3288264, the leader had been cut off for 0.16 s when a stand-in was killed, and its frozen twin woke. That one still named the leader, which had not heard it since. A leader with no majority is no longer held to this for such a twin on another side. It must still stop serving in time | A second reader found the old check wrong, and a first replacement a little too wide, since it took any node on another side. The condition on the twin is that reader's |
+| Random runs: a sound majority commits (bug 254) | In seed 23011524 of `--hung-disks`, an epoch of 196 kB had to cross a link of 39 kB a second twice. The limit now grows by the time that one link needs for what it has carried meanwhile, up to four times the largest record | The same check wherever records are smaller than a window. Two tests show that it still fails. A second reader found the old check wrong, and the new one as strict wherever a full link does not explain the time. It cannot tell which record that link carries |
+| Random runs: the log of a removed node that still runs | In seed 23013321, a node was removed in the middle of a burst, and kept 0.3% over the budget. It gets no more epochs, so it cannot trim. It now has the limit of a node that is down | Members have the same limit. One of us traced the seed and proposed this, and another read and applied it |

@@ -198,3 +198,5 @@ Each of the seven kinds of random run had an equal share. None had a wrong answe
 | 22015816, `--stand-ins` | A leader that had just been cut off called a node sound, whose frozen twin had woken meanwhile | The judge's mistake: [changed](changed-tests.md) |
 | 23010962, `--collections` | Nothing committed for 8 s under the rival `backoff`. A hot object had 13 turns a second, and all 106 in its line were of runs that had read an older value | The rivals [promise no progress](../docs/promises.md). The judge is unchanged, so this seed still fails |
 | 920108, `--hung-disks` | The same, under `backoff` too: 72 runs were lost in 9 s | The same |
+| 23011524, `--hung-disks` | A large epoch took 8 s to cross a tiny window | The judge's mistake: [bug 254](bugs/254-large-record-is-called-a-standstill.md) |
+| 23013321 | A removed node that still ran kept a burst in its log | The judge's mistake: [changed](changed-tests.md) |
