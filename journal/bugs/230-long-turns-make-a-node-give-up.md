@@ -13,6 +13,6 @@ So the first look found the lease spent, however much had committed meanwhile. M
 
 **Test.** `long_turns_do_not_make_a_sound_node_give_up` in `crates/sim/tests/turns.rs` fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester attacked it. It held with `turn_deadline_ms = 60000` under 200 s of faults.
 
 **Cost.** None, unless `turn_deadline_ms` is over 200.

@@ -12,6 +12,6 @@
 
 **Test.** `a_listing_with_a_place_beyond_any_disk_is_damage` in `crates/core/src/log/store/record.rs`, which fails without the fix. The seed now passes.
 
-**Review.** Not yet attacked.
+**Review.** A tester read the change, and forged no record.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **Test.** `a_sick_hub_loses_its_roles_as_soon_in_an_old_view_as_in_a_young_one` in `crates/sim/tests/sick_nodes.rs` fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester attacked it. It held for 11 sick hubs, and the longest gap was 5.4 s.
 
 **Cost.** Each step of a fallback comes one view sooner than it did in a running cluster. After a single complaint, the next view has twice as long to recover.

@@ -14,7 +14,7 @@ The same holds if the disk hangs halfway through the admission. The disk may be 
 **Test.** `a_restart_beside_a_hung_disk_ends_as_it_would_beside_a_dead_node` in `crates/sim/tests/health.rs` fails without the fix. So does the test of each find below.
 
 **Review.** A tester found that `force-start` still never ended, since it waits for every member that answers. It now refuses while a member's disk hangs, and says to write that off or to stop it (`nor_beside_a_hung_disk`, beside the rule).
-The library's `force_start`, or one that is under way when a disk begins to hang, waits until that node is stopped.
+The library's `force_start`, or one that is under way when a disk begins to hang, waits until that node is stopped. A tester saw a first `force-start` take its full minute, as the hang was not yet flagged. Both are in [bug 226](226-bare-majority-with-a-slow-node.md).
 
 A second tester attacked this fix and those of bugs 243 and 248 to 251. All 90 histories were strictly serializable. The first cases held on 3 to 6 nodes, but there were three finds. Their fixes have not been attacked.
 

@@ -13,8 +13,14 @@ It reported success with 0 of 200 keys, in 6 runs of 6.
 Both say how to keep the writes, and how to give them up. A `force-start` that fails says that its order may still be carried out, and the next names those that it may still remove.
 A node only refuses more than it did, so the model checker is unchanged.
 
-**Test.** `a_forced_start_that_has_failed_does_not_go_on_over_the_later_writes_of_a_latecomer` in `crates/sim/tests/log/forced.rs` fails without the fix. It also follows the advice, and finds the write. In the tester's scripts the command now refuses, and the advice keeps every key.
+**Test.** `a_forced_start_that_has_failed_does_not_go_on_over_the_later_writes_of_a_latecomer` in `crates/sim/tests/log/forced.rs` fails without the fix. In the tester's scripts the command now refuses.
 
-**Review.** Not yet attacked.
+**Review.** A tester attacked it. It held while the dead survivor returned, the leader restarted or the power failed. There were three finds:
+1. The advice offered to empty the disks of the failed start. With k > 1 that left 1 of 200 older keys. It now says to put copies back.
+2. If the start failed in its last round trip, its recovery point was in the log, and the latecomer no longer seemed ahead. 0 of 200 keys were left.
+3. After the start was undone, its dead node came back on its disk, and outranked the others in the next cold start. Every write since was lost. The advice now says to erase such a disk.
 
-**Cost.** Such a latecomer holds up the start until the operator acts. What is left is in [bug 235](235-old-leader-of-a-forced-start.md).
+For 2 and 3, a node also refuses a log with no live view whose last recovery was forced past its own (`ClusterState::is_forced_past`). That change has not been attacked.
+`a_latecomer_keeps_out_however_late_the_first_forced_start_has_failed` and `the_dead_node_of_a_forced_start_that_was_undone_costs_no_write` fail without it.
+
+**Cost.** Such a latecomer holds up the start until the operator acts. A node that missed a forced start that succeeded, and was not erased, may keep out until a view is live. What is left is in [bug 235](235-old-leader-of-a-forced-start.md).

@@ -15,6 +15,6 @@ Fewer are written off than before, so the model checker is unchanged.
 
 **Test.** `a_write_off_that_has_failed_does_not_hold_in_a_forced_start`, `nor_does_that_of_an_earlier_forced_start` and `and_so_is_one_that_did_not_have_to_rejoin` in `crates/sim/tests/log/forced.rs`. Each fails without the fix, and the tester's scripts keep every key.
 
-**Review.** Not yet attacked.
+**Review.** A tester attacked it. Its cases held, warm and cold, as did the refusal in format 27 and its advice.
 
 **Cost.** In format 28, `ForceStartWith` is also an entry of Raft's log. A cold start that resumes a forced one waits 4 s for those that are written off. What is left is in [bug 235](235-old-leader-of-a-forced-start.md).

@@ -102,7 +102,9 @@ pub(super) fn refuse_unannounced_loss(statuses: &[&Status], counted_on: &[NodeId
     ensure!(
         ahead.is_empty(),
         "a forced start has begun from older disks, and would lose the later writes of {}. To keep them, stop every \
-         node, put back the disks of that start as they were before it, or empty them, and start all. To give them \
+         node, put back that start's disks from copies made before it, and start all. Empty disks are no substitute: \
+         older writes would be lost. If a node took part and is not put back, copy its disk and erase it before it \
+         starts; if the rest were put back earlier, do only that. To give the writes \
          up, stop the nodes that have them, and run this again",
         words::nodes(ahead)
     );

@@ -111,7 +111,9 @@ pub fn run(args: ClusterArgs) -> Result<()> {
         }
         Action::WriteOff { dir, node } => {
             let absentees = open(&dir)?.write_off(&Vec::from_iter(node.into_iter().map(NodeId)))?;
-            announce_start(absentees, "Start the missing nodes again, on any disk, or remove them");
+            let advice = "Erase any disk that took part in a forced start that was undone. \
+                          Start the missing nodes again, on any other disk, or remove them";
+            announce_start(absentees, advice);
             Ok(())
         }
         Action::ForceStart { dir, accept_data_loss } => {

@@ -362,7 +362,7 @@ fn a_forced_start_that_has_failed_does_not_go_on_over_the_later_writes_of_a_late
         let trouble = story.node(NodeId(3)).unwrap().status().views.trouble.unwrap();
         assert!(trouble.contains("would lose them"), "{trouble}");
 
-        // As that advises.
+        // The latecomers are a majority, so they need no other disk.
         cut_all_power(&mut story);
         (0..3).for_each(|node| story.wipe(NodeId(node)));
         start_all(&mut story);
@@ -385,6 +385,119 @@ fn a_latecomer_with_later_writes_is_kept_though_it_restarts() {
     story.start(NodeId(2));
     let goes_on = story.happens_within(ms(30_000), serves);
     expect_failure(235, "later writes", || assert!(!goes_on, "it has dropped the later writes"));
+}
+
+const STALE: NodeId = NodeId(1);
+const DEAD: NodeId = NodeId(0);
+const LATE: NodeId = NodeId(2);
+
+fn stale_serves(story: &Story) -> bool {
+    story.is_serving(STALE)
+}
+
+/// Only `LATE` has a write. A start is forced without it, in so many foundings, and fails, since `DEAD` dies.
+/// There is a story for each moment of that death, with a way to put back the disk of `STALE`.
+fn failed_starts(foundings: usize) -> impl Iterator<Item = (Story, impl FnOnce(&mut Story))> {
+    (0..20).map_while(move |step| {
+        let mut story = Story::new(3);
+        story.run_for(ms(1000));
+        let before = story.view().id;
+        story.kill(STALE);
+        story.commit(LATE, txn().set("berth", 7));
+        assert!(story.view().id > before, "{}", story.describe());
+        story.run_for(ms(100));
+        cut_all_power(&mut story);
+        story.wipe(DEAD);
+        let copy = story.save_disk(STALE);
+        story.slow(DEAD, ms(200));
+        for _ in 0..foundings {
+            cut_all_power(&mut story);
+            [STALE, DEAD].into_iter().for_each(|node| story.start(node));
+            story.command(STALE, Command::ForceStartWith(vec![STALE, DEAD]));
+            story.run_until("it has a forced view", |story| story.node(STALE).unwrap().view().is_some());
+        }
+        let has_opened = story.happens_within(ms(150 * step), stale_serves);
+        story.kill(DEAD);
+        let has_opened = has_opened || story.happens_within(ms(15_000), stale_serves);
+        story.heal();
+        (!has_opened).then_some((story, move |story: &mut Story| story.rewind(STALE, copy)))
+    })
+}
+
+#[test]
+fn a_latecomer_keeps_out_however_late_the_first_forced_start_has_failed() {
+    for (mut story, put_back) in failed_starts(1) {
+        story.start(LATE);
+        story.run_for(ms(3000));
+        story.command(STALE, Command::ForceStartWith(vec![STALE, LATE]));
+        assert!(!story.happens_within(ms(30_000), stale_serves), "it has dropped the later writes");
+
+        cut_all_power(&mut story);
+        put_back(&mut story);
+        story.wipe(DEAD);
+        start_all(&mut story);
+        story.expect("berth", 7);
+    }
+}
+
+#[test]
+fn and_is_not_passed_over_if_the_dead_node_comes_back() {
+    for (mut story, _) in failed_starts(1) {
+        story.start(LATE);
+        story.run_for(ms(3000));
+        story.start(DEAD);
+        assert!(!story.happens_within(ms(30_000), stale_serves), "it has dropped the later writes");
+    }
+}
+
+/// The failed start is undone but for the disk of `DEAD`, which is written off. After a new write, all start cold.
+fn undone_but_for_the_dead_node() -> impl Iterator<Item = Story> {
+    failed_starts(2).map(|(mut story, put_back)| {
+        cut_all_power(&mut story);
+        put_back(&mut story);
+        [STALE, LATE].into_iter().for_each(|node| story.start(node));
+        story.command(STALE, Command::WriteOff(vec![DEAD]));
+        story.run_until("it serves", stale_serves);
+        story.commit(LATE, txn().set("berth", 8));
+        story.run_for(ms(100));
+        cut_all_power(&mut story);
+        start_all(&mut story);
+        story
+    })
+}
+
+#[test]
+fn the_dead_node_of_a_forced_start_that_was_undone_costs_no_write() {
+    for mut story in undone_but_for_the_dead_node() {
+        if !story.happens_within(ms(30_000), stale_serves) {
+            cut_all_power(&mut story);
+            story.wipe(DEAD);
+            start_all(&mut story);
+        }
+        story.expect("berth", 8);
+    }
+}
+
+#[test]
+fn nor_does_it_stop_the_next_cold_start() {
+    let starts =
+        undone_but_for_the_dead_node().all(|mut story| story.happens_within(ms(30_000), stale_serves));
+    expect_failure(235, "stays stopped", || assert!(starts, "the cluster stays stopped"));
+}
+
+#[test]
+fn a_forced_start_ends_beside_a_hung_disk() {
+    // The library's order, and that of a `force-start` that has not seen the hang yet.
+    for order in [Command::ForceStart, force_with(0..5)] {
+        let all = [0, 1, 2, 3, 4].map(NodeId);
+        let mut story = with_only(&all, &all[1..4]);
+        story.set_disk_trouble(all[4], Some(DiskTrouble::Slow(ms(3_600_000))));
+        let has_started = (0..30).any(|_| {
+            story.command(all[0], order.clone());
+            story.happens_within(ms(2000), serves)
+        });
+        expect_failure(226, "in vain", || assert!(has_started, "the start was forced in vain"));
+    }
 }
 
 #[test]

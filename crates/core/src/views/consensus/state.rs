@@ -4,7 +4,7 @@ use super::voters::VoterChange;
 use crate::types::membership::{Command, Member};
 use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::quorum::is_first_disk;
-use crate::types::recovery_point::RecoveryPoint;
+use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::view::{Placement, View};
 use crate::types::{Format, Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
@@ -158,9 +158,30 @@ impl ClusterState {
     }
 
     /// The last view that has opened, or was about to.
-    pub fn last_recovered(&self) -> Option<ViewId> {
+    fn last_recovered(&self) -> Option<ViewTag> {
         let newest = self.newest.as_ref().and_then(|newest| newest.recovery_point.as_ref());
-        Some(newest.or(self.recovery_point_before.as_ref())?.history.tag().view)
+        Some(newest.or(self.recovery_point_before.as_ref())?.history.tag())
+    }
+
+    /// The view that the last one was recovered from, if that is still known.
+    fn recovered_from(&self) -> Option<ViewId> {
+        let history = &self.recovery_point_before.as_ref()?.history;
+        let span = history.view_spans.iter().rev().nth(usize::from(!self.has_recovery_point()))?;
+        Some(span.tag.view)
+    }
+
+    /// Whether this is a forced start that may not have opened, and passes over the last view of `other`.
+    pub fn is_forced_past(&self, other: &ClusterState) -> bool {
+        let Some(theirs) = other.last_recovered() else { return false };
+        let Some(ours) = self.last_recovered() else { return self.forced };
+        // A recovery point ends `forced`, though the view may never have served. The gap in the ids still shows.
+        let is_before_gap = |view: ViewId| view.0 / FORCED_VIEW_GAP < ours.view.0 / FORCED_VIEW_GAP;
+        let is_skipped = match self.recovered_from() {
+            Some(from) => is_before_gap(from) && from < theirs.view && theirs != ours,
+            // In doubt, it is the view of any node that had no part in the start.
+            None => is_before_gap(theirs.view) && !other.forced,
+        };
+        self.forced && theirs.view > ours.view || !self.is_live() && is_skipped
     }
 
     pub fn awaits_recovery_point(&self, view: ViewId) -> bool {
