@@ -47,9 +47,11 @@ By hand, the random types were made mostly of upgrades within sets. Of 15,000 va
 The tester also found [bug 217](217-a-flattened-option-hides-an-error.md). All those cases are in `encoding/typed/tests/migrations.rs`, where nine tests fail without the mending.
 So does `also_if_it_clamps_retires_or_converts_a_field`, which adds four sorts to the random types: the first fix erred in 390 of its first 3,000 values.
 
-A second tester attacked the check of what is carried over, beside 32882645. It refused two sorts of sound upgrade. Both are mended, with tests that failed before, and those mends have not been attacked:
+A second tester attacked the check of what is carried over, beside 32882645. It refused two sorts of sound upgrade. Both are mended, with tests that failed before:
 - A tuple or list that is rearranged in the items of a set passed for carried over: 101 of 150 random small sets were refused. Lists are now compared whole, and a field needs no comparison if each old value is among the new ones (`an_upgrade_may_rearrange_a_list_in_the_items_of_a_set`).
-- Any new list passed for a set that had lost duplicates, as when `[1, 2, 1]` is split into its last item and the others. Now a `Vec` or a tuple does not (`an_upgrade_may_split_a_list_that_has_duplicates`). So a set in the old version that is moved and made a `Vec` goes unnoticed again.
+- Any new list passed for a set that had lost duplicates, as when `[1, 2, 1]` is split into its last item and the others. Now a `Vec` or a tuple does not (`an_upgrade_may_split_a_list_that_has_duplicates`). So a set in the old version that is moved and made a `Vec` goes unnoticed again, even in a plain rename.
+
+Another tester attacked those mends, and reran the last one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are open in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
 
 **Cost.** The check is some 650 lines longer. A dropped field takes one more reading if its struct has gained another, until the value is written again.
 A list that is converted to a list takes about ten, and some 2.5 times as long as before the first fix. A set whose items have a struct that is no longer written took 3 to 6 times as long.
@@ -57,4 +59,4 @@ An upgrade takes one to three more readings for each name that a field may be ca
 A type's own code is given data that nobody stored, which is [bug 240](240-an-upgrade-is-given-invented-data.md).
 A conversion that does just what serde would, such as making a set of a list with duplicates, is refused. So is a retired list that would become its neighbour's default in that way.
 
-**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may drop a duplicate there, or round a number if a tagged, untagged or flattened type holds it. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. Keep the field's old type in the old version, and convert it in your own code.
+**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may drop a duplicate there, or round a number if a tagged, untagged or flattened type holds it. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. A plain rename is enough if the old version reads a stored list as a set, and the upgrade makes it a `Vec`: its duplicates are lost. Keep the field's old type in the old version, and convert it in your own code.

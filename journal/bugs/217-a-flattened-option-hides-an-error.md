@@ -32,7 +32,8 @@ And, by reading, an `Option` that fails for a missing field is excused if all th
 - Sound changes were refused: `a_field_is_dropped_beside_a_variant_that_denies_unknown_ones`, and `a_field_that_may_fail_unseen_is_no_longer_written`.
 - Two losses were older: `nor_one_in_a_field_that_is_only_read`, and `nor_one_in_an_old_version_that_alone_is_flattened`.
 
-The tester also found the known issue too narrow, and its argument overstated. These later mends have not been attacked.
+The tester also found the known issue too narrow, and its argument overstated.
+A second tester attacked these later mends, and reran the first one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are open in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
 
 **Cost.** Only where a struct with a flattened field has a stored entry that it would not write, and the reading swallowed an error, as any flattened `None` or later variant of an untagged enum does.
 That takes three more readings, and up to a few for each such field if some are renamed, converted or not written. 5,000 structs with a dropped field took three times as long, until they are written again.

@@ -13,7 +13,8 @@
 **Test.** In `encoding/typed/tests.rs`, `a_field_that_is_only_read_is_not_rounded` covers the mended part, which the tester's program showed. `nor_does_it_drop_a_duplicate` is expected to fail.
 
 **Review.** A tester found that the mend had a new bug: an `f32` that its own code writes with two decimals could be set, but not read. Now a rounded number passes if the value, written again, has it as often as it was stored (`coercion::check_rounded`).
-And a number was still rounded if a tagged field beside it read a float as an integer. `a_float_that_is_written_with_two_decimals_is_read_back` and `also_beside_a_float_that_is_read_as_an_integer` failed first. These two mends are not yet attacked.
+And a number was still rounded if a tagged field beside it read a float as an integer. `a_float_that_is_written_with_two_decimals_is_read_back` and `also_beside_a_float_that_is_read_as_an_integer` failed first.
+A second tester attacked these two mends, and reran the first one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are open in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
 
 **Cost.** A number that does not fit a float is refused even if the type's own code would have converted it, unless that code writes the same number again.
 

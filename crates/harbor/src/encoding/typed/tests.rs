@@ -866,17 +866,27 @@ fn strings_and_integers_are_stored_as_redis_stores_them() {
     assert!(decode::<[u8; 2]>(Kind::String, b"abc").is_err());
 }
 
+fn two_decimals<S: serde::Serializer>(number: &f32, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64((f64::from(*number) * 100.0).round() / 100.0)
+}
+
+stored! { struct Draught(#[serde(serialize_with = "two_decimals")] f32); }
+
 #[test]
 fn a_float_that_is_written_with_two_decimals_is_read_back() {
-    fn two_decimals<S: serde::Serializer>(number: &f32, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_f64((f64::from(*number) * 100.0).round() / 100.0)
-    }
-    stored! { struct Draught(#[serde(serialize_with = "two_decimals")] f32); }
     becomes(Draught(12.3), Draught(12.3));
     let many = HashMap::<u8, _>::from_iter((0..20).map(|ship| (ship, Draught(12.3))));
     assert_eq!(change(&many), Ok(many));
     let old = Flattened { id: 1, rest: Field { field: Draught(12.3) } };
     assert_eq!(change(&old), Ok(old.rest));
+}
+
+#[test]
+fn also_if_a_dropped_field_has_the_same_number() {
+    stored! { struct Ship { field: Draught, aft: Draught } }
+    let read = |aft| change::<Field<Draught>>(&Ship { field: Draught(12.3), aft: Draught(aft) });
+    assert_eq!(read(12.4), Ok(Field { field: Draught(12.3) }));
+    harbor_known_bugs::expect_failure(174, "would round", || assert_eq!(read(12.3).err(), None));
 }
 
 stored! { struct Retired<T> { #[serde(default, skip_serializing)] field: T } }

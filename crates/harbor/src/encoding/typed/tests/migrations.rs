@@ -359,6 +359,26 @@ fn a_flattened_variant_drops_a_field_that_an_earlier_one_has() {
     expect_failure(174, "would be lost", || assert_eq!(read.err(), None));
 }
 
+#[test]
+fn an_upgrade_from_a_flattened_version_may_give_its_default() {
+    stored! {
+        struct Secs { secs: u32 }
+        struct Millis { millis: u32 }
+        struct Raw { id: u8, #[serde(flatten)] new: Option<Millis>, #[serde(flatten)] old: Option<Secs> }
+        #[serde(from = "Raw")]
+        struct Job { id: u8, millis: u32 }
+    }
+    impl From<Raw> for Job {
+        fn from(Raw { id, new, old }: Raw) -> Job {
+            let millis = new.map(|new| new.millis).or(old.map(|old| old.secs * 1000));
+            Job { id, millis: millis.unwrap_or(30_000) }
+        }
+    }
+    let read = |secs: u32| change::<Job>(&json!({"id": 1, "secs": secs}));
+    assert_eq!(read(31), Ok(Job { id: 1, millis: 31_000 }));
+    expect_failure(174, "would be lost", || assert_eq!(read(30), Ok(Job { id: 1, millis: 30_000 })));
+}
+
 /// It may panic at that, which ends a process that is built with `panic = "abort"`.
 #[test]
 fn an_upgrade_is_given_only_what_some_version_stores() {
