@@ -50,6 +50,8 @@ struct Failure {
     unclaimed_since: Duration,
     /// The earliest place that this key has among the keys of those failures.
     place: usize,
+    /// Whether all were over [`LARGEST_CLAIM`]. Such keys have a memory of their own, since a few would fill the other.
+    is_wide: bool,
 }
 
 impl Failure {
@@ -59,9 +61,9 @@ impl Failure {
         now < self.at + (4 * span).clamp(MEMORY, LONGEST_MEMORY)
     }
 
-    /// A full memory keeps those that await a retry. Of these it keeps the first keys of each, and then the newest.
-    fn worth(&self) -> (bool, Reverse<usize>, Duration) {
-        (self.unclaimed > 0, Reverse(self.place), self.at)
+    /// A full memory keeps those that earn a turn, and then those that await a retry: the first keys of each, and the newest.
+    fn worth(&self, now: Duration) -> (bool, bool, Reverse<usize>, Duration) {
+        (self.is_recent(now), self.unclaimed > 0, Reverse(self.place), self.at)
     }
 }
 
@@ -78,12 +80,14 @@ impl Contention {
         recent.retain(|_, failure| {
             now < failure.at + if failure.unclaimed > 0 { LONGEST_MEMORY } else { MEMORY }
         });
-        if recent.len() >= MOST_KEYS {
-            let mut worths = Vec::from_iter(recent.values().map(Failure::worth));
+        let is_wide = claim.keys.weight() > LARGEST_CLAIM;
+        let alike = recent.values().filter(|failure| failure.is_wide == is_wide);
+        if alike.clone().count() >= MOST_KEYS {
+            let mut worths = Vec::from_iter(alike.map(|failure| failure.worth(now)));
             let middle = *worths.select_nth_unstable(MOST_KEYS / 2).1;
-            recent.retain(|_, failure| failure.worth() > middle);
+            recent.retain(|_, failure| failure.is_wide != is_wide || failure.worth(now) > middle);
         }
-        let keys = if claim.keys.weight() > LARGEST_CLAIM { Arc::default() } else { claim.keys.clone() };
+        let keys = if is_wide { Arc::default() } else { claim.keys.clone() };
         let (claim, mut room) = (Claim { keys, ..claim.clone() }, LARGEST_CLAIM);
         let fits = |key: &&Arg| room.checked_sub(KeySet::weight_of(key)).map(|left| room = left).is_some();
         let watched = Vec::from_iter(watched.filter(fits).cloned());
@@ -99,8 +103,9 @@ impl Contention {
                 }
                 _ => (1, now, place),
             };
+            let (claim, is_wide) = (claim.clone(), is_wide && last.is_none_or(|last| last.is_wide));
             let failure =
-                Failure { at: now, claim: claim.clone(), pinned_until, unclaimed, unclaimed_since, place };
+                Failure { at: now, claim, pinned_until, unclaimed, unclaimed_since, place, is_wide };
             recent.insert(key.clone(), failure);
         }
         watched
@@ -172,6 +177,28 @@ mod tests {
             }
             let kept = contention.claim_for(Duration::from_millis(800), false, &hot);
             assert!(kept.is_some(), "failures on {width} keys pushed it out");
+        }
+    }
+
+    #[test]
+    fn nor_do_failures_that_were_retried_on_other_connections() {
+        let claim = |keys: &[Arg]| {
+            let keys = Arc::new(KeySet::from_iter(keys.iter().map(|key| (&key[..], harbor::Mode::Write))));
+            Claim { keys, grip: Grip::Locked, has_written: false, has_waited: false }
+        };
+        for (width, gap) in [(120, Duration::from_millis(20)), (2, Duration::from_millis(4))] {
+            let contention = Contention::default();
+            let fail = |now, keys: &[Arg]| contention.note(now, false, keys.iter(), &claim(keys));
+            let ours = ["audit", "ship"].map(|key| Arg::from(key.to_owned()));
+            let failed_at = gap * 900;
+            for now in (0..).map(|number| gap * number).take_while(|&now| now < failed_at + MEMORY) {
+                fail(now, &Vec::from_iter((0..width).map(|key| Arg::from(format!("{now:?}:{key}")))));
+                if now == failed_at {
+                    fail(now, &ours);
+                }
+                let is_kept = contention.claim_for(now, false, &ours[1..]).is_some();
+                assert!(is_kept || now < failed_at, "failures on {width} keys pushed it out");
+            }
         }
     }
 }
