@@ -15,5 +15,6 @@ So it was for one that had been cut off, paused, or behind with a slow disk.
 The random runs [weigh the log of a node that is down](../changed-tests.md#since-86b2857) again.
 
 **Review.** A tester killed or paused a real member during a trim, in 7 ways, and found no harm. The old build trimmed too in those, so they do not show the bug.
+Later a tester deleted a burst under eight faults, on 3 and 9 real nodes. The logs were trimmed.
 
 **Cost.** One empty epoch when such a member comes back to an idle cluster. No format changes.

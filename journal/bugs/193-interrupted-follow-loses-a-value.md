@@ -14,5 +14,6 @@
 
 **Review.** A tester sent thousands of signals and 440 cancellations. No value was lost, where the old build lost about 800.
 But a signal just after the follower took its lock left that locked for good, in the old build too. The lock is now a claim that is given up with no call. `test_a_follower_may_be_interrupted_wherever_a_signal_is_handled` failed first.
+The last mend held for another tester, under about 22,000 real SIGINTs.
 
 **Cost.** A follower may keep two values in memory. If a type's own code raises something other than a `ValueError` or a `TypeError` for a value, each call raises that until the key changes.

@@ -13,5 +13,6 @@
 **Test.** `the_end_of_a_read_does_not_set_back_the_clock_of_a_write`, in that file. It fails with one clock, and the seed now passes.
 
 **Review.** A tester read it, and found no harm in 42 random rounds of slow and hung disks on real processes. Those did not show the bug on the old build.
+Later a tester reached it on real nodes. The hung write was noticed in 2.5 to 5.4 s.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ The first fix did, by whether a disk knew that it was behind. But one that was p
 
 **Test.** `nor_by_a_majority_of_disks_that_have_fragments_and_are_behind` and `nor_by_a_majority_of_disks_that_were_put_back` in `crates/cli/tests/operate/membership.rs`. Each failed first.
 
-**Review.** The first fix held when a tester ran its case. The second is not yet attacked.
+**Review.** The first fix held when a tester ran its case. So did the second, for emptied founders that restart while they catch up, in formats 27 and 28, and for founders killed at birth.
 
 **Cost.** A node that is cut off must be stopped before a start is forced without it, even if its data is old.

@@ -33,5 +33,6 @@ On real nodes, with the leader among four sick of nine, the sound ones served ag
 Another tester attacked the second at 0fa4f57a, on no more than 15 nodes. The original cases now pause for 6 to 32 s. But it found a regression: while no majority has data links, a sound leader gives way too, perhaps to a sick node, and that one's term had no bound.
 After an outage of 180 s the sound majority waited 53 s, and after one of 344 s it waited 109 s, where it had taken 0.6 s. The bound of four views mends the growth: after 180 s, three and five real nodes waited 17 and 18 s, and the lead moved every 26 s. Only its author has attacked that bound.
 The pause that is left is [bug 237](237-pauses-beside-a-sick-minority.md).
+The bound on a leader's holding out held for another tester, also with slow disks or lossy links on all nodes.
 
 **Cost.** If no leader can do better, the lead moves on every 20 s or more, and each new leader first tries the earlier steps again. So an outage may end under a sick leader, which costs about half a minute more for each such leader.

@@ -15,7 +15,7 @@ The detour crossed the same line, all was sent again, and the hub forgot to wait
 In 54 simulated runs at 16 to 500 kB a second, 2,534 transactions committed and 168 were refused, just as with detours turned off. Without the fix it was 2,031 and 229.
 On real nodes, two of the tester's runs now took no detour, but both still had three refusals. What is left is [bug 221](221-large-write-on-a-narrow-line.md).
 
-**Review.** Not yet attacked.
+**Review.** It held for a tester on lines of 0.4 to 4 Mbit/s, alone and with large packets lost. What the tester found beside it is in bug 221.
 
 **Cost.** One more field in a message of format 28. If a link does lose a value of 8 kB or more, the detour comes after 5 to 6 s instead of 3, and each bad way costs 4.8 s instead of 3.6.
 A line that is behind by over 4.8 s, or that small packets alone fill, can still lead to a detour.

@@ -14,6 +14,6 @@ It did the same if its first three ways lost large packets too, though four othe
 **Test.** In `crates/sim/tests/black_holes.rs`, `detours_that_work_do_not_add_up_to_a_refusal` and `a_member_tries_a_fourth_way` fail without the fix.
 On real nodes, the rolling restart now passes with six detours. With three bad ways, only the first request is refused.
 
-**Review.** Not yet attacked.
+**Review.** It held for a tester while the relay was paused, killed or cut off, and while the bad links moved. A way that had been mended stayed barred for up to 50 s: see bug 220.
 
 **Cost.** A member that no way helps tries each of about eight once, where it tried three. While it looks for a sound one it may still refuse: that is [bug 220](220-several-bad-ways.md).

@@ -18,6 +18,6 @@ To mend that, a node must tell the leader which it is, and the leader must count
 **Test.** `nobody_is_told_to_kill_a_node_that_a_standing_view_needs`, beside the code, fails without the change.
 `a_hub_that_commits_with_a_node_whose_reads_hang_says_that_it_serves` in `crates/sim/tests/health.rs` is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** The new words held for two testers, with hung reads and writes on 3 and 5 nodes. Following the advice led to bug 242.
 
 **Cost.** `status` is also in doubt if it is that node's writes that hang, and nothing commits. No format changes.

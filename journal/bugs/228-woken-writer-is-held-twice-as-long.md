@@ -12,6 +12,6 @@
 
 **Test.** `so_does_one_that_is_woken_there_and_goes_on_to_write` in `crates/sim/tests/waiting.rs` fails without the fix, and so does the seed.
 
-**Review.** Not yet attacked.
+**Review.** A tester woke 600 pops of five kinds during cuts of 7 to 20 s. All were told within 8.9 s, and no item was lost.
 
 **Cost.** A waiter that is woken late in a stall of over 8 s gets `Unknown`, where it might have outlasted the stall.

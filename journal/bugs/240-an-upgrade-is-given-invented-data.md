@@ -17,7 +17,7 @@ The fix of bug 172 stays. Without it an answer is silently wrong. This bug chang
 
 **Test.** `an_upgrade_is_given_only_what_some_version_stores` in `encoding/typed/tests/migrations.rs` is expected to fail. `an_upgrade_is_never_given_neither_its_old_fields_nor_its_new` there fails without the mend.
 
-**Review.** Not yet attacked.
+**Review.** None, as there is no fix.
 
 **Cost.** None.
 

@@ -16,7 +16,7 @@ The same holds if the disk hangs halfway through the admission. The disk may be 
 **Review.** A tester found that `force-start` still never ended, since it waits for every member that answers. It now refuses while a member's disk hangs, and says to write that off or to stop it (`nor_beside_a_hung_disk`, beside the rule).
 The library's `force_start`, or one that is under way when a disk begins to hang, waits until that node is stopped. A tester saw a first `force-start` take its full minute, as the hang was not yet flagged. Both are in [bug 226](226-bare-majority-with-a-slow-node.md).
 
-A second tester attacked this fix and those of bugs 243 and 248 to 251. All 90 histories were strictly serializable. The first cases held on 3 to 6 nodes, but there were three finds. Their fixes have not been attacked.
+A second tester attacked this fix and those of bugs 243 and 248 to 251. All 90 histories were strictly serializable. The first cases held on 3 to 6 nodes, but there were three finds. Their fixes held for a third tester, in whose runs every restart ended.
 
 | Find | Fix | Test |
 |---|---|---|
@@ -24,4 +24,4 @@ A second tester attacked this fix and those of bugs 243 and 248 to 251. All 90 h
 | The bug remained if the disk hung while the voter configuration was joint | A node that waits for its old voter id to be dropped counts as one that asks to join | `a_disk_may_hang_at_any_step_of_an_admission` |
 | After the step-down, `status` said "no majority is within reach", and named a forced start | Where a majority answers, it advises a write-off (`views/bootstrap.rs`) | `a_majority_beside_a_hung_disk_advises_a_write_off_and_no_forced_start` |
 
-**Cost.** It takes 12 s longer than beside a dead node. Beside a disk that takes over 12 s for a sync, a restart takes longer than before the fix: 91 to 117 s at 13 s a sync, where it was 65 s, and 140 s at 20 s, where it was 100 s.
+**Cost.** It takes 12 s longer than beside a dead node. Beside a disk that takes over 12 s for a sync, a restart takes longer than before the fix: 91 to 117 s at 13 s a sync, where it was 65 s, 140 s at 20 s, where it was 100 s, and 270 s at 30 s, where it was 150 s. If the disk turns that slow in the middle of the admission, it takes 39 s, where it was 13 s.
