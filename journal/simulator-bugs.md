@@ -200,3 +200,4 @@ Each of the seven kinds of random run had an equal share. None had a wrong answe
 | 920108, `--hung-disks` | The same, under `backoff` too: 72 runs were lost in 9 s | The same |
 | 23011524, `--hung-disks` | A large epoch took 8 s to cross a tiny window | The judge's mistake: [bug 254](bugs/254-large-record-is-called-a-standstill.md) |
 | 23013321 | A removed node that still ran kept a burst in its log | The judge's mistake: [changed](changed-tests.md) |
+| 23024642, `--hung-disks` | The same, 4% over the budget. The node restarted at the end of a burst, its disk hung while it read its log, and it was removed before that ended. The members trimmed theirs | The judge's mistake. The seed passes with the same change |
