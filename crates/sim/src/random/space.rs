@@ -64,13 +64,13 @@ impl Space {
         12 * (self.data_bytes + self.segment_bytes) + (256 << 10)
     }
 
-    /// A node that is down or removed cannot trim. So it may keep a burst, but only one that a node which runs has had too.
+    /// A node that is down or removed cannot trim. So it may keep a burst, but only one that a member which runs has had too.
     fn over_budget(&self, world: &World<impl Body>) -> impl Iterator<Item = (NodeId, u64)> {
         let (budget, runs) = (self.budget(), |id| world.node(id).is_some());
-        let burst = self.peaks.iter().filter(|(id, _)| runs(**id)).map(|(_, &peak)| peak).max().unwrap_or(0);
+        let trims = move |id| runs(id) && world.view().is_none_or(|view| view.cell_of(id).is_some());
+        let burst = self.peaks.iter().filter(|(id, _)| trims(**id)).map(|(_, &peak)| peak).max().unwrap_or(0);
         // Its disk may have had a few more spare segments.
         let limit_if_down = budget.max(burst + 2 * self.segment_bytes);
-        let trims = move |id| runs(id) && world.view().is_none_or(|view| view.cell_of(id).is_some());
         let sizes = world.nodes().into_iter().map(|id| (id, world.disk_bytes(id)));
         sizes.filter(move |&(id, bytes)| bytes > if trims(id) { budget } else { limit_if_down })
     }
