@@ -201,3 +201,4 @@ Each of the seven kinds of random run had an equal share. None had a wrong answe
 | 23011524, `--hung-disks` | A large epoch took 8 s to cross a tiny window | The judge's mistake: [bug 254](bugs/254-large-record-is-called-a-standstill.md) |
 | 23013321 | A removed node that still ran kept a burst in its log | The judge's mistake: [changed](changed-tests.md) |
 | 23024642, `--hung-disks` | The same, 4% over the budget. The node restarted at the end of a burst, its disk hung while it read its log, and it was removed before that ended. The members trimmed theirs | The judge's mistake. The seed passes with the same change |
+| 23021058, `--stand-ins` | Nothing committed for 9.3 s. A rebuild had asked a dead member for a batch, and busy links put off the repeat. It then ended by itself, with nothing lost | Harbor's fault: [bug 256](bugs/256-rebuild-waits-for-a-dead-member.md), which is open. This seed still fails |

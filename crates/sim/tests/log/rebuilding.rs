@@ -3,6 +3,7 @@
 use crate::*;
 use harbor_core::Rare;
 use harbor_core::scan::Scan;
+use harbor_known_bugs::expect_failure;
 use harbor_sim::{DiskTrouble, ms, named};
 
 const CRATES: i64 = 200;
@@ -158,4 +159,32 @@ fn a_rebuild_is_not_paced_by_a_disk_that_reads_slowly() {
             assert!(took < ms(3000), "{took:?} on {nodes} nodes, with node {} slow", survivors[slow]);
         }
     }
+}
+
+/// Beside idle links it takes about a second.
+#[test]
+fn a_rebuild_beside_busy_links_does_not_wait_long_for_a_member_that_has_died() {
+    let setup = Setup::new(15).spread(3, 1);
+    let mut story =
+        Story::with(setup.with(|settings| (settings.cell_size, settings.max_k) = (Some(5), Some(3))));
+    let root = story.view().root;
+    (0..CRATES)
+        .for_each(|n| _ = story.commit(root, txn().set(&format!("crate{n}"), n + 1).padded_to(300_000)));
+    let (lost, value) = crate_in(&story, 0);
+    let names = (0..).map(|n| format!("berth{n}"));
+    let kept = Vec::from_iter(names.filter(|name| story.view().shard_of(named(name)) == 1).take(3));
+    let wiped = lose_shard(&mut story, 0);
+    let reader = story.plain_members().into_iter().find(|node| !wiped.contains(node));
+    story.kill(reader.expect("some member has no role"));
+
+    let (client, start) = (story.view().root, story.now());
+    let reading = story.submit(client, txn().read(&lost));
+    while story.outcome(reading).is_none() {
+        assert!(story.now() - start < ms(20_000), "the rebuild does not end");
+        story.submit(client, kept.iter().fold(txn(), |txn, name| txn.set(name, 1)).padded_to(1_000_000));
+        story.run_for(ms(300));
+    }
+    let took = story.now() - start;
+    assert_eq!(story.expect_commit(reading).body.saw(&lost), value);
+    expect_failure(256, "the rebuild took", || assert!(took < ms(3000), "the rebuild took {took:?}"));
 }
