@@ -202,3 +202,4 @@ Each of the seven kinds of random run had an equal share. None had a wrong answe
 | 23013321 | A removed node that still ran kept a burst in its log | The judge's mistake: [changed](changed-tests.md) |
 | 23024642, `--hung-disks` | The same, 4% over the budget. The node restarted at the end of a burst, its disk hung while it read its log, and it was removed before that ended. The members trimmed theirs | The judge's mistake. The seed passes with the same change |
 | 23021058, `--stand-ins` | Nothing committed for 9.3 s. A rebuild had asked a dead member for a batch, and busy links put off the repeat. It then ended by itself, with nothing lost | Harbor's fault: [bug 256](bugs/256-rebuild-waits-for-a-dead-member.md), which is open. This seed still fails |
+| 23015964, `--long-partitions` | A hub that was cut off woke a waiter, which found no place, and whose 8 s began again | Harbor's fault: [bug 255](bugs/255-woken-waiter-outlasts-the-lease.md) |

@@ -7,7 +7,8 @@ use cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
 use harbor_core::{Format, Lane, MessageKind, NodeId, Rare, Settings};
-use harbor_sim::{Outcome, Story, Ticket, Txn, ms, named, reader, txn};
+use harbor_known_bugs::expect_failure;
+use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, ms, named, reader, txn};
 use std::time::Duration;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -421,6 +422,22 @@ fn so_does_one_that_is_woken_there_and_goes_on_to_write() {
     story.submit(hub, txn().add("jobs", 1));
     assert!(story.happens_within(ms(5000), |story| story.outcome(pop).is_some()));
     assert_eq!(story.outcome(pop), Some(Outcome::Failed(Failure::Unknown)));
+}
+
+#[test]
+fn and_one_that_is_woken_there_and_finds_no_place() {
+    let mut story = Story::with(Setup::new(5).with(|settings| settings.limits.open_txns = 4));
+    let (hub, _) = story.hub_and_member();
+    let pop = suspend_one(&mut story, hub, txn().take("jobs"));
+    story.isolate(&[hub]);
+    story.submit(hub, txn().add("other", 1));
+    story.run_for(ms(5000));
+    story.submit(hub, txn().add("jobs", 1));
+    (0..20).for_each(|_| _ = story.submit(hub, txn().add("other", 1)));
+    let is_told = story.happens_within(ms(5000), |story| story.outcome(pop).is_some());
+    assert_eq!(story.counters().waiters_woken, 1);
+    expect_failure(255, "it still waits", || assert!(is_told, "it still waits"));
+    assert_eq!(story.wait_for(pop).outcome, Outcome::Failed(Failure::Unavailable));
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# 255. A node that is cut off holds a woken waiter for a second lease
+
+**Status:** open
+
+**Found by.** A random run: seed 23015964 of `--long-partitions`, at 32882645 and at c8db1723.
+
+**How it showed.** "Node 1 is cut off, and does not give up on [Ticket(290)]". Node 1 was a hub with a backlog. The transaction came at 7.22 s, and waited for a change.
+When the lease ran out, at 15.17 s, it was not quite 8 s old. Older ones failed and made room for a write, which could never commit, but which woke it. It was still held at 16.95 s.
+
+**Cause.** A waking must not renew a transaction's 8 s. So `give_up` counts from the first submission, for those that are open or suspended.
+But a woken waiter that finds no place is neither. It is in the queue for places, where `give_up` counts from `bounds.submitted`, and a waking moves that.
+It fails once it gets a place, or 8 s after the waking. So the answer is right, but up to one lease later than [promised](../../docs/promises.md).
+
+**Tried.** Nothing yet. `give_up` should ask `patient_since` of those in `stepped_back` too.
+
+**Test.** `and_one_that_is_woken_there_and_finds_no_place` in `crates/sim/tests/waiting.rs` is expected to fail.
+
+**Review.** Not yet attacked.
+
+**Cost.** None.
