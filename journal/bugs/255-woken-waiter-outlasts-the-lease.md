@@ -1,6 +1,6 @@
 # 255. A node that is cut off holds a woken waiter for a second lease
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A random run: seed 23015964 of `--long-partitions`, at 32882645 and at c8db1723.
 
@@ -8,13 +8,13 @@
 When the lease ran out, at 15.17 s, it was not quite 8 s old. Older ones failed and made room for a write, which could never commit, but which woke it. It was still held at 16.95 s.
 
 **Cause.** A waking must not renew a transaction's 8 s. So `give_up` counts from the first submission, for those that are open or suspended.
-But a woken waiter that finds no place is neither. It is in the queue for places, where `give_up` counts from `bounds.submitted`, and a waking moves that.
-It fails once it gets a place, or 8 s after the waking. So the answer is right, but up to one lease later than [promised](../../docs/promises.md).
+But a woken waiter that finds no place is neither. It is in the queue for places, where `give_up` counted from `bounds.submitted`, and a waking moves that.
+It failed once it got a place, or 8 s after the waking. So the answer was right, but up to one lease later than [promised](../../docs/promises.md).
 
-**Tried.** Nothing yet. `give_up` should ask `patient_since` of those in `stepped_back` too.
+**Fix.** `give_up` counts from the first submission in that queue too, and in those for shares.
 
-**Test.** `and_one_that_is_woken_there_and_finds_no_place` in `crates/sim/tests/waiting.rs` is expected to fail.
+**Test.** `and_one_that_is_woken_there_and_finds_no_place` in `crates/sim/tests/waiting.rs` fails without the fix. The seed passes.
 
 **Review.** Not yet attacked.
 
-**Cost.** None.
+**Cost.** While a node gives up, each check of its timeouts also looks at those that have stepped back.

@@ -7,7 +7,6 @@ use cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
 use harbor_core::{Format, Lane, MessageKind, NodeId, Rare, Settings};
-use harbor_known_bugs::expect_failure;
 use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, ms, named, reader, txn};
 use std::time::Duration;
 
@@ -434,10 +433,9 @@ fn and_one_that_is_woken_there_and_finds_no_place() {
     story.run_for(ms(5000));
     story.submit(hub, txn().add("jobs", 1));
     (0..20).for_each(|_| _ = story.submit(hub, txn().add("other", 1)));
-    let is_told = story.happens_within(ms(5000), |story| story.outcome(pop).is_some());
+    assert!(story.happens_within(ms(5000), |story| story.outcome(pop).is_some()), "it still waits");
     assert_eq!(story.counters().waiters_woken, 1);
-    expect_failure(255, "it still waits", || assert!(is_told, "it still waits"));
-    assert_eq!(story.wait_for(pop).outcome, Outcome::Failed(Failure::Unavailable));
+    assert_eq!(story.outcome(pop), Some(Outcome::Failed(Failure::Unavailable)));
 }
 
 #[test]

@@ -436,7 +436,11 @@ impl LocalMember {
         if self.txns.len() < open {
             self.stalls.note_refusal();
         }
-        self.fail_waiting(cx, Failure::Unavailable, |_, bounds| now - bounds.submitted >= limit);
+        // The bounds of a woken waiter are newer than it is.
+        let old = self.stepped_back.values().filter(|txn| now - txn.patient_since() >= limit);
+        let old = Set::from_iter(old.map(|txn| txn.id));
+        let is_old = |id, bounds: TimeBounds| now - bounds.submitted >= limit || old.contains(&id);
+        self.fail_waiting(cx, Failure::Unavailable, is_old);
         self.give_up_on_suspended(cx);
     }
 
