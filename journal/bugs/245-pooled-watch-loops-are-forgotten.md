@@ -21,6 +21,6 @@
 - On a connection that was barred from turns, another loop's success began the count of failures anew. Now only a success on a key of the last failure does. `also_if_its_connection_then_watches_other_keys_between_attempts` failed first.
 
 A second tester found that these held, and that old failures which were retried on other connections still pushed fresh ones out. Wide failures now have a memory of their own, and a failure that still earns a turn is kept before any other.
-`nor_do_failures_that_were_retried_on_other_connections` failed first, and the tester's two loops now fail once. That last mend was not attacked. One more loop, whose connection serves another on the same key, is left to [bug 70](70-watch-loops-lose-for-ever.md).
+`nor_do_failures_that_were_retried_on_other_connections` failed first, and the tester's two loops now fail once. A third tester found its price: a full memory now drops a loop that backs off for over a second, as it did at 3288264, and no longer a prompt one. That, and a loop whose connection serves another on the same key, are left to [bug 70](70-watch-loops-lose-for-ever.md).
 
 **Cost.** For a second after a wide loop has failed, new connections' turns on its keys are pinned. A connection that has watched other keys since its failure counts as another, so after a long back-off its loop fails twice. The memory is bounded: if over 500 keys fail on one node within a second, it may forget some.

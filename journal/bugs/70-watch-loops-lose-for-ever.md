@@ -25,6 +25,7 @@ Nor can a node tell a retry from another loop on the same key, to which a pool h
 `a_loop_may_write_before_its_multi_what_its_block_uses` in `crates/redis/tests/redis/watch_bound.rs` now passes, and the reproduction no longer shows.
 `a_client_may_think_for_longer_than_any_turn_lasts`, in the simulator, is expected to fail. `and_then_retry_on_another_connection` lost 9 times with a memory of one second, and passes. `a_failure_is_soon_forgotten_if_its_own_connection_has_retried` limits the cost.
 `or_serves_another_loop_on_the_same_key` and `or_at_another_node_each_time` are expected to fail too. The latter's control is `a_loop_may_retry_at_each_of_a_few_nodes_in_turn`, which fails once at each of three nodes, and then has its turn.
+`nor_do_many_fresh_ones_push_out_one_that_backs_off`, in `session/contention.rs`, is expected to fail: a node's memory of failures is bounded ([bug 245](245-pooled-watch-loops-are-forgotten.md)).
 
 **Review.** The first fix let a turn grow to 4 s, and gave turns to read-only users like anybody else. Both were run against a writer. One slow client kept it out for 1.8 s at a time, and 20 read-only ones cut it to 60 writes, from 833.
 The longer turns are taken out, and read-only users' turns are rationed. The writer then waited 0.52 s at most, beside a client that thought for 450 ms.
@@ -40,4 +41,4 @@ A tester's loop backed off for 1.2 s and retried on a new connection, on real pr
 A `WATCH` may wait for up to 64 s, on a connection that has often overrun its turns. A turn also holds the keys that its loop writes before `MULTI`, and a connection's first such write costs one more commit. For a second after a loop has failed in a turn, new turns on its keys at that node are pinned.
 Where clients with a pool fail on a key now and then, or give up, every `WATCH` of it at that node may take a turn for up to 64 s, and a pinned one if the last failure earned that.
 
-**Known issue.** A `WATCH` loop may lose for ever on a busy key if one attempt takes over 500 ms, or if it retries on a new connection after over a minute. So may one that backs off for over a second, while its pool lends its connection to another loop on that key. One that retries at another node each time may fail twice at each. Think before the `WATCH`, and retry on the same connection; or use a script.
+**Known issue.** A `WATCH` loop may lose for ever on a busy key if one attempt takes over 500 ms, or if it retries on a new connection after over a minute. So may one that backs off for over a second, while its pool lends its connection to another loop on that key, or on a new connection while over 500 other keys a second fail on its node. One that retries at another node each time may fail twice at each. Think before the `WATCH`, and retry on the same connection; or use a script.

@@ -201,4 +201,19 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn nor_do_many_fresh_ones_push_out_one_that_backs_off() {
+        let claim = Claim { keys: Arc::default(), grip: Grip::Locked, has_written: false, has_waited: false };
+        let (contention, hot) = (Contention::default(), [Arg::from("hot".to_owned())]);
+        let again = Duration::from_millis(1500);
+        contention.note(Duration::ZERO, false, hot.iter(), &claim);
+        for number in 1..75 {
+            let keys = Vec::from_iter((0..60).map(|key| Arg::from(format!("{number}:{key}"))));
+            contention.note(Duration::from_millis(20 * number), false, keys.iter(), &claim);
+        }
+        contention.note(again, false, hot.iter(), &claim);
+        let is_kept = contention.claim_for(2 * again, false, &hot).is_some();
+        harbor_known_bugs::expect_failure(70, "it is forgotten", || assert!(is_kept, "it is forgotten"));
+    }
 }
