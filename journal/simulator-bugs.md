@@ -203,3 +203,4 @@ Each of the seven kinds of random run had an equal share. None had a wrong answe
 | 23024642, `--hung-disks` | The same, 4% over the budget. The node restarted at the end of a burst, its disk hung while it read its log, and it was removed before that ended. The members trimmed theirs | The judge's mistake. The seed passes with the same change |
 | 23021058, `--stand-ins` | Nothing committed for 9.3 s. A rebuild had asked a dead member for a batch, and busy links put off the repeat. It then ended by itself, with nothing lost | Harbor's fault: [bug 256](bugs/256-rebuild-waits-for-a-dead-member.md), which is open. This seed still fails |
 | 23015964, `--long-partitions` | A hub that was cut off woke a waiter, which found no place, and whose 8 s began again | Harbor's fault: [bug 255](bugs/255-woken-waiter-outlasts-the-lease.md) |
+| 24005261 | A burst of 10 MB in 30 ms left every log 8% over the budget. The judge weighed them as the run settled, while each disk was syncing the record that trims its log. 2 ms later they were at 39% of the budget | The judge's mistake: `check_trimmed` does not wait for a trim that is on its way to the disk. With that wait the run passes. The judge is unchanged, so this seed still fails, as it does at 32882645 |
