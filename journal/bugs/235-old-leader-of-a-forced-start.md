@@ -15,11 +15,14 @@ A third is left of [bug 252](252-failed-forced-start-drops-later-writes.md). The
 And a latecomer knows that it is ahead only from its Raft files, which note an opened view a moment late.
 A fourth: disks that are put back also forget the group numbers that they promised. So a disk of the undone start that is not put back may outrank the cluster's log in every later cold start.
 The others now refuse its log, which turns a loss into a stop. To pass that log over, a census would have to rank logs by more than their position, which every cold start's safety rests on. That was not tried.
+A fifth came with that refusal, and a tester found it. A cold start voids the view, so a forced start that has served looks like one that may not have opened.
+A node on a disk from before it keeps out, and the cold start waits for that node. It need have no later writes, if the power failed within the first view change after the start.
+No data is lost, and a write-off ends the stop. The refusal stays, since data was lost without it. Only the advice was changed.
 
-**Test.** `not_even_by_a_leader_of_an_older_release`, `so_it_is_in_an_older_format`, `a_latecomer_with_later_writes_is_kept_though_it_restarts` and `nor_does_it_stop_the_next_cold_start` in `crates/sim/tests/log/forced.rs` are expected to fail.
+**Test.** `not_even_by_a_leader_of_an_older_release`, `so_it_is_in_an_older_format`, `a_latecomer_with_later_writes_is_kept_though_it_restarts`, `nor_does_it_stop_the_next_cold_start` and `a_disk_from_before_a_forced_start_that_has_served_does_not_stop_a_cold_start` in `crates/sim/tests/log/forced.rs` are expected to fail.
 
 **Review.** None, as there is no fix.
 
 **Cost.** None.
 
-**Known issue.** If a node of an older release leads a forced start, it may drop the log of a slow node. That takes the library's `force_start`, or an old node that starts while `force-start` runs. Give every node the new program first. Also, a forced start that has failed is not undone. It may still end without a node that it gave up and that has turned up since, and lose its writes: if that node restarts or falls silent, or has lost its Raft files. With the library, or below format 28, a second order may not take a write-off back; `force-start` then refuses. Copy every data directory first, a latecomer's too. If you undo a forced start by putting copies back, erase the disk of every node that took part and is not put back: it would stop a later cold start until you do.
+**Known issue.** If a node of an older release leads a forced start, it may drop the log of a slow node. That takes the library's `force_start`, or an old node that starts while `force-start` runs. Give every node the new program first. Also, a forced start that has failed is not undone. It may still end without a node that it gave up and that has turned up since, and lose its writes: if that node restarts or falls silent, or has lost its Raft files. With the library, or below format 28, a second order may not take a write-off back; `force-start` then refuses. Copy every data directory first, a latecomer's too. If you undo a forced start by putting copies back, erase the disk of every node that took part and is not put back: it would stop a later cold start until you do. After a forced start that has served and was not undone, a disk from before it may stop a later cold start too. Write that node off and erase its disk. Do not put the other disks back: that would lose every write since.

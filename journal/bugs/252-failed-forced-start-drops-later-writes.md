@@ -20,7 +20,12 @@ A node only refuses more than it did, so the model checker is unchanged.
 2. If the start failed in its last round trip, its recovery point was in the log, and the latecomer no longer seemed ahead. 0 of 200 keys were left.
 3. After the start was undone, its dead node came back on its disk, and outranked the others in the next cold start. Every write since was lost. The advice now says to erase such a disk.
 
-For 2 and 3, a node also refuses a log with no live view whose last recovery was forced past its own (`ClusterState::is_forced_past`). That change has not been attacked.
+For 2 and 3, a node also refuses a log with no live view whose last recovery was forced past its own (`ClusterState::is_forced_past`).
 `a_latecomer_keeps_out_however_late_the_first_forced_start_has_failed` and `the_dead_node_of_a_forced_start_that_was_undone_costs_no_write` fail without it.
 
-**Cost.** Such a latecomer holds up the start until the operator acts. A node that missed a forced start that succeeded, and was not erased, may keep out until a view is live. What is left is in [bug 235](235-old-leader-of-a-forced-start.md).
+A tester attacked that change, and found a regression. After a forced start that had served, one disk from before it stopped a cold start of 3 or 5 nodes, even a disk with no later writes.
+The stop lost no data, but the advice to put disks back did: it left 0 of the 100 keys written since the start. The cluster served if that disk was erased, if one more view had opened, or with 4 nodes.
+The advice now begins with the cure, which is to write that node off and erase its disk. The new words have not been attacked. The stop is still open.
+
+**Cost.** Such a latecomer holds up the start until the operator acts. A node that missed a forced start that succeeded, and was not erased, may keep out until a view is live. So may one whose disk is put back from before that start.
+A cold start waits for such a node, so the whole cluster stays stopped until it is written off or erased. Before the change for 2 and 3, it served. What is left is in [bug 235](235-old-leader-of-a-forced-start.md).

@@ -486,6 +486,38 @@ fn nor_does_it_stop_the_next_cold_start() {
 }
 
 #[test]
+fn a_disk_from_before_a_forced_start_that_has_served_does_not_stop_a_cold_start() {
+    let mut story = Story::new(3);
+    story.run_for(ms(1000));
+    story.kill(STALE);
+    story.commit(LATE, txn().set("berth", 7));
+    story.run_for(ms(100));
+    cut_all_power(&mut story);
+    let copy = story.save_disk(LATE);
+    [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+    start_all(&mut story);
+    force_until(&mut story, stale_serves);
+    story.commit(STALE, txn().set("berth", 8));
+    story.run_for(ms(2000));
+    cut_all_power(&mut story);
+    story.rewind(LATE, copy);
+    start_all(&mut story);
+    let starts = story.happens_within(ms(30_000), stale_serves);
+    if !starts {
+        // The node's advice ends the stop, and keeps the write.
+        let trouble = story.node(LATE).unwrap().status().views.trouble.unwrap();
+        assert!(trouble.contains("write this node off and erase its disk"), "{trouble}");
+        story.command(STALE, Command::WriteOff(vec![LATE]));
+        story.run_until("it serves", stale_serves);
+        story.kill(LATE);
+        story.wipe(LATE);
+        story.start(LATE);
+    }
+    story.expect("berth", 8);
+    expect_failure(235, "stays stopped", || assert!(starts, "the cluster stays stopped"));
+}
+
+#[test]
 fn a_forced_start_ends_beside_a_hung_disk() {
     // The library's order, and that of a `force-start` that has not seen the hang yet.
     for order in [Command::ForceStart, force_with(0..5)] {
