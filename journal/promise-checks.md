@@ -713,3 +713,143 @@ Other testers' finds at this commit (242, 246, 248, and holes in the fixes of 21
 The result joins two runs, since the build of the Rust clients ran out of its time. Bug 36's reproduction once ran out of 240 s, at a load of 120, and later took 52 and 61 s.
 Once the cluster did not come back after all three disks had been full. We think that the script missed a node that stopped late, but kept no logs; with a wait of 2 s it passed three times.
 Two earlier checks were dropped: one asked more than D72 promises, and the other is bug 186.
+
+## At 0122f20
+**67 promises held, and 25 are broken.** All 92 were checked. Of the broken ones, 21 showed here; 4 rest on an open bug that these runs did not show.
+None of 11 histories, with about 437,000 acknowledged transactions, had a wrong answer or a lost write. Staged cases did: bugs 101, 25 and 247, and the advice of find 1.
+
+Every node was its own process, on one machine of 32 cores at a load of 19 to 108. The Rust members were test builds. Nothing ran on over 67 nodes.
+*Held* means only that these runs saw no breach. Every open bug counts against a promise. The open bugs 47, 73, 172, 174, 217, 220, 226, 232 to 234, 237, 239, 240, 246 and 250 were not seen: their present cases were not staged.
+
+### New finds
+They come from an attack on the last changes for bugs 252 and 245. Both are regressions: neither shows at `70de036`.
+
+| | What | Breaks |
+|--:|---|---|
+| 1 | After a forced start that succeeded, one disk from before it may stop a later cold start, though all members are up. `write-off` of that node cures it, with every key. But `status` first advises to put the forced start's disks back, which lost all 100 keys written since | B5, D5, D10, D78 |
+| 2 | A `WATCH` loop that retries on a new connection after 1.5 s loses for ever, if others' loops on 60 keys fail about 55 times a second on its node. It lost at `3288264` too | B5, D49 |
+
+Find 1 showed in 6 of 12 staged cases, on 3 and 5 nodes. It takes a power cut before a second view has opened, and a disk with later writes than the start used. If the power fails within the first view change, any disk from before the start will do.
+The cases that those two changes were made for are mended. The finds are now part of bugs 235 and 70.
+After this check, the advice of find 1 was corrected, and bug 255 was fixed. Nothing else in the program changed.
+
+### The runs
+The check is 200 jobs, and ran whole, once. 190 passed, 9 showed an open bug or a known difference from Redis, and 1 failed by our own mistake.
+*Rude* clients send wide and long transactions, hang up, repeat tokens, and keep coming.
+
+| Run | Seeds | Acknowledged | Verdict |
+|---|---|--:|---|
+| `harbor-audit local --hard`, rude, on 3 nodes, and on 4 with the library | 884015, 304438 | 89,376 | All kept |
+| 5 nodes, 12 episodes, with queues, collectors, lockers and chasers | 611766 | 62,284 | All kept |
+| 9 nodes, crawling; 24; 67, in partial partitions | 57788, 938068, 378944 | 86,998 | All kept |
+| `harbor-audit remote`: one-way cuts; an upgrade from `86b2857`, and back | 672895, 511746 | 147,927 | All kept |
+| Mixed histories of Redis, Rust and Python clients on 5, 7 and 4 nodes, with a checker of our own, and 116 overlapping faults. One had small cells, and one short timeouts | 597974, 691676, 295047 | 50,937 | Passed. Each time the checker saw a planted stale read |
+| Rust members; Python members; scans; collections against a model | 249464, 621924; 513555; 224963; 900674, 898256 | | Passed |
+| Power cuts and full disks; pipelines; a token's ten minutes | 997003, 779525, 25630 | | Passed |
+| Answers against Redis; Lua; large collections | 252138, 537810, 299349 | | Passed |
+| Odd arguments, against Redis | 374386 | | **Failed** in two corners, as before: a `RANK` of `LPOS`, and an error of `SETRANGE` |
+| Odd waiters | 35710, twice | | **Failed** by our mistake, and then passed: see below |
+| Tokens through Redis; through Python; turns in a full cluster | 462076; none; 804132. Each twice | | Passed |
+| Limits; the memory limit; single promises; security; a holder of 20,000 objects; 3,000 `WATCH` loops | | | Passed |
+| Open bugs, staged | | | **25, 70, 71, 72, 101, 102, 131, 154, 157, 168, 171, 186, 222 and 247 showed.** The first cases of 217, 220 and 221 did not. In runs apart, **221** showed on a line half as wide, and **235** as a stopped cold start |
+| The first 100 bugs' reproductions: 101 scripts, and 24 in Rust | | | **88 shows.** The others pass. That of 47 was not built |
+| Apart from the 200: 23 forced starts under faults, each followed by power cuts | 7100 to 7108, 7200 to 7206, 7300 to 7306 | | 22 kept every key. In 3 of those a node was killed for good, and the command had to be run again. **7302 stopped,** twice, before its power cut: one of a bare majority had restarted (bug 88) |
+
+The odd waiters' script cut a link between nodes that it had started by hand. `cluster fault` now refuses that (bug 243). We mended the script, and it passed with the same seed.
+The checks of tokens and of turns had the same mistake, and ignored the refusal. So their first runs cut no node off, and we ran them again. In earlier checks, such cuts in these four scripts did nothing either.
+
+### The verdicts
+| Id | Verdict | Evidence |
+|---|---|---|
+| B1 | **Broken** | Bug 101. Otherwise held in 11 histories; the 3 mixed ones end with f disks destroyed |
+| B2 | **Broken** | Bug 101. Otherwise held in the histories |
+| B3 | **Broken** | Bug 101. Otherwise held in the histories |
+| B4 | **Broken** | Bug 101. Otherwise held, under partitions, lost majorities and 6 one-way or single-link cuts |
+| B5 | **Broken** | Bugs 70, 88, 154, 168, 221, 235; finds 1 and 2; and 73, 220, 226, 234, 237, 246, 250, not seen here |
+| B6 | **Broken** | Bug 71: 5,494 and 5,942 aborts for 3,000 commits, on 3 and 6 undeclared keys; and 73, not seen here. Held on one key, for declared keys, and for 3,000 `WATCH` loops |
+| B7 | Held | 1.1, 1.6 and 1.6 hops a move on 9, 24 and 60 nodes. Not checked at 600 |
+| B8 | Held | 3 of 3, with 24,000 to 40,036 objects. All were taken within 0.8 s |
+| B9 | **Broken** | Bug 101; and the lost writes of 235, not seen here. Otherwise held in the histories |
+| B10 | **Broken** | Bug 101. Held in the hard histories, and the reproductions of 2, 90 and 204 |
+| D1 | Held | Disks wiped and rewound in the histories, in blackouts too |
+| D2 | Held | 6 power cuts under load, on ext4. They model no disk cache |
+| D3 | Held | The audit's relay; bug 5's reproduction |
+| D4 | Held | The audit's stand-in |
+| D5 | **Broken** | Bugs 88, 235; find 1; and 234, 246, not seen here. Held in every blackout of the histories |
+| D6 | **Broken** | Bug 235: a node that was written off came back on its disk from an undone forced start, and stopped the next cold start. Otherwise held |
+| D7 | Held | The audit's episode of a wiped majority |
+| D8 | Held | The audit's minorities; damage under a running node, with load |
+| D9 | Held | Disks that were really full, one and all three; `ENOSPC` in the hard and mixed histories |
+| D10 | **Broken** | Bugs 101, 235; find 1. Otherwise held in the histories |
+| D11 | **Broken**, not seen here | Bug 250 is open. Held in the audit's changes of members, interrupted ones too |
+| D12 | Held | 3 histories end on a bare majority; aimed rebuilds |
+| D13 | Held | The check of security |
+| D14 | Held | The check of security; single checks of Python |
+| D15 | Held | Single checks of Rust and Python, also with the rest of the cluster gone |
+| D16 | Held | The histories; the reproduction of 164 |
+| D17 | Held | Python bodies that sum a map, under faults; the hard history with the library |
+| D18 | **Broken** | Bug 157: a reading script waited 1.3 s for a writer. No read was stale, and a long reader delayed no writer |
+| D19 | Held | 20,024 confirmed reads under 19 faults; the mixed histories |
+| D20 | **Broken** | Bug 102 ended the process; and 240 and 47, not seen here. No promise names memory safety, so we count 47 here. Held in the histories |
+| D21 | Held | Over 10,000 refusals and aborts |
+| D22 | Held | Over 3,000 requests in doubt, and clients that hung up |
+| D23 | Held | The audit's partitions and lull; 14 kinds of request, and the library's `scan`, on a cut-off node |
+| D24 | Held | Histories with clocks 2 days out, and with turns of 5 ms; the reproduction of 198 |
+| D25 | Held | Scripts with undeclared keys, against Redis |
+| D26 | Held | Pipelines in the mixed histories, and under partitions |
+| D27 | **Broken** | `LPOS` still refuses a `RANK` of -2^63, as the manual now says; `SETRANGE` far beyond the limit has another error. Otherwise held, in over 37,000 commands and 9,777 checks of Lua |
+| D28 | Held | The lockers; `EXEC`s against Redis; writes by the libraries; wrong clocks |
+| D29 | Held | Single checks of Redis; tokens under faults |
+| D30 | Held | Tokens sent to several nodes at once in the histories; 3,400 replays over ten minutes and 38 faults |
+| D31 | Held | Single checks of Redis and of Python |
+| D32 | Held | No key came back, with clocks 10 s apart. Expired keys were reclaimed |
+| D33 | Held | 46 `KEYS` after a write elsewhere; the library's `scan` |
+| D34 | **Broken**, not seen here | Bug 233 is open. Held in 642 walks through Redis and 175 of the library, under churn and faults |
+| D35 | Held | 858 snapshots; the audit's listings. `SnapshotLost` was not counted apart |
+| D36 | Held | Flushes under faults |
+| D37 | Held | The collectors; 1,541 commands on large collections against Redis; 240 Python bodies against a model |
+| D38 | Held | The scans, single checks of Redis, the model of collections |
+| D39 | Held | Under faults, and with wrong clocks |
+| D40 | Held | The mixed histories; 851 steps through Redis and Python, against a model |
+| D41 | **Broken** | Bugs 25, 102, 247; and 172, 174, 217, 239, 240, not seen here. The first case of 217 is mended |
+| D42 | Held | 54,413 calls under 19 faults. Also one that panics, and one that hangs for good, at the hub |
+| D43 | Held | For bodies and callbacks |
+| D44 | **Broken** | Bugs 72 (3 runs) and 154 (12 runs). The bound of 8 held in the histories |
+| D45 | **Broken** | Bug 221: `UNKNOWN` with no fault, for 1 MB at 2 Mbit/s. Held under overload |
+| D46 | **Broken** | Bug 221; and 220, 234, 237, 250, not seen here. Held in the histories |
+| D47 | Held | 14 kinds of request, the library's scans, and read-only users' `WATCH` loops: 8.0 to 8.6 s |
+| D48 | Held | Missed deadlines in the histories were never applied. Also timed for procedures |
+| D49 | **Broken** | Bugs 70, 131, 168, 186; find 2. Of 3,000 prompt loops none failed twice |
+| D50 | Held | A writer waited 0.25 s; a client that reconnects kept its place |
+| D51 | Held | A body and a script. The median wait beside an endless script did not grow. The two milliseconds not timed |
+| D52 | **Broken** | Bug 171: a slow hub under large writes kept its roles for all 15 s. Held for slow links, and under small writes |
+| D53 | **Broken**, not seen here | Bug 237 is open. Held on 5 to 67 nodes |
+| D54 | Held | 5 SIGTERMs, the audit's rolling restart, and an upgrade |
+| D55 | Held | Over 30,000 pops; 108 rounds of odd waiters under 25 faults, in their second run |
+| D56 | Held | The same; pops within turns |
+| D57 | Held | Those rounds; the mixed histories; the reproduction of 193 |
+| D58 | Held | Those rounds; nodes that stop or are cut off |
+| D59 | Held | 10,000 idle waiters added no message in 4 s |
+| D60 | Held | In Rust and Python; the reproduction of 193 |
+| D61 | Held | 6 backups under faults were restored, and judged as reads of the mixed histories |
+| D62 | Held | Those, each beside a killed one; the hard histories |
+| D63 | Held | The check of security |
+| D64 | Held | The hard histories; the reproductions of 7, 8, 21, 89 and 199 |
+| D65 | Held | 1 run beside the real `86b2857`, with 34 faults |
+| D66 | **Broken**, not seen here | Bug 232 is open. Every check of the limits held, as did the reproductions of 211 to 213 |
+| D67 | Held | The check of limits |
+| D68 | Held | The check of limits; single checks of Redis; the limit on connections |
+| D69 | Held | The check of the memory limit; turns in a full cluster; the reproduction of 183 |
+| D70 | Held | 20,000 at once; a history with `open_txns = 4` |
+| D71 | Held | The check of security |
+| D72 | Held | The check of security |
+| D73 | Held | The check of security; a peer that shows another node's certificate |
+| D74 | Held | The check of security |
+| D75 | Held | The check of security; bug 44's reproduction |
+| D76 | Held | Single checks of Redis; the reproductions of 33, 51 and 54 |
+| D77 | Held | The check of security |
+| D78 | **Broken** | Bug 222: it says "In doubt" of a cluster that commits; find 1: its advice is harmful; and 246, not seen here. It answered within 2 s in the mixed histories |
+| D79 | Held | A cut-off node; the reproductions of 74, 76 and 197 |
+| D80 | Held | A killed `bench`, and one that cannot verify |
+| D81 | Held | A Python history, and the 3 mixed ones. Bug 72 counts under its own promise |
+| D82 | Held | `fork` and the child's ports, cancels, Ctrl-C and exit |

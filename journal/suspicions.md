@@ -102,3 +102,10 @@ A tester saw these on real processes, while attacking the fixes of bugs 242 to 2
 - The power was cut during a change of membership, beside an old member whose syncs took 3 s. Nothing served for the 32 s that were watched.
 - `cluster fault stop`, overlapping another and `cluster up`, once did not return in 40 s.
 
+
+## Seen while reading, and left
+None of these has a test.
+
+- With `max_k = 1` and 16 or more members, a hub's status blames a bare majority for storing every write on every member, though nearly all are up.
+- A client's socket may take the place of a standard stream that a program which embeds Harbor closes while it runs ([bug 229](bugs/229-file-becomes-stderr.md)).
+- Two `cluster down` at once may fail with "No such file or directory".
