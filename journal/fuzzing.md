@@ -38,3 +38,5 @@ no longer decoded; the simulator caught it, with 3 stuck seeds in 2,000.
 
 Surviving a lie is all that is claimed. A peer with the cluster's certificate, or a disk that forges its own
 checksums, can still cause wrong answers.
+
+Fresh seeds at 3288264 found one more: [a forged place in a listing](bugs/238-forged-place-in-a-listing.md). At d02f18b, each of the six targets ran a million inputs from seed 8000000, with no failure.

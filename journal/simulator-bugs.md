@@ -191,7 +191,7 @@ Of 48,250 seeds on 151f48b one failed, and of 29,800 on 53dc0c7 one. None had a 
 The two hangs have one cause: a report that is repeated counts as traffic that something awaited may be behind. With the usual window a report must be over 1 MiB for that. We bounded both waits, and left the cause.
 
 ## The last campaigns
-Each of the seven kinds of random run had an equal share. Of 31,575 seeds at 3288264 one failed, of 26,625 at c8db172 six, and of 10,625 at 0122f20 two. None had a wrong answer. Seed 920108 is from a run apart.
+Each of the seven kinds of random run had an equal share. Of 31,575 seeds at 3288264 one failed, of 26,625 at c8db172 seven, and of 10,625 at 0122f20 two. None had a wrong answer. Seed 920108 is from a run apart.
 
 | Seed | What happened | Verdict |
 |---|---|---|
@@ -205,3 +205,4 @@ Each of the seven kinds of random run had an equal share. Of 31,575 seeds at 328
 | 23015964, `--long-partitions` | A hub that was cut off woke a waiter, which found no place, and whose 8 s began again | Harbor's fault: [bug 255](bugs/255-woken-waiter-outlasts-the-lease.md) |
 | 24005261 | A burst of 10 MB in 30 ms left every log 8% over the budget. The judge weighed them as the run settled, while each disk was syncing the record that trims its log. 2 ms later they were at 39% of the budget | The judge's mistake: `check_trimmed` does not wait for a trim that is on its way to the disk. With that wait the run passes. The judge is unchanged, so this seed still fails, as it does at 32882645 |
 | 24008142, `--waiting` | An `add` paused commits for 35 s, and the check gave up after 27. A window of 6,413 bytes let a link between sites carry about 80 kB a second. Two new homes took 11 s to copy their tables, and logging all 4 MB again took 24 s. Without that check, the run passes to its end | The judge's mistake: [that pause is documented](../docs/runbook.md#adding-removing-and-replacing-nodes). It allows time for [one large record](bugs/254-large-record-is-called-a-standstill.md), but not for whole tables. The judge is unchanged, so this seed still fails |
+| 23026518, `--waiting` | An `add` from 3 nodes to 4, through a window of 2,848 bytes. The copy of a table and the new log made steady progress. At 0122f20 the check gives up after 12 s, when the view is live but no client has its answer yet | It looks like the same mistake. We did not run it on past the check, and it still fails |
