@@ -853,3 +853,15 @@ The checks of tokens and of turns had the same mistake, and ignored the refusal.
 | D80 | Held | A killed `bench`, and one that cannot verify |
 | D81 | Held | A Python history, and the 3 mixed ones. Bug 72 counts under its own promise |
 | D82 | Held | `fork` and the child's ports, cancels, Ctrl-C and exit |
+
+### On 600 and 1,000 processes
+Each workload ran once at 0122f20, with seed 1, on a quiet machine. All verified, and no transaction failed except on nodes under a fault.
+`minority` ran as written. The others had `--rate-scale 0.1 --objects 1000000`, and the last three `--warmup 5 --duration 15`. The full rate was not run.
+
+| Workload | Nodes | Transactions | Slowest other transaction around a fault |
+|---|--:|--:|--:|
+| `minority` | 600 | 76,359 | 2.5 s |
+| `holder-fails` | 600 | 1,337,214 | 0.3 s |
+| `role-fails` | 600 | 1,058,286 | 0.8 s |
+| `shift-change`, `shift-peak` | 600 | 307,635 each | |
+| `thousand` | 1,000 | 307,265 | |
