@@ -241,3 +241,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: the leader must not call a node sound before it has caught up | In seed 22015816 of `--stand-ins`, at 3288264, the leader had been cut off for 0.16 s when a stand-in was killed, and its frozen twin woke. That one still named the leader, which had not heard it since. A leader with no majority is no longer held to this for such a twin on another side. It must still stop serving in time | A second reader found the old check wrong, and a first replacement a little too wide, since it took any node on another side. The condition on the twin is that reader's |
 | Random runs: a sound majority commits (bug 254) | In seed 23011524 of `--hung-disks`, an epoch of 196 kB had to cross a link of 39 kB a second twice. The limit now grows by the time that one link needs for what it has carried meanwhile, up to four times the largest record | The same check wherever records are smaller than a window. Two tests show that it still fails. A second reader found the old check wrong, and the new one as strict wherever a full link does not explain the time. It cannot tell which record that link carries |
 | Random runs: the log of a removed node that still runs | In seed 23013321, a node was removed in the middle of a burst, and kept 0.3% over the budget. It gets no more epochs, so it cannot trim. It now has the limit of a node that is down | Members have the same limit. A second reader found a first replacement too loose, since the node's own peak counted as the burst. Only members' peaks count now, as that reader proposed |
+| The addresses of the tests in `tests/library` and `net/tests.rs`, and the port of the real Redis | Each cluster drew one of 65,280 networks at random. With some 200 clusters a run, and 30 at a time, two must meet in one run of twenty or so. They are now counted out. Redis got a port that was just found free, which a forked child can keep bound. It now has a fixed one, on an address of its own | No step, limit or assertion has changed |

@@ -5,7 +5,8 @@ use crate::config::{Network, RoundTrips, Secret};
 use crate::os::Events;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 /// One end, and all that it has been told: packets by their number, and breaks as `None`.
@@ -20,9 +21,10 @@ struct End {
 
 /// Each test has loopback addresses of its own, so a port stays free while its node is down.
 fn cluster() -> Config {
-    let host = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| fastrand::u16(256..60_000).into());
+    let [high, low] = NEXT.fetch_add(1, Ordering::Relaxed).to_be_bytes();
     let node = |id| NodeConfig {
-        peer: Some(format!("{host}.{}:7100", id + 1)),
+        peer: Some(format!("127.{high}.{low}.{}:7100", id + 1)),
         site: id,
         ..NodeConfig::new(NodeId(id), "")
     };

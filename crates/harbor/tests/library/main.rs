@@ -17,6 +17,8 @@ mod values;
 mod waiting;
 
 use harbor::{Config, Harbor, NodeConfig, NodeId, Object, Result, Tx};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
@@ -52,9 +54,16 @@ impl Cluster {
     }
 }
 
+/// Loopback addresses of its own, so that a port stays free while its node is down.
+/// They are counted out: of hundreds that are drawn at random, two would often be the same.
+fn private_network() -> String {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| fastrand::u16(256..60_000).into());
+    let [high, low] = NEXT.fetch_add(1, Ordering::Relaxed).to_be_bytes();
+    format!("127.{high}.{low}")
+}
+
 fn describe(size: u16, dir: &TempDir) -> Config {
-    // Loopback addresses of its own, so that a port stays free while its node is down.
-    let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+    let network = private_network();
     let node = |id| NodeConfig {
         peer: Some(format!("{network}.{}:7100", id + 1)),
         ..NodeConfig::new(NodeId(id), dir.path().join(format!("node-{id}")))

@@ -2,7 +2,7 @@
 
 use crate::cluster::{eventually, private_host};
 use std::io::Write;
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -64,7 +64,8 @@ pub struct RealRedis {
 impl RealRedis {
     pub fn start() -> Option<RealRedis> {
         let mut command = program("redis-server")?;
-        let address = TcpListener::bind((private_host(), 0)).unwrap().local_addr().unwrap();
+        // Not a port that was just found free: a process that another test forks meanwhile would keep it bound.
+        let address = SocketAddr::from((private_host(), 7379));
         command.args(["--bind", &address.ip().to_string(), "--port", &address.port().to_string()]);
         command.args(["--save", "", "--databases", "1", "--protected-mode", "no"]);
         // Larger hashes would lose the order of their fields, which Redis does not promise anyway.
