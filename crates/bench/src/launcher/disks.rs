@@ -90,6 +90,6 @@ fn copy_sparsely(to: &Path, from: &Path) -> io::Result<()> {
     }
 }
 
-fn unless_gone(result: io::Result<()>) -> io::Result<()> {
+pub(super) fn unless_gone(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

@@ -3,6 +3,7 @@
 //! The network faults in force are listed in one file. A node reads it when it starts and whenever it is notified, so a
 //! partition outlives a restart, and notifications may come late or in any order.
 
+use super::disks::unless_gone;
 use super::{LocalCluster, cpu_time};
 use anyhow::{Result, ensure};
 use harbor::internal::Fault;
@@ -81,11 +82,7 @@ impl LocalCluster {
     }
 
     pub(super) fn forget_faults(&self) -> Result<()> {
-        let file = self.dir().join(FAULTS_FILE);
-        if file.exists() {
-            fs::remove_file(file)?;
-        }
-        Ok(())
+        Ok(unless_gone(fs::remove_file(self.dir().join(FAULTS_FILE)))?)
     }
 
     fn change_faults(&self, change: impl FnOnce(&mut Vec<Fault>)) -> Result<()> {
