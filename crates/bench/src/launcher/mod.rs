@@ -33,6 +33,7 @@ use harbor_admin::monitor::{ClusterStatus, NodeReport};
 use harbor_workload::Topology;
 use process::Process;
 use rustix::process::Signal;
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::ops::Deref;
 use std::os::unix::process::CommandExt;
@@ -173,18 +174,20 @@ impl LocalCluster {
     }
 
     /// Until every member of every host serves and has caught up. `progress` is told how many do.
-    /// Returns the nodes of the file that it has not waited for, since the cluster has removed them.
+    /// Returns the nodes of the file that the cluster has removed. It does not wait for those.
     pub fn wait_until_serving(&self, timeout: Duration, progress: impl Fn(usize)) -> Result<Vec<NodeId>> {
         let founders = self.config().nodes.iter().filter(|node| !node.joiner).map(|node| node.id);
-        let (founders, mut removed) = (Vec::from_iter(founders), Vec::new());
+        let (founders, mut removed) = (Vec::from_iter(founders), BTreeSet::new());
         self.wait_for(&founders, NodeReport::is_ready, timeout, |awaited| {
             let ready = founders.iter().filter(|node| !awaited.contains(node) && !removed.contains(*node));
             let gone = self.removed_according_to(ready.copied().take(3).collect());
-            removed.extend(awaited.extract_if(.., |node| gone.contains(node)));
+            // One that has yet to hear of its removal may have said that it serves.
+            removed.extend(gone.into_iter().filter(|node| founders.contains(node)));
+            awaited.retain(|node| !removed.contains(node));
             progress(founders.len() - awaited.len());
             self.check_running(awaited)
         })?;
-        Ok(removed)
+        Ok(Vec::from_iter(removed))
     }
 
     /// A removal is for good, so the word of any of these nodes will do.

@@ -1,8 +1,10 @@
 //! Changing who the members are.
 
-use crate::support::{Bank, Cluster, eventually};
+use crate::support::{Bank, Cluster, TIMEOUT, eventually, expect};
 use harbor::NodeId;
-use harbor_admin::monitor::ClusterPoll;
+use harbor_admin::monitor::{ClusterPoll, NodeReport};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 
 fn ids(cluster: &Cluster) -> Vec<u64> {
     cluster.nodes().iter().map(|node| node["id"].as_u64().unwrap()).collect()
@@ -170,6 +172,28 @@ fn up_does_not_wait_for_a_removed_node_that_is_still_in_the_file() {
         assert!(said.contains(&cluster.resp_address(1)), "{said}");
         cluster.run("cluster down");
     }
+}
+
+/// A removed node says that it serves until its lease ends. Here its last report is played back.
+#[test]
+fn nor_does_it_count_one_that_has_not_heard_of_its_removal() {
+    let cluster = Cluster::up("--nodes 3");
+    let local = harbor_bench::launcher::LocalCluster::open(&cluster.dir()).unwrap();
+    let report = eventually(|| {
+        let report = cluster.http(0, "GET /api/node", None).1;
+        expect(serde_json::from_str::<NodeReport>(&report).unwrap().is_ready(), || report.clone())?;
+        Ok::<_, String>(report)
+    });
+    local.end_membership(&[NodeId(0)]).unwrap();
+    local.kill(&[NodeId(0)]).unwrap();
+    let port = TcpListener::bind(cluster.http_address(0)).unwrap();
+    std::thread::spawn(move || {
+        for mut caller in port.incoming().flatten() {
+            BufReader::new(&caller).lines().map_while(Result::ok).find(String::is_empty);
+            _ = write!(caller, "HTTP/1.0 200 OK\r\nContent-Length: {}\r\n\r\n{report}", report.len());
+        }
+    });
+    assert_eq!(local.wait_until_serving(TIMEOUT, |_| {}).unwrap(), [NodeId(0)]);
 }
 
 #[test]
