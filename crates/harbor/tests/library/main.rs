@@ -17,6 +17,7 @@ mod values;
 mod waiting;
 
 use harbor::{Config, Harbor, NodeConfig, NodeId, Object, Result, Tx};
+use std::process::Command;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
@@ -93,4 +94,21 @@ fn eventually(holds: impl Fn() -> bool) {
         assert!(start.elapsed() < TIMEOUT, "it never came true");
         std::thread::sleep(Duration::from_millis(5));
     }
+}
+
+/// Runs the calling test in a process of its own.
+///
+/// The tests of one process take turns to map memory, so starting a thread can take longer than `suspect_after`.
+/// A node that waits for that loses its roles, as it would for any pause.
+fn alone(test: impl FnOnce()) {
+    let thread = std::thread::current();
+    // A test's thread has its name, unless the tests run one at a time.
+    let Some(name) = thread.name().filter(|&name| name != "main" && std::env::var_os("ALONE").is_none())
+    else {
+        return test();
+    };
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    let output = child.args(["--exact", name]).env("ALONE", "").output().unwrap();
+    let [out, err] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success() && out.contains(" 1 passed;"), "{out}{err}");
 }

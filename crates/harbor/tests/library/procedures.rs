@@ -1,6 +1,6 @@
-//! Procedures, on clusters of one cell.
+//! Procedures, on clusters of one cell. A test that needs the hub to stay where it is runs [`alone`].
 
-use super::{Cluster, add, eventually, one_node, read};
+use super::{Cluster, add, alone, eventually, one_node, read};
 use harbor::{Error, Failure, Harbor, Pending, Procedure};
 use std::collections::BTreeSet;
 use std::panic::AssertUnwindSafe;
@@ -44,74 +44,80 @@ fn call_until<T>(call: impl Fn() -> Pending<T>, mut is_wanted: impl FnMut(harbor
 
 #[test]
 fn calls_that_meet_move_to_the_hub_and_each_counts_once() {
-    let cluster = Cluster::start(5, |_, _| {});
-    cluster.nodes.iter().for_each(register_book);
-    let (hub, members) = cast(&cluster);
-    let (mut sums, next) = (Vec::new(), AtomicUsize::new(0));
-    call_until(
-        || book(&members[next.fetch_add(1, SeqCst) % 4], 1),
-        |result| {
-            let (sum, ran_on) = result.unwrap();
-            sums.push(sum);
-            ran_on == hub.id().0 && sums.len() > 500
-        },
-    );
-    sums.sort_unstable();
-    assert_eq!(sums, Vec::from_iter(1..=sums.len() as i64));
-    let (done, answer) = mpsc::channel();
-    members[0].transaction().submit_call(BOOK, &0, move |result, _| done.send(result).unwrap());
-    assert_eq!(answer.recv().unwrap().unwrap().0, sums.len() as i64);
+    alone(|| {
+        let cluster = Cluster::start(5, |_, _| {});
+        cluster.nodes.iter().for_each(register_book);
+        let (hub, members) = cast(&cluster);
+        let (mut sums, next) = (Vec::new(), AtomicUsize::new(0));
+        call_until(
+            || book(&members[next.fetch_add(1, SeqCst) % 4], 1),
+            |result| {
+                let (sum, ran_on) = result.unwrap();
+                sums.push(sum);
+                ran_on == hub.id().0 && sums.len() > 500
+            },
+        );
+        sums.sort_unstable();
+        assert_eq!(sums, Vec::from_iter(1..=sums.len() as i64));
+        let (done, answer) = mpsc::channel();
+        members[0].transaction().submit_call(BOOK, &0, move |result, _| done.send(result).unwrap());
+        assert_eq!(answer.recv().unwrap().unwrap().0, sums.len() as i64);
+    });
 }
 
 #[test]
 fn each_call_counts_once_when_the_hub_dies_under_load() {
-    let cluster = Cluster::start(5, |_, _| {});
-    cluster.nodes.iter().for_each(register_book);
-    let (hub, members) = cast(&cluster);
-    let stop = AtomicBool::new(false);
-    let sums: Vec<i64> = std::thread::scope(|scope| {
-        let caller = |node: &Harbor| {
-            let mut sums = Vec::new();
-            while !stop.load(SeqCst) {
-                let calls = Vec::from_iter((0..20).map(|_| book(node, 1)));
-                sums.extend(calls.into_iter().map(|call| call.wait().unwrap().0));
-            }
-            sums
-        };
-        let callers = Vec::from_iter(members.iter().map(|node| scope.spawn(move || caller(node))));
-        // The callers must stop whatever happens, or a failure would hang the test.
-        let hosted = std::panic::catch_unwind(AssertUnwindSafe(|| {
-            eventually(|| hub.internal().counters().hosted_calls > 200)
-        }));
-        hub.halt();
-        stop.store(true, SeqCst);
-        hosted.expect("the hub runs calls");
-        callers.into_iter().flat_map(|caller| caller.join().unwrap()).collect()
+    alone(|| {
+        let cluster = Cluster::start(5, |_, _| {});
+        cluster.nodes.iter().for_each(register_book);
+        let (hub, members) = cast(&cluster);
+        let stop = AtomicBool::new(false);
+        let sums: Vec<i64> = std::thread::scope(|scope| {
+            let caller = |node: &Harbor| {
+                let mut sums = Vec::new();
+                while !stop.load(SeqCst) {
+                    let calls = Vec::from_iter((0..20).map(|_| book(node, 1)));
+                    sums.extend(calls.into_iter().map(|call| call.wait().unwrap().0));
+                }
+                sums
+            };
+            let callers = Vec::from_iter(members.iter().map(|node| scope.spawn(move || caller(node))));
+            // The callers must stop whatever happens, or a failure would hang the test.
+            let hosted = std::panic::catch_unwind(AssertUnwindSafe(|| {
+                eventually(|| hub.internal().counters().hosted_calls > 200)
+            }));
+            hub.halt();
+            stop.store(true, SeqCst);
+            hosted.expect("the hub runs calls");
+            callers.into_iter().flat_map(|caller| caller.join().unwrap()).collect()
+        });
+        assert_eq!(BTreeSet::from_iter(sums.iter().copied()), BTreeSet::from_iter(1..=sums.len() as i64));
+        assert_eq!(read(&members[0], "berth"), Some(sums.len() as i64));
     });
-    assert_eq!(BTreeSet::from_iter(sums.iter().copied()), BTreeSet::from_iter(1..=sums.len() as i64));
-    assert_eq!(read(&members[0], "berth"), Some(sums.len() as i64));
 }
 
 #[test]
 fn a_token_makes_a_call_safe_to_send_again_wherever_it_ran() {
-    let cluster = Cluster::start(5, |_, _| {});
-    cluster.nodes.iter().for_each(register_book);
-    let (hub, members) = cast(&cluster);
-    let send = |node: &Harbor, token: usize| {
-        node.transaction().writes(["berth"]).token(token.to_string()).call_async(BOOK, &1)
-    };
-    let (mut results, next) = (Vec::new(), AtomicUsize::new(0));
-    call_until(
-        || send(&members[next.load(SeqCst) % 2], next.fetch_add(1, SeqCst)),
-        |result| {
-            results.push(result.unwrap());
-            results.last().unwrap().1 == hub.id().0
-        },
-    );
-    for (token, first) in results.iter().enumerate() {
-        assert_eq!(send(&members[0], token).wait().unwrap(), *first);
-    }
-    assert_eq!(read(&hub, "berth"), Some(results.len() as i64));
+    alone(|| {
+        let cluster = Cluster::start(5, |_, _| {});
+        cluster.nodes.iter().for_each(register_book);
+        let (hub, members) = cast(&cluster);
+        let send = |node: &Harbor, token: usize| {
+            node.transaction().writes(["berth"]).token(token.to_string()).call_async(BOOK, &1)
+        };
+        let (mut results, next) = (Vec::new(), AtomicUsize::new(0));
+        call_until(
+            || send(&members[next.load(SeqCst) % 2], next.fetch_add(1, SeqCst)),
+            |result| {
+                results.push(result.unwrap());
+                results.last().unwrap().1 == hub.id().0
+            },
+        );
+        for (token, first) in results.iter().enumerate() {
+            assert_eq!(send(&members[0], token).wait().unwrap(), *first);
+        }
+        assert_eq!(read(&hub, "berth"), Some(results.len() as i64));
+    });
 }
 
 #[test]
@@ -142,108 +148,118 @@ fn a_call_that_cannot_be_made_says_why() {
 
 #[test]
 fn a_hub_of_another_version_changes_no_answer_silently() {
-    let cluster = Cluster::start(5, |_, _| {});
-    let (hub, members) = cast(&cluster);
-    let (other_args, other_result) =
-        (Procedure::<i64, i64>::new("args"), Procedure::<i64, i64>::new("result"));
-    for node in &members {
-        register_book(node);
-        node.register(other_args, |tx, amount| add(tx, "berth", amount)).unwrap();
-        node.register(other_result, |tx, amount| add(tx, "berth", amount)).unwrap();
-    }
-    hub.register(Procedure::<(u8, u8), i64>::new("args"), |_, _| Ok(-1)).unwrap();
-    hub.register(Procedure::new("result"), |tx, amount: i64| Ok((add(tx, "berth", amount)?, true))).unwrap();
-    let calls = AtomicUsize::new(0);
-    let caller = || members[calls.fetch_add(1, SeqCst) % 2].transaction().writes(["berth"]);
-    let has_reached = |rare| hub.internal().counters().times(rare) > 0;
-    call_until(
-        || caller().call_async(BOOK, &1),
-        |result| result.is_ok() && has_reached(harbor_core::Rare::HostRefusesProcedure),
-    );
-    call_until(
-        || caller().call_async(other_args, &1),
-        |sum| sum.unwrap() > 0 && has_reached(harbor_core::Rare::HostedCallGoesHome),
-    );
-    call_until(
-        || caller().call_async(other_result, &1),
-        |sum| matches!(sum, Err(Error::UnreadableResult { .. })),
-    );
-    assert_eq!(read(&hub, "berth"), Some(calls.load(SeqCst) as i64));
+    alone(|| {
+        let cluster = Cluster::start(5, |_, _| {});
+        let (hub, members) = cast(&cluster);
+        let (other_args, other_result) =
+            (Procedure::<i64, i64>::new("args"), Procedure::<i64, i64>::new("result"));
+        for node in &members {
+            register_book(node);
+            node.register(other_args, |tx, amount| add(tx, "berth", amount)).unwrap();
+            node.register(other_result, |tx, amount| add(tx, "berth", amount)).unwrap();
+        }
+        hub.register(Procedure::<(u8, u8), i64>::new("args"), |_, _| Ok(-1)).unwrap();
+        hub.register(Procedure::new("result"), |tx, amount: i64| Ok((add(tx, "berth", amount)?, true)))
+            .unwrap();
+        let calls = AtomicUsize::new(0);
+        let caller = || members[calls.fetch_add(1, SeqCst) % 2].transaction().writes(["berth"]);
+        let has_reached = |rare| hub.internal().counters().times(rare) > 0;
+        call_until(
+            || caller().call_async(BOOK, &1),
+            |result| result.is_ok() && has_reached(harbor_core::Rare::HostRefusesProcedure),
+        );
+        call_until(
+            || caller().call_async(other_args, &1),
+            |sum| sum.unwrap() > 0 && has_reached(harbor_core::Rare::HostedCallGoesHome),
+        );
+        call_until(
+            || caller().call_async(other_result, &1),
+            |sum| matches!(sum, Err(Error::UnreadableResult { .. })),
+        );
+        assert_eq!(read(&hub, "berth"), Some(calls.load(SeqCst) as i64));
+    });
 }
 
 #[test]
 fn an_error_or_a_panic_at_the_hub_reaches_the_caller_as_a_closures_would() {
-    let cluster = Cluster::start(5, |_, _| {});
-    let (hub, members) = cast(&cluster);
-    let (fail, runs_at_hub) = (Procedure::<bool, ()>::new("fail"), Arc::new(AtomicUsize::new(0)));
-    for node in &cluster.nodes {
-        let (is_hub, runs_at_hub) = (node.id() == hub.id(), runs_at_hub.clone());
-        let body = move |tx: &mut harbor::Tx, panics| {
-            runs_at_hub.fetch_add(is_hub.into(), SeqCst);
-            add(tx, "berth", 1)?;
-            if panics {
-                std::panic::resume_unwind(Box::new("aground"))
-            } else {
-                Err(Error::abort(std::fmt::Error))
-            }
-        };
-        node.register(fail, body).unwrap();
-    }
-    for panics in [false, true] {
-        runs_at_hub.store(0, SeqCst);
-        call_until(
-            || members[fastrand::usize(..2)].transaction().writes(["berth"]).call_async(fail, &panics),
-            |result| {
-                match result {
-                    Err(Error::Panicked(message)) if panics => assert_eq!(message, "aground"),
-                    Err(Error::Aborted(reason)) if !panics => assert!(reason.is::<std::fmt::Error>()),
-                    other => panic!("{other:?}"),
+    alone(|| {
+        let cluster = Cluster::start(5, |_, _| {});
+        let (hub, members) = cast(&cluster);
+        let (fail, runs_at_hub) = (Procedure::<bool, ()>::new("fail"), Arc::new(AtomicUsize::new(0)));
+        for node in &cluster.nodes {
+            let (is_hub, runs_at_hub) = (node.id() == hub.id(), runs_at_hub.clone());
+            let body = move |tx: &mut harbor::Tx, panics| {
+                runs_at_hub.fetch_add(is_hub.into(), SeqCst);
+                add(tx, "berth", 1)?;
+                if panics {
+                    std::panic::resume_unwind(Box::new("aground"))
+                } else {
+                    Err(Error::abort(std::fmt::Error))
                 }
-                runs_at_hub.load(SeqCst) > 0
-            },
-        );
-    }
-    assert_eq!(read(&hub, "berth"), None);
+            };
+            node.register(fail, body).unwrap();
+        }
+        for panics in [false, true] {
+            runs_at_hub.store(0, SeqCst);
+            call_until(
+                || members[fastrand::usize(..2)].transaction().writes(["berth"]).call_async(fail, &panics),
+                |result| {
+                    match result {
+                        Err(Error::Panicked(message)) if panics => assert_eq!(message, "aground"),
+                        Err(Error::Aborted(reason)) if !panics => assert!(reason.is::<std::fmt::Error>()),
+                        other => panic!("{other:?}"),
+                    }
+                    runs_at_hub.load(SeqCst) > 0
+                },
+            );
+        }
+        assert_eq!(read(&hub, "berth"), None);
+    });
 }
 
 #[test]
 fn procedures_that_hang_at_the_hub_take_only_a_few_of_its_threads() {
-    let cluster = Cluster::start(5, |_, _| {});
-    let (hub, members) = cast(&cluster);
-    let hanging = Vec::from_iter((0..40).map(|n| Procedure::<String, ()>::new(format!("hang {n}").leak())));
-    let (hung, gate) = (Arc::new(AtomicUsize::new(0)), Arc::new(std::sync::RwLock::new(())));
-    let closed = gate.write().unwrap();
-    for (node, &procedure) in cluster.nodes.iter().flat_map(|node| hanging.iter().map(move |it| (node, it))) {
-        let (is_hub, hung, gate) = (node.id() == hub.id(), hung.clone(), gate.clone());
-        let body = move |tx: &mut harbor::Tx, key: String| {
-            if is_hub {
-                hung.fetch_add(1, SeqCst);
-                drop(gate.read());
-            }
-            add(tx, &key, 1).map(drop)
-        };
-        node.register(procedure, body).unwrap();
-    }
-    let calls = AtomicUsize::new(0);
-    for &procedure in &hanging {
-        let call = || {
-            members[calls.fetch_add(1, SeqCst) % 2]
-                .transaction()
-                .writes(["berth"])
-                .call_async(procedure, &"berth".into())
-        };
-        let troubles = || {
-            let counters = hub.internal().counters();
-            counters.times(harbor_core::Rare::HostedRunIsLate)
-                + counters.times(harbor_core::Rare::HostRefusesProcedure)
-        };
-        let before = troubles();
-        call_until(call, |result| result.map(|()| troubles() > before).unwrap());
-    }
-    assert_eq!(hung.load(SeqCst), harbor::MAX_BUSY_BODIES / 4);
-    // The hub's own node still has threads.
-    assert_eq!(read(&hub, "berth"), Some(calls.load(SeqCst) as i64));
-    drop(closed);
-    std::thread::sleep(Duration::from_millis(50));
-    assert_eq!(read(&hub, "berth"), Some(calls.load(SeqCst) as i64));
+    alone(|| {
+        let cluster = Cluster::start(5, |_, _| {});
+        let (hub, members) = cast(&cluster);
+        let hanging =
+            Vec::from_iter((0..40).map(|n| Procedure::<String, ()>::new(format!("hang {n}").leak())));
+        let (hung, gate) = (Arc::new(AtomicUsize::new(0)), Arc::new(std::sync::RwLock::new(())));
+        let closed = gate.write().unwrap();
+        for (node, &procedure) in
+            cluster.nodes.iter().flat_map(|node| hanging.iter().map(move |it| (node, it)))
+        {
+            let (is_hub, hung, gate) = (node.id() == hub.id(), hung.clone(), gate.clone());
+            let body = move |tx: &mut harbor::Tx, key: String| {
+                if is_hub {
+                    hung.fetch_add(1, SeqCst);
+                    drop(gate.read());
+                }
+                add(tx, &key, 1).map(drop)
+            };
+            node.register(procedure, body).unwrap();
+        }
+        let calls = AtomicUsize::new(0);
+        for &procedure in &hanging {
+            let call = || {
+                members[calls.fetch_add(1, SeqCst) % 2]
+                    .transaction()
+                    .writes(["berth"])
+                    .call_async(procedure, &"berth".into())
+            };
+            let troubles = || {
+                let counters = hub.internal().counters();
+                counters.times(harbor_core::Rare::HostedRunIsLate)
+                    + counters.times(harbor_core::Rare::HostRefusesProcedure)
+            };
+            let before = troubles();
+            call_until(call, |result| result.map(|()| troubles() > before).unwrap());
+        }
+        assert_eq!(hung.load(SeqCst), harbor::MAX_BUSY_BODIES / 4);
+        // The hub's own node still has threads.
+        assert_eq!(read(&hub, "berth"), Some(calls.load(SeqCst) as i64));
+        drop(closed);
+        std::thread::sleep(Duration::from_millis(50));
+        assert_eq!(read(&hub, "berth"), Some(calls.load(SeqCst) as i64));
+    });
 }
