@@ -285,8 +285,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [255](255-woken-waiter-outlasts-the-lease.md) | A node that is cut off holds a woken waiter for a second lease | fixed |
 | [256](256-rebuild-waits-for-a-dead-member.md) | Beside busy links, a rebuild waits 13 s for a member that has died | open |
 | [261](261-two-downs-at-once.md) | Of two `cluster down` at once, one may fail | fixed |
-| [266](266-up-counts-a-removed-node.md) | `cluster up` counts a node that has just been removed | fixed |
 | [262](262-tests-of-procedures-lose-their-hub.md) | A test of procedures fails now and then, when its hub moves | fixed |
+| [266](266-up-counts-a-removed-node.md) | `cluster up` counts a node that has just been removed | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
