@@ -243,3 +243,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: the log of a removed node that still runs | In seed 23013321, a node was removed in the middle of a burst, and kept 0.3% over the budget. It gets no more epochs, so it cannot trim. It now has the limit of a node that is down | Members have the same limit. A second reader found a first replacement too loose, since the node's own peak counted as the burst. Only members' peaks count now, as that reader proposed |
 | The addresses of the tests in `tests/library` and `net/tests.rs`, and the port of the real Redis | Each cluster drew one of 65,280 networks at random. With some 200 clusters a run, and 30 at a time, two must meet in one run of twenty or so. They are now counted out. Redis got a port that was just found free, which a forked child can keep bound. It now has a fixed one, on an address of its own | No step, limit or assertion has changed |
 | Six tests in `library/procedures.rs` (bug 262) | Each runs in a process of its own. Beside the other tests, starting a thread could take so long that the hub moved | The same steps, limits and assertions. Awaits a second reader |
+| `nor_does_it_drop_a_duplicate` (bug 247), `also_if_a_dropped_field_has_the_same_number` and `an_upgrade_from_a_flattened_version_may_give_its_default` (bug 174) | They were expected to fail, and are ordinary tests now | Each asserts what it was excused from, on the same data, and has more cases. No second reader has checked them yet |

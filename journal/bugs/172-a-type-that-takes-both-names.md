@@ -20,7 +20,11 @@ It also goes before a renaming of only some items of a set, which could leave th
 What is not carried over is converted on purpose, as from `secs` to `millis`, or moved. Its value is read, unless a lost part turns up rounded, or as a set without its duplicates.
 If nothing can be supplied, it is also refused if a part turns up as a smaller set or map. Those checks go by likeness, and are not exact.
 
-**What is left, and why no check can be exact.** The old version may declare a field with a type that loses something, which the upgrade then computes with or moves.
+Two more checks look for a lost duplicate (`encoding/typed/duplicates.rs`). Outside serde's buffer the reader sees a set take its items, whatever the upgrade then does ([bug 247](247-field-that-is-only-read.md)).
+Within it, a list is refused if it turns up as any list without its duplicates, if more duplicates give the same value, and if that list goes once the stored one is empty. So a set that is made a `Vec` is noticed, and a list that is split is read.
+A first version repeated only the first item, and asked only that the empty list change the value. It refused an upgrade that keeps the last two items, and one that takes the largest beside a default of `[1]`.
+
+**What is left, and why no check can be exact.** The old version may declare a field with a type that loses something, which the upgrade then computes with.
 Say that `[1, 1]` is stored. In one program the old version has `ids: BTreeSet<u8>`, and the upgrade takes `ids.len()`. In another it has `ids: Vec<u8>`, as was stored, and the upgrade counts the distinct ones.
 Behind serde's buffer both make the same calls and the same errors, and give the same value for all data. The first has lost an item, and the second has no fault.
 So a check that misses no lost duplicate must refuse some sound upgrades. Whether other losses have such a pair has not been shown.
@@ -35,7 +39,8 @@ Python has no sibling: it walks the declared type, and has no aliases. 20,000 ra
 The new one errs in none. In 3 million more it let none lose anything, and refused one sound value ([bug 174](174-sound-renamings-are-refused.md)).
 `upgraded_items_of_a_set_that_are_much_alike_lose_nothing` there fails without the check of what is carried over. So do `nothing_is_changed_on_its_way_from_a_strict_or_a_tagged_version` and `nor_on_its_way_into_another_struct` in `tests/migrations.rs`.
 By hand, the random types were made mostly of upgrades within sets. Of 15,000 values, 3 lost something before this check. With it, 1 of 160,000 did, where only some items had been renamed. That is mended (`nor_do_upgrades_within_such_items` failed before), and then none of 100,000 did. That is no proof: in a set, the check rests on a guess of partners. With `deny_unknown_fields` on the versions, 434 of 15,000 did before, and none with it.
-`nor_before_an_upgrade_computes_with_it` is expected to fail.
+`a_set_that_an_upgrade_reads_by_itself_drops_no_duplicate` and `nor_does_one_that_is_made_a_vec` fail without the two checks of duplicates.
+`nor_before_an_upgrade_computes_with_it` and `nor_is_a_number_rounded_before_that` are expected to fail.
 
 **Review.** A tester ran some 200 cases through the public library, before the first fix and after it. The flattened variants held, in each setting tried. But that fix had caused four faults, and left one:
 - Under an `alias`, bytes could lose items, and a `Saturating` number was clamped, with no error. Such a field now needs an explanation.
@@ -49,14 +54,16 @@ So does `also_if_it_clamps_retires_or_converts_a_field`, which adds four sorts t
 
 A second tester attacked the check of what is carried over, beside 32882645. It refused two sorts of sound upgrade. Both are mended, with tests that failed before:
 - A tuple or list that is rearranged in the items of a set passed for carried over: 101 of 150 random small sets were refused. Lists are now compared whole, and a field needs no comparison if each old value is among the new ones (`an_upgrade_may_rearrange_a_list_in_the_items_of_a_set`).
-- Any new list passed for a set that had lost duplicates, as when `[1, 2, 1]` is split into its last item and the others. Now a `Vec` or a tuple does not (`an_upgrade_may_split_a_list_that_has_duplicates`). So a set in the old version that is moved and made a `Vec` goes unnoticed again, even in a plain rename.
+- Any new list passed for a set that had lost duplicates, as when `[1, 2, 1]` is split into its last item and the others. Now a `Vec` or a tuple does not (`an_upgrade_may_split_a_list_that_has_duplicates`). A set in the old version that is made a `Vec` then went unnoticed, until the checks of duplicates.
 
-Another tester attacked those mends, and reran the last one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are open in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
+Another tester attacked those mends, and reran the last one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are mended in part in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
+The two checks of duplicates are not yet attacked.
 
 **Cost.** The check is some 650 lines longer. A dropped field takes one more reading if its struct has gained another, until the value is written again.
 A list that is converted to a list takes about ten, and some 2.5 times as long as before the first fix. A set whose items have a struct that is no longer written took 3 to 6 times as long.
 An upgrade takes one to three more readings for each name that a field may be carried over to. 3,000 tagged versions took about twice as long.
 A type's own code is given data that nobody stored, which is [bug 240](240-an-upgrade-is-given-invented-data.md).
-A conversion that does just what serde would, such as making a set of a list with duplicates, is refused. So is a retired list that would become its neighbour's default in that way.
+A conversion that does just what serde would, such as making a set of a list with duplicates, is refused. So is one that leaves them out of a `Vec`, on purpose or by chance ([bug 174](174-sound-renamings-are-refused.md)).
+So is a retired list that would become its neighbour's default in that way.
 
-**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may drop a duplicate there, or round a number if a tagged, untagged or flattened type holds it. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. A plain rename is enough if the old version reads a stored list as a set, and the upgrade makes it a `Vec`: its duplicates are lost. Keep the field's old type in the old version, and convert it in your own code.
+**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may drop a duplicate there or round a number. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. It takes a tagged, untagged or flattened type round the field, or a set as in bug 247. Keep the field's old type in the old version, and convert it in your own code.

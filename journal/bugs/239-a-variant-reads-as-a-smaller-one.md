@@ -12,12 +12,17 @@
 That refused this value. But it also refused `Circle { name, r }` and `Rect { w, h }` once `Rect` had dropped its `name`, and one sound value of the random types' test. And each field that is dropped beside any untagged enum took three more readings.
 It would still have missed a variant that fails at a field which the later one takes. It was undone.
 
+A narrower refusal was then built on bug 217's guesses (`encoding/typed/guessing.rs`). Every map with a skipped entry was given the fields that serde missed.
+The value was refused only if it then kept all its fields and gained the skipped one. That took two lines: no map was left out for having no flattened field, and `is_another_variant` was not asked.
+It refused this value, and read `Circle` and `Rect`. No case of the testers' programs changed. It still missed a variant whose field has another type now, or for which no guess fits.
+But it refused a later variant that drops a field, wherever an earlier one needs more and has all the later one's old fields. That is the usual order of an untagged enum, and `Object` allows the change. So it was undone.
+
 *Why no check can be exact, and what was chosen.* Let the old type be `Full { id, name, added }` and `Ref { id, name }`, and let `Ref` drop its `name`, which `Object` allows.
 A stored `Ref` is then the very same bytes as above, read by the very same type, and `Ref` is the right answer. Only a stored variant could tell the two apart, and serde does not name it to a serializer.
-That does not show that no fix is possible, since the promise allows a refusal. To refuse every field that is dropped after a variant has failed would end the loss.
-So this is a trade-off: such sound changes stay readable, and this loss stays possible.
+Every loss of this sort has such a twin: let the later variant once have had all the stored fields. So each refusal that stops a loss also refuses a dropped field.
+The promise allows a refusal, so this is a trade-off: a dropped field stays readable, and this loss stays possible.
 
-**Test.** `a_variant_that_gains_a_field_does_not_read_as_a_smaller_one` in `encoding/typed/tests/migrations.rs` is expected to fail.
+**Test.** `a_variant_that_gains_a_field_does_not_read_as_a_smaller_one` in `encoding/typed/tests/migrations.rs` is expected to fail. So is `nor_does_one_whose_field_no_longer_fits`.
 
 **Review.** A tester read the argument, and found that it rules out an exact check, and not a fix. The advice to use `deny_unknown_fields` led to a false refusal, which is mended ([bug 217](217-a-flattened-option-hides-an-error.md)).
 

@@ -21,4 +21,4 @@ The fix of bug 172 stays. Without it an answer is silently wrong. This bug chang
 
 **Cost.** None.
 
-**Known issue.** In Rust, a `get` of a value that an older type stored may run the type's own reading code, such as a `#[serde(from)]`, on data that no version stores: an old field beside its new one, or one field's value in another. A panic there is printed and caught, but ends a process that is built with `panic = "abort"`. Use `try_from`, and return an error.
+**Known issue.** In Rust, a `get` of a value that an older type stored may run the type's own reading code, such as a `#[serde(from)]`, on data that no version stores: an old field beside its new one, one field's value in another, or a value that is changed or guessed. A panic there is printed and caught, but ends a process that is built with `panic = "abort"`. Use `try_from`, and return an error.

@@ -8,14 +8,21 @@
 
 **Cause.** A typed `get` is checked by writing the value out again, and this field is not written.
 
-**Tried.** The reader itself now notes a number that a float would round, and the value is refused (`encoding/typed/reader.rs`). It cannot see into serde's own buffer, nor what a set does with its items. And no edit of the stored data shows in a field that is never written.
+**Tried.** The reader itself now notes a number that a float would round, and the value is refused (`encoding/typed/reader.rs`).
+It also notes where a `BTreeSet` or a `HashSet` reads its items. If such a list has a duplicate, and lies in an entry that is not written again, the value is refused (`encoding/typed/duplicates.rs`).
 
-**Test.** In `encoding/typed/tests.rs`, `a_field_that_is_only_read_is_not_rounded` covers the mended part, which the tester's program showed. `nor_does_it_drop_a_duplicate` is expected to fail.
+**What is left.** The reader cannot see into serde's own buffer, where a set and a `Vec` make the same calls. And no edit of the stored data shows in a field that is never written.
+Nor does it see how many items a set keeps. So it misses two items that were stored differently and are read as the same, a byte string that is read as a set, and any other type of set.
 
-**Review.** A tester found that the mend had a new bug: an `f32` that its own code writes with two decimals could be set, but not read. Now a rounded number passes if the value, written again, has it as often as it was stored (`coercion::check_rounded`).
+**Test.** In `encoding/typed/tests.rs`, `a_field_that_is_only_read_is_not_rounded` and `or_if_another_field_has_the_same_number` fail without `check_rounded`. The second also fails if that does not count the numbers.
+`nor_does_it_drop_a_duplicate` fails without the check of sets. `nor_is_it_changed_in_serdes_buffer` and `nor_an_item_that_was_stored_in_two_ways` are expected to fail.
+
+**Review.** A tester found that the mend had a new bug: an `f32` that its own code writes with two decimals could be set, but not read. Now a rounded number passes if the value, written again, has it as often as it was stored and not skipped (`coercion::check_rounded`).
 And a number was still rounded if a tagged field beside it read a float as an integer. `a_float_that_is_written_with_two_decimals_is_read_back` and `also_beside_a_float_that_is_read_as_an_integer` failed first.
-A second tester attacked these two mends, and reran the first one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are open in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
+A second tester attacked these two mends, and reran the first one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are mended in part in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
+The check of sets is not yet attacked.
 
 **Cost.** A number that does not fit a float is refused even if the type's own code would have converted it, unless that code writes the same number again.
+Every reading keeps count of its place in the data, and notes each set. That was not measured.
 
-**Known issue.** In Rust, a `#[serde(skip_serializing)]` field whose type has changed may lose a duplicate with no error, as when a list is read as a set. Within a tagged, untagged or flattened type, its number may be rounded too. Keep the old type for a field that is only read.
+**Known issue.** In Rust, a `#[serde(skip_serializing)]` field whose type has changed may lose a duplicate, or have its number rounded, with no error, if it is within a tagged, untagged or flattened type. Elsewhere it may lose an item if it is now a set that takes two different stored items for the same, reads a byte string, or is no `BTreeSet` or `HashSet`. Keep the old type for a field that is only read.

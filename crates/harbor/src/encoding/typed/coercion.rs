@@ -9,11 +9,14 @@
 //! is left over is in [doubt](super::doubts). If it proves to be renamed, the walk begins again with its new name.
 
 use super::doubts::{Doubt, Finding, Misfits, settle, shape};
+use super::duplicates::dropped_by_a_set;
 use super::fingerprint::hash;
 use super::outline::{Form, Forms, Outline};
 use super::pairing::{Content, identity, line_up, pair_all};
+use super::reader::Notes;
 use super::reordering::is_reordering;
 use super::rereading::{MapEntry, Rereading};
+use super::runaway::Errors;
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
@@ -25,13 +28,12 @@ const COMPARISONS_PER_BYTE: usize = 16;
 /// All walks together may take as many as this number of the longest.
 const LONGEST_WALKS: usize = 3;
 
-/// `had_errors` is whether any were swallowed while the `value` was read, and `flat_structs` is from the
-/// reader's [`Notes`](super::reader::Notes). `read` reads other data as the value's type.
+/// The `errors` were swallowed, and the `notes` taken, while the `value` was read. `read` reads other data as its type.
 pub fn check(
     cbor: &[u8],
     value: &impl Serialize,
-    had_errors: bool,
-    flat_structs: usize,
+    errors: &Errors,
+    notes: &Notes,
     read: fn(&[u8]) -> Option<Outline>,
 ) -> Checked<()> {
     if cbor == to_cbor(value)? {
@@ -46,8 +48,8 @@ pub fn check(
         let what = field.map_or("it".to_owned(), |field| format!("`{field}`"));
         format!("{what} would be changed to fit the type")
     };
-    let mut rereading = Rereading::new(cbor, &outline, had_errors, read);
-    let has_unflattened = flat_structs > outline.flat_structs();
+    let mut rereading = Rereading::new(cbor, &outline, errors, read);
+    let has_unflattened = notes.flat_structs.get() > outline.flat_structs();
     let (mut misfits, mut namings) = (Misfits::default(), BTreeSet::new());
     let most_comparisons = COMPARISONS + COMPARISONS_PER_BYTE * cbor.len();
     let mut left_in_all = most_comparisons * LONGEST_WALKS;
@@ -71,7 +73,11 @@ pub fn check(
         };
         let doubts = walk(true).or_else(|_| walk(false)).map_err(|Changed(field)| refusal(field))?;
         match settle(&stored, &doubts, &forms, &mut rereading).map_err(|key| refusal(key.as_text()))? {
-            Finding::Sound => return Ok(()),
+            Finding::Sound => {
+                let lost = Vec::from_iter(doubts.iter().flat_map(|doubt| doubt.lost.iter().copied()));
+                return dropped_by_a_set(cbor, &notes.sets.borrow(), &lost)
+                    .map_or(Ok(()), |key| Err(refusal(key.as_text())));
+            }
             // A map that reads any name as the same key lets the wrong partners trade names for ever.
             Finding::Renamed(renamed) if !namings.insert(identity(&renamed)) => return Err(refusal(None)),
             Finding::Renamed(renamed) => (stored, misfits) = (renamed, Misfits::default()),
@@ -83,9 +89,10 @@ pub fn check(
     }
 }
 
-/// Of numbers that the reader saw `rounded`. The type's own code may restore them, as when it writes an `f32` with two
-/// decimals. Then the value has each as often as it was stored. A field that is only read has none.
-pub fn check_rounded(cbor: &[u8], value: &impl Serialize, rounded: &BTreeSet<Content>) -> Checked<()> {
+/// Of numbers that the reader saw rounded. The type's own code may restore them, as when it writes an `f32` with two
+/// decimals. Then the value has each as often as it was stored and not skipped. A field that is only read has none.
+pub fn check_rounded(cbor: &[u8], value: &impl Serialize, notes: &Notes) -> Checked<()> {
+    let (rounded, skipped) = (notes.rounded.borrow(), notes.skipped.borrow());
     if rounded.is_empty() {
         return Ok(());
     }
@@ -94,7 +101,10 @@ pub fn check_rounded(cbor: &[u8], value: &impl Serialize, rounded: &BTreeSet<Con
         return Ok(());
     }
     let (stored, again) = (count_contents(&from_cbor(cbor)?), count_contents(&from_cbor(&again)?));
-    let is_kept = |number| again.contains_key(number) && again.get(number) >= stored.get(number);
+    let is_kept = |number| {
+        let skipped = skipped.get(number).unwrap_or(&0);
+        again.get(number).is_some_and(|again| Some(&(again + skipped)) >= stored.get(number))
+    };
     if rounded.iter().all(is_kept) {
         Ok(())
     } else {
@@ -255,13 +265,14 @@ impl<'a> Walk<'a> {
         {
             return changed;
         }
-        let keys = Vec::from_iter(pairs.into_iter().filter(|(_, new)| is_key(new)).map(|(old, _)| old));
+        let keys = Vec::from_iter(pairs.iter().filter(|(_, new)| is_key(new)).map(|(old, _)| *old));
         let keys = (!keys.is_empty() || new.iter().any(|entry| is_key(entry))).then_some(keys);
         let doubt = Doubt {
             shape: shape(&lost).wrapping_add(shape(&new)),
             new_fields: new.iter().copied().filter(|entry| !is_key(entry)).collect(),
             // With no new field, its flattened one is retired, and has not moved.
             may_flatten: origin.may_flatten || self.has_unflattened && !new.is_empty(),
+            kept: pairs.into_iter().map(|(old, _)| old).collect(),
             lost,
             new,
             class: hash((origin.class, origin.first_field, keys.is_some().then_some(self.depth))),

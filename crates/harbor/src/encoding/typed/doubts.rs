@@ -16,9 +16,11 @@
 //! that name reads it as its own value. Else it is taken as *converted*, as from `secs` to `millis`, unless serde seems
 //! to have changed it.
 
+use super::duplicates::dropped_by_an_upgrade;
 use super::fingerprint::hash;
+use super::guessing::{Suspect, finds_a_loss};
 use super::outline::{Form, Forms, parts};
-use super::pairing::{Content, blank, identity, surface};
+use super::pairing::{Content, blank, distinct, identity, surface};
 use super::rereading::{Edit, Edits, MapEntry, Rereading, Spent, Supplies, edits, spoiled};
 use ciborium::Value;
 use std::cmp::Reverse;
@@ -28,11 +30,15 @@ use std::rc::Rc;
 
 /// Of one map's new keys, so many are tried as an entry's new name.
 const MOST_NAMES: usize = 256;
+/// So many entries that seem swallowed are asked, one by one, whether they only hold an upgrade's default.
+const MOST_DEFAULTS: usize = 16;
 
 /// A stored map with entries that have no partner.
 pub struct Doubt<'a> {
     pub lost: Vec<&'a MapEntry>,
-    /// The value's entries that have none.
+    /// Its other entries.
+    pub kept: Vec<&'a MapEntry>,
+    /// The value's entries that have no partner.
     pub new: Vec<&'a MapEntry>,
     /// Those of them that are fields.
     pub new_fields: Vec<&'a MapEntry>,
@@ -174,6 +180,10 @@ pub fn settle<'a>(
     }
     if let Some(merged) = inquiry.unexplained.iter().find(|case| case.doubt.keys.is_some()) {
         return Err(&merged.entry.0);
+    }
+    let entries = converted.iter().map(|case| (case.doubt.class, case.entry));
+    if let Some(key) = dropped_by_an_upgrade(stored, entries, inquiry.rereading).map_err(|Spent| first)? {
+        return Err(key);
     }
     let mut classes = BTreeMap::<_, Vec<_>>::new();
     for case in converted {
@@ -426,7 +436,7 @@ impl<'a> Inquiry<'a, '_, '_> {
 
     /// Whether an entry only seems skipped: a flattened `Option` reads it, fails, and is then `None`.
     fn is_any_swallowed(&mut self) -> Result<bool, Spent> {
-        if !self.rereading.had_errors {
+        if self.rereading.errors.count() == 0 {
             return Ok(false);
         }
         // Another map may use the key. Then it has more new fields, or the one value that is not written.
@@ -460,7 +470,42 @@ impl<'a> Inquiry<'a, '_, '_> {
                 }
             }
         }
-        Ok(!unused.is_empty() && self.rereading.are_read_in_vain(self.stored, &unused)?)
+        if self.rereading.are_read_in_vain(self.stored, &unused)?
+            && (!self.take_out_defaults(&mut unused)?
+                || self.rereading.are_read_in_vain(self.stored, &unused)?)
+        {
+            return Ok(true);
+        }
+        let unused = BTreeSet::from_iter(unused.into_iter().flatten().map(from_ref));
+        let mut shapes = BTreeSet::new();
+        let maps = self.doubts.iter().filter_map(|doubt| {
+            let is_unused = |entry: &&MapEntry| unused.contains(&from_ref(*entry));
+            let entries = Vec::from_iter(doubt.lost.iter().copied().filter(is_unused));
+            (!entries.is_empty() && shapes.insert((doubt.class, shape(&entries))))
+                .then_some(Suspect { unused: entries, kept: &doubt.kept })
+        });
+        Ok(finds_a_loss(self.stored, &Vec::from_iter(maps), self.rereading))
+    }
+
+    /// An entry also seems unused if an upgrade gives the same without it. Returns whether there was such an entry.
+    fn take_out_defaults(&mut self, unused: &mut Vec<Vec<&'a MapEntry>>) -> Result<bool, Spent> {
+        let all = BTreeSet::from_iter(unused.iter().flatten().map(|&entry| from_ref(entry)));
+        let (mut answers, mut used) = (BTreeMap::new(), BTreeSet::new());
+        for doubt in self.doubts.iter().filter(|doubt| !doubt.new.is_empty()) {
+            // Where these are the same, an `Option` fails in both maps or in neither.
+            let held =
+                hash(Vec::from_iter(doubt.lost.iter().map(|entry| [&entry.0, &entry.1].map(identity))));
+            for &entry in doubt.lost.iter().filter(|entry| all.contains(&from_ref(**entry))) {
+                let question = (doubt.class, doubt.shape, held, identity(&entry.0));
+                if !answers.contains_key(&question) && answers.len() < MOST_DEFAULTS {
+                    answers.insert(question, self.rereading.depends_on(self.stored, entry)?);
+                }
+                used.extend((answers.get(&question) == Some(&true)).then_some(from_ref(entry)));
+            }
+        }
+        unused.iter_mut().for_each(|part| part.retain(|&entry| !used.contains(&from_ref(entry))));
+        unused.retain(|part| !part.is_empty());
+        Ok(!used.is_empty())
     }
 
     fn are_ignored(&mut self, entries: &[&MapEntry]) -> Result<bool, Spent> {
@@ -645,7 +690,7 @@ fn may_be_converted(cases: &[Case], all: &[Doubt], may_be_renamed: bool, forms: 
         }
         _ => false,
     };
-    let distinct = |part: &Value| Some(BTreeSet::from_iter(part.as_array()?.iter().map(identity)));
+    let distinct = |part: &Value| Some(distinct(part.as_array()?));
     let sets = new
         .iter()
         .filter(|part| is_gained(content(part)) && may_be_set(part))

@@ -5,7 +5,7 @@
 
 use super::fingerprint::hash;
 use ciborium::Value;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// What must be the same in two parts, apart from what lies within them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -81,6 +81,11 @@ pub fn identity(part: &Value) -> u64 {
         Value::Array(_) | Value::Map(_) | Value::Tag(..) => hash(super::to_cbor(part)),
         _ => surface(part),
     }
+}
+
+/// The [`identity`] of each item, once.
+pub fn distinct(items: &[Value]) -> BTreeSet<u64> {
+    items.iter().map(identity).collect()
 }
 
 /// Its content, if it is of the sort that is often not written.

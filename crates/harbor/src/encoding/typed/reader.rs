@@ -4,6 +4,7 @@
 //!   wraps only itself would go on asking for ever. So these are counted here.
 //! - It keeps integers and floats apart. Here one may stand for the other. A float that would be rounded is noted,
 //!   since [`coercion`](super::coercion) sees only the fields that are written again.
+//! - So is each list that a set reads, since the set may drop a duplicate.
 //! - Only a reader can learn the types within a value, which [`variants`](super::variants) needs.
 
 use super::Checked;
@@ -12,12 +13,14 @@ use super::pairing::Content;
 use super::runaway::{self, Watched};
 use super::variants::{Probe, Probes};
 use serde::de::{
-    self, Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, MapAccess, SeqAccess,
-    VariantAccess, Visitor,
+    self, Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, IgnoredAny, MapAccess,
+    SeqAccess, VariantAccess, Visitor,
 };
+use std::any::{TypeId, type_name};
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
-use std::fmt;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::{fmt, io};
 
 /// How the data is given to the type.
 #[derive(Default, PartialEq)]
@@ -40,6 +43,10 @@ pub struct Notes {
     pub whole_floats: Cell<usize>,
     /// The numbers that were given to a float which cannot hold them.
     pub rounded: RefCell<BTreeSet<Content>>,
+    /// How often each number that some float cannot hold was skipped, outside serde's buffer.
+    pub skipped: RefCell<BTreeMap<Content, usize>>,
+    /// Where the items of each set lie in the data, outside serde's buffer.
+    pub sets: RefCell<Vec<Range<usize>>>,
     /// How many structs with a flattened field were read, outside serde's buffer.
     pub flat_structs: Cell<usize>,
 }
@@ -60,13 +67,30 @@ impl Notes {
 thread_local! {
     /// Of the reading that is about to begin. The CBOR library has no other way to pass it on.
     static MANNER: Cell<Manner> = const { Cell::new(Manner::AsStored) };
+    /// How many bytes the reading under way has taken. The library does not tell that either.
+    static POSITION: Cell<usize> = const { Cell::new(0) };
 }
 
-pub fn read<T: DeserializeOwned>(mut bytes: &[u8], manner: Manner) -> Checked<(T, Notes)> {
+/// The data, which keeps [`POSITION`] up to date.
+struct Source<'a> {
+    rest: &'a [u8],
+    length: usize,
+}
+
+impl io::Read for Source<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.rest.read(buffer)?;
+        POSITION.set(self.length - self.rest.len());
+        Ok(count)
+    }
+}
+
+pub fn read<T: DeserializeOwned>(bytes: &[u8], manner: Manner) -> Checked<(T, Notes)> {
     use ciborium::de::Error;
     MANNER.set(manner);
-    match runaway::watch(|| ciborium::from_reader(&mut bytes))? {
-        Ok(Relayed(value, notes)) if bytes.is_empty() => Ok((value, notes)),
+    let mut source = Source { rest: bytes, length: bytes.len() };
+    match runaway::watch(|| ciborium::from_reader(&mut source))? {
+        Ok(Relayed(value, notes)) if source.rest.is_empty() => Ok((value, notes)),
         Ok(_) => Err("it holds more than the type has room for".into()),
         Err(Error::Semantic(_, problem)) => Err(problem),
         Err(Error::RecursionLimitExceeded) => Err(TOO_DEEP.into()),
@@ -134,12 +158,28 @@ impl<'a, X> Relay<'a, X> {
         }
     }
 
+    /// Of a number that is read as a `T`.
+    fn note_if_skipped<T>(&self, number: impl Into<ciborium::Value>) {
+        if typeid::of::<T>() == TypeId::of::<IgnoredAny>() {
+            let number = Content::of(&number.into());
+            if number.roundings().next().is_some() {
+                *self.notes.skipped.borrow_mut().entry(number).or_default() += 1;
+            }
+        }
+    }
+
     /// Whether the next float that has no fraction is to be given as an integer.
     fn takes_integer(&self) -> bool {
         let place = self.notes.whole_floats.replace(self.notes.whole_floats.get() + 1);
         matches!(self.recipient, Recipient::Integer)
             || matches!(&self.notes.manner, Manner::Integers(chosen) if chosen.get(place) != Some(&false))
     }
+}
+
+/// Only these are known to keep each item once.
+fn is_set<T>() -> bool {
+    let sets = ["alloc::collections::btree::set::BTreeSet<", "std::collections::hash::set::HashSet<"];
+    sets.iter().any(|set| type_name::<T>().starts_with(set))
 }
 
 /// A newtype's field, as a tuple of one.
@@ -202,7 +242,7 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Relay<'_, D> {
 
     /// A derived struct asks this if it has a flattened field.
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-        if std::any::type_name::<V>().contains("::__Visitor") {
+        if type_name::<V>().contains("::__Visitor") {
             self.notes.flat_structs.update(|count| count + 1);
         }
         let visitor = self.wrap(visitor);
@@ -247,11 +287,13 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
 
     fn visit_i64<E: de::Error>(self, integer: i64) -> Result<V::Value, E> {
         self.note_integer(integer.into());
+        self.note_if_skipped::<V::Value>(integer);
         self.inner.visit_i64(integer)
     }
 
     fn visit_u64<E: de::Error>(self, integer: u64) -> Result<V::Value, E> {
         self.note_integer(integer.into());
+        self.note_if_skipped::<V::Value>(integer);
         self.inner.visit_u64(integer)
     }
 
@@ -259,6 +301,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
         if self.as_received(float).is_some_and(|received| received != float && !float.is_nan()) {
             self.notes.rounded.borrow_mut().insert(Content::of(&float.into()));
         }
+        self.note_if_skipped::<V::Value>(float);
         let whole = (float.fract() == 0.0 && self.takes_integer()).then_some(float as i128);
         match whole.map(|whole| (u64::try_from(whole), i64::try_from(whole))) {
             Some((Ok(whole), _)) => self.inner.visit_u64(whole),
@@ -289,8 +332,12 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Relay<'_, V> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, items: A) -> Result<V::Value, A::Error> {
-        let items = self.wrap(items);
-        self.inner.visit_seq(items).map_err(Watched::inner)
+        let (items, start) = (self.wrap(items), POSITION.get());
+        let list = self.inner.visit_seq(items).map_err(Watched::inner)?;
+        if is_set::<V::Value>() {
+            self.notes.sets.borrow_mut().push(start..POSITION.get());
+        }
+        Ok(list)
     }
 
     fn visit_map<A: MapAccess<'de>>(self, entries: A) -> Result<V::Value, A::Error> {

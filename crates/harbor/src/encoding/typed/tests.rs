@@ -1,4 +1,5 @@
 use super::*;
+use harbor_known_bugs::expect_failure;
 use serde::Deserialize;
 use serde_bytes::ByteBuf;
 use serde_json::json;
@@ -886,7 +887,23 @@ fn also_if_a_dropped_field_has_the_same_number() {
     stored! { struct Ship { field: Draught, aft: Draught } }
     let read = |aft| change::<Field<Draught>>(&Ship { field: Draught(12.3), aft: Draught(aft) });
     assert_eq!(read(12.4), Ok(Field { field: Draught(12.3) }));
-    harbor_known_bugs::expect_failure(174, "would round", || assert_eq!(read(12.3).err(), None));
+    assert_eq!(read(12.3), Ok(Field { field: Draught(12.3) }));
+    // A number that is skipped does not stand for one that is rounded.
+    let old = json!([{"field": 0.1, "dropped": 0.1}, {"field": 0.1}]);
+    assert_eq!(change::<(Field<f64>, Retired<f32>)>(&old).ok(), None);
+}
+
+#[test]
+fn also_if_that_field_is_dropped_beside_a_flattened_one() {
+    stored! { struct Ship { field: Draught, #[serde(flatten)] seat: Seat } }
+    let read = change::<Ship>(&json!({"field": 12.3, "aft": 12.3, "row": 7, "price": 199}));
+    expect_failure(174, "would round", || assert_eq!(read.err(), None));
+}
+
+#[test]
+fn or_if_its_own_field_is_no_longer_written() {
+    let read = change::<Retired<Option<Draught>>>(&Field { field: Draught(12.4) });
+    expect_failure(174, "would round", || assert_eq!(read.err(), None));
 }
 
 stored! { struct Retired<T> { #[serde(default, skip_serializing)] field: T } }
@@ -914,5 +931,24 @@ fn or_if_another_field_has_the_same_number() {
 #[test]
 fn nor_does_it_drop_a_duplicate() {
     let read = change::<Retired<BTreeSet<u32>>>(&Field { field: vec![7, 7] });
-    harbor_known_bugs::expect_failure(247, "it was changed", || assert!(read.is_err(), "it was changed"));
+    assert!(read.is_err(), "it was changed");
+    let deep = |last| json!({"field": [{"field": ["a"]}, {"field": ["a", "b", last]}], "dropped": [7, 7]});
+    assert_eq!(change::<Retired<Vec<Field<HashSet<String>>>>>(&deep("a")).ok(), None);
+    assert_eq!(change::<Retired<Vec<Field<HashSet<String>>>>>(&deep("c")).err(), None);
+    assert_eq!(change::<Retired<Vec<Field<Vec<String>>>>>(&deep("a")).err(), None);
+}
+
+#[test]
+fn nor_an_item_that_was_stored_in_two_ways() {
+    let read = change::<Retired<BTreeSet<BTreeSet<u32>>>>(&Field { field: [[1, 2], [2, 1]] });
+    expect_failure(247, "{{1, 2}}", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn nor_is_it_changed_in_serdes_buffer() {
+    let old = |field| json!({"type": "Full", "field": {"field": field}});
+    let set = change::<Tagged<Retired<BTreeSet<u32>>>>(&old(json!([7, 7])));
+    expect_failure(247, "{7}", || assert_eq!(set.ok(), None));
+    let float = change::<Tagged<Retired<f32>>>(&old(json!(16_777_217)));
+    expect_failure(247, "16777216", || assert_eq!(float.ok(), None));
 }

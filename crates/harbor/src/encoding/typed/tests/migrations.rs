@@ -1,7 +1,6 @@
 //! Fields that are renamed, retired, or converted by the type's own code.
 
 use super::*;
-use harbor_known_bugs::expect_failure;
 use serde_json::Value as Json;
 use std::cell::Cell;
 use std::num::Saturating;
@@ -153,6 +152,12 @@ fn nor_one_in_an_old_version_that_alone_is_flattened() {
 #[test]
 fn even_if_that_version_is_read_from_serdes_buffer() {
     let read = change::<Tagged<Ticket>>(&json!({"type": "Full", "field": {"id": 1, "row": 7}}));
+    expect_failure(217, "seat: None", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn or_if_the_upgrade_writes_no_new_field() {
+    let read = change::<Ticket>(&json!({"id": 1, "row": 7, "seat": null}));
     expect_failure(217, "seat: None", || assert_eq!(read.ok(), None));
 }
 
@@ -332,12 +337,141 @@ fn nor_before_an_upgrade_computes_with_it() {
 }
 
 #[test]
+fn nor_is_a_number_rounded_before_that() {
+    stored! {
+        #[serde(from = "Untagged<Seat, Field<f32>>")]
+        struct Weight { milligrams: u64 }
+    }
+    impl From<Untagged<Seat, Field<f32>>> for Weight {
+        fn from(version: Untagged<Seat, Field<f32>>) -> Weight {
+            Weight { milligrams: if let Untagged::B(old) = version { old.field as u64 * 1000 } else { 0 } }
+        }
+    }
+    let read = change::<Weight>(&Field { field: 16_777_217 });
+    expect_failure(172, "16777216000", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn a_set_that_an_upgrade_reads_by_itself_drops_no_duplicate() {
+    upgrade!(Count, Raw, "Raw", |ids: BTreeSet<u8>| -> usize { ids.len() });
+    upgrade!(Kinds, RawKinds, "RawKinds", |ids: Vec<u8>| -> usize { BTreeSet::from_iter(ids).len() });
+    assert_eq!(change::<Count>(&json!({"old": [1, 1]})).ok(), None);
+    is_read::<Count>(json!({"old": [1, 2], "dropped": [1, 1]}));
+    is_read::<Kinds>(json!({"old": [1, 1]}));
+}
+
+#[test]
+fn nor_does_one_that_is_made_a_vec() {
+    upgrade!(Post, Raw, "Raw", |tags: BTreeSet<u8>| -> Vec<u8> { tags.into_iter().collect() });
+    is_no::<Post>(json!({"old": [1, 2, 1]}));
+    is_no::<Vec<Post>>(json!([{"old": [3]}, {"old": [1, 1]}, {"new": [1]}]));
+    becomes(json!({"old": [2, 1]}), Post { id: None, new: vec![1, 2] });
+}
+
+#[test]
+fn an_upgrade_may_make_a_list_that_only_looks_like_that() {
+    upgrade!(First, RawFirst, "RawFirst", |all: Vec<u8>| -> Vec<u8> { all.into_iter().take(2).collect() });
+    upgrade!(Last, RawLast, "RawLast", |all: Vec<u8>| -> Vec<u8> { all.into_iter().rev().take(2).collect() });
+    upgrade!(Peak, RawPeak, "RawPeak", |all: Vec<u8>| -> (Option<u8>, Vec<u8>) {
+        (all.into_iter().max(), vec![1])
+    });
+    is_read::<First>(json!({"old": [1, 2, 1]}));
+    is_read::<Last>(json!({"old": [1, 2, 1]}));
+    is_read::<Peak>(json!({"old": [1, 1]}));
+}
+
+#[test]
+fn an_upgrade_may_drop_duplicates_on_purpose() {
+    upgrade!(Post, Raw, "Raw", |tags: Vec<u8>| -> Vec<u8> { Vec::from_iter(BTreeSet::from_iter(tags)) });
+    upgrade!(Tags, RawTags, "RawTags", |tags: Vec<u8>| -> BTreeSet<u8> { BTreeSet::from_iter(tags) });
+    let old = json!({"old": [1, 2, 1]});
+    for problem in [change::<Post>(&old).err(), change::<Tags>(&old).err()] {
+        expect_failure(174, "would be changed", || assert_eq!(problem, None));
+    }
+}
+
+#[test]
 fn a_number_that_an_upgrade_reads_by_itself_is_not_rounded() {
     upgrade!(Weight, Raw, "Raw", |grams: f32| -> u64 { grams as u64 * 1000 });
     assert_eq!(change::<Weight>(&json!({"old": 16_777_217})).ok(), None);
     is_read::<Weight>(json!({"old": 16_777_216}));
 }
 
+stored! { struct Added<T, Rest> { added: T, #[serde(flatten)] rest: Rest } }
+
+type Optional<T> = Flattened<Option<T>>;
+
+fn seated() -> Json {
+    json!({"id": 1, "row": 7, "price": 199})
+}
+
+#[test]
+fn a_flattened_option_is_not_emptied_by_a_new_field_beside_its_flattened_ones() {
+    fn check<T: Stored + Clone>() {
+        let unseated = json!({"id": 2, "dropped": 7});
+        is_no::<Optional<Added<T, Seat>>>(seated());
+        is_no::<Vec<Optional<Added<T, Seat>>>>(json!([unseated, {"id": 3}, seated()]));
+        becomes(unseated, Optional::<Added<T, Seat>> { id: 2, rest: None });
+    }
+    check::<u8>();
+    check::<String>();
+    check::<bool>();
+    check::<Vec<u8>>();
+    check::<Goods>();
+    check::<Class>();
+    stored! { struct Two { note: String, paid: bool, #[serde(flatten)] seat: Seat } }
+    is_no::<Optional<Added<u8, Two>>>(seated());
+}
+
+#[test]
+fn a_guess_makes_no_loss_of_a_field_that_is_dropped() {
+    stored! {
+        struct Usual { #[serde(default)] row: u8 }
+        struct Wide { field: u8, added: u8, #[serde(flatten)] seat: Seat }
+    }
+    is_read::<Optional<Added<u8, Goods>>>(seated());
+    is_read::<Optional<Added<u8, BTreeMap<char, u8>>>>(json!({"id": 1, "z": 1}));
+    is_read::<Optional<Field<Usual>>>(seated());
+    // The later variant has dropped its seat.
+    let old = json!({"id": 1, "field": 1, "row": 7, "price": 199});
+    is_read::<Flattened<Untagged<Added<u8, Seat>, Field<u8>>>>(old.clone());
+    is_read::<Flattened<Untagged<Wide, Field<u8>>>>(old);
+}
+
+#[test]
+fn a_flattened_option_is_not_emptied_where_no_guess_helps() {
+    stored! { struct Line { #[serde(alias = "row")] line: u8 } }
+    fn check<T: Stored>(old: Json) {
+        let read = change::<Optional<T>>(&old);
+        expect_failure(217, "rest: None", || assert_eq!(read.ok(), None));
+    }
+    check::<Added<(u8, u8), Seat>>(seated());
+    check::<Added<u8, Goods>>(seated());
+    check::<Added<u8, Line>>(seated());
+    check::<Added<u8, Seat>>(json!({"id": 1, "row": -1, "price": 199}));
+}
+
+#[test]
+fn nor_if_its_stored_names_are_gone() {
+    let variant = change::<Optional<Load<u8>>>(&json!({"id": 1, "Gone": 1}));
+    expect_failure(217, "rest: None", || assert_eq!(variant.ok(), None));
+    let fields = change::<Optional<Seat>>(&json!({"id": 1, "line": 7, "cost": 199}));
+    expect_failure(217, "rest: None", || assert_eq!(fields.ok(), None));
+}
+
+#[test]
+fn nor_if_all_that_it_stored_is_blank() {
+    stored! {
+        struct Lenient { #[serde(default, deserialize_with = "or_none")] note: Option<u8>, added: (u8, u8) }
+    }
+    fn or_none<'a, D: serde::Deserializer<'a>>(reader: D) -> Result<Option<u8>, D::Error> {
+        Ok(Option::deserialize(reader).unwrap_or_default())
+    }
+    let read = change::<Optional<Lenient>>(&json!({"id": 1, "note": 0}));
+    expect_failure(217, "rest: None", || assert_eq!(read.ok(), None));
+}
+
+/// Its new field is named `id`, so the outer struct would take any guess.
 #[test]
 fn a_flattened_option_is_not_emptied_before_it_looks_at_its_fields() {
     let read = change::<Flattened<Option<Flattened<Seat>>>>(&json!({"id": 1, "row": 7, "price": 199}));
@@ -348,6 +482,13 @@ fn a_flattened_option_is_not_emptied_before_it_looks_at_its_fields() {
 fn a_variant_that_gains_a_field_does_not_read_as_a_smaller_one() {
     stored! { struct Full { field: u8, name: String, added: u8 } }
     let read = change::<Untagged<Full, Field<u8>>>(&json!({"field": 1, "name": "Ark"}));
+    expect_failure(239, "B(Field", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn nor_does_one_whose_field_no_longer_fits() {
+    stored! { struct Full { field: u8, row: u8 } }
+    let read = change::<Untagged<Full, Field<u8>>>(&json!({"field": 1, "row": 300}));
     expect_failure(239, "B(Field", || assert_eq!(read.ok(), None));
 }
 
@@ -376,7 +517,69 @@ fn an_upgrade_from_a_flattened_version_may_give_its_default() {
     }
     let read = |secs: u32| change::<Job>(&json!({"id": 1, "secs": secs}));
     assert_eq!(read(31), Ok(Job { id: 1, millis: 31_000 }));
-    expect_failure(174, "would be lost", || assert_eq!(read(30), Ok(Job { id: 1, millis: 30_000 })));
+    assert_eq!(read(30), Ok(Job { id: 1, millis: 30_000 }));
+    is_read::<Vec<Job>>(Vec::from_iter((0..100).map(|id| json!({"id": id, "secs": 30}))));
+}
+
+#[test]
+fn such_a_default_hides_no_item_whose_option_fails() {
+    stored! {
+        #[serde(from = "OldTicket")]
+        struct Booking { id: u8, seat: Seat }
+    }
+    impl From<OldTicket> for Booking {
+        fn from(OldTicket { id, old, seat }: OldTicket) -> Booking {
+            Booking { id, seat: seat.or(old).unwrap_or(Seat { row: 7, price: 199 }) }
+        }
+    }
+    is_read::<Vec<Booking>>(json!([seated(), {"id": 2}]));
+    for bad in [json!({"id": 2, "row": 7}), json!({"id": 2, "row": 7, "price": -1})] {
+        assert_eq!(change::<Vec<Booking>>(&json!([seated(), bad])).ok(), None);
+        assert_eq!(change::<Vec<Booking>>(&json!([bad, seated()])).ok(), None);
+    }
+}
+
+/// The last item has no old fields, so serde swallows an error.
+#[test]
+fn an_upgrade_from_a_flattened_version_may_ignore_its_old_fields() {
+    let both = json!({"id": 1, "row": 7, "price": 199, "seat": {"row": 7, "price": 199}});
+    stored! {
+        #[serde(from = "OldTicket")]
+        struct Paid { id: u8, seat: Option<Seat>, paid: bool }
+    }
+    impl From<OldTicket> for Paid {
+        fn from(OldTicket { id, old, seat }: OldTicket) -> Paid {
+            Paid { id, seat: seat.or(old), paid: false }
+        }
+    }
+    let read = change::<Vec<Paid>>(&json!([both, {"id": 2}]));
+    expect_failure(174, "would be lost", || assert_eq!(read.err(), None));
+}
+
+#[test]
+fn a_variant_far_from_such_an_upgrade_drops_one_field_and_gains_another() {
+    stored! { struct Noted { row: u8, note: Option<u8> } }
+    let old = json!([{"id": 1, "seat": null}, {"row": 7, "added": 1}]);
+    let read = change::<(Ticket, Untagged<Added<u8, Field<u8>>, Noted>)>(&old);
+    expect_failure(174, "would be lost", || assert_eq!(read.err(), None));
+}
+
+#[test]
+fn a_flattened_some_may_write_no_field() {
+    fn is_usual(field: &u8) -> bool {
+        *field == 5
+    }
+    fn usual() -> u8 {
+        5
+    }
+    stored! {
+        struct Sparse { #[serde(default = "usual", skip_serializing_if = "is_usual")] field: u8 }
+        struct Query<T> { #[serde(flatten)] options: Option<T>, #[serde(flatten)] seat: Option<Seat> }
+    }
+    let old = json!({"field": 5});
+    for problem in [change::<Query<Sparse>>(&old).err(), change::<Query<Retired<u8>>>(&old).err()] {
+        expect_failure(174, "would be lost", || assert_eq!(problem, None));
+    }
 }
 
 /// It may panic at that, which ends a process that is built with `panic = "abort"`.
