@@ -18,7 +18,7 @@ A new field that cannot be read back passes for an alias. Each alias costs three
 Fields that hold the same under a new name are all tried in one reading. An item that finds its partners taken asks others to move (`pair_all` in `encoding/typed/pairing.rs`).
 
 What is left is that the partner of a set's item is a guess. A wrong one is found out and changed, but the readings or comparisons may run out first. Or a string that one item drops and another gains keeps the partners apart.
-Of 300 random lists and sets of up to 2,000 items, with three values for each leaf and changes at every level, 13 sets were refused, where 76 values had been before. Of small values, about one in a million is.
+Of 300 random lists and sets of up to 2,000 items, with three values for each leaf and changes at every level, 13 sets were refused, where 76 values had been before. Of small values, about one in a million was. A later run refused 3 of 200,000 (seeds 5023948, 5033611 and 5076519), as did the code before the last two mends.
 
 The mend of [bug 217](217-a-flattened-option-hides-an-error.md) adds a refusal. A struct with a flattened field has dropped a field, and a variant of an untagged enum reads that field before it fails. The reader cannot tell this from a loss ([bug 239](239-a-variant-reads-as-a-smaller-one.md)).
 By reading, a field is refused too if it is no longer written at a default that is not blank, and a flattened `Option` or the field itself would swallow its error.
