@@ -287,6 +287,11 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [261](261-two-downs-at-once.md) | Of two `cluster down` at once, one may fail | fixed |
 | [262](262-tests-of-procedures-lose-their-hub.md) | A test of procedures fails now and then, when its hub moves | fixed |
 | [266](266-up-counts-a-removed-node.md) | `cluster up` counts a node that has just been removed | fixed |
+| [267](267-confirm-shows-an-expired-key.md) | After `confirm`, a key that was found expired comes back | fixed |
+| [268](268-run-outlives-the-start-of-a-restore.md) | A run that began before a restore sees half of it, and a `WATCH` turn commits there | fixed |
+| [269](269-early-cancel-in-python.md) | In Python, an early cancel or Ctrl-C does not stop the body | fixed |
+| [270](270-new-read-only-script-waits.md) | A script that only reads waits for writers when its text is new | open |
+| [271](271-restore-refuses-a-cluster-with-no-keys.md) | `restore` says that a cluster with no keys holds some | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

@@ -86,7 +86,13 @@ class Harbor:
             run, and returns the first result, which is therefore stored.
         returns: With a token, the type of that result, if it is not plain data.
         """
-        return self._submit(body, reads, writes, deadline, timeout, token, returns).wait()
+        # A signal's handler may raise at any call, even before there is a `Pending` to cancel.
+        run = _body(body, token, returns)
+        try:
+            return self._submit(run, reads, writes, deadline, timeout, token).wait()
+        except BaseException:
+            run.is_cancelled = True
+            raise
 
     async def atomically_async(
         self,
@@ -100,7 +106,12 @@ class Harbor:
         returns: object = Any,
     ) -> T:
         """`atomically` for asyncio. The body is still a plain function, and does not run in the event loop."""
-        return await self._submit(body, reads, writes, deadline, timeout, token, returns)
+        run = _body(body, token, returns)
+        try:
+            return await self._submit(run, reads, writes, deadline, timeout, token)
+        except BaseException:
+            run.is_cancelled = True
+            raise
 
     def submit(
         self,
@@ -117,7 +128,12 @@ class Harbor:
 
         Keep the result, and wait for it. One that is dropped stops waiting for a change, or for room on a full node.
         """
-        return self._submit(body, reads, writes, deadline, timeout, token, returns)
+        run = _body(body, token, returns)
+        try:
+            return self._submit(run, reads, writes, deadline, timeout, token)
+        except BaseException:
+            run.is_cancelled = True
+            raise
 
     @overload
     def follow(self, object: Object[T]) -> Follow[T]: ...
@@ -147,17 +163,17 @@ class Harbor:
 
     def _submit(
         self,
-        function: Callable[[Tx], T],
+        body: Body[T],
         reads: Iterable[Key],
         writes: Iterable[Key],
         deadline: float | None,
         timeout: float | None,
         token: str | bytes | None,
-        returns: object,
     ) -> Pending[T]:
-        codec: Codec[T] | None = None
-        if token is not None:
-            token, codec = key_bytes(token), Codec("the token's result", returns)
-        body = Body(function, codec)
+        token = None if token is None else key_bytes(token)
         answers = self._node.submit(body.run, key_list(reads), key_list(writes), deadline, timeout, token)
-        return Pending(answers, body, codec)
+        return Pending(answers, body)
+
+
+def _body(function: Callable[[Tx], T], token: object, returns: object) -> Body[T]:
+    return Body(function, None if token is None else Codec("the token's result", returns))

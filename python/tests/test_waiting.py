@@ -9,6 +9,7 @@ import sys
 import threading
 import weakref
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 
@@ -102,6 +103,46 @@ def test_a_cancelled_waiter_takes_nothing(node: Harbor) -> None:
         assert await patient == 1
 
     asyncio.run(main())
+
+
+def test_so_does_one_whose_task_is_cancelled_before_its_first_step(node: Harbor) -> None:
+    pending = node.submit(JOBS.take_front)
+
+    async def main() -> None:
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(pending, 0)
+
+    asyncio.run(main())
+    # A run that has begun may still take a job, so there is none. Without the cancel, this times out.
+    with pytest.raises(harbor.Cancelled):
+        asyncio.run(asyncio.wait_for(pending, 60))
+
+
+def test_several_tasks_may_wait_for_one_pending(node: Harbor) -> None:
+    async def main() -> None:
+        pending = node.submit(JOBS.take_front)
+        tasks = [asyncio.ensure_future(pending) for _ in range(3)]
+        await asyncio.sleep(0)
+        await node.atomically_async(lambda tx: JOBS.push_back(tx, 1))
+        assert await asyncio.gather(*tasks, pending) == [1] * 4
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("call", ["atomically", "atomically_async", "submit"])
+def test_an_interrupt_just_after_the_submission_starts_no_run(
+    node: Harbor, call: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bodies = []
+
+    def interrupt(answers: object, body: Any, *_: object) -> None:
+        bodies.append(body)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("harbor._node.Pending", interrupt)
+        getattr(node, call)(lambda tx: None).send(None)
+    assert bodies[0].is_cancelled
 
 
 def test_a_wait_that_was_given_up_can_be_taken_up_again(node: Harbor) -> None:

@@ -3,9 +3,11 @@
 //! While a restore is unfinished, the cluster holds a hidden key, its *marker*. A node must check for the marker when
 //! it starts, and when it enters a view that a restore may have asked for. Then each transaction first reads the marker,
 //! until one has found none and committed. A restore writes nothing until there is such a view, so a node that has
-//! not heard of it can commit nothing and read nothing.
+//! not heard of it can commit nothing and read nothing. A run that is under way then, and has not read the marker, starts
+//! over at its next pause, or reads the marker at its end.
 
 use crate::body::Tx;
+use crate::body::alert::Alert;
 use crate::encoding::keys::Key;
 use crate::error::Result;
 use harbor_core::client::Mode;
@@ -29,9 +31,9 @@ impl RestoreCheck {
         RestoreCheck { required, passed: AtomicU64::new(0) }
     }
 
-    /// If it has changed, a restore may have begun meanwhile.
-    pub fn times_required(&self) -> u64 {
-        self.required.load(SeqCst)
+    /// It is raised when the next check is required.
+    pub fn alert(&self) -> Alert {
+        Alert::new(self.required.clone())
     }
 
     pub fn has_passed(&self) -> bool {

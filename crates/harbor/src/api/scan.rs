@@ -5,7 +5,7 @@ use super::handle::Harbor;
 use super::restore_check::{LAST_ORDER, MARKER};
 use crate::body::nesting;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
-use crate::encoding::keys::{self, Key};
+use crate::encoding::keys::{self, Key, REDIS_RESERVED};
 use crate::error::{Error, Result};
 use harbor_core::client::{Failure, Mode};
 use harbor_core::scan::{self, Scan, ScanFailure};
@@ -155,11 +155,11 @@ impl Harbor {
         }
         let check = &self.node().restore_check;
         loop {
-            let required = check.times_required();
+            let alert = check.alert();
             self.check_for_restore(Duration::MAX)?;
             let page = self.ask_for_page(&scan, count)?;
             // A question outlasts its view, so the answer may be from the middle of a restore.
-            if check.times_required() == required || matches!(scan, Scan::SnapshotFrom { .. }) {
+            if !alert.is_raised() || matches!(scan, Scan::SnapshotFrom { .. }) {
                 return Ok(page);
             }
             if let (Scan::Snapshot, Some(cursor)) = (&scan, page.cursor) {
@@ -194,6 +194,11 @@ impl Entry {
     /// The bytes of its key and its value.
     pub fn size(&self) -> u64 {
         (self.key.len() + self.value.len()) as u64
+    }
+
+    /// Whether it is neither the library's own, nor the Redis layer's.
+    pub(crate) fn is_users(&self) -> bool {
+        !self.hidden && !self.key.starts_with(REDIS_RESERVED)
     }
 
     pub(crate) fn as_key(&self) -> Key<'_> {

@@ -4,6 +4,7 @@ use super::local_node::LocalNode;
 use super::pending::Pending;
 use super::receipts::ReceiptList;
 use super::restore_check::{MARKER, read_marker};
+use crate::body::alert::Alert;
 use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
@@ -254,14 +255,13 @@ impl<'a> Transaction<'a> {
             return done(Err(Failure::TooLarge.into()), Trace::default());
         }
         let check = &self.node.restore_check;
-        let required = check.times_required();
+        let alert = (!self.is_exempt).then(|| check.alert());
         let on_pass = (!self.is_exempt && !check.has_passed()).then(|| check.begin());
         let reads_marker = on_pass.is_some();
         if reads_marker {
             self.declare(MARKER, Mode::Read);
         }
-        let (check, most_objects) =
-            ((!self.is_exempt).then(|| check.clone()), MAX_OBJECTS + self.hidden + self.excused);
+        let most_objects = MAX_OBJECTS + self.hidden + self.excused;
         let (waits_until, hidden, was_outdated) = (self.waits_until, self.hidden, AtomicBool::new(false));
         let submission = Submission {
             // A hub makes neither of the checks below for this node.
@@ -279,8 +279,7 @@ impl<'a> Transaction<'a> {
             body: Arc::new(move |tx| {
                 tx.at_one_moment(&was_outdated, |tx| {
                     // It may have waited for long, and a restore may have begun since it was submitted.
-                    let is_alerted =
-                        || check.as_ref().is_some_and(|check| check.times_required() != required);
+                    let is_alerted = || alert.as_ref().is_some_and(Alert::is_raised);
                     let late = usize::from(!reads_marker && is_alerted());
                     if (reads_marker || late > 0) && read_marker(tx)?.is_some() {
                         return Err(Error::Restoring);
@@ -288,7 +287,9 @@ impl<'a> Transaction<'a> {
                     tx.most_keys = most_objects + late;
                     tx.body_type = std::any::Any::type_id(&body);
                     let left = waits_until.map(|until| until.saturating_duration_since(Instant::now()));
+                    tx.restore_alert = if reads_marker || late > 0 { None } else { alert.clone() };
                     let result = tx.with_patience(left, hidden + late, &body);
+                    tx.restore_alert = None;
                     tx.check_keys(tx.most_keys)?;
                     if is_alerted() && read_marker(tx)?.is_some() {
                         return Err(Error::Restoring);

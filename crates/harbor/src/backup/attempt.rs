@@ -243,8 +243,8 @@ fn lack_of_memory(harbor: &Harbor, bytes: u64) -> Option<Obstacle> {
 
 fn holds_keys(harbor: &Harbor) -> Result<bool> {
     let (mut next, now) = (Some(0), unix_millis());
-    let is_key = |Entry { hidden, envelope, .. }: &Entry| {
-        !hidden && envelope.kind != Kind::Placeholder && !envelope.has_expired(now)
+    let is_key = |entry @ Entry { envelope, .. }: &Entry| {
+        entry.is_users() && envelope.kind != Kind::Placeholder && !envelope.has_expired(now)
     };
     while let Some(cursor) = next {
         let page = harbor.live_page(cursor, 1000, Listing::Everything)?;

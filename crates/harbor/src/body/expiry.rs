@@ -9,7 +9,7 @@
 use super::moment::Moment;
 use super::tx::Tx;
 use crate::encoding::envelope::Envelope;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use harbor_core::client::{Mode, Step, Want};
 use std::collections::BTreeSet;
 use std::iter;
@@ -35,7 +35,7 @@ impl Tx {
             return result;
         }
         was_outdated.store(true, Relaxed);
-        self.pause(|_| Step::Outdated, iter::empty()).and(Err(Error::Abandoned))
+        self.start_over()
     }
 
     /// Also fixes the moment, so that no other key at hand expires before the body comes to it.

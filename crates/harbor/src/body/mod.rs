@@ -2,6 +2,7 @@
 //!
 //! Nothing here knows who drives it. The runtime and the simulator use it alike.
 
+pub(crate) mod alert;
 mod bookkeeping;
 mod expiry;
 mod habits;

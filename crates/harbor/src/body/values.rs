@@ -8,11 +8,14 @@ use super::object::Object;
 use super::tx::{Intent, Tx};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::{Envelope, Kind};
-use crate::encoding::keys::Key;
+use crate::encoding::keys::{self, Key};
 use crate::encoding::typed;
 use crate::error::Result;
+use crate::tree::is_large;
 use harbor_core::client::Mode;
+use harbor_core::{ObjectId, Value};
 use serde::{Serialize, de::DeserializeOwned};
+use std::collections::BTreeMap;
 
 impl Tx {
     /// `None` if the object does not exist.
@@ -146,5 +149,81 @@ impl Tx {
         }
         // Even one that has been written since: the next rollback may undo that.
         self.expiry.met = met;
+    }
+
+    /// The writes that end the keys that it has found expired, whatever the clocks say, and change nothing else.
+    ///
+    /// A large collection keeps its root, with an expiry that is past by any clock. To delete that would take a write to the
+    /// garbage list, which the body may have written too.
+    pub(super) fn expiries_to_commit(&mut self) -> Result<Vec<(ObjectId, Value)>> {
+        let mut writes = BTreeMap::new();
+        for name in self.expiry.met.clone() {
+            let key = Key::plain(&name);
+            let (id, given) = self.given(key);
+            let bucket: &Value = writes.get(&id).unwrap_or(&given);
+            let Some((envelope, place)) = keys::find(bucket, key)? else { continue };
+            let (value, long_past) = (&bucket[place], Envelope { expires: Some(0), ..envelope });
+            if envelope != long_past && self.has_expired(envelope) {
+                let root = is_large(envelope.kind, value).then_some((long_past, value));
+                writes.insert(id, keys::replace(bucket, key, root)?);
+            }
+        }
+        Ok(writes.into_iter().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::body::handle::{Pause, RunHandle};
+    use crate::body::run::{Progress, Run};
+    use crate::body::stack::Stack;
+    use crate::config::Secret;
+    use crate::encoding::keys::Hasher;
+    use crate::tree::garbage;
+    use harbor_core::client::{Objects, Step};
+
+    /// Runs a body that finds "lease" expired, writes "berth", confirms twice, and then fails. Returns, for each
+    /// confirmation and for the end, what is stored as "lease", and whether any garbage is listed.
+    fn confirm_expired(kind: Kind, value: &[u8]) -> Vec<(Option<Envelope>, bool)> {
+        let (hasher, lease, list) = (Hasher::new(&Secret::random()), Key::plain("lease"), garbage::LIST);
+        let stored = Some((Envelope { kind, expires: Some(1000), mark: None }, value));
+        let mut state = BTreeMap::from([(hasher.id(lease), keys::replace(&[], lease, stored).unwrap())]);
+        state.extend([Key::plain("berth"), list.key()].map(|key| (hasher.id(key), Value::default())));
+        let mut run = Run::new(Stack::new().unwrap(), hasher, RunHandle::new(|| {}), |tx| {
+            assert!(tx.get_raw("lease")?.is_none());
+            tx.set_raw("berth", "mine")?;
+            tx.confirm().and_then(|()| tx.confirm())?;
+            assert!(tx.get_raw("lease")?.is_none() && tx.get_raw("berth")?.is_some());
+            Err::<(), _>(crate::Error::TimedOut)
+        });
+        let mut seen = Vec::new();
+        while seen.len() < 3 {
+            match run.resume(Objects::from_iter(state.clone())) {
+                Progress::Paused(Pause::Step(Step::Confirm { writes, .. }, _))
+                | Progress::Finished(Step::Finished { writes, .. }, Err(crate::Error::TimedOut)) => {
+                    state.extend(writes)
+                }
+                Progress::Paused(_) => continue,
+                Progress::Finished(_, result) => panic!("{result:?}"),
+            }
+            let find =
+                |key: Key| keys::find(&state[&hasher.id(key)], key).unwrap().map(|(envelope, _)| envelope);
+            assert_eq!(find(Key::plain("berth")), None);
+            seen.push((find(lease), find(list.key()).is_some()));
+        }
+        seen
+    }
+
+    #[test]
+    fn a_confirmation_commits_that_a_key_has_expired_and_nothing_else() {
+        assert_eq!(confirm_expired(Kind::default(), b"mine"), [(None, false); 3]);
+    }
+
+    #[test]
+    fn also_for_a_large_collection_whose_parts_are_still_freed() {
+        let long_past = Some(Envelope { kind: Kind::List, expires: Some(0), mark: None });
+        let seen = confirm_expired(Kind::List, &crate::tree::large_root(7));
+        assert_eq!(seen, [(long_past, false), (long_past, false), (None, true)]);
     }
 }

@@ -38,4 +38,6 @@ pub use path::End;
 pub use queue::RawQueue;
 pub use range::Direction;
 pub(crate) use root::id_of;
+#[cfg(test)]
+pub(crate) use root::large_root;
 pub use root::{Root, copy, is_large, needs_parts};

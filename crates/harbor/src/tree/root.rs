@@ -139,7 +139,7 @@ pub(super) fn overfills_root(shape: Shape, node: &Node) -> bool {
     }
 }
 
-pub(super) fn large_root(id: u64) -> Bytes {
+pub(crate) fn large_root(id: u64) -> Bytes {
     let mut bytes = [0; LARGE_ROOT_BYTES];
     bytes[0] = LARGE;
     bytes[1..9].copy_from_slice(&id.to_be_bytes());

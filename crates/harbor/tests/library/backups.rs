@@ -2,7 +2,9 @@
 
 use crate::{Cluster, add, eventually, one_node, read};
 use harbor::backup::{Draft, verify};
-use harbor::{Entry, Error, Harbor, Queue};
+use harbor::{Entry, Envelope, Error, Harbor, Queue, Tx};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, RwLock, mpsc};
 
 #[test]
 fn a_backup_of_three_nodes_is_restored_into_one_only_if_that_is_empty_or_may_be_overwritten() {
@@ -98,6 +100,52 @@ fn a_restore_shuts_out_the_clients_of_nodes_that_nobody_told() {
     }
     restore.finish().unwrap();
     cluster.nodes.iter().for_each(|node| assert_eq!(read(node, "crane"), None));
+}
+
+/// Takes `step` in a run that began before a restore, once that has written "berth". Returns whether the step succeeded.
+fn step_in_mid_restore(step: fn(&mut Tx) -> harbor::Result<()>) -> bool {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let (node, (tell, told)) = (&cluster.nodes[0], mpsc::channel());
+    assert_eq!(read(node, "crane"), None);
+    let (gate, succeeded) = (Arc::new(RwLock::new(())), Arc::new(AtomicBool::new(false)));
+    let (closed, in_body, noted) = (gate.write().unwrap(), gate.clone(), succeeded.clone());
+    let pending = node.transaction().writes(["crane"]).run_async(move |tx| {
+        add(tx, "crane", 1)?;
+        _ = tell.send(());
+        drop(in_body.read());
+        step(tx).map(|()| noted.store(true, SeqCst))
+    });
+    told.recv().unwrap();
+    let restore = node.admin().restore(1);
+    let berth =
+        Entry { key: "berth".into(), value: "1".into(), envelope: Envelope::default(), hidden: false };
+    restore.begin().and_then(|()| restore.write(vec![berth])).unwrap();
+    drop(closed);
+    assert!(matches!(pending.wait(), Err(Error::Restoring)));
+    restore.finish().unwrap();
+    assert_eq!(read(node, "crane"), None, "a write was committed in mid-restore");
+    succeeded.load(SeqCst)
+}
+
+#[test]
+fn a_run_that_began_before_a_restore_discovers_nothing_of_it() {
+    assert!(!step_in_mid_restore(|tx| tx.get_raw("berth").map(drop)));
+}
+
+#[test]
+fn nor_does_it_confirm_or_commit_early() {
+    assert!(!step_in_mid_restore(Tx::commit_retaining));
+    assert!(!step_in_mid_restore(Tx::confirm));
+}
+
+#[test]
+fn the_scripts_and_tokens_of_redis_do_not_count_as_keys() {
+    let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
+    let (node, file) = (&cluster.nodes[0], dir.path().join("backup"));
+    node.atomically(|tx| tx.set_raw(b"\xffharbor:script:0", "return 1")).unwrap();
+    let contents = node.admin().save_backup(&file).unwrap();
+    let obstacle = node.admin().restore(contents.id).obstacle(contents, false).unwrap();
+    assert_eq!((obstacle, contents.keys), (None, 0));
 }
 
 fn entries(node: &Harbor) -> Vec<Entry> {

@@ -53,3 +53,15 @@ fn a_watch_takes_no_snapshot() {
     assert_eq!(client.pipeline(&["WATCH missing", "GET missing"]), ["+OK", "$-1"]);
     assert_eq!(outgrown(), before);
 }
+
+#[test]
+fn a_script_that_only_reads_keeps_to_its_snapshot_though_its_text_is_new() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    let outgrown =
+        || cluster.nodes[0].internal().counters().rare.get("member: a reader outgrows its snapshot").copied();
+    client.ask("SET berth 1");
+    let before = outgrown();
+    assert_eq!(client.call(&["EVAL_RO", "return redis.call('get', KEYS[1])", "1", "berth"]), "\"1\"");
+    harbor_known_bugs::expect_failure(270, "took a turn", || assert!(outgrown() == before, "it took a turn"));
+}
