@@ -96,15 +96,23 @@ Runs four times as long had the same worst case, within an eighth. The tester's 
 So a mixture on one node waits by the square of their number. By reading, those that give their objects back get a few shares at a time, and each few then queue behind all the declared writers.
 
 ## Leads from testing hung disks
-A tester saw these on real processes, while attacking the fixes of bugs 242 to 251. None is settled.
+A tester saw these on real processes, while attacking the fixes of bugs 242 to 251.
 
-- A removal from 3 nodes to 2 took effect beside a node that loses large packets. `status` then said "Serving" while nothing committed for 50 s.
-- The power was cut during a change of membership, beside an old member whose syncs took 3 s. Nothing served for the 32 s that were watched.
-- `cluster fault stop`, overlapping another and `cluster up`, once did not return in 40 s.
+| Seen | Verdict |
+|---|---|
+| After a removal from 3 nodes to 2, beside a node that loses large packets, `status` said "Serving" while nothing committed for 50 s | Real, and open: [bug 258](bugs/258-serving-while-nothing-commits.md). It needs no removal |
+| The power was cut during a change of membership, beside a member whose syncs took 3 s. Nothing served for the 32 s that were watched | In 36 simulated runs it served after 44 to 50 s. With no change at all it may never serve: [bug 234](bugs/234-disks-that-take-four-seconds.md) |
+| `cluster fault stop`, overlapping another and `cluster up`, once did not return in 40 s | Real: [bug 260](bugs/260-stop-waits-for-a-restarted-node.md) |
 
+## Seen while reading
+| Suspected | Verdict |
+|---|---|
+| With `max_k = 1`, a hub's status blames a bare majority for storing every write on every member | Real: [bug 264](bugs/264-status-blames-a-bare-majority.md) |
+| A client's socket may take the place of a standard stream that a program closes while it runs | Real: [bug 265](bugs/265-client-becomes-stderr.md) |
 
 ## Seen while reading, and left
 None of these has a test.
 
 - With `max_k = 1` and 16 or more members, a hub's status blames a bare majority for storing every write on every member, though nearly all are up.
 - A client's socket may take the place of a standard stream that a program which embeds Harbor closes while it runs ([bug 229](bugs/229-file-becomes-stderr.md)).
+- Two `cluster down` at once may fail with "No such file or directory".

@@ -15,7 +15,7 @@ The lone node still started again with its data. A segment became descriptor 2 a
 
 **Review.** A tester found that it held with streams closed before the start, after it, and again and again.
 But Python's mailbox (an eventfd) could still take a closed stream's number. That is mended: `test_nor_does_the_mailbox_of_an_event_loop` failed first.
-By reading, so can a Redis or HTTP client's socket, if a Rust program that serves them closes a stream as it runs. `harbor` itself never does, and no file is at risk.
+So could a Redis or HTTP client's socket: [bug 265](265-client-becomes-stderr.md).
 The mailbox's mend held for another tester, in seven ways of closing the streams.
 
 **Cost.** Three system calls for each file and link. A program that closes a stream while a node runs may find it open again.

@@ -13,7 +13,7 @@
 
 **Fix.** Only the next attempt is a retry, and only of the keys that it watches. A wide failure is noted under as many of its watched keys as fit, and earns a pinned turn, which discovers the rest. A full memory drops half of its keys (`session/contention.rs`).
 
-**Test.** `also_if_its_connection_watches_other_keys_meanwhile` and `a_loop_on_hundreds_of_keys_may_retry_on_another_connection`, in `crates/sim/src/random/redis/watch_bound.rs`, lost 9 times without the fix. `a_failure_is_remembered_however_many_came_before` is beside the code.
+**Test.** `also_if_its_connection_watches_other_keys_meanwhile` and `a_loop_on_hundreds_of_keys_may_retry_on_another_connection`, in `crates/sim/src/random/redis/watch_bound.rs`, lost 9 times without the fix. `a_failure_is_remembered_however_many_came_before`, beside the code, fails if a full memory notes nothing, as before the fix.
 
 **Review.** A tester found a new bug, and two loops that still lost 20 times of 20.
 - Others' wide failures filled the memory, and pushed out a loop on one key. Now a full memory keeps the failures that await a retry, and of those the first keys of each. `wide_failures_do_not_push_out_one_that_awaits_its_retry` failed first.

@@ -14,6 +14,7 @@ Both say how to keep the writes, and how to give them up. A `force-start` that f
 A node only refuses more than it did, so the model checker is unchanged.
 
 **Test.** `a_forced_start_that_has_failed_does_not_go_on_over_the_later_writes_of_a_latecomer` in `crates/sim/tests/log/forced.rs` fails without the fix. In the tester's scripts the command now refuses.
+`nor_if_an_earlier_command_would_drop_a_log_that_it_counts_on`, beside the command's rule, fails without this refusal. It tests the rule, and not that the command calls it.
 
 **Review.** A tester attacked it. It held while the dead survivor returned, the leader restarted or the power failed. There were three finds:
 1. The advice offered to empty the disks of the failed start. With k > 1 that left 1 of 200 older keys. It now says to put copies back.
@@ -25,7 +26,7 @@ For 2 and 3, a node also refuses a log with no live view whose last recovery was
 
 A tester attacked that change, and found a regression. After a forced start that had served, one disk from before it stopped a cold start of 3 or 5 nodes, even a disk with no later writes.
 The stop lost no data, but the advice to put disks back did: it left 0 of the 100 keys written since the start. The cluster served if that disk was erased, if one more view had opened, or with 4 nodes.
-The advice now begins with the cure, which is to write that node off and erase its disk. The new words have not been attacked. The stop is still open.
+The advice now begins with the cure, which is to write that node off and erase its disk. A tester of the new words found bugs [257](257-old-disk-outranks-a-forced-start.md) and [263](263-write-off-goes-to-a-node-that-keeps-out.md). The stop is still open.
 
 **Cost.** Such a latecomer holds up the start until the operator acts. A node that missed a forced start that succeeded, and was not erased, may keep out until a view is live. So may one whose disk is put back from before that start.
 A cold start waits for such a node, so the whole cluster stays stopped until it is written off or erased. Before the change for 2 and 3, it served. What is left is in [bug 235](235-old-leader-of-a-forced-start.md).

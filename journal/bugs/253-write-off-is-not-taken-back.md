@@ -14,6 +14,7 @@ If there is a leader, the order takes them back with an entry (`views/requests.r
 Fewer are written off than before, so the model checker is unchanged.
 
 **Test.** `a_write_off_that_has_failed_does_not_hold_in_a_forced_start`, `nor_does_that_of_an_earlier_forced_start` and `and_so_is_one_that_did_not_have_to_rejoin` in `crates/sim/tests/log/forced.rs`. Each fails without the fix, and the tester's scripts keep every key.
+`nor_if_an_earlier_command_would_drop_a_log_that_it_counts_on`, beside the command's rule, fails without the refusal below format 28. It tests the rule, and not that the command calls it.
 
 **Review.** A tester attacked it. Its cases held, warm and cold, as did the refusal in format 27 and its advice.
 

@@ -5,7 +5,7 @@ use crate::api::{Harbor, Snapshot};
 use crate::backup::order::RestoreOrder;
 use crate::backup::{Contents, Restore, attempt, restore, save};
 use crate::config::NodeConfig;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use harbor_core::views::Command;
 use harbor_core::{Format, NodeId};
 use std::path::Path;
@@ -37,17 +37,24 @@ impl<'a> Admin<'a> {
     }
 
     /// Lets a cluster that waits for these members start without them. Their disks count as lost, among the
-    /// minority that may be. It does nothing to a cluster that serves.
+    /// minority that may be. It does nothing to a cluster that serves. Call it on a node that is to stay.
     pub fn write_off(self, nodes: &[NodeId]) {
         self.0.runtime().command(Command::WriteOff(nodes.to_vec()));
     }
 
     /// Starts the cluster with the members that are here, though others are missing. It waits for each that this node
     /// has heard in the last 12 s or hears meanwhile, and for each that has joined a leader. To do without one that
-    /// has fallen silent since, [write it off](Admin::write_off) and call this again. Every node should run this release.
+    /// has fallen silent since, [write it off](Admin::write_off) and call this again.
     /// **Acknowledged writes may be lost.**
-    pub fn force_start(self) {
+    ///
+    /// Every node should run this release, since an older one may drop the log of a slow node. This fails with
+    /// [`Error::Config`], and orders nothing, while such a node is connected to this one.
+    pub fn force_start(self) -> Result<()> {
+        if let Some(old) = self.0.runtime().peer_older_than(Format::FIXES) {
+            return Err(Error::Config(format!("nothing was forced: first give node {old} this release")));
+        }
         self.0.runtime().command(Command::ForceStart);
+        Ok(())
     }
 
     /// Asks the cluster to use the [newest format](Format::NEWEST) that this build speaks. It does so only if every

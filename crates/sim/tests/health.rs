@@ -696,3 +696,38 @@ fn it_does_if_the_timeouts_are_raised() {
     assert!(story.happens_within(ms(240_000), |story| story.is_serving(NodeId(1))));
     story.commit(NodeId(1), txn().add("berth", 1));
 }
+
+#[test]
+fn a_hub_that_throttles_writes_names_the_setting_that_may_be_why() {
+    let mut story = Story::with(Setup::new(16).with(|settings| settings.max_k = Some(1)));
+    story.commit(NodeId(0), txn().set("berth", 7));
+    let trouble = story.node(story.view().root).unwrap().status().log.trouble.unwrap();
+    assert!(trouble.contains("`max_k = 1`"), "{trouble}");
+}
+
+#[test]
+fn an_odd_cluster_starts_beside_one_disk_that_hangs_at_every_write() {
+    let mut story = restarted_with_slow_disks(3, 1..2, ms(3000));
+    let serves = story.happens_within(ms(900_000), |story| story.is_serving(NodeId(0)));
+    story.command(NodeId(0), Command::WriteOff(vec![NodeId(1)]));
+    story.run_until("a write-off has ended the wait", |story| story.is_serving(NodeId(0)));
+    assert_eq!(story.read_on(NodeId(0), "berth"), 7);
+    harbor_known_bugs::expect_failure(234, "it never serves", || assert!(serves, "it never serves"));
+}
+
+#[test]
+fn no_node_says_that_it_serves_while_large_writes_cannot_reach_a_majority() {
+    let (mut story, [client, other]) = (Story::new(2), [0, 1].map(NodeId));
+    story.lose_large_packets(client, other);
+    story.lose_large_packets(other, client);
+    let (mut tickets, mut claims) = (Vec::new(), 0);
+    for second in 0..50 {
+        tickets.push(story.submit(client, txn().add("berth", 1).padded_to(3000)));
+        story.run_for(ms(1000));
+        claims += usize::from(second >= 10 && (story.is_serving(client) || story.is_serving(other)));
+    }
+    assert!(tickets.iter().all(|&ticket| story.outcome(ticket) != Some(harbor_sim::Outcome::Committed)));
+    harbor_known_bugs::expect_failure(258, "said that it serves", || {
+        assert!(claims == 0, "a node said that it serves in {claims} of 40 seconds")
+    });
+}

@@ -143,7 +143,9 @@ pub(super) fn statuses(poll: &ClusterPoll) -> Vec<&Status> {
 pub(super) fn can_coordinate(poll: &ClusterPoll, node: NodeId) -> bool {
     // One that was evicted while it was cut off does not know that.
     let is_removed = poll.reports.values().any(|report| report.status.views.removed.contains(&node));
-    !is_removed && poll.reports.get(&node).is_some_and(|report| !report.status.views.cannot_coordinate)
+    // One that keeps out numbers an order by its own log, and the leader's overrules that.
+    let views = poll.reports.get(&node).map(|report| &report.status.views);
+    !is_removed && views.is_some_and(|views| !views.cannot_coordinate && !views.is_ahead_of_forced_start)
 }
 
 /// Those in its census, or if it has a leader, those that have the same.
@@ -188,5 +190,27 @@ mod tests {
         assert!(!is_refused(&status));
         status.views.is_ahead_of_forced_start = true;
         assert!(is_refused(&status));
+    }
+
+    #[test]
+    fn a_node_that_keeps_out_of_a_forced_start_is_given_no_order() {
+        let is_chosen = |status: &Status| {
+            let report = crate::monitor::NodeReport {
+                pid: 0,
+                build: String::new(),
+                newest_format: Format::NEWEST,
+                status: status.clone(),
+                restore_is_unfinished: None,
+                refusal: None,
+                seconds: Vec::new(),
+                slowest_lately: None,
+            };
+            let poll = ClusterPoll { reports: [(status.id, report)].into(), silent: [].into(), view: None };
+            can_coordinate(&poll, status.id)
+        };
+        let mut status = Status::default();
+        assert!(is_chosen(&status));
+        status.views.is_ahead_of_forced_start = true;
+        assert!(!is_chosen(&status));
     }
 }

@@ -220,14 +220,17 @@ fn fault(args: FaultArgs) -> Result<()> {
         ensure!(action == Action::Isolate, "only `isolate` takes --from");
         return sever(&cluster, nodes, cluster.resolve(&from, seed.wrapping_add(1))?, args.for_s);
     }
-    cluster.apply_fault(action, &nodes, args.delay_ms)?;
-    if action == Action::Stop {
-        cluster.await_stop(&nodes)?;
+    match action {
+        Action::Stop => cluster.stop_and_wait(&nodes)?,
+        _ => cluster.apply_fault(action, &nodes, args.delay_ms)?,
     }
     println!("{}: {}", action.name(), words::nodes(nodes.clone()));
     if let Some(span) = args.for_s {
         std::thread::sleep(span);
-        cluster.undo(action, &nodes, args.delay_ms)?;
+        match action {
+            Action::Stop => cluster.start(&nodes)?,
+            _ => cluster.undo(action, &nodes, args.delay_ms)?,
+        }
     }
     Ok(())
 }

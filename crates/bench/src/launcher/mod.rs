@@ -239,15 +239,14 @@ impl LocalCluster {
         self.signal(nodes, Signal::TERM);
     }
 
-    /// Returns once processes that were asked to end are gone. A paused one never hears, and is killed.
+    /// Returns once processes that were asked to end are gone.
     pub fn await_stop(&self, nodes: &[NodeId]) -> Result<()> {
-        let deadline = Instant::now() + EXIT_TIMEOUT;
-        for process in
-            nodes.iter().filter_map(|&node| self.process(node)).filter(|process| !process.is_paused())
-        {
-            ensure!(process.exits_by(deadline), "process {} does not end on SIGTERM", process.pid());
-        }
-        self.kill(nodes)
+        await_exit(nodes.iter().filter_map(|&node| self.process(node)).collect())
+    }
+
+    /// Both at once. It leaves alone a node that another command starts again meanwhile.
+    fn stop_and_wait(&self, nodes: &[NodeId]) -> Result<()> {
+        await_exit(self.signal(nodes, Signal::TERM))
     }
 
     /// Returns once the processes stand still.
@@ -275,6 +274,18 @@ impl LocalCluster {
     }
 }
 
+/// For processes that were asked to end. A paused one never hears, and is killed.
+fn await_exit(processes: Vec<Process>) -> Result<()> {
+    let deadline = Instant::now() + EXIT_TIMEOUT;
+    for process in processes {
+        if process.is_paused() {
+            process.signal(Signal::KILL);
+        }
+        ensure!(process.exits_by(deadline), "process {} does not end on SIGTERM", process.pid());
+    }
+    Ok(())
+}
+
 /// Asking, on any host.
 impl LocalCluster {
     /// Within two seconds, whatever state the nodes are in.
@@ -300,5 +311,47 @@ impl LocalCluster {
             let answer = self.client().post(node, &path, request(node).into(), timeout).await;
             answer.map(Vec::from).with_context(|| format!("node {node}"))
         })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use harbor::NodeConfig;
+
+    #[test]
+    fn a_stop_does_not_wait_for_a_node_that_is_started_again_meanwhile() {
+        let (dir, [slow, quick]) = (tempfile::tempdir().unwrap(), [0, 1].map(NodeId));
+        let node = |id: NodeId| NodeConfig {
+            peer: Some(format!("127.0.0.1:{}", id.0 + 1)),
+            ..NodeConfig::new(id, format!("node-{id}"))
+        };
+        Config::new(vec![node(slow), node(quick)]).save(dir.path().join(CONFIG_FILE)).unwrap();
+        fs::create_dir(dir.path().join("run")).unwrap();
+        let cluster = LocalCluster::open(dir.path()).unwrap();
+        let start = |node, script: &str| {
+            let mut command = Process::command("/bin/sh");
+            command.args(["-c", script]).current_dir(dir.path());
+            Process::spawn(command, &cluster.pid_file(node)).unwrap();
+        };
+        let wait_until = |holds: &dyn Fn() -> bool| {
+            while !holds() {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        };
+        let hold = dir.path().join("hold");
+        start(slow, "trap '' TERM; : > hold; while [ -e hold ]; do sleep 0.05; done");
+        start(quick, "exec sleep 600");
+        wait_until(&|| hold.exists());
+        let stopped = std::thread::scope(|scope| {
+            let stopping = scope.spawn(|| cluster.stop_and_wait(&[slow, quick]));
+            wait_until(&|| cluster.pid(quick).is_none());
+            start(quick, "exec sleep 600");
+            fs::remove_file(&hold).unwrap();
+            stopping.join().unwrap()
+        });
+        let is_running = cluster.pid(quick).is_some();
+        cluster.kill(&[quick]).unwrap();
+        assert!(stopped.is_ok() && is_running, "{stopped:?}");
     }
 }

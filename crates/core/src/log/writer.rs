@@ -266,8 +266,8 @@ impl LogWriter {
             ));
         }
         (view.k == 1 && view.members.len() >= THROTTLED_FROM).then(|| {
-            "every member stores every write, as it must with a bare majority, so writes are throttled; start \
-             the missing members, or remove them"
+            "every member stores every write, as it must with a bare majority or with `max_k = 1`, so writes are \
+             throttled; start or remove any missing members, or raise that setting"
                 .to_owned()
         })
     }

@@ -13,8 +13,9 @@
 //! that of any earlier group, even one that only a missing member has joined.
 //!
 //! A forced start asks for no quorum. But it waits for every member that it has heard, unless that had long been silent
-//! when the order came.
+//! when the order came. It may not hear of the newest group, so its number skips ahead.
 
+use super::consensus::past_gap;
 use super::context::ControlContext;
 use super::crash_loops::CrashLoops;
 use super::rosters::{Rosters, checksum};
@@ -105,7 +106,8 @@ struct Attempt {
 impl Attempt {
     fn group_number(&self, best: &Best) -> u64 {
         let promised = self.pledges.values().map(|presence| presence.promised);
-        promised.fold(best.log.group_number, u64::max).saturating_add(1)
+        let last = promised.fold(best.log.group_number, u64::max);
+        if self.forced { past_gap(last) } else { last.saturating_add(1) }
     }
 
     /// The members that are known to be behind, less as many as a majority needs.

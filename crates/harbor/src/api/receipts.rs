@@ -154,6 +154,25 @@ pub(super) fn stamps(key: Key, envelope: Envelope, value: &[u8]) -> Vec<Stamp> {
     }
 }
 
+/// Writes an entry of a backup. A list of receipts is added to the one that is stored, whose tokens the backup may lack.
+pub(crate) fn write_keeping_receipts(tx: &mut Tx, key: Key, envelope: Envelope, value: &[u8]) -> Result<()> {
+    if let Some(list) = ReceiptList::at(key)
+        && let Some((_, stored)) = tx.read(key, Mode::Write)?
+        && let (Ok(mut receipts), Ok(mut saved)) = (list.decode(&stored), list.decode(value))
+    {
+        saved.retain(|(old, at)| {
+            !receipts.iter().any(|(kept, stamp)| kept.digest == old.digest && stamp == at)
+        });
+        receipts.append(&mut saved);
+        return match list.write_or_spill(tx, &mut receipts) {
+            // It cannot spill, and a restore must be able to finish.
+            Err(Error::Failed(Failure::TooLarge)) if tx.format < Some(Format::FIXES) => Ok(()),
+            outcome => outcome,
+        };
+    }
+    tx.write(key, Some((envelope, value)))
+}
+
 /// Deletes those of the receipts under a key that have had their time.
 pub(super) fn forget(tx: &mut Tx, key: Key, horizon: &Horizon) -> Result<()> {
     let Some((envelope, value)) = tx.read(key, Mode::Write)? else { return Ok(()) };
@@ -185,5 +204,33 @@ mod tests {
         assert!(store(1, Format::OLDEST).is_ok());
         assert!(matches!(store(2, Format::OLDEST), Err(Error::Failed(Failure::TooLarge))));
         assert!(store(2, Format::FIXES).is_ok());
+    }
+
+    #[test]
+    fn a_restore_keeps_the_tokens_that_share_a_list_with_one_of_the_backup() {
+        // The two large results do not fit into one list.
+        for size in [1, 600_000] {
+            let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
+            let [saved, live] = [0, 1].map(|dir| Harbor::open(dirs[dir].path()).unwrap());
+            let once = |harbor: &Harbor, token: u8, result: u8| {
+                let retention = harbor.node().retention;
+                let body = move |_: &mut Tx| Ok((Kind::String, vec![result; size]));
+                let stored =
+                    harbor.atomically(move |tx| ReceiptList([0; 4]).once(tx, [token; 32], retention, body));
+                stored.unwrap().1[0]
+            };
+            assert_eq!([once(&saved, 1, 1), once(&live, 2, 2)], [1, 2]);
+            let file = dirs[2].path().join("backup");
+            saved.admin().save_backup(&file).unwrap();
+            for _ in 0..2 {
+                live.admin().restore_backup(&file, true).unwrap();
+            }
+            assert_eq!([once(&live, 1, 0), once(&live, 2, 0)], [1, 2], "a token has run again");
+            let count = live.atomically(move |tx| {
+                let list = ReceiptList([0; 4]);
+                Ok(list.decode(&tx.read(list.key(), Mode::Read)?.unwrap().1)?.len())
+            });
+            assert_eq!(count.unwrap(), 2);
+        }
     }
 }

@@ -10,6 +10,7 @@ use super::file::Contents;
 use super::marker::{Marker, Phase};
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
+use crate::api::receipts::write_keeping_receipts;
 use crate::api::restore_check::{LAST_ORDER, MARKER};
 use crate::api::scan::Listing;
 use crate::api::{Entry, Harbor, in_batches};
@@ -177,7 +178,7 @@ impl Attempt {
                 Marker::loading(tx, salt)?;
                 batch
                     .iter()
-                    .map(|entry| tx.write(entry.as_key(), Some((entry.envelope, &entry.value))))
+                    .map(|entry| write_keeping_receipts(tx, entry.as_key(), entry.envelope, &entry.value))
                     .collect()
             })
         });

@@ -7,7 +7,7 @@ use super::socket::Socket;
 use super::{Event, FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer};
 use crate::config::random_bytes;
 use crate::os::{READABLE, Readiness, WRITABLE};
-use harbor_core::{Packet, Time};
+use harbor_core::{Format, NodeId, Packet, Time};
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
@@ -21,6 +21,8 @@ pub(super) struct Connection {
     /// Known from the start if we dialled, and otherwise from the greeting.
     link: Option<LinkId>,
     greeted: bool,
+    /// The newest that the other end speaks, as its last greeting said.
+    their_format: Option<Format>,
     /// What the other end's hello must answer, unless TLS or the kernel has authenticated it.
     our_challenge: Option<Challenge>,
     their_challenge: Option<Challenge>,
@@ -56,6 +58,12 @@ impl From<io::Error> for Hangup {
 }
 
 impl Net {
+    /// One that is connected, and does not speak that format.
+    pub fn peer_older_than(&self, format: Format) -> Option<NodeId> {
+        let older = self.connections.values().filter(|it| it.greeted && it.their_format < Some(format));
+        older.filter_map(|connection| Some(connection.link?.0)).min()
+    }
+
     /// Serves an event from `epoll`.
     pub fn ready(&mut self, now: Time, token: Token, readiness: Readiness) {
         if token == HANDSHAKES {
@@ -100,6 +108,7 @@ impl Net {
             socket,
             link: dialled,
             greeted: false,
+            their_format: None,
             our_challenge,
             their_challenge: None,
             preamble,
@@ -251,6 +260,7 @@ impl Net {
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
         let greeting =
             Greeting::decode(payload, &self.me, self.format, &self.config.secret, connection.our_challenge);
+        connection.their_format = Greeting::newest_format(payload);
         let mut reason = match greeting {
             Ok(Greeting::Challenge(theirs)) if connection.awaits_challenge() => {
                 return self.take_challenge(token, theirs);

@@ -72,6 +72,11 @@ impl Greeting {
         bytes
     }
 
+    /// The newest format that its sender speaks.
+    pub fn newest_format(payload: &[u8]) -> Option<Format> {
+        postcard::from_bytes::<([u8; 6], Format)>(payload).ok().map(|(_, newest)| newest)
+    }
+
     /// A hello that it returns is from a node of this cluster, and answers our `challenge`. An error says why the
     /// two nodes cannot talk, in words that make sense in the log of either.
     pub fn decode(

@@ -513,6 +513,25 @@ fn a_peer_with_no_format_in_common_is_told_so() {
 }
 
 #[test]
+fn the_library_forces_no_start_beside_a_peer_of_an_older_release() {
+    for (newest, is_refused) in [(Format::OLDEST, true), (Format::NEWEST, false)] {
+        let ([_, mut config], dir) = (both_kinds(), tempfile::tempdir().unwrap());
+        config.nodes[0].data_dir = dir.path().into();
+        let (speaker, address) = (End::new(&config, 1).net.me, config.nodes[0].peer.clone().unwrap());
+        // Nothing is sent on this lane before there is a view, so its link cannot break.
+        let hello = greeting::Hello { speaker, to: NodeId(0), lane: Lane::Data, stream: Some(1) };
+        let (greeting, mut bytes) = (greeting::Greeting::signed(hello, &config.secret, None), Vec::new());
+        frame::encode(&mut bytes, &(*b"harbor", newest, Format::OLDEST, greeting), 999).unwrap();
+        let harbor = crate::Harbor::start(config, NodeId(0)).unwrap();
+        let mut caller = transport::dial_local(&address).unwrap();
+        caller.set_nonblocking(false).unwrap();
+        caller.write_all(&bytes).unwrap();
+        caller.read_exact(&mut [0]).unwrap();
+        assert_eq!(harbor.admin().force_start().is_err(), is_refused);
+    }
+}
+
+#[test]
 fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
     // Over a Unix socket there is no challenge, so the caller's whole part can be written beforehand.
     let [_, config] = both_kinds();

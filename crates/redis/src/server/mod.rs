@@ -130,7 +130,11 @@ impl Listener {
 
     async fn listen(&mut self, socket: tokio::net::TcpListener) {
         loop {
-            match socket.accept().await.and_then(|(stream, _)| stream.into_std()) {
+            let accepted = std::future::poll_fn(|cx| {
+                harbor::internal::fill_standard_streams();
+                socket.poll_accept(cx)
+            });
+            match accepted.await.and_then(|(stream, _)| stream.into_std()) {
                 Ok(stream) => self.admit(stream).await,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a Redis client");

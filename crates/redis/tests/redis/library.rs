@@ -270,3 +270,46 @@ fn a_watch_notices_a_write_that_a_restore_has_undone() {
     restore.begin().and_then(|()| restore.write(backup)).and_then(|()| restore.finish()).unwrap();
     assert_eq!(watcher.exec(&["SET balance 870"]), "*-1");
 }
+
+#[test]
+fn no_client_takes_the_place_of_a_stream_that_the_program_has_closed() {
+    for port in ["redis", "http"] {
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        child.args(["--exact", "--ignored", "library::close_a_stream_and_call"]).env("PORT_TO_CALL", port);
+        let output = child.output().unwrap();
+        assert!(output.status.success(), "{port}: {}", String::from_utf8_lossy(&output.stdout));
+    }
+}
+
+#[test]
+#[ignore = "it is a process that another test starts"]
+fn close_a_stream_and_call() {
+    use rustix::net::{AddressFamily, SocketType, connect, socket};
+    use std::io::{Read, Write};
+    use std::os::fd::{FromRawFd, OwnedFd};
+
+    let Ok(port) = std::env::var("PORT_TO_CALL") else { return };
+    let dir = tempfile::tempdir().unwrap();
+    let harbor = harbor::Harbor::open(dir.path()).unwrap();
+    let [redis, http] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = if port == "redis" { &redis } else { &http }.local_addr().unwrap();
+    let _server = harbor_redis::serve_on(&harbor, redis).unwrap();
+    let (runtime, endpoint) =
+        (harbor::http::runtime().unwrap(), harbor::http::server::Endpoint::new(harbor, None).unwrap());
+    std::thread::spawn(move || runtime.block_on(endpoint.serve(http)));
+    let call = |socket: OwnedFd| {
+        connect(&socket, &address).unwrap();
+        let mut stream = std::net::TcpStream::from(socket);
+        stream
+            .write_all(if port == "redis" { b"PING\r\n" } else { b"GET /health HTTP/1.1\r\n\r\n" })
+            .unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let [first, second] = [(); 2].map(|()| socket(AddressFamily::INET, SocketType::STREAM, None).unwrap());
+    let _first = call(first);
+    // SAFETY: nothing in this process reads its standard input.
+    drop(unsafe { OwnedFd::from_raw_fd(0) });
+    let _second = call(second);
+    assert_eq!(std::fs::read_link("/proc/self/fd/0").unwrap().to_str(), Some("/dev/null"));
+}

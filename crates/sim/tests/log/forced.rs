@@ -383,8 +383,24 @@ fn a_latecomer_with_later_writes_is_kept_though_it_restarts() {
     let mut story = with_latecomers_from_a_later_view();
     (3..7).for_each(|node| story.restart(NodeId(node)));
     story.start(NodeId(2));
-    let goes_on = story.happens_within(ms(30_000), serves);
-    expect_failure(235, "later writes", || assert!(!goes_on, "it has dropped the later writes"));
+    assert!(!story.happens_within(ms(30_000), serves), "it has dropped the later writes");
+}
+
+#[test]
+fn or_falls_silent_until_a_new_order_gives_it_up() {
+    for leader_restarts in [false, true] {
+        let mut story = with_latecomers_from_a_later_view();
+        (3..7).for_each(|node| story.kill(NodeId(node)));
+        story.start(NodeId(2));
+        if leader_restarts {
+            story.run_for(ms(2000));
+            let leader = story.leader().unwrap();
+            story.restart(leader);
+        }
+        assert!(!story.happens_within(ms(60_000), serves), "it has dropped the later writes");
+        story.command(NodeId(0), force_with(0..3));
+        story.run_until("it serves", serves);
+    }
 }
 
 const STALE: NodeId = NodeId(1);
@@ -486,6 +502,55 @@ fn nor_does_it_stop_the_next_cold_start() {
 }
 
 #[test]
+fn a_disk_of_a_forced_start_that_was_undone_after_several_views_costs_no_write() {
+    for (views, cold_starts) in [(0, 2), (1, 1), (1, 2), (3, 2)] {
+        let mut story = Story::new(3);
+        story.commit(LATE, txn().set("berth", 7));
+        story.run_for(ms(1000));
+        cut_all_power(&mut story);
+        let copies = [STALE, LATE].map(|node| (node, story.save_disk(node)));
+        [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+        start_all(&mut story);
+        force_until(&mut story, stale_serves);
+        change_views(&mut story, views);
+        cut_all_power(&mut story);
+        copies.into_iter().for_each(|(node, copy)| story.rewind(node, copy));
+        for _ in 0..cold_starts {
+            start_without(&mut story, DEAD);
+            story.commit(LATE, txn().set("berth", 8));
+            story.run_for(ms(1000));
+            cut_all_power(&mut story);
+        }
+        start_all(&mut story);
+        if !story.happens_within(ms(30_000), stale_serves) {
+            cut_all_power(&mut story);
+            story.wipe(DEAD);
+            start_all(&mut story);
+        }
+        story.expect("berth", 8);
+    }
+}
+
+fn change_views(story: &mut Story, times: usize) {
+    story.run_for(ms(2000));
+    for _ in 0..times {
+        let root = story.view().root;
+        story.restart(root);
+        story.commit(STALE, txn().add("crane", 1));
+        story.run_for(ms(2000));
+    }
+}
+
+/// A cold start of the others.
+fn start_without(story: &mut Story, missing: NodeId) {
+    let others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != missing));
+    others.iter().for_each(|&node| story.start(node));
+    story.run_for(ms(1000));
+    story.command(others[0], Command::WriteOff(vec![missing]));
+    story.run_until("it serves", |story| story.is_serving(others[0]));
+}
+
+#[test]
 fn a_disk_from_before_a_forced_start_that_has_served_does_not_stop_a_cold_start() {
     let mut story = Story::new(3);
     story.run_for(ms(1000));
@@ -515,6 +580,42 @@ fn a_disk_from_before_a_forced_start_that_has_served_does_not_stop_a_cold_start(
     }
     story.expect("berth", 8);
     expect_failure(235, "stays stopped", || assert!(starts, "the cluster stays stopped"));
+}
+
+/// The survivor has missed three cold starts, so it does not know the number of the old disk's group.
+#[test]
+fn nor_does_such_a_disk_outrank_that_start() {
+    for (views, comes_back_while_it_serves) in [(0, false), (2, false), (0, true)] {
+        let mut story = Story::new(3);
+        story.commit(STALE, txn().set("berth", 7));
+        story.run_for(ms(1000));
+        for _ in 0..3 {
+            cut_all_power(&mut story);
+            start_without(&mut story, STALE);
+            story.commit(LATE, txn().add("berth", 10));
+            story.run_for(ms(1000));
+        }
+        cut_all_power(&mut story);
+        let copy = story.save_disk(LATE);
+        [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+        start_all(&mut story);
+        force_until(&mut story, stale_serves);
+        story.commit(STALE, txn().set("berth", 8));
+        change_views(&mut story, views);
+        story.kill(LATE);
+        story.rewind(LATE, copy);
+        if comes_back_while_it_serves {
+            story.start(LATE);
+            story.run_until("it has joined", |story| story.is_serving(LATE));
+        }
+        cut_all_power(&mut story);
+        start_all(&mut story);
+        if !story.happens_within(ms(30_000), stale_serves) {
+            story.command(STALE, Command::WriteOff(vec![LATE]));
+            story.run_until("the write-off has ended the stop", stale_serves);
+        }
+        assert_eq!(story.read_on(STALE, "berth"), 8);
+    }
 }
 
 #[test]

@@ -10,8 +10,12 @@ use crate::types::{Format, Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// A forced start may not know the newest view, so it skips to the next multiple of this.
-const FORCED_VIEW_GAP: u64 = 1_000_000;
+const FORCED_GAP: u64 = 1_000_000;
+
+/// A forced start may not know the newest view or group, so their numbers skip to the next multiple of [`FORCED_GAP`].
+pub(crate) fn past_gap(number: u64) -> u64 {
+    (number / FORCED_GAP + 1).saturating_mul(FORCED_GAP)
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ClusterEntry {
@@ -98,7 +102,7 @@ impl ClusterState {
     }
 
     pub fn was_ever_forced(&self) -> bool {
-        self.last_view.0 >= FORCED_VIEW_GAP
+        self.last_view.0 >= FORCED_GAP
     }
 
     pub fn next_view(&self) -> ViewId {
@@ -170,16 +174,22 @@ impl ClusterState {
         Some(span.tag.view)
     }
 
-    /// Whether this is a forced start that may not have opened, and passes over the last view of `other`.
+    /// Whether the history still shows that view.
+    fn descends_from(&self, tag: ViewTag) -> bool {
+        let mut spans = self.recovery_point_before.iter().flat_map(|point| &point.history.view_spans);
+        spans.any(|span| span.tag == tag)
+    }
+
+    /// Whether this log has no live view, and a forced start in it may have passed over the last view of `other`.
     pub fn is_forced_past(&self, other: &ClusterState) -> bool {
         let Some(theirs) = other.last_recovered() else { return false };
         let Some(ours) = self.last_recovered() else { return self.forced };
         // A recovery point ends `forced`, though the view may never have served. The gap in the ids still shows.
-        let is_before_gap = |view: ViewId| view.0 / FORCED_VIEW_GAP < ours.view.0 / FORCED_VIEW_GAP;
+        let is_before_gap = |view: ViewId| view.0 / FORCED_GAP < ours.view.0 / FORCED_GAP;
         let is_skipped = match self.recovered_from() {
-            Some(from) => is_before_gap(from) && from < theirs.view && theirs != ours,
-            // In doubt, it is the view of any node that had no part in the start.
-            None => is_before_gap(theirs.view) && !other.forced,
+            Some(from) if is_before_gap(from) => from < theirs.view && theirs != ours,
+            // In doubt, it is the view of any node that had no part in the start, unless this log still has it.
+            _ => is_before_gap(theirs.view) && !other.forced && !self.descends_from(theirs),
         };
         self.forced && theirs.view > ours.view || !self.is_live() && is_skipped
     }
@@ -361,7 +371,7 @@ impl ClusterState {
         }
         if forced {
             (self.forced, self.written_off) = (true, absent.into_iter().collect());
-            self.last_view = ViewId((self.last_view.0 / FORCED_VIEW_GAP + 1).saturating_mul(FORCED_VIEW_GAP));
+            self.last_view = ViewId(past_gap(self.last_view.0));
         }
         if let Some(newest) = &mut self.newest {
             newest.void = true;

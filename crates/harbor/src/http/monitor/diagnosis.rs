@@ -222,6 +222,11 @@ fn explain_absence(
         (State::CatchingUp, ..) if !serving => {
             ("Running, and waiting for the cluster".into(), "Leave them running.")
         }
+        (State::CatchingUp, ..) if report.is_some_and(|report| report.status.counts()) => (
+            "Caught up, but not running transactions".into(),
+            "A change of view does that for a moment. If it lasts, check the links and their MTU: if the majority needs \
+             such a node, nothing may commit.",
+        ),
         (State::CatchingUp, ..) => {
             ("Catching up".into(), "This ends by itself. Until it does, avoid stopping another node.")
         }
@@ -336,9 +341,13 @@ mod tests {
 
     /// Node 0 leads, and the disk of node 1 hangs. The others are dead.
     fn diagnose(members: u16, live: bool) -> Diagnosis {
+        diagnose_after(members, live, |_| {})
+    }
+
+    fn diagnose_after(members: u16, live: bool, adjust: impl Fn(&mut Status)) -> Diagnosis {
         let report = |id, disk_hangs: bool| {
             let (leader, down) = (Some(NodeId(0)), (1..members).map(NodeId).collect());
-            let status = Status {
+            let mut status = Status {
                 id,
                 serving: false,
                 open_txns: 0,
@@ -348,6 +357,7 @@ mod tests {
                 views: ViewStatus { live, admitted: true, leader, down, disk_hangs, ..ViewStatus::default() },
                 log: LogStatus { caught_up: !disk_hangs, ..LogStatus::default() },
             };
+            adjust(&mut status);
             let report = NodeReport {
                 pid: 0,
                 build: String::new(),
@@ -373,5 +383,15 @@ mod tests {
         for said in [diagnose(3, false), diagnose(5, true)].map(|diagnosis| diagnosis.to_string()) {
             assert!(said.starts_with("Not serving") && said.contains("kill the process"), "{said}");
         }
+    }
+
+    #[test]
+    fn a_node_that_has_caught_up_and_does_not_serve_is_not_said_to_mend_by_itself() {
+        let diagnosis = diagnose_after(2, true, |status| {
+            (status.serving, status.log.caught_up) = (status.id == NodeId(0), true);
+            (status.views.disk_hangs, status.views.down) = (false, Vec::new());
+        });
+        let said = diagnosis.to_string();
+        assert!(said.contains("nothing may commit") && !said.contains("ends by itself"), "{said}");
     }
 }

@@ -78,7 +78,11 @@ impl Endpoint {
         let (mut open, room) =
             (Vec::<OpenConnection>::new(), endpoint.harbor.config().connection_limits().http);
         loop {
-            let accepted = listener.accept().await;
+            let accepted = std::future::poll_fn(|cx| {
+                crate::os::fill_standard_streams();
+                listener.poll_accept(cx)
+            })
+            .await;
             let Ok((stream, _)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept HTTP"))
             else {
                 tokio::time::sleep(Duration::from_secs(1)).await;
