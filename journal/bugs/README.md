@@ -284,21 +284,21 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [254](254-large-record-is-called-a-standstill.md) | The simulator calls it a standstill while a large record crosses a tiny window | fixed |
 | [255](255-woken-waiter-outlasts-the-lease.md) | A node that is cut off holds a woken waiter for a second lease | fixed |
 | [256](256-rebuild-waits-for-a-dead-member.md) | Beside busy links, a rebuild waits 13 s for a member that has died | open |
+| [257](257-old-disk-outranks-a-forced-start.md) | One disk from the other side of a forced start outranks the cluster, and costs every write since | fixed |
+| [258](258-serving-while-nothing-commits.md) | `status` says "Serving" while nothing commits, if the majority loses large packets | open |
+| [259](259-restore-forgets-live-tokens.md) | `restore --overwrite` forgets tokens that the backup lacks | fixed |
+| [260](260-stop-waits-for-a-restarted-node.md) | `cluster fault stop` waits for a node that another command has started again | fixed |
 | [261](261-two-downs-at-once.md) | Of two `cluster down` at once, one may fail | fixed |
 | [262](262-tests-of-procedures-lose-their-hub.md) | A test of procedures fails now and then, when its hub moves | fixed |
+| [263](263-write-off-goes-to-a-node-that-keeps-out.md) | `write-off` does nothing if node 0 keeps out of a forced start | fixed |
+| [264](264-status-blames-a-bare-majority.md) | With `max_k = 1`, `status` blames missing members for throttled writes | fixed |
+| [265](265-client-becomes-stderr.md) | A client's socket takes the place of a stream that the program has closed | fixed |
 | [266](266-up-counts-a-removed-node.md) | `cluster up` counts a node that has just been removed | fixed |
 | [267](267-confirm-shows-an-expired-key.md) | After `confirm`, a key that was found expired comes back | fixed |
 | [268](268-run-outlives-the-start-of-a-restore.md) | A run that began before a restore sees half of it, and a `WATCH` turn commits there | fixed |
 | [269](269-early-cancel-in-python.md) | In Python, an early cancel or Ctrl-C does not stop the body | fixed |
 | [270](270-new-read-only-script-waits.md) | A script that only reads waits for writers when its text is new | open |
 | [271](271-restore-refuses-a-cluster-with-no-keys.md) | `restore` says that a cluster with no keys holds some | fixed |
-| [257](257-old-disk-outranks-a-forced-start.md) | One disk from the other side of a forced start outranks the cluster, and costs every write since | fixed |
-| [258](258-serving-while-nothing-commits.md) | `status` says "Serving" while nothing commits, if the majority loses large packets | open |
-| [259](259-restore-forgets-live-tokens.md) | `restore --overwrite` forgets tokens that the backup lacks | fixed |
-| [260](260-stop-waits-for-a-restarted-node.md) | `cluster fault stop` waits for a node that another command has started again | fixed |
-| [263](263-write-off-goes-to-a-node-that-keeps-out.md) | `write-off` does nothing if node 0 keeps out of a forced start | fixed |
-| [264](264-status-blames-a-bare-majority.md) | With `max_k = 1`, `status` blames missing members for throttled writes | fixed |
-| [265](265-client-becomes-stderr.md) | A client's socket takes the place of a stream that the program has closed | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
