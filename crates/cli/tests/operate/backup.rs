@@ -2,8 +2,12 @@
 
 use crate::support::{Bank, Cluster, connect, eventually, expect, signal};
 use rustix::process::Signal;
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread;
 
 /// Enough for a backup to take many pages, with transfers going on between them.
 const CONTAINERS: usize = 30_000;
@@ -103,11 +107,37 @@ fn run_until(cluster: &Cluster, line: &str, far_enough: impl Fn() -> bool) -> Ch
     eventually(|| {
         assert!(child.try_wait().unwrap().is_none(), "`harbor {line}` has ended already");
         signal(child.id().into(), Signal::CONT);
-        std::thread::sleep(std::time::Duration::from_millis(2));
+        thread::sleep(std::time::Duration::from_millis(2));
         signal(child.id().into(), Signal::STOP);
         expect(far_enough(), || format!("`harbor {line}` gets nowhere"))
     });
     child
+}
+
+/// A copy of the cluster's file that reaches the HTTP ports through relays. While `gate` is locked, they pass only the
+/// first 2 MB of an answer.
+fn behind_relays(cluster: &Cluster, gate: &Arc<Mutex<()>>) -> Cluster {
+    let mut config = cluster.config();
+    for node in &mut config.nodes {
+        let (relay, gate) = (TcpListener::bind("127.0.0.1:0").unwrap(), gate.clone());
+        let address = node.metrics.replace(relay.local_addr().unwrap().to_string()).unwrap();
+        thread::spawn(move || {
+            for caller in relay.incoming().flatten() {
+                let Ok(node) = TcpStream::connect(&address) else { continue };
+                let (from, to, gate) = (caller.try_clone().unwrap(), node.try_clone().unwrap(), gate.clone());
+                thread::spawn(move || (io::copy(&mut &from, &mut &to), to.shutdown(Shutdown::Both)));
+                thread::spawn(move || {
+                    _ = io::copy(&mut (&node).take(2 << 20), &mut &caller);
+                    drop(gate.lock());
+                    _ = (io::copy(&mut &node, &mut &caller), caller.shutdown(Shutdown::Both));
+                });
+            }
+        });
+    }
+    let copy = Cluster::not_yet();
+    std::fs::create_dir(copy.dir()).unwrap();
+    config.save(copy.dir().join("cluster.toml")).unwrap();
+    copy
 }
 
 #[test]
@@ -115,6 +145,8 @@ fn a_backup_outlives_a_change_of_view_and_the_death_of_its_node() {
     let source = Cluster::up("--nodes 3");
     load_ships(&source);
     let (mut bank, file) = (Bank::open(&source, 0..3), source.scratch("backup"));
+    let gate = Arc::default();
+    let relayed = behind_relays(&source, &gate);
     // The hub's death ends the view. The death of all takes in the node that streams, whichever it is.
     for target in ["role:hub", "all"] {
         let has_begun = || {
@@ -125,9 +157,11 @@ fn a_backup_outlives_a_change_of_view_and_the_death_of_its_node() {
                     && it.metadata().is_ok_and(|draft| draft.len() > 0)
             })
         };
-        let backup = run_until(&source, &format!("backup {file}"), has_begun);
+        let (held, mut backup) = (gate.lock(), relayed.command(&format!("backup {file}")));
+        let backup = backup.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        eventually(|| expect(has_begun(), || "the backup gets nowhere".into()));
         source.run(&format!("cluster fault kill {target}"));
-        signal(backup.id().into(), Signal::CONT);
+        drop(held);
         source.run("cluster up");
         let output = backup.wait_with_output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);

@@ -1,6 +1,7 @@
 //! A node in a user's program is seen and operated like any other.
 
 use crate::support::{Cluster, TIMEOUT, eventually, expect};
+use harbor::inspect::Second;
 use harbor::{Harbor, NodeId};
 use std::net::TcpListener;
 
@@ -20,10 +21,13 @@ fn a_cluster_of_embedded_nodes_answers_the_command_and_remembers_what_nobody_wat
     }
     // Nobody has looked so far, and all those commits are in the past.
     eventually(|| {
-        expect(nodes[2].inspect().last_seconds(1).iter().any(|last| last.counts == [0; 19]), String::new)
+        let past = nodes[2].inspect().last_seconds(Second::KEPT);
+        let commits: u32 = past.iter().flat_map(|second| second.counts).sum();
+        expect(commits >= 500 && past[0].counts == [0; 19], || format!("{commits} are in the past"))
     });
-    let history = cluster.json("top")["history"].as_array().unwrap().clone();
-    assert!(history.iter().map(|sample| sample["commits_per_s"].as_f64().unwrap()).sum::<f64>() >= 500.0);
+    let top = cluster.json("top");
+    let rates = top["history"].as_array().unwrap().iter().map(|sample| sample["commits_per_s"].as_f64());
+    assert!(rates.map(Option::unwrap).sum::<f64>() >= 500.0, "{top}");
     assert!(cluster.http(1, "GET /", None).1.contains("<title>Harbor"));
     assert!(cluster.run(&format!("backup {}", cluster.scratch("backup"))).contains("1 key"));
 
