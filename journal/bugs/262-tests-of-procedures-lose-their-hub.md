@@ -16,6 +16,7 @@ Harbor is unchanged. A thread to start threads would not be enough, since an all
 
 **Test.** Those six, in `crates/harbor/tests/library/procedures.rs`.
 
-**Review.** Not yet attacked.
+**Review.** A second reader got CI's very failure by delaying the takeover of the loop, and found no other way for a hub to stop running calls for good. The tests fail if the bound on threads is removed or raised by one, if the takeover is 600 ms late, and if the hub runs nothing.
+That reader found that each process drew its own addresses, which would have clashed in one run of 300. The parent now hands them out. The tests can still fail if the machine stops the hub alone for over 400 ms, which happened in none of 197 traced runs at a load of 200.
 
 **Cost.** None.

@@ -7,7 +7,7 @@ use rustix::fs::OFlags;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::{Deref, DerefMut};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
 const ZEROS_AT_ONCE: usize = 1 << 20;
@@ -16,6 +16,7 @@ const DESCRIPTOR_WAIT: Duration = Duration::from_millis(200);
 /// An open file whose name is durable.
 pub(super) struct Handle {
     pub file: fs::File,
+    pub inode: u64,
     /// It bypasses the page cache, and so takes only aligned buffers.
     pub direct: bool,
     pub len: u64,
@@ -36,7 +37,12 @@ pub(super) fn perform(
     handle: &mut Option<Handle>,
     op: Op,
 ) -> io::Result<Vec<u8>> {
-    let exists = handle.is_some() || directory.has(file)?;
+    let inode = directory.inode_of(file)?;
+    // It could still be read and written, but would be gone at the next start.
+    if handle.as_ref().is_some_and(|handle| inode != Some(handle.inode)) {
+        return Err(io::Error::other("it was deleted or replaced while the node ran"));
+    }
+    let exists = inode.is_some();
     match op {
         Op::Read { .. } | Op::Remove if !exists => {}
         Op::Remove => {
@@ -96,8 +102,18 @@ fn open<'a>(
     if !exists {
         directory.sync()?;
     }
-    let (len, is_movable) = (file.metadata()?.len(), may_move(&file));
-    Ok(handle.insert(Handle { file, direct, len, unsynced: false, stageable: 0, is_movable, extents: None }))
+    let (metadata, is_movable) = (file.metadata()?, may_move(&file));
+    let (inode, len) = (metadata.ino(), metadata.len());
+    Ok(handle.insert(Handle {
+        file,
+        inode,
+        direct,
+        len,
+        unsynced: false,
+        stageable: 0,
+        is_movable,
+        extents: None,
+    }))
 }
 
 impl Handle {

@@ -151,7 +151,9 @@ impl Disk {
             let (directory, on_finished) = (self.directory.clone(), self.on_finished.clone());
             let device = self.device.clone();
             let task: DiskTask = Box::new(move || {
-                let batch = match (&aio, &op) {
+                // `perform` reports a file that has lost its name.
+                let is_named = |handle: &Handle| directory.inode_of(file).ok() == Some(Some(handle.inode));
+                let batch = match (aio.filter(|_| batch.handle.as_ref().is_some_and(is_named)), &op) {
                     (Some(aio), Op::Write { offset, data, .. }) => aio.write(batch, *offset, data, true),
                     (Some(aio), Op::Stage { offset, data }) => aio.write(batch, *offset, data, false),
                     _ => Some(batch),

@@ -10,23 +10,45 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
 
+/// A disk, and the part of a node's loop that drives it.
+struct Rig {
+    disk: Disk,
+    finished: mpsc::Receiver<Finished>,
+}
+
+impl Rig {
+    fn new(path: &Path) -> Rig {
+        let (epoll, (sender, finished)) = (Arc::new(Epoll::new().unwrap()), mpsc::channel());
+        let directory = Arc::new(Directory::lock(path).unwrap());
+        Rig { disk: Disk::new(directory, true, &epoll, move |batch| drop(sender.send(batch))), finished }
+    }
+
+    fn poll(&mut self) {
+        self.disk.start(|task| task());
+        self.disk.epoll.wait(&mut Events::with_capacity(1), Some(Duration::from_micros(200)));
+        self.disk.reap();
+        self.finished.try_iter().for_each(|batch| self.disk.finish(batch));
+    }
+
+    fn perform(&mut self, file: File, op: Op) -> OpResult {
+        self.disk.push(OpId(0), file, op);
+        while self.disk.done.is_empty() {
+            self.poll();
+        }
+        self.disk.done.remove(0).2
+    }
+}
+
 /// Runs operations, a few at a time, and returns their results in the order given.
 fn run(path: &Path, holds_role: fn(usize) -> bool, ops: Vec<(File, Op)>) -> Vec<OpResult> {
-    let (epoll, (sender, finished)) = (Arc::new(Epoll::new().unwrap()), mpsc::channel());
-    let mut disk = Disk::new(Arc::new(Directory::lock(path).unwrap()), true, &epoll, move |batch| {
-        drop(sender.send(batch))
-    });
-    let count = ops.len();
+    let (mut rig, count) = (Rig::new(path), ops.len());
     let mut ops = (0..).map(OpId).zip(ops);
-    while disk.done.len() < count {
-        ops.by_ref().take(3).for_each(|(id, (file, op))| disk.push(id, file, op));
-        disk.set_holds_role(holds_role(disk.done.len()));
-        disk.start(|task| task());
-        epoll.wait(&mut Events::with_capacity(1), Some(Duration::from_micros(200)));
-        disk.reap();
-        finished.try_iter().for_each(|batch| disk.finish(batch));
+    while rig.disk.done.len() < count {
+        ops.by_ref().take(3).for_each(|(id, (file, op))| rig.disk.push(id, file, op));
+        rig.disk.set_holds_role(holds_role(rig.disk.done.len()));
+        rig.poll();
     }
-    let mut last = BTreeMap::new();
+    let (mut disk, mut last) = (rig.disk, BTreeMap::new());
     assert!(disk.done.iter().all(|(id, file, _)| last.insert(*file, *id) < Some(*id)), "out of order");
     disk.done.sort_by_key(|(id, ..)| *id);
     disk.done.into_iter().map(|(.., result)| result).collect()
@@ -213,4 +235,30 @@ fn files_stay_in_the_locked_directory_when_its_path_leads_elsewhere() {
         "it wrote into a directory that it had not locked"
     );
     assert_eq!(directory.claim(&config, NodeId(0)).unwrap().1, [(File::Views(0), 1)]);
+}
+
+#[test]
+fn a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_read() {
+    let write = || Op::Write { offset: 0, data: vec![1; ALIGN], sync: true };
+    let stage = || Op::Stage { offset: 0, data: vec![1; ALIGN] };
+    let read = || Op::Read { offset: 0, len: ALIGN };
+    let delete: fn(&Path) = |path| std::fs::remove_file(path).unwrap();
+    let replace: fn(&Path) = |path| {
+        std::fs::copy(path, path.with_extension("copy")).unwrap();
+        std::fs::rename(path.with_extension("copy"), path).unwrap();
+    };
+    let move_away: fn(&Path) = |path| std::fs::rename(path, path.with_extension("old")).unwrap();
+    for (file, holds_role) in [(File::Segment(0), false), (File::Segment(0), true), (File::Views(0), false)] {
+        for (spoil, op) in [delete, replace, move_away]
+            .into_iter()
+            .flat_map(|spoil| [write(), stage(), read()].map(|op| (spoil, op)))
+        {
+            let dir = tempfile::tempdir().unwrap();
+            let mut rig = Rig::new(dir.path());
+            rig.disk.set_holds_role(holds_role);
+            (0..2).for_each(|_| _ = rig.perform(file, write()).unwrap());
+            spoil(&rig.disk.directory.path_of(file));
+            assert!(rig.perform(file, op).is_err_and(|why| why.contains("deleted or replaced")), "{file:?}");
+        }
+    }
 }

@@ -57,16 +57,19 @@ impl Cluster {
 
 /// Loopback addresses of its own, so that a port stays free while its node is down.
 /// They are counted out: of hundreds that are drawn at random, two would often be the same.
-fn private_network() -> String {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| fastrand::u16(256..60_000).into());
-    let [high, low] = NEXT.fetch_add(1, Ordering::Relaxed).to_be_bytes();
-    format!("127.{high}.{low}")
+fn next_network() -> u16 {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| {
+        std::env::var("ALONE")
+            .map_or_else(|_| fastrand::u16(256..60_000), |given| given.parse().unwrap())
+            .into()
+    });
+    NEXT.fetch_add(1, Ordering::Relaxed)
 }
 
 fn describe(size: u16, dir: &TempDir) -> Config {
-    let network = private_network();
+    let [high, low] = next_network().to_be_bytes();
     let node = |id| NodeConfig {
-        peer: Some(format!("{network}.{}:7100", id + 1)),
+        peer: Some(format!("127.{high}.{low}.{}:7100", id + 1)),
         ..NodeConfig::new(NodeId(id), dir.path().join(format!("node-{id}")))
     };
     Config::new((0..size).map(node).collect())
@@ -96,7 +99,7 @@ fn eventually(holds: impl Fn() -> bool) {
     }
 }
 
-/// Runs the calling test in a process of its own.
+/// Runs the calling test in a process of its own. It is given the addresses for one cluster.
 ///
 /// The tests of one process take turns to map memory, so starting a thread can take longer than `suspect_after`.
 /// A node that waits for that loses its roles, as it would for any pause.
@@ -108,7 +111,7 @@ fn alone(test: impl FnOnce()) {
         return test();
     };
     let mut child = Command::new(std::env::current_exe().unwrap());
-    let output = child.args(["--exact", name]).env("ALONE", "").output().unwrap();
+    let output = child.args(["--exact", name]).env("ALONE", next_network().to_string()).output().unwrap();
     let [out, err] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success() && out.contains(" 1 passed;"), "{out}{err}");
 }

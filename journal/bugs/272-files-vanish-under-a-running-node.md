@@ -1,0 +1,19 @@
+# 272. A node goes on writing to files that were deleted or replaced
+
+**Status:** fixed
+
+**Found by.** A tester of the core, at 6c73e848.
+
+**How it showed.** An older copy of a running node's directory was put back file by file, as `rsync` does it. Fifteen scrubs later the same was done to a second node of three, and `status` still said that one more could fail.
+The third lost its disk in a power cut. A counter then read 20, where 70 had been acknowledged. With the files deleted instead, all data was gone.
+
+**Cause.** A node keeps up to 16 files open. Its writes, its syncs and its scrub all went to inodes that no longer had a name, and succeeded.
+
+**Fix.** Before each operation on an open file, the node checks that its name still leads to that inode. If not, the operation fails, and the node stops as for any error of its disk. At its next start the directory is an old or an empty one, and it catches up.
+A file that is not open is found by name, so the scrub has always seen what became of it.
+
+**Test.** `a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_read` in `crates/harbor/src/disk/tests.rs` covers writes on threads, asynchronous writes and reads. Without the fix they succeed.
+
+**Review.** Not yet attacked.
+
+**Cost.** One more system call for each operation on the disk. A node also stops if its files are replaced by true copies. A node of one stops too, though it alone still had the data in memory. An idle node notices only at its next write or scrub.
