@@ -293,13 +293,13 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [263](263-write-off-goes-to-a-node-that-keeps-out.md) | `write-off` does nothing if node 0 keeps out of a forced start | fixed |
 | [264](264-status-blames-a-bare-majority.md) | With `max_k = 1`, `status` blames missing members for throttled writes | fixed |
 | [265](265-client-becomes-stderr.md) | A client's socket takes the place of a stream that the program has closed | fixed |
-| [272](272-files-vanish-under-a-running-node.md) | A node goes on writing to files that were deleted or replaced | fixed |
 | [266](266-up-counts-a-removed-node.md) | `cluster up` counts a node that has just been removed | fixed |
 | [267](267-confirm-shows-an-expired-key.md) | After `confirm`, a key that was found expired comes back | fixed |
 | [268](268-run-outlives-the-start-of-a-restore.md) | A run that began before a restore sees half of it, and a `WATCH` turn commits there | fixed |
 | [269](269-early-cancel-in-python.md) | In Python, an early cancel or Ctrl-C does not stop the body | fixed |
 | [270](270-new-read-only-script-waits.md) | A script that only reads waits for writers when its text is new | open |
 | [271](271-restore-refuses-a-cluster-with-no-keys.md) | `restore` says that a cluster with no keys holds some | fixed |
+| [272](272-files-vanish-under-a-running-node.md) | A node goes on writing to files that were deleted or replaced | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
