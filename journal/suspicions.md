@@ -115,5 +115,4 @@ None of these has a test.
 
 - With `max_k = 1` and 16 or more members, a hub's status blames a bare majority for storing every write on every member, though nearly all are up.
 - A client's socket may take the place of a standard stream that a program which embeds Harbor closes while it runs ([bug 229](bugs/229-file-becomes-stderr.md)).
-- Two `cluster down` at once may fail with "No such file or directory".
 - The history of `top` and of the page may skip or repeat a second, since a poll counts by the wall clock and each node from its own start.
