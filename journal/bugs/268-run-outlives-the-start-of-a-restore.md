@@ -9,7 +9,7 @@
 **Cause.** A hole in the fix of [bug 8](08-member-serves-half-a-restore.md). A run outlives a change of view if what it has read is the same. It looked for the marker only before its body and after it, and not at a discovery or a confirmation.
 
 **Fix.** A run that has not read the marker heeds the node's alert before and after each pause. If that is raised, it starts over, and the next run reads the marker first.
-A record that was made before the alert may still commit after it, but only if all that its run has read is unchanged.
+[Bug 273](273-ended-run-commits-in-mid-restore.md) has the runs that had ended by then.
 
 **Test.** `a_run_that_began_before_a_restore_discovers_nothing_of_it` and `nor_does_it_confirm_or_commit_early` in `crates/harbor/tests/library/backups.rs`. Both fail without the fix.
 

@@ -54,6 +54,11 @@ impl Calls {
         }
     }
 
+    /// Those that it has now will run here.
+    pub fn offer_none(&mut self) {
+        self.unoffered.clear();
+    }
+
     pub fn take(&mut self, id: TxnId) -> Option<ProcedureCall> {
         if self.unoffered.is_empty() { None } else { self.unoffered.remove(&id) }
     }

@@ -4,7 +4,7 @@
 //! it starts, and when it enters a view that a restore may have asked for. Then each transaction first reads the marker,
 //! until one has found none and committed. A restore writes nothing until there is such a view, so a node that has
 //! not heard of it can commit nothing and read nothing. A run that is under way then, and has not read the marker, starts
-//! over at its next pause, or reads the marker at its end.
+//! over at its next pause. No run of that time makes a further record.
 
 use crate::body::Tx;
 use crate::body::alert::Alert;
@@ -38,10 +38,6 @@ impl RestoreCheck {
 
     pub fn has_passed(&self) -> bool {
         self.passed.load(SeqCst) > self.required.load(SeqCst)
-    }
-
-    pub fn require(&self) {
-        self.required.fetch_add(1, SeqCst);
     }
 
     /// Begins a check, and returns what to call if it finds no marker. That counts for nothing if another check has

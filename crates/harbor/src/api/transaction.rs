@@ -264,6 +264,7 @@ impl<'a> Transaction<'a> {
         let most_objects = MAX_OBJECTS + self.hidden + self.excused;
         let (waits_until, hidden, was_outdated) = (self.waits_until, self.hidden, AtomicBool::new(false));
         let submission = Submission {
+            restore_alert: self.call.as_ref().and_then(|_| alert.clone()),
             // A hub makes neither of the checks below for this node.
             call: self.call.filter(|_| !reads_marker && self.declared.len() <= most_objects),
             declared: self.declared,
@@ -324,6 +325,7 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
         }
         inbox.submit(Submission {
             call: None,
+            restore_alert: None,
             declared: [receipt].into_iter().collect(),
             reads: Reads::Locked,
             names: Names::default(),

@@ -210,7 +210,7 @@ fn announce(harbor: &Harbor) -> Result<()> {
     let (runtime, start) = (harbor.runtime(), Instant::now());
     let first = runtime.view().ok_or(Failure::Unavailable)?;
     if first.members.len() == 1 {
-        harbor.node().restore_check.require();
+        runtime.raise_restore_alert();
         return Ok(());
     }
     while start.elapsed() < ANNOUNCING_LIMIT {

@@ -269,18 +269,25 @@ impl Driver {
         }
     }
 
+    /// A restore may have begun. Whatever commits from now on must have looked for its marker.
+    pub(super) fn raise_restore_alert(&mut self) {
+        self.restore_alerts.fetch_add(1, Ordering::SeqCst);
+        self.node.outdate_runs();
+    }
+
     fn note_view(&mut self) {
         let is_leader = self.node.is_leader();
-        let Some(view) = self.node.view().filter(|view| (view.id, is_leader) != self.view_noted) else {
+        let Some(view) = self.node.view().filter(|view| (view.id, is_leader) != self.view_noted).cloned()
+        else {
             return;
         };
         let (ViewId(last), _) = std::mem::replace(&mut self.view_noted, (view.id, is_leader));
         // A view that this node has missed may have had any reason.
         if last > 0 && view.id.0 > last && (view.reason.may_be_restore() || view.id.0 > last + 1) {
-            self.restore_alerts.fetch_add(1, Ordering::SeqCst);
+            self.raise_restore_alert();
         }
         if let Ok(resources) = &mut self.resources {
-            resources.net.enter_view(view);
+            resources.net.enter_view(&view);
             resources.disk.set_holds_role(resources.net.holds_role);
             // A standby is a failover's next hub, and a new hub has until its view is live.
             if resources.net.holds_role && view.k > 1 {

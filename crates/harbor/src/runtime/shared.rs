@@ -78,6 +78,10 @@ impl Runtime {
         result
     }
 
+    pub fn raise_restore_alert(&self) {
+        self.with_driver(|driver, _| driver.raise_restore_alert());
+    }
+
     pub fn command(&self, command: Command) {
         self.with_driver(|driver, now| driver.node_mut().command(now, command));
     }

@@ -3,6 +3,7 @@
 use super::cancel::Cancel;
 use super::capacity::Permit;
 use crate::body::Tx;
+use crate::body::alert::Alert;
 use crate::encoding::keys::Names;
 use crate::error::Result;
 use harbor_core::Time;
@@ -21,6 +22,8 @@ pub(crate) struct Submission {
     pub names: Names,
     /// Lets the hub run it. The body must then return a [`Value`](harbor_core::Value).
     pub call: Option<ProcedureCall>,
+    /// If this is raised, the call is not sent: a hub would not look for a restore's marker.
+    pub restore_alert: Option<Alert>,
     pub deadline: Option<Time>,
     /// Where to put its id, if it may be withdrawn.
     pub id: Option<Arc<OnceLock<TxnId>>>,
@@ -44,6 +47,7 @@ impl Submission {
             declared,
             names,
             call,
+            restore_alert: None,
             deadline,
             id,
             permit,

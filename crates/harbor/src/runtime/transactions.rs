@@ -6,6 +6,7 @@ use super::runs::{Account, Open, Running, Task};
 use super::submission::{Returned, Submission};
 use super::waiting::subscribe;
 use super::workers::WorkerId;
+use crate::body::alert::Alert;
 use crate::body::handle::{Pause, RunHandle};
 use crate::body::run::Progress;
 use crate::error::{Error, Result};
@@ -15,6 +16,7 @@ use harbor_core::client::{Call, Failure, HostedRun, Objects, RunId, Step, Thread
 impl Driver {
     pub(super) fn submit(&mut self, now: Time, mut submission: Submission) {
         let declared = std::mem::take(&mut submission.declared);
+        submission.call.take_if(|_| submission.restore_alert.as_ref().is_some_and(Alert::is_raised));
         let within = submission.deadline.map(|deadline| deadline - now);
         let accepted = self.guarded(|driver| {
             driver.node_mut().submit(now, declared, submission.reads, within, submission.call.clone())

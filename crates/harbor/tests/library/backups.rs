@@ -139,6 +139,31 @@ fn nor_does_it_confirm_or_commit_early() {
 }
 
 #[test]
+fn nor_does_one_commit_that_had_ended_and_was_waiting_for_its_key() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let (node, (tell, told)) = (&cluster.nodes[0], mpsc::channel());
+    assert_eq!(read(node, "crane"), None);
+    let (gate, shared) = (Arc::new(RwLock::new(())), || node.transaction().reads(["crane"]).lock_reads());
+    let (closed, in_body) = (gate.write().unwrap(), gate.clone());
+    let reader = shared().run_async(move |tx| {
+        _ = tell.send(());
+        drop(in_body.read());
+        tx.get_raw("crane").map(drop)
+    });
+    told.recv().unwrap();
+    let strays = || node.internal().counters().rare.get("member: a body asks for more objects").copied();
+    let (before, writer) = (strays(), shared().run_async(|tx| add(tx, "crane", 1)));
+    eventually(|| strays() != before);
+    let restore = node.admin().restore(1);
+    restore.begin().unwrap();
+    drop(closed);
+    assert!(matches!(reader.wait(), Err(Error::Restoring)));
+    assert!(matches!(writer.wait(), Err(Error::Restoring)), "a write was committed in mid-restore");
+    restore.finish().unwrap();
+    assert_eq!(read(node, "crane"), None);
+}
+
+#[test]
 fn the_scripts_and_tokens_of_redis_do_not_count_as_keys() {
     let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
     let (node, file) = (&cluster.nodes[0], dir.path().join("backup"));

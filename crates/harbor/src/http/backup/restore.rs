@@ -229,7 +229,7 @@ fn take_here(harbor: &Harbor, id: u64, step: RestoreStep) -> crate::Result<StepO
         RestoreStep::AbortAttempt(order) if attempt::abort(harbor, order)? => {}
         RestoreStep::AbortAttempt(_) => return Ok(StepOutcome::NothingToAbort),
         // An older command has begun a restore through an older node.
-        RestoreStep::Expect => harbor.node().restore_check.require(),
+        RestoreStep::Expect => harbor.runtime().raise_restore_alert(),
         RestoreStep::Begin { .. } | RestoreStep::Write(_) | RestoreStep::Finish | RestoreStep::Abort => {
             return Err(Error::Backup("this node needs the `harbor restore` of its own release".into()));
         }
