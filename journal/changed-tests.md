@@ -247,3 +247,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_backup_outlives_a_change_of_view_and_the_death_of_its_node` | It paused the command between naps of 2 ms. Once in some 25 runs on a busy machine, the backup ended well without starting over, so it must have had all its data before the pause. Now relays hold the stream after 2 MB, until the nodes are dead | The same data, faults and assertions. It fails if a backup does not start over. No second reader yet |
 | `a_cluster_of_embedded_nodes_answers_the_command_and_remembers_what_nobody_watched` | It waited for an idle second, so that its commits would be in the past. After a slow start, the second before them would do. It then depended on `top`'s second look, which may skip a second. Now the commits must be in the node's history too | The same assertions, after a stricter wait. It fails if `top` leaves out what nobody watched. No second reader yet |
 | Six tests in `library/procedures.rs` (bug 262) | Each runs in a process of its own. Beside the other tests, starting a thread could take so long that the hub moved | The same steps, limits and assertions. A second reader found them as strict, by four mutations |
+| `timers_fire_in_order_and_never_early` | Callbacks run on several threads, so one whose thread lost its core was seen late. A unit test now checks the order | Stricter: it wants all four in order, where the old one passed over two. It fails if the latest timer comes first |
+| `a_key_that_expires_fails_the_exec` | If the `WATCH` came over 1.5 s after the `SET`, the key was gone already, and the `EXEC` rightly passed. Such a set-up is now made again | The same life, sleep and assertion |
+| `an_undeclared_object_that_is_read_and_then_written_takes_one_trip` | Two calls may share one of the 4,096 counters, which costs only time. In one build two of its own did, in half of all runs. If the counts are wrong, it now tries once more, with bodies of other types | The same steps and counts. It still fails if the hash leaves out the body's type |
+| `close_a_stream_and_call` | It wanted `/dev/null` as the standard input. Once in 600 runs that was still closed: a short read of a file by the node can have the number just then. It now wants that no socket has it | It still fails if the listener does not fill the streams |

@@ -29,3 +29,19 @@ impl Timers {
         self.ends.first().map_or(Time::NEVER, |&(until, _)| until)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timers_that_are_all_due_come_in_order() {
+        let (mut timers, (fired, log)) = (Timers::default(), std::sync::mpsc::channel());
+        for at in [30_000, 10_000, 10_200, 20_000] {
+            let fired = fired.clone();
+            timers.insert(Time(at), Time(at), Box::new(move || fired.send(at).unwrap()));
+        }
+        std::iter::from_fn(|| timers.pop_due(Time(30_000))).for_each(|callback| callback());
+        assert_eq!(Vec::from_iter(log.try_iter()), [10_000, 10_200, 20_000, 30_000]);
+    }
+}

@@ -268,9 +268,19 @@ fn a_body_is_not_charged_for_the_work_of_its_discoveries() {
     transaction.run(|tx| (0..900).try_for_each(|key| tx.get_raw(key.to_string()).map(drop))).unwrap();
 }
 
+/// The guess is by a hash of the call and the body's type, and two may share a counter. Other types hash otherwise.
 #[test]
 fn an_undeclared_object_that_is_read_and_then_written_takes_one_trip() {
-    let cluster = Cluster::start(3, |_, _| {});
+    // A payment takes one for each of its two objects.
+    let expected = [vec![2; 20], vec![1, 1, 2]].concat();
+    if count_trips::<0>() != expected {
+        assert_eq!(count_trips::<1>(), expected);
+    }
+}
+
+/// Of 20 payments, and of three looks at a notice. Each `TYPES` gives the bodies other types.
+fn count_trips<const TYPES: u8>() -> Vec<u64> {
+    let (cluster, mut counts) = (Cluster::start(3, |_, _| {}), Vec::new());
     let trips = |node: &Harbor| node.internal().counters().times(harbor_core::Rare::BodyAsksForMoreObjects);
     // One line of code, which serves a writer and a reader.
     fn balance(tx: &mut Tx, key: &str) -> harbor::Result<i64> {
@@ -286,7 +296,7 @@ fn an_undeclared_object_that_is_read_and_then_written_takes_one_trip() {
             tx.set(&Object::new(key), &left)
         };
         node.atomically(pay).unwrap();
-        assert_eq!(trips(node) - before, 2, "one for each object");
+        counts.push(trips(node) - before);
         let audit = |tx: &mut Tx| (0..5).map(|n| balance(tx, &format!("account {n}"))).sum();
         assert_eq!(node.atomically::<i64>(audit).unwrap(), -7 * (number + 1).min(5));
     }
@@ -296,6 +306,7 @@ fn an_undeclared_object_that_is_read_and_then_written_takes_one_trip() {
         let look =
             move |tx: &mut Tx| if tx.get(&key)?.is_none() && writes { tx.set(&key, &1) } else { Ok(()) };
         node.atomically(look).unwrap();
-        assert_eq!(trips(node) - before, 1 + u64::from(writes));
+        counts.push(trips(node) - before);
     }
+    counts
 }

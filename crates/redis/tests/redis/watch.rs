@@ -44,7 +44,12 @@ fn a_key_that_expires_fails_the_exec() {
     let cluster = Cluster::start(1);
     let mut watcher = cluster.client(0);
     // In one pipeline they could be two transactions, so the key's life must be long enough for both.
-    watcher.pipeline(&["SET lease x PX 1500", "WATCH lease"]);
+    eventually("the key is watched while it lives", || {
+        watcher.ask("UNWATCH");
+        let began = std::time::Instant::now();
+        watcher.pipeline(&["SET lease x PX 1500", "WATCH lease"]);
+        began.elapsed().as_millis() < 1499
+    });
     std::thread::sleep(std::time::Duration::from_millis(1600));
     assert_eq!(watcher.exec(&["PING"]), "*-1");
 }
