@@ -12,6 +12,6 @@
 
 **Test.** `a_stop_does_not_wait_for_a_node_that_is_started_again_meanwhile`, beside the code, fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester saw the old build hang in one of six overlaps, and the new one in none. Paused nodes and `--for-s` still work.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **Test.** `downs_that_overlap_do_not_fail_each_other` in `crates/cli/tests/operate/cluster.rs`. Without the fix it failed in each of six runs.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran three `down` at once, three times, and the test 159 times. Nothing failed.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **Test.** `no_client_takes_the_place_of_a_stream_that_the_program_has_closed` in `crates/redis/tests/redis/library.rs` fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester saw HTTP clients take descriptors 0 to 2 of a Python program on the old build, and not on the new. The Redis port was only read.
 
 **Cost.** Some six system calls for each new client.

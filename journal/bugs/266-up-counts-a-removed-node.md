@@ -12,6 +12,6 @@
 
 **Test.** `nor_does_it_count_one_that_has_not_heard_of_its_removal` plays that node's last report back. It failed in each of five runs without the fix. The test of bug 251 is unchanged.
 
-**Review.** Not yet attacked.
+**Review.** A tester ran `up` just after a removal eight times, and the test 159 times. Nothing failed.
 
 **Cost.** None.

@@ -11,9 +11,11 @@ The third lost its disk in a power cut. A counter then read 20, where 70 had bee
 
 **Fix.** Before each operation on an open file, the node checks that its name still leads to that inode. If not, the operation fails, and the node stops as for any error of its disk. At its next start the directory is an old or an empty one, and it catches up.
 A file that is not open is found by name, so the scrub has always seen what became of it.
+Twice in each period of the scrub, the node also stops if another data directory has taken its path. If the path leads nowhere, or to an empty directory, it [goes on in its own](10-log-leaves-its-directory.md): a node of one that was started again there would have no data at all.
 
-**Test.** `a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_read` in `crates/harbor/src/disk/tests.rs` covers writes on threads, asynchronous writes and reads. Without the fix they succeed.
+**Test.** `a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_read` in `crates/harbor/src/disk/tests.rs` covers writes on threads, asynchronous writes and reads. Without the fix they succeed. `nor_is_one_whose_whole_directory_was_replaced` covers the path.
 
-**Review.** Not yet attacked.
+**Review.** A second tester found that the first case holds in five variants. No sound node stopped, on ext4, xfs, btrfs, tmpfs, overlayfs or FUSE, or under backups by copy and by hard link. NFS was not tried.
+That tester lost the same writes by replacing whole directories, which the check of the path now ends.
 
-**Cost.** One more system call for each operation on the disk. A node also stops if its files are replaced by true copies. A node of one stops too, though it alone still had the data in memory. An idle node notices only at its next write or scrub.
+**Cost.** One more system call for each operation on the disk. A node also stops if its files are replaced by true copies, or if it may no longer search its directory. A node of one stops too, though it alone still had the data in memory. An idle node notices only at its next write or scrub. A replaced directory counts as sound until the next scrub, as damage does.

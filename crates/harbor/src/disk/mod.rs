@@ -168,9 +168,10 @@ impl Disk {
     }
 
     /// The scrub's share of work that the protocol knows nothing of.
-    pub fn refresh_identity(&mut self) {
+    pub fn scrub_directory(&mut self) {
         let directory = self.directory.clone();
         self.pool.run(move || {
+            directory.check_path();
             if let Err(error) = directory.refresh_identity() {
                 tracing::warn!("cannot write the directory's identity afresh: {error}");
             }

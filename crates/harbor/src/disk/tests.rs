@@ -262,3 +262,22 @@ fn a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_re
         }
     }
 }
+
+#[test]
+fn nor_is_one_whose_whole_directory_was_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, config) = (dir.path().join("data"), Config::new(vec![NodeConfig::new(NodeId(0), "")]));
+    let mut rig = Rig::new(&path);
+    rig.disk.directory.claim(&config, NodeId(0)).unwrap();
+    let mut write = || {
+        rig.disk.directory.check_path();
+        rig.perform(File::Segment(0), Op::Write { offset: 0, data: vec![1; ALIGN], sync: true })
+    };
+    write().unwrap();
+    std::fs::rename(&path, dir.path().join("moved")).unwrap();
+    write().unwrap();
+    let other = Directory::lock(&path).unwrap();
+    write().unwrap();
+    other.claim(&config, NodeId(0)).unwrap();
+    assert!(write().is_err_and(|why| why.contains("directory was replaced")));
+}

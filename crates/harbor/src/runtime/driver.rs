@@ -318,7 +318,7 @@ impl Driver {
         // The node wakes this often for its `views` files.
         if now >= self.identity_written_at + self.scrub_every / 2 {
             self.identity_written_at = now;
-            disk.refresh_identity();
+            disk.scrub_directory();
         }
         // Submitting a write seldom blocks, so a plain member does it on this thread, and saves waking another.
         disk.start(|task| self.workers.call_first(task));
