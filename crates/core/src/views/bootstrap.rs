@@ -13,9 +13,9 @@
 //! that of any earlier group, even one that only a missing member has joined.
 //!
 //! A forced start asks for no quorum. But it waits for every member that it has heard, unless that had long been silent
-//! when the order came. It may not hear of the newest group, so its number skips ahead.
+//! when the order came. It may not hear of the newest group, so from format 28 on its number skips ahead.
 
-use super::consensus::past_gap;
+use super::consensus::FORCED_GAP;
 use super::context::ControlContext;
 use super::crash_loops::CrashLoops;
 use super::rosters::{Rosters, checksum};
@@ -107,7 +107,9 @@ impl Attempt {
     fn group_number(&self, best: &Best) -> u64 {
         let promised = self.pledges.values().map(|presence| presence.promised);
         let last = promised.fold(best.log.group_number, u64::max);
-        if self.forced { past_gap(last) } else { last.saturating_add(1) }
+        // The gap is added, so that two forced starts rank as the groups that they came from. An older release would
+        // not refuse the log of one that was undone, so that must not outrank its own.
+        last.saturating_add(if self.forced && best.has_fixes() { FORCED_GAP } else { 1 })
     }
 
     /// The members that are known to be behind, less as many as a majority needs.

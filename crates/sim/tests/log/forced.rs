@@ -618,6 +618,73 @@ fn nor_does_such_a_disk_outrank_that_start() {
     }
 }
 
+/// A start is forced from `STALE`, which has missed so many cold starts, and serves. Then the disk of `LATE` is found,
+/// and a second start is forced from that. `DEAD` keeps its disk from the first. Returns what a cold start leaves of 8.
+fn after_two_forced_starts(cold_starts: usize, views: usize) -> i64 {
+    let mut story = Story::new(3);
+    story.commit(STALE, txn().set("berth", 7));
+    story.run_for(ms(1000));
+    for _ in 0..cold_starts {
+        cut_all_power(&mut story);
+        start_without(&mut story, STALE);
+        story.run_for(ms(1000));
+    }
+    cut_all_power(&mut story);
+    let copy = story.save_disk(LATE);
+    [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+    start_all(&mut story);
+    force_until(&mut story, stale_serves);
+    change_views(&mut story, views);
+    cut_all_power(&mut story);
+    story.rewind(LATE, copy);
+    story.wipe(STALE);
+    [STALE, LATE].into_iter().for_each(|node| story.start(node));
+    story.command(STALE, Command::ForceStartWith(vec![STALE, LATE]));
+    story.run_until("it serves", stale_serves);
+    story.commit(LATE, txn().set("berth", 8));
+    story.run_for(ms(1000));
+    cut_all_power(&mut story);
+    start_all(&mut story);
+    if !story.happens_within(ms(30_000), stale_serves) {
+        story.kill(DEAD);
+        story.wipe(DEAD);
+        story.start(DEAD);
+        story.run_until("the empty disk has ended the stop", stale_serves);
+    }
+    story.read_on(STALE, "berth")
+}
+
+#[test]
+fn of_two_forced_starts_the_one_from_the_later_group_is_kept() {
+    for (cold_starts, views) in [(1, 1), (1, 3), (2, 3)] {
+        assert_eq!(after_two_forced_starts(cold_starts, views), 8);
+    }
+}
+
+/// An older release refuses no log, so there the order of the logs is the only guard.
+#[test]
+fn in_an_older_format_a_forced_start_that_was_undone_is_outranked_by_later_cold_starts() {
+    let mut story = Story::with(in_format(Format::OLDEST));
+    story.commit(LATE, txn().set("berth", 7));
+    story.run_for(ms(1000));
+    cut_all_power(&mut story);
+    let copies = [STALE, LATE].map(|node| (node, story.save_disk(node)));
+    [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+    start_all(&mut story);
+    force_until(&mut story, stale_serves);
+    story.run_for(ms(1000));
+    cut_all_power(&mut story);
+    copies.into_iter().for_each(|(node, copy)| story.rewind(node, copy));
+    for _ in 0..2 {
+        start_without(&mut story, DEAD);
+        story.run_for(ms(1000));
+        cut_all_power(&mut story);
+    }
+    start_all(&mut story);
+    let refuses = |story: &Story| story.node(LATE).unwrap().status().views.is_ahead_of_forced_start;
+    assert!(!story.happens_within(ms(30_000), refuses), "it was offered the undone log");
+}
+
 #[test]
 fn a_forced_start_ends_beside_a_hung_disk() {
     // The library's order, and that of a `force-start` that has not seen the hang yet.

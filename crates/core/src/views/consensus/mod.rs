@@ -12,7 +12,7 @@ pub(crate) mod voters;
 mod wire;
 
 pub(super) use log::LARGEST;
-pub(super) use state::{ClusterEntry, past_gap};
+pub(super) use state::{ClusterEntry, FORCED_GAP};
 pub(super) use store::RaftStore;
 pub(super) use voters::VoterChange;
 

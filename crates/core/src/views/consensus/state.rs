@@ -10,12 +10,8 @@ use crate::types::{Format, Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-const FORCED_GAP: u64 = 1_000_000;
-
-/// A forced start may not know the newest view or group, so their numbers skip to the next multiple of [`FORCED_GAP`].
-pub(crate) fn past_gap(number: u64) -> u64 {
-    (number / FORCED_GAP + 1).saturating_mul(FORCED_GAP)
-}
+/// A forced start may not know the newest view or group. Its view skips to the next multiple of this, and its group by this.
+pub(crate) const FORCED_GAP: u64 = 1_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ClusterEntry {
@@ -371,7 +367,7 @@ impl ClusterState {
         }
         if forced {
             (self.forced, self.written_off) = (true, absent.into_iter().collect());
-            self.last_view = ViewId(past_gap(self.last_view.0));
+            self.last_view = ViewId((self.last_view.0 / FORCED_GAP + 1).saturating_mul(FORCED_GAP));
         }
         if let Some(newest) = &mut self.newest {
             newest.void = true;
