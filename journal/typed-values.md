@@ -60,7 +60,7 @@ A tuple, an array or a set of `u8` is no string, and is stored as CBOR.
   So do untagged variants that hold the same type, if the enum is directly in an option or a box, or in serde's buffer ([bug 25](bugs/25-typed-values.md)).
 - Keys of plain text, or integers, that a type's own code drops or merges look like fields that it lacks.
 - A field that a type's own code computes with, or moves to another struct, is checked only for a part that turns up rounded or smaller ([bug 172](bugs/172-a-type-that-takes-both-names.md)).
-- A flattened `Option` that fails before it looks at any stored field reads as `None`, unless a guess for the missing field shows the loss (`guessing.rs`). So may one that only an old version has, in serde's buffer ([bug 217](bugs/217-a-flattened-option-hides-an-error.md)).
+- A flattened `Option` that fails before it looks at any stored field reads as `None`. So may one that fails at a field which another part keeps, or that only an old version has, in serde's buffer ([bug 217](bugs/217-a-flattened-option-hides-an-error.md)).
 - A variant of an untagged enum that no longer fits may read as a later one with fewer fields ([bug 239](bugs/239-a-variant-reads-as-a-smaller-one.md)).
 - As in Redis, the text "7" is also the integer 7, and the byte 55.
 - A type that holds nothing but itself, such as `struct N(Option<Box<N>>)`, recurses without end if it reads from serde's buffer ([bug 102](bugs/102-endless-type-in-serdes-buffer.md)).

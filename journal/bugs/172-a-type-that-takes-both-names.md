@@ -23,6 +23,7 @@ If nothing can be supplied, it is also refused if a part turns up as a smaller s
 Two more checks look for a lost duplicate (`encoding/typed/duplicates.rs`). Outside serde's buffer the reader sees a set take its items, whatever the upgrade then does ([bug 247](247-field-that-is-only-read.md)).
 Within it, a list is refused if it turns up as any list without its duplicates, if more duplicates give the same value, and if that list goes once the stored one is empty. So a set that is made a `Vec` is noticed, and a list that is split is read.
 A first version repeated only the first item, and asked only that the empty list change the value. It refused an upgrade that keeps the last two items, and one that takes the largest beside a default of `[1]`.
+A build with `panic = "abort"` leaves this second check out, since a sound upgrade may panic at the lists that it is given.
 
 **What is left, and why no check can be exact.** The old version may declare a field with a type that loses something, which the upgrade then computes with.
 Say that `[1, 1]` is stored. In one program the old version has `ids: BTreeSet<u8>`, and the upgrade takes `ids.len()`. In another it has `ids: Vec<u8>`, as was stored, and the upgrade counts the distinct ones.
@@ -56,8 +57,12 @@ A second tester attacked the check of what is carried over, beside 32882645. It 
 - A tuple or list that is rearranged in the items of a set passed for carried over: 101 of 150 random small sets were refused. Lists are now compared whole, and a field needs no comparison if each old value is among the new ones (`an_upgrade_may_rearrange_a_list_in_the_items_of_a_set`).
 - Any new list passed for a set that had lost duplicates, as when `[1, 2, 1]` is split into its last item and the others. Now a `Vec` or a tuple does not (`an_upgrade_may_split_a_list_that_has_duplicates`). A set in the old version that is made a `Vec` then went unnoticed, until the checks of duplicates.
 
-Another tester attacked those mends, and reran the last one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are mended in part in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
-The two checks of duplicates are not yet attacked.
+Another tester attacked those mends, and reran the last one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
+A later tester attacked the two checks of duplicates, and found that of sets sound. The other had two faults, for values that had been read before:
+- It ended a process with `panic = "abort"`, where an upgrade takes a list's first and last item, or expects three. It is now left out there. No test covers that, since tests always unwind.
+- It refuses by chance, as when `[5, 5, 7]` becomes its least and greatest. That is open in [bug 174](174-sound-renamings-are-refused.md).
+
+That tester also reran seven earlier testers' programs, and found no unchanged type refused.
 
 **Cost.** The check is some 650 lines longer. A dropped field takes one more reading if its struct has gained another, until the value is written again.
 A list that is converted to a list takes about ten, and some 2.5 times as long as before the first fix. A set whose items have a struct that is no longer written took 3 to 6 times as long.
@@ -66,4 +71,4 @@ A type's own code is given data that nobody stored, which is [bug 240](240-an-up
 A conversion that does just what serde would, such as making a set of a list with duplicates, is refused. So is one that leaves them out of a `Vec`, on purpose or by chance ([bug 174](174-sound-renamings-are-refused.md)).
 So is a retired list that would become its neighbour's default in that way.
 
-**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may drop a duplicate there or round a number. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. It takes a tagged, untagged or flattened type round the field, or a set as in bug 247. Keep the field's old type in the old version, and convert it in your own code.
+**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may drop a duplicate there or round a number. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. It takes a tagged, untagged or flattened type round the field, or a set as in bug 247. With `panic = "abort"`, it is then enough that the upgrade makes a `Vec` of the set. Keep the field's old type in the old version, and convert it in your own code.

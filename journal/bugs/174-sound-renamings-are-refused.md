@@ -24,27 +24,30 @@ The mend of [bug 217](217-a-flattened-option-hides-an-error.md) adds a refusal. 
 By reading, a field is refused too if it is no longer written at a default that is not blank, and a flattened `Option` or the field itself would swallow its error.
 In a value with a `#[serde(from)]` whose old version alone has a flattened field, any struct with a new field counts as one with a flattened field.
 
-A tester found two more refusals, of values that 32882645 read. Each came of a mend that stops a silent change. Both are mended in part:
-- Since 35210a62 (bug 217), an upgrade from a flattened `Option` was refused if it gave the same value without the old fields, as `{secs: 30}` does where 30 s is the default.
-  Now such an entry is excused if a slightly different number, flag or text gives another value with the very same errors (`take_out_defaults`). Each map is asked by itself, unless another has the same leftovers.
-  To ask one map for all let a sound item excuse one whose `Option` fails. To excuse entries that lessen the errors was not built: by reading, so do those of an `Option` within one that fails.
-  Still refused are a default of another sort, more than 16 different entries to ask, and old fields that the upgrade ignores beside the new ones.
+A tester found two more refusals, of values that 32882645 read. Each came of a mend that stops a silent change. The second is mended in part:
+- Since 35210a62 (bug 217), an upgrade from a flattened `Option` is refused if it gives the same value without the old fields, as `{secs: 30}` does where 30 s is the default.
+  1b16d9c4 excused such an entry if a slightly different number, flag or text gave another value with the very same errors. Maps with the same leftovers shared one answer.
+  So a sound item excused one whose `Option` fails at a field that is kept, and a stored 30 s was read as 5 s with no error. That is worse than a refusal, so it was undone.
+  To excuse entries that lessen the errors was not built: by reading, so do those of an `Option` within one that fails.
+  An upgrade that ignores the old fields beside the new ones is refused too.
   So is an unrelated untagged enum, if a variant has dropped a field that an earlier one has, and gained another. The reader cannot tell which struct had the flattened field.
 - Since the mend of [bug 247](247-field-that-is-only-read.md), an `f32` that is written with two decimals was refused if a dropped field held the same number. Now a number that the reader sees skipped does not count.
   It does not see that in serde's buffer, which also takes the dropped fields of a struct with a flattened one. And such a float that is no longer written looks just like an `f64` that has become an `f32`.
 
 The checks of [bug 172](172-a-type-that-takes-both-names.md) refuse an upgrade that leaves out a list's duplicates, since a set in the old version would give the same.
+They also refuse one that does so by chance: `[5, 5, 7]` becomes its least and greatest, or `[4, 4]` its last item. To count no tuple would end only the first, and was not built.
 
 **Test.** In `encoding/typed/tests.rs`, these fail without the mend: `one_struct_renames_a_field_that_another_drops`, `items_of_a_set_that_mirror_each_other_have_their_fields_renamed`,
 `a_field_is_dropped_beside_a_default_that_could_not_be_read` and `many_renamed_fields_take_few_readings`.
 `items_of_a_set_that_are_much_alike_find_their_partners` in `tests/generated.rs` there is expected to fail. So is `a_flattened_variant_drops_a_field_that_an_earlier_one_has` in `tests/migrations.rs`.
-The README's row names the others. `an_upgrade_from_a_flattened_version_may_give_its_default` there, and `also_if_a_dropped_field_has_the_same_number` in `tests.rs`, fail without the last two mends.
-`such_a_default_hides_no_item_whose_option_fails` fails if one map is asked for all.
+The README's row names the others. `also_if_a_dropped_field_has_the_same_number` in `tests.rs` fails if skipped numbers count.
+`nor_one_whose_option_fails_at_a_field_that_is_kept` in `tests/migrations.rs` fails with the excuse that was undone.
 
 **Review.** A tester found that the new check refused sound changes that the old one had read. Those are mended: see [bug 172](172-a-type-that-takes-both-names.md).
 The expected failure would also have excused a fault with no change of type. Now it excuses only the refusal.
-A second tester found that the later mends of bugs 172 and [217](217-a-flattened-option-hides-an-error.md) refused sound values which this known issue did not cover. Those are mended: see their reviews. The last two mends are not yet attacked.
+A second tester found that the later mends of bugs 172 and [217](217-a-flattened-option-hides-an-error.md) refused sound values which this known issue did not cover. Those are mended: see their reviews.
+A third tester attacked 1b16d9c4, and found the changed value and the refusals by chance that are told above. That tester also reran seven earlier testers' programs, and found no unchanged type refused.
 
 **Cost.** It searches for longer before it gives up. Of those 300, 22 took over 2 s on a loaded machine, and the worst 20 s. One had taken over 2 s before.
 
-**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. An upgrade by `#[serde(from)]` may be refused too, if it makes a smaller set or map of a list, or leaves out its duplicates. So may a struct with a flattened field, if it drops a field that an earlier variant of an untagged enum has, or if a flattened `Some` no longer writes any field. So may an upgrade whose old version has a flattened `Option`, if it ignores the old fields beside the new ones, or, more rarely, if they hold its default. Such an upgrade can also get an untagged enum elsewhere in the value refused, if a variant has dropped one field and gained another. So may a float that its own code writes with fewer decimals, if its field is no longer written, or a tagged, untagged or flattened type has dropped a field with the same number. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.
+**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. An upgrade by `#[serde(from)]` may be refused too, if it makes a smaller set or map of a list, or leaves out its duplicates, even by chance, as when `[5, 5, 7]` becomes `(min, max)`. So may a struct with a flattened field, if it drops a field that an earlier variant of an untagged enum has, or if a flattened `Some` no longer writes any field. So may an upgrade whose old version has a flattened `Option`, if it would give the same value without the old fields: they hold its default, or it ignores them beside the new ones. Such an upgrade can also get an untagged enum elsewhere in the value refused, if a variant has dropped one field and gained another. So may a float that its own code writes with fewer decimals, if its field is no longer written, or a tagged, untagged or flattened type has dropped a field with the same number. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.

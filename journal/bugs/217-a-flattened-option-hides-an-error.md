@@ -15,28 +15,24 @@ Three differences are excused. A map that fails at another entry once these are 
 The check covers structs that are written with a flattened field. If the reader met more such structs than the value writes, as behind a `#[serde(from)]`, it also covers those that have a new field.
 
 The `Option` may also fail before it looks at any stored entry. Take `Option<Inner>` with `struct Inner { added: u8, #[serde(flatten)] seat: Seat }`, and the data `{row: 7, price: 199}`.
-Serde reports `added` as missing before `Seat` is asked, and does not name its type. So the map is given that field with a guess (`encoding/typed/guessing.rs`):
-1, `"a"`, `false`, an empty list or map, or the variant that serde's error asks for. The next missing field follows. If the value then keeps all its fields, and has read a skipped entry by its name, `get` refuses.
-Two first versions refused a dropped field. One took a flattened map's keys for fields. The other took an earlier variant of an untagged enum for an `Option`, as in [bug 239](239-a-variant-reads-as-a-smaller-one.md). Both are excused now.
+Serde reports `added` as missing before `Seat` is asked, and does not name its type. So 1b16d9c4 gave the map that field with a guess:
+1, `"a"`, `false`, an empty list or map, or the variant that serde's error asked for. If the value then kept all its fields, and had read a skipped entry by its name, `get` refused.
+That stopped this loss for most plain types of field. But it ran for every field that is dropped beside a flattened `None`, a common change that `Object` allows. There it hung, crashed and refused (see the review). So it was undone.
 
-**What is left, and why no check can be exact.** The guesses find nothing in these cases:
-- No guess suits the new field, as with a tuple or a struct, or the outer struct takes its name.
-- The stored fields no longer fit either, or all have an `alias` now.
-- A flattened map held them. It would take any field that the outer struct drops, so the two cannot be told apart.
-- By reading, the guesses run out, or another variant of an untagged enum round the struct needs one of its fields.
-- The program is built with `panic = "abort"`. It makes no guesses, since the type's own code might panic at one ([bug 240](240-an-upgrade-is-given-invented-data.md)).
-
+**What is left, and why no check can be exact.** In that example, serde makes the very same calls and errors if `Seat` has other fields, the `Option` was stored as `None`, and the outer struct has dropped `row` and `price`.
+Only data with an `added` could tell those two apart, and no guess suits every type or is safe to give it.
 If the fields or the variant are renamed with no `alias`, or the variant is removed, the program is the same as one that drops those fields beside a `None`.
 To refuse that is to refuse every field that is dropped beside a flattened `None`, which `Object` allows.
 So no check can be exact. That does not show that no fix is possible, since the promise allows a refusal: this is a trade-off.
 
 Two more cases are left. An old version that alone has the flattened field is not seen within a tagged, untagged or flattened type, where no reader of ours is asked. Nor is it if the upgrade writes no new field.
-And an `Option` that fails for a missing field is excused if all that it stored is blank, and is read by parts that swallow their own errors, unless a guess shows it.
+And an `Option` that fails for a missing field is excused if all that it stored is blank, and is read by parts that swallow their own errors.
+Nor is it noticed if it fails at a field that another flattened part keeps, before it looks at any other. The check asks only about entries that seem skipped.
 
 **Test.** In `encoding/typed/tests/migrations.rs`, `nor_does_a_new_field_with_no_default`, `nor_does_any_other_error` and `nor_one_beside_an_item_that_reads_the_field_and_does_not_write_it` fail without the mend.
 `a_number_that_does_not_fit_does_not_empty_a_flattened_option` failed before the earlier one.
-`a_flattened_option_is_not_emptied_by_a_new_field_beside_its_flattened_ones` fails without the guesses, and `a_guess_makes_no_loss_of_a_field_that_is_dropped` without either of their excuses.
-The README's row names the six tests that are expected to fail.
+`a_dropped_field_runs_no_code_of_a_flattened_none`, `also_if_that_part_has_such_a_field_deeper_down`, `or_if_it_is_an_earlier_variant_that_needs_no_field_of_the_later_one` and `or_if_the_outer_struct_has_many_fields` fail with the guesses.
+The README's row names the tests that are expected to fail.
 
 **Review.** A tester attacked the mend through the public library, beside 32882645. Each find has a test there, which failed before it was mended:
 - A flattened map that may not be empty read as `None`, which the earlier mend had refused (`nor_one_in_a_map_that_may_not_be_empty`).
@@ -44,15 +40,19 @@ The README's row names the six tests that are expected to fail.
 - Two losses were older: `nor_one_in_a_field_that_is_only_read`, and `nor_one_in_an_old_version_that_alone_is_flattened`.
 
 The tester also found the known issue too narrow, and its argument overstated.
-A second tester attacked these later mends, and reran the first one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are mended in part in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
-The guesses are not yet attacked.
+A second tester attacked these later mends, and reran the first one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
+
+A third tester attacked the guesses. Each of these values had been read before them, after a field was dropped:
+- The code of the `None`'s type was given the guesses. A backoff never ended at the factor 1. A parser of addresses panicked, and one poisoned its lock. [Bug 102](102-endless-type-in-serdes-buffer.md)'s type overflowed the stack.
+- Reading took two to seven times as long, and 40,000 items passed a body's time limit.
+- The value was refused if the `None`, or an earlier untagged variant, had a field of the dropped name deeper down.
+
+That tester also reran seven earlier testers' programs, and found no unchanged type refused. The undoing is not yet attacked.
 
 **Cost.** Only where a struct with a flattened field has a stored entry that it would not write, and the reading swallowed an error, as any flattened `None` or later variant of an untagged enum does.
 That takes three more readings, and up to a few for each such field if some are renamed, converted or not written. 5,000 structs with a dropped field took three times as long, until they are written again.
 5,000 whose 20 `None` fields had gained `skip_serializing_if`, beside a flattened `None`, took nine times as long: 1 s against 113 ms.
-The guesses take about one more reading for each field that a flattened `None` needs, and up to five if it is no number. They end after 128, or 12 in a large value.
-5,000 structs with a dropped field took two to four times as long as without them, beside a `None` of eight such fields (unoptimized, on a loaded machine). The type's own code is given the guesses (bug 240).
 A variant of an untagged enum that fails is not told from a flattened `Option`, so some sound values are refused ([bug 174](174-sound-renamings-are-refused.md)).
 So is a flattened `Some` that reads some stored field and writes none at all, if that field is not blank and an error was swallowed elsewhere. It looks just like `None`.
 
-**Known issue.** In Rust, a `#[serde(flatten)]` `Option` can read as `None`, with no error, if it fails before it looks at any stored field. Its stored variant was removed, or that variant or all its fields have new names and no `alias`. Or its struct has gained a field with no default, and its others are flattened or were absent (or, rarely, blank). That is mostly refused, but not if the new field is a struct, a tuple or the like, if the others are a map or have changed too, or with `panic = "abort"`. If only the old version of a `#[serde(from)]` has the `Option`, any failure may do within a tagged, untagged or flattened type, or where the upgrade writes no new field. The next `set` loses its fields. Give new fields a default and new names an `alias`, and keep old variants and the types of old versions.
+**Known issue.** In Rust, a `#[serde(flatten)]` `Option` reads as `None`, with no error, if it fails before it looks at any stored field. Its struct has gained a field with no default, and its others are flattened or were absent (or, rarely, blank). Or its stored variant was removed, or that variant or all its fields have new names and no `alias`. It may do so too if it fails at a field that another flattened part also reads, before it looks at its own. If only the old version of a `#[serde(from)]` has the `Option`, any failure may do within a tagged, untagged or flattened type, or where the upgrade writes no new field. The next `set` loses its fields. Give new fields a default and new names an `alias`, and keep old variants and the types of old versions.

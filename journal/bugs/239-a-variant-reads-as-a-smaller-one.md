@@ -12,8 +12,8 @@
 That refused this value. But it also refused `Circle { name, r }` and `Rect { w, h }` once `Rect` had dropped its `name`, and one sound value of the random types' test. And each field that is dropped beside any untagged enum took three more readings.
 It would still have missed a variant that fails at a field which the later one takes. It was undone.
 
-A narrower refusal was then built on bug 217's guesses (`encoding/typed/guessing.rs`). Every map with a skipped entry was given the fields that serde missed.
-The value was refused only if it then kept all its fields and gained the skipped one. That took two lines: no map was left out for having no flattened field, and `is_another_variant` was not asked.
+A narrower refusal was then built on bug 217's guesses, which have since been undone too. Every map with a skipped entry was given the fields that serde missed.
+The value was refused only if it then kept all its fields and gained the skipped one.
 It refused this value, and read `Circle` and `Rect`. No case of the testers' programs changed. It still missed a variant whose field has another type now, or for which no guess fits.
 But it refused a later variant that drops a field, wherever an earlier one needs more and has all the later one's old fields. That is the usual order of an untagged enum, and `Object` allows the change. So it was undone.
 

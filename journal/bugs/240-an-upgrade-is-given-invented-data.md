@@ -13,6 +13,9 @@ That case is mended. But an upgrade that asserts that it never has both still pa
 With `panic = "abort"` it cannot be caught. Such a build could edit nothing, and refuse wherever it would have to. That was tried: 36 of the 64 tests of typed values that are not random then fail, and even a plain `alias` is refused.
 Nor can the edits be kept for types with no code of their own, since serde does not say which those are.
 
+The check of an upgrade's duplicates gives it a longer list, and an empty one. A tester found that sound upgrades panic at those, so a build with `panic = "abort"` leaves that check out.
+Guesses at missing fields made this bug worse, and were undone ([bug 217](217-a-flattened-option-hides-an-error.md)).
+
 The fix of bug 172 stays. Without it an answer is silently wrong. This bug changes no data, and ends once the value is written again.
 
 **Test.** `an_upgrade_is_given_only_what_some_version_stores` in `encoding/typed/tests/migrations.rs` is expected to fail. `an_upgrade_is_never_given_neither_its_old_fields_nor_its_new` there fails without the mend.
@@ -21,4 +24,4 @@ The fix of bug 172 stays. Without it an answer is silently wrong. This bug chang
 
 **Cost.** None.
 
-**Known issue.** In Rust, a `get` of a value that an older type stored may run the type's own reading code, such as a `#[serde(from)]`, on data that no version stores: an old field beside its new one, one field's value in another, or a value that is changed or guessed. A panic there is printed and caught, but ends a process that is built with `panic = "abort"`. Use `try_from`, and return an error.
+**Known issue.** In Rust, a `get` of a value that an older type stored may run the type's own reading code, such as a `#[serde(from)]`, on data that no version stores: an old field beside its new one, or one field's value in another. A panic there is printed and caught, but ends a process that is built with `panic = "abort"`. Use `try_from`, and return an error. Only in other builds, an upgrade may also be given its list with more duplicates, or with no items.

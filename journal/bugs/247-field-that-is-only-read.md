@@ -19,8 +19,8 @@ Nor does it see how many items a set keeps. So it misses two items that were sto
 
 **Review.** A tester found that the mend had a new bug: an `f32` that its own code writes with two decimals could be set, but not read. Now a rounded number passes if the value, written again, has it as often as it was stored and not skipped (`coercion::check_rounded`).
 And a number was still rounded if a tagged field beside it read a float as an integer. `a_float_that_is_written_with_two_decimals_is_read_back` and `also_beside_a_float_that_is_read_as_an_integer` failed first.
-A second tester attacked these two mends, and reran the first one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are mended in part in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
-The check of sets is not yet attacked.
+A second tester attacked these two mends, and reran the first one's programs and 2,700 random values. Beyond the known issues, nothing was lost or changed, and no unchanged type was refused. That tester found two refusals of sound values, which are in [bug 174](174-sound-renamings-are-refused.md): an upgrade from a flattened version, and a float with two decimals beside a dropped field.
+A third tester attacked the check of sets, and found it sound. That tester also reran seven earlier testers' programs, and found no unchanged type refused.
 
 **Cost.** A number that does not fit a float is refused even if the type's own code would have converted it, unless that code writes the same number again.
 Every reading keeps count of its place in the data, and notes each set. That was not measured.

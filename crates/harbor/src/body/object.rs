@@ -18,7 +18,7 @@ use std::sync::Arc;
 ///   field with `#[serde(alias)]`. `#[serde(deny_unknown_fields)]` makes skipping an error.
 /// - Within a tagged, untagged or flattened type, serde does the reading. There a type that wraps nothing but itself,
 ///   such as `struct N(Option<Box<N>>)`, overflows the stack if it reads another's. With no error, a flattened `Option`
-///   that fails before it looks at any stored field may read as `None`, and an untagged variant that no longer fits may
+///   that fails before it looks at any stored field reads as `None`, and an untagged variant that no longer fits may
 ///   read as a later one that skips some of its fields.
 /// - To check a change, the value is read again with edits. So the type's own code, such as a `#[serde(from)]`, may be
 ///   given data that no version stores. It should not panic at that: use `try_from`. What it computes is not checked.

@@ -16,7 +16,6 @@ use super::pairing::{Content, identity, line_up, pair_all};
 use super::reader::Notes;
 use super::reordering::is_reordering;
 use super::rereading::{MapEntry, Rereading};
-use super::runaway::Errors;
 use super::{Checked, from_cbor, to_cbor};
 use ciborium::Value;
 use serde::Serialize;
@@ -28,11 +27,12 @@ const COMPARISONS_PER_BYTE: usize = 16;
 /// All walks together may take as many as this number of the longest.
 const LONGEST_WALKS: usize = 3;
 
-/// The `errors` were swallowed, and the `notes` taken, while the `value` was read. `read` reads other data as its type.
+/// `had_errors` is whether any were swallowed while the `value` was read, and the `notes` were taken then.
+/// `read` reads other data as the value's type.
 pub fn check(
     cbor: &[u8],
     value: &impl Serialize,
-    errors: &Errors,
+    had_errors: bool,
     notes: &Notes,
     read: fn(&[u8]) -> Option<Outline>,
 ) -> Checked<()> {
@@ -48,7 +48,7 @@ pub fn check(
         let what = field.map_or("it".to_owned(), |field| format!("`{field}`"));
         format!("{what} would be changed to fit the type")
     };
-    let mut rereading = Rereading::new(cbor, &outline, errors, read);
+    let mut rereading = Rereading::new(cbor, &outline, had_errors, read);
     let has_unflattened = notes.flat_structs.get() > outline.flat_structs();
     let (mut misfits, mut namings) = (Misfits::default(), BTreeSet::new());
     let most_comparisons = COMPARISONS + COMPARISONS_PER_BYTE * cbor.len();
@@ -265,14 +265,13 @@ impl<'a> Walk<'a> {
         {
             return changed;
         }
-        let keys = Vec::from_iter(pairs.iter().filter(|(_, new)| is_key(new)).map(|(old, _)| *old));
+        let keys = Vec::from_iter(pairs.into_iter().filter(|(_, new)| is_key(new)).map(|(old, _)| old));
         let keys = (!keys.is_empty() || new.iter().any(|entry| is_key(entry))).then_some(keys);
         let doubt = Doubt {
             shape: shape(&lost).wrapping_add(shape(&new)),
             new_fields: new.iter().copied().filter(|entry| !is_key(entry)).collect(),
             // With no new field, its flattened one is retired, and has not moved.
             may_flatten: origin.may_flatten || self.has_unflattened && !new.is_empty(),
-            kept: pairs.into_iter().map(|(old, _)| old).collect(),
             lost,
             new,
             class: hash((origin.class, origin.first_field, keys.is_some().then_some(self.depth))),

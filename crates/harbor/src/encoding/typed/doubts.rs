@@ -18,7 +18,6 @@
 
 use super::duplicates::dropped_by_an_upgrade;
 use super::fingerprint::hash;
-use super::guessing::{Suspect, finds_a_loss};
 use super::outline::{Form, Forms, parts};
 use super::pairing::{Content, blank, distinct, identity, surface};
 use super::rereading::{Edit, Edits, MapEntry, Rereading, Spent, Supplies, edits, spoiled};
@@ -30,15 +29,11 @@ use std::rc::Rc;
 
 /// Of one map's new keys, so many are tried as an entry's new name.
 const MOST_NAMES: usize = 256;
-/// So many entries that seem swallowed are asked, one by one, whether they only hold an upgrade's default.
-const MOST_DEFAULTS: usize = 16;
 
 /// A stored map with entries that have no partner.
 pub struct Doubt<'a> {
     pub lost: Vec<&'a MapEntry>,
-    /// Its other entries.
-    pub kept: Vec<&'a MapEntry>,
-    /// The value's entries that have no partner.
+    /// The value's entries that have none.
     pub new: Vec<&'a MapEntry>,
     /// Those of them that are fields.
     pub new_fields: Vec<&'a MapEntry>,
@@ -436,7 +431,7 @@ impl<'a> Inquiry<'a, '_, '_> {
 
     /// Whether an entry only seems skipped: a flattened `Option` reads it, fails, and is then `None`.
     fn is_any_swallowed(&mut self) -> Result<bool, Spent> {
-        if self.rereading.errors.count() == 0 {
+        if !self.rereading.had_errors {
             return Ok(false);
         }
         // Another map may use the key. Then it has more new fields, or the one value that is not written.
@@ -470,42 +465,7 @@ impl<'a> Inquiry<'a, '_, '_> {
                 }
             }
         }
-        if self.rereading.are_read_in_vain(self.stored, &unused)?
-            && (!self.take_out_defaults(&mut unused)?
-                || self.rereading.are_read_in_vain(self.stored, &unused)?)
-        {
-            return Ok(true);
-        }
-        let unused = BTreeSet::from_iter(unused.into_iter().flatten().map(from_ref));
-        let mut shapes = BTreeSet::new();
-        let maps = self.doubts.iter().filter_map(|doubt| {
-            let is_unused = |entry: &&MapEntry| unused.contains(&from_ref(*entry));
-            let entries = Vec::from_iter(doubt.lost.iter().copied().filter(is_unused));
-            (!entries.is_empty() && shapes.insert((doubt.class, shape(&entries))))
-                .then_some(Suspect { unused: entries, kept: &doubt.kept })
-        });
-        Ok(finds_a_loss(self.stored, &Vec::from_iter(maps), self.rereading))
-    }
-
-    /// An entry also seems unused if an upgrade gives the same without it. Returns whether there was such an entry.
-    fn take_out_defaults(&mut self, unused: &mut Vec<Vec<&'a MapEntry>>) -> Result<bool, Spent> {
-        let all = BTreeSet::from_iter(unused.iter().flatten().map(|&entry| from_ref(entry)));
-        let (mut answers, mut used) = (BTreeMap::new(), BTreeSet::new());
-        for doubt in self.doubts.iter().filter(|doubt| !doubt.new.is_empty()) {
-            // Where these are the same, an `Option` fails in both maps or in neither.
-            let held =
-                hash(Vec::from_iter(doubt.lost.iter().map(|entry| [&entry.0, &entry.1].map(identity))));
-            for &entry in doubt.lost.iter().filter(|entry| all.contains(&from_ref(**entry))) {
-                let question = (doubt.class, doubt.shape, held, identity(&entry.0));
-                if !answers.contains_key(&question) && answers.len() < MOST_DEFAULTS {
-                    answers.insert(question, self.rereading.depends_on(self.stored, entry)?);
-                }
-                used.extend((answers.get(&question) == Some(&true)).then_some(from_ref(entry)));
-            }
-        }
-        unused.iter_mut().for_each(|part| part.retain(|&entry| !used.contains(&from_ref(entry))));
-        unused.retain(|part| !part.is_empty());
-        Ok(!used.is_empty())
+        Ok(!unused.is_empty() && self.rereading.are_read_in_vain(self.stored, &unused)?)
     }
 
     fn are_ignored(&mut self, entries: &[&MapEntry]) -> Result<bool, Spent> {

@@ -26,13 +26,15 @@ pub fn dropped_by_a_set<'a>(cbor: &[u8], sets: &[Range<usize>], lost: &[&'a MapE
 
 /// The key of a `converted` entry with a list that turns up without its duplicates, and makes the same value with more.
 /// Each comes with the class of its map.
+///
+/// A sound upgrade may panic at a list that is longer or empty. So it finds nothing where a panic cannot be caught.
 pub fn dropped_by_an_upgrade<'a>(
     stored: &Value,
     converted: impl Iterator<Item = (u64, &'a MapEntry)>,
     rereading: &mut Rereading,
 ) -> Result<Option<&'a Value>, Spent> {
     let converted = Vec::from_iter(converted.filter(|(_, entry)| has_duplicates(&entry.1)));
-    if converted.is_empty() {
+    if converted.is_empty() || !cfg!(panic = "unwind") {
         return Ok(None);
     }
     let written = count_lists_without_duplicates(&rereading.outline.tree);

@@ -10,7 +10,6 @@ mod doubts;
 mod duplicates;
 mod fingerprint;
 mod floats;
-mod guessing;
 mod outline;
 mod pairing;
 mod reader;
@@ -26,7 +25,6 @@ use crate::encoding::envelope::Kind;
 use fingerprint::fingerprint;
 use outline::Outline;
 use reader::{Manner, Notes};
-use runaway::Errors;
 use serde::{Serialize, de::DeserializeOwned};
 use variants::{Probes, variant};
 
@@ -63,7 +61,7 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
         Kind::Typed => {
             let (value, errors) = runaway::with_errors(|| read(bytes));
             let (value, notes) = value?;
-            coercion::check(bytes, &value, &errors, &notes, outline)?;
+            coercion::check(bytes, &value, errors.count() > 0, &notes, outline)?;
             coercion::check_rounded(bytes, &value, &notes)?;
             Ok(value)
         }
@@ -72,7 +70,7 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) 
             // It may have become its digits as text, or a float.
             if string::from_cbor(&to_cbor(&value)?, &value).is_none_or(|(_, again)| again != bytes) {
                 let stored = to_cbor(&string::read::<ciborium::Value>(kind, bytes)?)?;
-                coercion::check(&stored, &value, &Errors::default(), &Notes::default(), outline)
+                coercion::check(&stored, &value, false, &Notes::default(), outline)
                     .map_err(|_| "it is an integer, which the type would turn into something else")?;
             }
             Ok(value)

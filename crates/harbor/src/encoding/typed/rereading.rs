@@ -3,7 +3,7 @@
 use super::fingerprint::hash;
 use super::outline::{Form, Forms, Outline};
 use super::pairing::{blank, surface};
-use super::runaway::{Errors, with_errors};
+use super::runaway::with_errors;
 use super::to_cbor;
 use ciborium::Value;
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,13 +49,13 @@ pub fn edits<'a, 'b>(entries: impl IntoIterator<Item = &'b MapEntry>, edit: Edit
 pub struct Spent;
 
 pub struct Rereading<'a> {
-    pub cbor: &'a [u8],
+    cbor: &'a [u8],
     /// Of the value that `cbor` was read as.
     pub outline: &'a Outline,
     read: fn(&[u8]) -> Option<Outline>,
     readings_left: usize,
-    /// Those that serde swallowed in the first reading.
-    pub errors: &'a Errors,
+    /// Whether serde swallowed an error in the first reading.
+    pub had_errors: bool,
     /// The data without those new names that the type reads only beside its [`Supplies`].
     original: Option<Value>,
     /// Fields that differ from one reading to the next, such as one whose default is the time. They are not compared.
@@ -68,12 +68,12 @@ impl<'a> Rereading<'a> {
     pub fn new(
         cbor: &'a [u8],
         outline: &'a Outline,
-        errors: &'a Errors,
+        had_errors: bool,
         read: fn(&[u8]) -> Option<Outline>,
     ) -> Self {
         let readings_left = MOST_READINGS.max(MOST_BYTES_READ / cbor.len());
         let (volatile, aliases) = Default::default();
-        Rereading { cbor, outline, read, readings_left, errors, original: None, volatile, aliases }
+        Rereading { cbor, outline, read, readings_left, had_errors, original: None, volatile, aliases }
     }
 
     /// Whether the value stays the same.
@@ -131,9 +131,6 @@ impl<'a> Rereading<'a> {
         let (spoiled, unknown) = (spoiled(), Value::from("\0"));
         let (spoil, disguise) = (Edit::Replace(&spoiled), Edit::SpoilAs(&unknown));
         let all = parts.concat();
-        if all.is_empty() {
-            return Ok(false);
-        }
         let mut errors = |entries: &[&MapEntry], edit| {
             let mut edited = edits(all.iter().copied(), Edit::Remove);
             edited.extend(edits(entries.iter().copied(), edit));
@@ -168,26 +165,11 @@ impl<'a> Rereading<'a> {
         Ok(false)
     }
 
-    /// Whether a slightly different number, flag or text in this entry gives another value, with the very same errors.
-    pub fn depends_on(&mut self, stored: &Value, entry: &MapEntry) -> Result<bool, Spent> {
-        let other = match &entry.1 {
-            Value::Integer(integer) => Value::from(i128::from(*integer) ^ 1),
-            Value::Float(float) => Value::from(float + 1.0),
-            Value::Bool(flag) => Value::from(!flag),
-            Value::Text(text) => Value::from(format!("{text}a")),
-            _ => return Ok(false),
-        };
-        let edits = edits([entry], Edit::Replace(&other));
-        let (outline, errors) = with_errors(|| self.read(stored, &edits, &Supplies::new()));
-        Ok(outline?.is_some_and(|outline| errors == *self.errors && !self.are_same(&outline, self.outline)))
-    }
-
     /// Whether these edits to what the value would store leave it the same. Unless they are `in_order`, they may be in the
     /// wrong items of a set. Then it is enough that the same [`leaves`] are in the same fields.
     pub fn allows_in_own_data(&mut self, edits: &Edits, in_order: bool) -> Result<bool, Spent> {
-        self.count_reading()?;
         let tree = &self.outline.tree;
-        let Some(outline) = self.read_data(&edited(tree, tree, edits, &Supplies::new())) else {
+        let Some(outline) = self.read_data(&edited(tree, tree, edits, &Supplies::new()))? else {
             return Ok(false);
         };
         if in_order {
@@ -203,24 +185,14 @@ impl<'a> Rereading<'a> {
         edits: &Edits,
         supplies: &Supplies,
     ) -> Result<Option<Outline>, Spent> {
-        self.count_reading()?;
-        Ok(self.read_uncounted(stored, edits, supplies))
-    }
-
-    /// For a caller that limits its own readings.
-    pub fn read_uncounted(&self, stored: &Value, edits: &Edits, supplies: &Supplies) -> Option<Outline> {
         self.read_data(&edited(stored, self.original.as_ref().unwrap_or(stored), edits, supplies))
     }
 
-    fn count_reading(&mut self) -> Result<(), Spent> {
+    fn read_data(&mut self, data: &Value) -> Result<Option<Outline>, Spent> {
         self.readings_left = self.readings_left.checked_sub(1).ok_or(Spent)?;
-        Ok(())
-    }
-
-    fn read_data(&self, data: &Value) -> Option<Outline> {
-        let cbor = to_cbor(data).ok()?;
+        let Ok(cbor) = to_cbor(data) else { return Ok(None) };
         // The type's own code may panic at data that nobody would store.
-        catch_unwind(|| (self.read)(&cbor)).ok().flatten()
+        Ok(catch_unwind(|| (self.read)(&cbor)).ok().flatten())
     }
 
     pub fn are_same(&mut self, one: &Outline, other: &Outline) -> bool {

@@ -10,7 +10,7 @@ use super::Checked;
 use super::fingerprint::{TOO_DEEP, hash};
 use serde::de;
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
@@ -30,34 +30,11 @@ pub struct Errors {
     counts: BTreeMap<u64, usize>,
     /// How many only an entry can cause, and not the lack of one.
     pub at_entries: usize,
-    /// How often a field of each name was missing.
-    missing: BTreeMap<String, usize>,
-    /// The first variant of each enum that was given an unknown one.
-    variants: BTreeSet<String>,
 }
 
 impl Errors {
     pub fn count(&self) -> usize {
         self.counts.values().sum()
-    }
-
-    pub fn count_but_missing(&self) -> usize {
-        self.count() - self.missing.values().sum::<usize>()
-    }
-
-    pub fn times_missing(&self, name: &str) -> usize {
-        self.missing.get(name).copied().unwrap_or(0)
-    }
-
-    /// A variant that is asked for, and was not `before`.
-    pub fn variant_since<'a>(&'a self, before: &'a Errors) -> Option<&'a str> {
-        self.variants.difference(&before.variants).next().map(String::as_str)
-    }
-
-    /// The fields that are missing more often than `before`.
-    pub fn missing_since<'a>(&'a self, before: &'a Errors) -> impl Iterator<Item = &'a str> {
-        let more = self.missing.iter().filter(|(name, count)| before.times_missing(name) < **count);
-        more.map(|(name, _)| name.as_str())
     }
 
     pub fn are_among(&self, others: &Errors) -> bool {
@@ -70,11 +47,6 @@ impl Errors {
         *self.counts.entry(hash(if text.starts_with(DENIAL) { DENIAL } else { text })).or_default() += 1;
         let at_entries = ["invalid type", "invalid value: integer", "duplicate field"];
         self.at_entries += usize::from(at_entries.iter().any(|start| text.starts_with(start)));
-        if let Some(name) = text.strip_prefix("missing field `").and_then(|rest| rest.strip_suffix('`')) {
-            *self.missing.entry(name.to_owned()).or_default() += 1;
-        } else if text.starts_with("unknown variant `") {
-            self.variants.extend(text.split('`').nth(3).map(str::to_owned));
-        }
     }
 }
 

@@ -391,6 +391,20 @@ fn an_upgrade_may_drop_duplicates_on_purpose() {
 }
 
 #[test]
+fn an_upgrade_may_drop_duplicates_by_chance() {
+    upgrade!(Span, RawSpan, "RawSpan", |all: Vec<u8>| -> (u8, u8) {
+        (all.iter().copied().min().unwrap_or(0), all.iter().copied().max().unwrap_or(0))
+    });
+    upgrade!(Last, RawLast, "RawLast", |all: Vec<u8>| -> Vec<u8> { Vec::from_iter(all.last().copied()) });
+    is_read::<Span>(json!({"old": [5, 6, 7, 7]}));
+    is_read::<Last>(json!({"old": [3, 4]}));
+    let span = change::<Span>(&json!({"old": [5, 5, 7]}));
+    expect_failure(174, "would be changed", || assert_eq!(span.err(), None));
+    let last = change::<Last>(&json!({"old": [4, 4]}));
+    expect_failure(174, "would be changed", || assert_eq!(last.err(), None));
+}
+
+#[test]
 fn a_number_that_an_upgrade_reads_by_itself_is_not_rounded() {
     upgrade!(Weight, Raw, "Raw", |grams: f32| -> u64 { grams as u64 * 1000 });
     assert_eq!(change::<Weight>(&json!({"old": 16_777_217})).ok(), None);
@@ -409,8 +423,10 @@ fn seated() -> Json {
 fn a_flattened_option_is_not_emptied_by_a_new_field_beside_its_flattened_ones() {
     fn check<T: Stored + Clone>() {
         let unseated = json!({"id": 2, "dropped": 7});
-        is_no::<Optional<Added<T, Seat>>>(seated());
-        is_no::<Vec<Optional<Added<T, Seat>>>>(json!([unseated, {"id": 3}, seated()]));
+        let alone = change::<Optional<Added<T, Seat>>>(&seated());
+        expect_failure(217, "rest: None", || assert_eq!(alone.ok(), None));
+        let last = change::<Vec<Optional<Added<T, Seat>>>>(&json!([unseated, {"id": 3}, seated()]));
+        expect_failure(217, "rest: None", || assert_eq!(last.ok(), None));
         becomes(unseated, Optional::<Added<T, Seat>> { id: 2, rest: None });
     }
     check::<u8>();
@@ -420,11 +436,12 @@ fn a_flattened_option_is_not_emptied_by_a_new_field_beside_its_flattened_ones() 
     check::<Goods>();
     check::<Class>();
     stored! { struct Two { note: String, paid: bool, #[serde(flatten)] seat: Seat } }
-    is_no::<Optional<Added<u8, Two>>>(seated());
+    let read = change::<Optional<Added<u8, Two>>>(&seated());
+    expect_failure(217, "rest: None", || assert_eq!(read.ok(), None));
 }
 
 #[test]
-fn a_guess_makes_no_loss_of_a_field_that_is_dropped() {
+fn a_field_is_dropped_beside_a_flattened_part_that_lacks_another() {
     stored! {
         struct Usual { #[serde(default)] row: u8 }
         struct Wide { field: u8, added: u8, #[serde(flatten)] seat: Seat }
@@ -438,8 +455,68 @@ fn a_guess_makes_no_loss_of_a_field_that_is_dropped() {
     is_read::<Flattened<Untagged<Wide, Field<u8>>>>(old);
 }
 
+stored! { struct Note { note: String } }
+
 #[test]
-fn a_flattened_option_is_not_emptied_where_no_guess_helps() {
+fn also_if_that_part_has_such_a_field_deeper_down() {
+    stored! {
+        #[serde(tag = "action")]
+        enum Action { Ship { dock: u8 }, Cancel { note: String } }
+    }
+    let old = json!({"id": 1, "note": "n"});
+    becomes(old.clone(), Optional::<Added<String, Note>> { id: 1, rest: None });
+    becomes(old, Optional::<Action> { id: 1, rest: None });
+}
+
+#[test]
+fn or_if_it_is_an_earlier_variant_that_needs_no_field_of_the_later_one() {
+    stored! {
+        struct Card<T> { card: String, field: T, #[serde(flatten)] note: Note }
+        struct Usual { card: String, #[serde(default)] field: u8, #[serde(flatten)] note: Note }
+        struct Nothing {}
+    }
+    let cash = || json!({"id": 1, "field": 5, "note": "n"});
+    is_read::<Flattened<Untagged<Card<Option<u8>>, Field<u8>>>>(cash());
+    is_read::<Flattened<Untagged<Card<u8>, Field<Option<u8>>>>>(cash());
+    is_read::<Flattened<Untagged<Card<Option<u8>>, Field<Option<u8>>>>>(cash());
+    is_read::<Flattened<Untagged<Usual, Field<u8>>>>(cash());
+    is_read::<Flattened<Untagged<Added<String, Note>, Nothing>>>(json!({"id": 1, "note": "n"}));
+}
+
+#[test]
+fn or_if_the_outer_struct_has_many_fields() {
+    stored! {
+        struct Wide {
+            a: u8, b: u8, c: u8, d: u8, e: u8, f: u8, g: u8, h: u8,
+            i: u8, j: u8, k: u8, l: u8, m: u8, n: u8, o: u8, p: u8,
+            #[serde(flatten)] rest: Untagged<Card, Field<u8>>,
+        }
+        struct Card { card: String, field: u8, #[serde(flatten)] note: Note }
+    }
+    let mut old = json!({"field": 5, "note": "n"});
+    ('a'..='p').for_each(|name| old[name.to_string()] = json!(1));
+    is_read::<Wide>(old);
+}
+
+/// Given a value that nobody stored, that code might panic, or never end.
+#[test]
+fn a_dropped_field_runs_no_code_of_a_flattened_none() {
+    thread_local!(static RUNS: Cell<usize> = const { Cell::new(0) });
+    fn counted<'a, D: serde::Deserializer<'a>, T: Deserialize<'a>>(reader: D) -> Result<T, D::Error> {
+        RUNS.set(RUNS.get() + 1);
+        T::deserialize(reader)
+    }
+    stored! {
+        struct Backoff { #[serde(deserialize_with = "counted")] factor: u64 }
+        struct Peer { #[serde(deserialize_with = "counted")] address: String }
+    }
+    is_read::<Optional<Backoff>>(json!({"id": 1, "note": "n"}));
+    is_read::<Optional<Peer>>(json!({"id": 1, "note": "n"}));
+    assert_eq!(RUNS.get(), 0);
+}
+
+#[test]
+fn a_flattened_option_is_not_emptied_by_a_new_field_of_any_sort() {
     stored! { struct Line { #[serde(alias = "row")] line: u8 } }
     fn check<T: Stored>(old: Json) {
         let read = change::<Optional<T>>(&old);
@@ -471,7 +548,6 @@ fn nor_if_all_that_it_stored_is_blank() {
     expect_failure(217, "rest: None", || assert_eq!(read.ok(), None));
 }
 
-/// Its new field is named `id`, so the outer struct would take any guess.
 #[test]
 fn a_flattened_option_is_not_emptied_before_it_looks_at_its_fields() {
     let read = change::<Flattened<Option<Flattened<Seat>>>>(&json!({"id": 1, "row": 7, "price": 199}));
@@ -517,8 +593,7 @@ fn an_upgrade_from_a_flattened_version_may_give_its_default() {
     }
     let read = |secs: u32| change::<Job>(&json!({"id": 1, "secs": secs}));
     assert_eq!(read(31), Ok(Job { id: 1, millis: 31_000 }));
-    assert_eq!(read(30), Ok(Job { id: 1, millis: 30_000 }));
-    is_read::<Vec<Job>>(Vec::from_iter((0..100).map(|id| json!({"id": id, "secs": 30}))));
+    expect_failure(174, "would be lost", || assert_eq!(read(30), Ok(Job { id: 1, millis: 30_000 })));
 }
 
 #[test]
@@ -532,11 +607,50 @@ fn such_a_default_hides_no_item_whose_option_fails() {
             Booking { id, seat: seat.or(old).unwrap_or(Seat { row: 7, price: 199 }) }
         }
     }
-    is_read::<Vec<Booking>>(json!([seated(), {"id": 2}]));
+    let sound = change::<Vec<Booking>>(&json!([seated(), {"id": 2}]));
+    expect_failure(174, "would be lost", || assert_eq!(sound.err(), None));
     for bad in [json!({"id": 2, "row": 7}), json!({"id": 2, "row": 7, "price": -1})] {
         assert_eq!(change::<Vec<Booking>>(&json!([seated(), bad])).ok(), None);
         assert_eq!(change::<Vec<Booking>>(&json!([bad, seated()])).ok(), None);
     }
+}
+
+#[test]
+fn nor_one_whose_option_fails_at_a_field_that_is_kept() {
+    stored! {
+        struct Old { secs: u32, owner: String }
+        struct Owner { owner: Option<String> }
+        struct Raw { urgent: bool, millis: Option<u32>, #[serde(flatten)] old: Option<Old>, #[serde(flatten)] rest: Owner }
+        #[serde(from = "Raw")]
+        struct Task { urgent: bool, millis: u32, owner: Option<String> }
+    }
+    impl From<Raw> for Task {
+        fn from(Raw { urgent, millis, old, rest }: Raw) -> Task {
+            let usual = if urgent { 5_000 } else { 30_000 };
+            let millis = millis.or(old.as_ref().map(|old| old.secs * 1000)).unwrap_or(usual);
+            Task { urgent, millis, owner: old.map(|old| old.owner).or(rest.owner) }
+        }
+    }
+    stored! { struct First { urgent: bool, secs: u32, owner: Option<String> } }
+    let sound = First { urgent: false, secs: 30, owner: Some("a".into()) };
+    let bad = First { urgent: true, secs: 30, owner: None };
+    for old in [vec![sound.clone(), bad.clone()], vec![bad.clone(), sound], vec![bad]] {
+        assert_eq!(change::<Vec<Task>>(&old).ok(), None);
+    }
+    // In this order, it fails before it looks at `secs`.
+    let read = change::<Task>(&json!({"owner": null, "secs": 30, "urgent": true}));
+    expect_failure(217, "millis: 5000", || assert_eq!(read.ok(), None));
+}
+
+#[test]
+fn a_flattened_option_is_not_emptied_at_a_field_that_another_part_keeps() {
+    stored! {
+        struct Timer { owner: String, secs: u32 }
+        struct Owner { owner: Option<String> }
+        struct Task { #[serde(flatten)] timer: Option<Timer>, #[serde(flatten)] rest: Owner }
+    }
+    let read = change::<Task>(&json!({"owner": null, "secs": 30}));
+    expect_failure(217, "timer: None", || assert_eq!(read.ok(), None));
 }
 
 /// The last item has no old fields, so serde swallows an error.
