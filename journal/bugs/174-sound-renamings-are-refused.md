@@ -20,7 +20,7 @@ Fields that hold the same under a new name are all tried in one reading. An item
 What is left is that the partner of a set's item is a guess. A wrong one is found out and changed, but the readings or comparisons may run out first. Or a string that one item drops and another gains keeps the partners apart.
 Of 300 random lists and sets of up to 2,000 items, with three values for each leaf and changes at every level, 13 sets were refused, where 76 values had been before. Of small values, about one in a million was. A later run refused 3 of 200,000 (seeds 5023948, 5033611 and 5076519), as did the code before the last two mends.
 
-The mend of [bug 217](217-a-flattened-option-hides-an-error.md) adds a refusal. A struct with a flattened field has dropped a field, and a variant of an untagged enum reads that field before it fails. The reader cannot tell this from a loss ([bug 239](239-a-variant-reads-as-a-smaller-one.md)).
+The mend of [bug 217](217-a-flattened-option-hides-an-error.md) adds a refusal. A struct with a flattened field has dropped a field, and a flattened `Option` or a variant of an untagged enum reads that field before it fails. The reader cannot tell this from a loss ([bug 239](239-a-variant-reads-as-a-smaller-one.md)).
 By reading, a field is refused too if it is no longer written at a default that is not blank, and a flattened `Option` or the field itself would swallow its error.
 In a value with a `#[serde(from)]` whose old version alone has a flattened field, any struct with a new field counts as one with a flattened field.
 
@@ -50,4 +50,4 @@ A third tester attacked 1b16d9c4, and found the changed value and the refusals b
 
 **Cost.** It searches for longer before it gives up. Of those 300, 22 took over 2 s on a loaded machine, and the worst 20 s. One had taken over 2 s before.
 
-**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. An upgrade by `#[serde(from)]` may be refused too, if it makes a smaller set or map of a list, or leaves out its duplicates, even by chance, as when `[5, 5, 7]` becomes `(min, max)`. So may a struct with a flattened field, if it drops a field that an earlier variant of an untagged enum has, or if a flattened `Some` no longer writes any field. So may an upgrade whose old version has a flattened `Option`, if it would give the same value without the old fields: they hold its default, or it ignores them beside the new ones. Such an upgrade can also get an untagged enum elsewhere in the value refused, if a variant has dropped one field and gained another. So may a float that its own code writes with fewer decimals, if its field is no longer written, or a tagged, untagged or flattened type has dropped a field with the same number. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.
+**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. An upgrade by `#[serde(from)]` may be refused too, if it makes a smaller set or map of a list, or leaves out its duplicates, even by chance, as when `[5, 5, 7]` becomes `(min, max)`. So may a struct with a flattened field, if it drops a field that a flattened `None` or an earlier variant of an untagged enum has, or if a flattened `Some` no longer writes any field. So may an upgrade whose old version has a flattened `Option`, if it would give the same value without the old fields: they hold its default, or it ignores them beside the new ones. Such an upgrade can also get an untagged enum elsewhere in the value refused, if a variant has dropped one field and gained another. So may a float that its own code writes with fewer decimals, if its field is no longer written, or a tagged, untagged or flattened type has dropped a field with the same number. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.

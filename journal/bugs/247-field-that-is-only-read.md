@@ -13,9 +13,10 @@ It also notes where a `BTreeSet` or a `HashSet` reads its items. If such a list 
 
 **What is left.** The reader cannot see into serde's own buffer, where a set and a `Vec` make the same calls. And no edit of the stored data shows in a field that is never written.
 Nor does it see how many items a set keeps. So it misses two items that were stored differently and are read as the same, a byte string that is read as a set, and any other type of set.
+And a rounded number passes for restored if a new field's default is that very number.
 
 **Test.** In `encoding/typed/tests.rs`, `a_field_that_is_only_read_is_not_rounded` and `or_if_another_field_has_the_same_number` fail without `check_rounded`. The second also fails if that does not count the numbers.
-`nor_does_it_drop_a_duplicate` fails without the check of sets. `nor_is_it_changed_in_serdes_buffer` and `nor_an_item_that_was_stored_in_two_ways` are expected to fail.
+`nor_does_it_drop_a_duplicate` fails without the check of sets. `nor_is_it_changed_in_serdes_buffer`, `or_if_a_new_field_has_that_number_as_its_default` and `nor_an_item_that_was_stored_in_two_ways` are expected to fail.
 
 **Review.** A tester found that the mend had a new bug: an `f32` that its own code writes with two decimals could be set, but not read. Now a rounded number passes if the value, written again, has it as often as it was stored and not skipped (`coercion::check_rounded`).
 And a number was still rounded if a tagged field beside it read a float as an integer. `a_float_that_is_written_with_two_decimals_is_read_back` and `also_beside_a_float_that_is_read_as_an_integer` failed first.
@@ -25,4 +26,4 @@ A third tester attacked the check of sets, and found it sound. That tester also 
 **Cost.** A number that does not fit a float is refused even if the type's own code would have converted it, unless that code writes the same number again.
 Every reading keeps count of its place in the data, and notes each set. That was not measured.
 
-**Known issue.** In Rust, a `#[serde(skip_serializing)]` field whose type has changed may lose a duplicate, or have its number rounded, with no error, if it is within a tagged, untagged or flattened type. Elsewhere it may lose an item if it is now a set that takes two different stored items for the same, reads a byte string, or is no `BTreeSet` or `HashSet`. Keep the old type for a field that is only read.
+**Known issue.** In Rust, a `#[serde(skip_serializing)]` field whose type has changed may lose a duplicate, or have its number rounded, with no error, if it is within a tagged, untagged or flattened type. Elsewhere it may lose an item if it is now a set that takes two different stored items for the same, reads a byte string, or is no `BTreeSet` or `HashSet`. And its number may be rounded if a new field has the same number as its default. Keep the old type for a field that is only read.

@@ -929,6 +929,18 @@ fn or_if_another_field_has_the_same_number() {
 }
 
 #[test]
+fn or_if_a_new_field_has_that_number_as_its_default() {
+    fn tenth() -> f64 {
+        0.1
+    }
+    stored! { struct Gauge { #[serde(default = "tenth")] added: f64, #[serde(skip_serializing, default)] field: f32 } }
+    for old in [json!({"field": 0.1}), json!({"field": 0.1, "dropped": 0.1})] {
+        let read = change::<Gauge>(&old);
+        expect_failure(247, "field: 0.1", || assert_eq!(read.ok(), None));
+    }
+}
+
+#[test]
 fn nor_does_it_drop_a_duplicate() {
     let read = change::<Retired<BTreeSet<u32>>>(&Field { field: vec![7, 7] });
     assert!(read.is_err(), "it was changed");

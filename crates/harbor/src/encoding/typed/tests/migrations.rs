@@ -469,6 +469,13 @@ fn also_if_that_part_has_such_a_field_deeper_down() {
 }
 
 #[test]
+fn or_if_it_has_that_field_itself() {
+    stored! { struct Gift { to: String, note: String } }
+    let read = change::<Optional<Gift>>(&json!({"id": 1, "note": "n"}));
+    expect_failure(174, "would be lost", || assert_eq!(read.err(), None));
+}
+
+#[test]
 fn or_if_it_is_an_earlier_variant_that_needs_no_field_of_the_later_one() {
     stored! {
         struct Card<T> { card: String, field: T, #[serde(flatten)] note: Note }
@@ -486,6 +493,7 @@ fn or_if_it_is_an_earlier_variant_that_needs_no_field_of_the_later_one() {
 #[test]
 fn or_if_the_outer_struct_has_many_fields() {
     stored! {
+        #[serde(rename_all = "UPPERCASE")]
         struct Wide {
             a: u8, b: u8, c: u8, d: u8, e: u8, f: u8, g: u8, h: u8,
             i: u8, j: u8, k: u8, l: u8, m: u8, n: u8, o: u8, p: u8,
@@ -494,7 +502,8 @@ fn or_if_the_outer_struct_has_many_fields() {
         struct Card { card: String, field: u8, #[serde(flatten)] note: Note }
     }
     let mut old = json!({"field": 5, "note": "n"});
-    ('a'..='p').for_each(|name| old[name.to_string()] = json!(1));
+    // Capitals are stored first.
+    ('A'..='P').for_each(|name| old[name.to_string()] = json!(1));
     is_read::<Wide>(old);
 }
 
