@@ -13,7 +13,7 @@ It also notes where a `BTreeSet` or a `HashSet` reads its items. If such a list 
 
 **What is left.** The reader cannot see into serde's own buffer, where a set and a `Vec` make the same calls. And no edit of the stored data shows in a field that is never written.
 Nor does it see how many items a set keeps. So it misses two items that were stored differently and are read as the same, a byte string that is read as a set, and any other type of set.
-And a rounded number passes for restored if a new field's default is that very number.
+And a rounded number passes for restored if a new field's default is that very number. Before skipped numbers were noted, a dropped field with that number too got the value refused, by chance. Now that loss passes as well.
 
 **Test.** In `encoding/typed/tests.rs`, `a_field_that_is_only_read_is_not_rounded` and `or_if_another_field_has_the_same_number` fail without `check_rounded`. The second also fails if that does not count the numbers.
 `nor_does_it_drop_a_duplicate` fails without the check of sets. `nor_is_it_changed_in_serdes_buffer`, `or_if_a_new_field_has_that_number_as_its_default` and `nor_an_item_that_was_stored_in_two_ways` are expected to fail.
