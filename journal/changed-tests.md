@@ -253,3 +253,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `an_undeclared_object_that_is_read_and_then_written_takes_one_trip` | Two calls may share one of the 4,096 counters, which costs only time. In one build two of its own did, in half of all runs. If the counts are wrong, it now tries once more, with bodies of other types | The same steps and counts. It still fails if the hash leaves out the body's type |
 | `close_a_stream_and_call` | It wanted `/dev/null` as the standard input. Once in 600 runs that was still closed: a short read of a file by the node can have the number just then. It now wants that no socket has it | It still fails if the listener does not fill the streams |
 | The set-up of the tests of upgrades (`Cluster::unfounded`) | Once, a node of the previous build found its port taken at its first start. The test's process had just tried that port by listening on it, and another test's child may keep a copy of such a listener until its `exec`. That cause is inferred. The set-up now waits until nothing listens on the ports | The same steps and assertions. No second reader yet |
+| `a_latecomer_with_later_writes_is_kept_though_it_restarts` (bug 235) | It was expected to fail, and is an ordinary test now | A second reader found it as strict, by reading |

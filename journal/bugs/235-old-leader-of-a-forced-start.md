@@ -17,15 +17,16 @@ The start then waits for it, even if it restarts or falls silent, until a new or
 And a latecomer knows that it is ahead only from its Raft files, which note an opened view a moment late.
 A fourth: disks that are put back also forget the group numbers that they promised. So a disk of the undone start that is not put back may outrank the cluster's log in every later cold start.
 The others now refuse its log, which turns a loss into a stop. To pass that log over, a census would have to rank logs by more than their position, which every cold start's safety rests on. That was not tried.
+The coordinator remembers that log, so a write-off may not end this stop. Erasing the disk does, with every node stopped. So does a write-off after the sound nodes have restarted without it.
 A fifth came with that refusal, and a tester found it. A cold start voids the view, so a forced start that has served looks like one that may not have opened.
 A node on a disk from before it keeps out, and the cold start waits for that node. It need have no later writes, if the log's history no longer shows its last view.
-A write-off ends the stop. The fourth and the fifth could still lose data, until [bug 257](257-old-disk-outranks-a-forced-start.md). The refusal stays, since data was lost without it. Only the advice was changed.
+A write-off ends the stop. A node that only missed the forced start may cause it too. The fourth and the fifth could still lose data; [bug 257](257-old-disk-outranks-a-forced-start.md) says what is left of that. The refusal stays, since data was lost without it. Only the advice was changed.
 
 **Test.** `not_even_by_a_leader_of_an_older_release`, `so_it_is_in_an_older_format`, `nor_does_it_stop_the_next_cold_start` and `a_disk_from_before_a_forced_start_that_has_served_does_not_stop_a_cold_start` in `crates/sim/tests/log/forced.rs` are expected to fail.
 `a_latecomer_with_later_writes_is_kept_though_it_restarts` and `or_falls_silent_until_a_new_order_gives_it_up` there, and `the_library_forces_no_start_beside_a_peer_of_an_older_release` in `net/tests.rs`, fail without the two changes.
 
-**Review.** Those two changes have not been attacked.
+**Review.** A tester attacked the first of those two changes, and it held. A latecomer that kept out and died holds the start up, and a second order gives it up. The library's check was only read.
 
 **Cost.** `Admin::force_start` returns a `Result`. A latecomer that has kept out holds the start up even after it is stopped, until the order is given again.
 
-**Known issue.** If a node of an older release leads a forced start, it may drop the log of a slow node. That takes an old node that starts during the forced start, or with the library's `force_start`, one that is not connected to the calling node, or is that node. Give every node the new program first. Also, a forced start that has failed is not undone. It may still end without a node that it gave up and that has turned up since, and lose its writes: if that node has lost its Raft files, or if it restarts or falls silent before it has heard the leader, below format 28, or after a start that failed at its very end. With the library, or below format 28, a second order may not take a write-off back; `force-start` then refuses. Copy every data directory first, a latecomer's too. If you undo a forced start by putting copies back, erase the disk of every node that took part and is not put back: it would stop a later cold start until you do. After a forced start that has served and was not undone, a disk from before it may stop a later cold start too. Write that node off and erase its disk. Do not put the other disks back: that would lose every write since.
+**Known issue.** If a node of an older release leads a forced start, it may drop the log of a slow node. That takes an old node that starts during the forced start, or with the library's `force_start`, one that is not connected to the calling node, or is that node. Give every node the new program first. Also, a forced start that has failed is not undone. It may still end without a node that it gave up and that has turned up since, and lose its writes: if that node has lost its Raft files, or if it restarts or falls silent before it has heard the leader, below format 28, or after a start that failed at its very end. With the library, or below format 28, a second order may not take a write-off back; `force-start` then refuses. Copy every data directory first, a latecomer's too. If you undo a forced start by putting copies back, erase the disk of every node that took part and is not put back: it may stop a later cold start, or do worse (bug 257). If the sound nodes keep out, a write-off may not help: stop every node, erase that disk, and start all. After a forced start that has served and was not undone, a disk from before it may stop a later cold start too, even that of a node that only missed it. If that node keeps out, write it off and erase its disk. Do not put the other disks back: that would lose every write since.

@@ -16,7 +16,7 @@ The first line and `health` are as they were. One poll cannot tell this from the
 **Test.** `a_node_that_has_caught_up_and_does_not_serve_is_not_said_to_mend_by_itself`, beside the code, fails without the change.
 `no_node_says_that_it_serves_while_large_writes_cannot_reach_a_majority` in `crates/sim/tests/health.rs` is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** A tester saw the hint about the MTU in 3 of 395 polls during plain restarts. The case with large packets was not run again.
 
 **Cost.** None.
 

@@ -12,6 +12,6 @@
 
 **Test.** `a_node_that_keeps_out_of_a_forced_start_is_given_no_order`, beside the code, fails without the fix. In the tester's script the command now ends in 0.3 s.
 
-**Review.** Not yet attacked.
+**Review.** A tester attacked it with the fix of [bug 257](257-old-disk-outranks-a-forced-start.md), and it held: both variants of the first report kept every key.
 
 **Cost.** None. The library's `write_off` must still be called on another node.

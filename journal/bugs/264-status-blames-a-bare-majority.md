@@ -12,6 +12,6 @@
 
 **Test.** `a_hub_that_throttles_writes_names_the_setting_that_may_be_why` in `crates/sim/tests/health.rs` fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester saw the new warning on 16 nodes.
 
 **Cost.** None.

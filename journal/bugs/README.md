@@ -284,7 +284,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [254](254-large-record-is-called-a-standstill.md) | The simulator calls it a standstill while a large record crosses a tiny window | fixed |
 | [255](255-woken-waiter-outlasts-the-lease.md) | A node that is cut off holds a woken waiter for a second lease | fixed |
 | [256](256-rebuild-waits-for-a-dead-member.md) | Beside busy links, a rebuild waits 13 s for a member that has died | open |
-| [257](257-old-disk-outranks-a-forced-start.md) | One disk from the other side of a forced start outranks the cluster, and costs every write since | fixed |
+| [257](257-old-disk-outranks-a-forced-start.md) | One disk from the other side of a forced start outranks the cluster, and costs every write since | open |
 | [258](258-serving-while-nothing-commits.md) | `status` says "Serving" while nothing commits, if the majority loses large packets | open |
 | [259](259-restore-forgets-live-tokens.md) | `restore --overwrite` forgets tokens that the backup lacks | fixed |
 | [260](260-stop-waits-for-a-restarted-node.md) | `cluster fault stop` waits for a node that another command has started again | fixed |

@@ -101,12 +101,14 @@ pub(super) fn refuse_unannounced_loss(statuses: &[&Status], counted_on: &[NodeId
     let ahead = Vec::from_iter(views().filter(|(_, views)| views.is_ahead_of_forced_start).map(|(id, _)| id));
     ensure!(
         ahead.is_empty(),
-        "a forced start is refused by {}. If that start has ever served, and was not undone, write off each such \
-         node and erase its disk: putting disks back would lose every write since. Otherwise such a node may have \
-         later writes, and that start would lose them. To keep them, stop every node, put back that start's disks \
-         from copies made before it, and start all. Empty disks are no substitute: older writes would be lost. If a \
-         node took part and is not put back, copy its disk and erase it before it starts; if the rest were put back \
-         earlier, do only that. To give the writes up, stop the nodes that have them, and run this again",
+        "a forced start is refused by {}. If the cluster has served with their disks since the last forced start was \
+         made or undone, keep those: stop every node, copy and erase the disks that it last served without, and \
+         start all. If not, read on. If that start has ever served, and was not undone, write off each such node and \
+         erase its disk: putting disks back would lose every write since. Otherwise such a node may have later \
+         writes, and that start would lose them. To keep them, stop every node, put back that start's disks from \
+         copies made before it, and start all. Empty disks are no substitute: older writes would be lost. If a node \
+         took part and is not put back, copy its disk and erase it before it starts. To give the writes up, stop the \
+         nodes that have them, and run this again",
         words::nodes(ahead)
     );
     // In an older format only a cold start takes a write-off back.

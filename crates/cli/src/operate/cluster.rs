@@ -111,7 +111,7 @@ pub fn run(args: ClusterArgs) -> Result<()> {
         }
         Action::WriteOff { dir, node } => {
             let absentees = open(&dir)?.write_off(&Vec::from_iter(node.into_iter().map(NodeId)))?;
-            let advice = "Erase any disk that has kept out of a forced start, or took part in one that was undone. \
+            let advice = "Erase any disk that still keeps out of a forced start, or took part in one that was undone. \
                           Start the missing nodes again, on any other disk, or remove them";
             announce_start(absentees, advice);
             Ok(())

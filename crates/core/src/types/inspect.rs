@@ -193,7 +193,7 @@ pub struct ViewStatus {
     /// Members that are to be removed.
     #[serde(default)]
     pub leaving: Vec<NodeId>,
-    /// It keeps out of a forced start that may pass over later writes of its own.
+    /// It keeps out of a start that may pass over writes of its own, from the other side of a forced start.
     #[serde(default)]
     pub is_ahead_of_forced_start: bool,
     /// It has no leader, and could not coordinate a cold start: it is no member in the best log that it knows, or

@@ -619,8 +619,8 @@ fn nor_does_such_a_disk_outrank_that_start() {
 }
 
 /// A start is forced from `STALE`, which has missed so many cold starts, and serves. Then the disk of `LATE` is found,
-/// and a second start is forced from that. `DEAD` keeps its disk from the first. Returns what a cold start leaves of 8.
-fn after_two_forced_starts(cold_starts: usize, views: usize) -> i64 {
+/// and a second start is forced from that. `DEAD` keeps its disk from the first. After a write, all start cold.
+fn after_two_forced_starts(cold_starts: usize, meanwhile: impl FnOnce(&mut Story)) -> Story {
     let mut story = Story::new(3);
     story.commit(STALE, txn().set("berth", 7));
     story.run_for(ms(1000));
@@ -634,7 +634,7 @@ fn after_two_forced_starts(cold_starts: usize, views: usize) -> i64 {
     [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
     start_all(&mut story);
     force_until(&mut story, stale_serves);
-    change_views(&mut story, views);
+    meanwhile(&mut story);
     cut_all_power(&mut story);
     story.rewind(LATE, copy);
     story.wipe(STALE);
@@ -645,20 +645,130 @@ fn after_two_forced_starts(cold_starts: usize, views: usize) -> i64 {
     story.run_for(ms(1000));
     cut_all_power(&mut story);
     start_all(&mut story);
+    story
+}
+
+/// Follows the advice, if the cluster stays stopped.
+fn berth_in_the_end(mut story: Story) -> i64 {
     if !story.happens_within(ms(30_000), stale_serves) {
-        story.kill(DEAD);
+        cut_all_power(&mut story);
         story.wipe(DEAD);
-        story.start(DEAD);
+        start_all(&mut story);
         story.run_until("the empty disk has ended the stop", stale_serves);
     }
     story.read_on(STALE, "berth")
 }
 
+fn late_keeps_out(story: &Story) -> bool {
+    story.node(LATE).unwrap().status().views.is_ahead_of_forced_start
+}
+
 #[test]
 fn of_two_forced_starts_the_one_from_the_later_group_is_kept() {
     for (cold_starts, views) in [(1, 1), (1, 3), (2, 3)] {
-        assert_eq!(after_two_forced_starts(cold_starts, views), 8);
+        let mut story = after_two_forced_starts(cold_starts, |story| change_views(story, views));
+        assert!(!story.happens_within(ms(30_000), late_keeps_out), "it was offered the undone log");
+        assert_eq!(berth_in_the_end(story), 8);
     }
+}
+
+#[test]
+fn and_the_second_is_kept_if_both_are_from_the_same_group() {
+    for views in [0, 1, 3, 8] {
+        let story = after_two_forced_starts(0, |story| change_views(story, views));
+        assert_eq!(berth_in_the_end(story), 8, "after {views} views");
+    }
+}
+
+#[test]
+fn even_if_the_first_was_forced_twice() {
+    let story = after_two_forced_starts(0, |story| {
+        story.run_for(ms(1000));
+        cut_all_power(story);
+        [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+        start_all(story);
+        force_until(story, stale_serves);
+        story.run_for(ms(1000));
+    });
+    assert_eq!(berth_in_the_end(story), 8);
+}
+
+#[test]
+fn even_if_the_first_has_changed_its_members() {
+    let story = after_two_forced_starts(0, |story| {
+        change_views(story, 3);
+        story.command(STALE, Command::Remove(vec![LATE]));
+        story.run_until("it is removed", |story| story.view().members.len() == 2);
+        change_views(story, 1);
+    });
+    let berth = berth_in_the_end(story);
+    expect_failure(257, "are lost", || assert!(berth == 8, "the writes since the second start are lost"));
+}
+
+#[test]
+fn in_an_older_format_a_disk_from_before_a_forced_start_costs_no_write() {
+    let mut story = with_an_old_disk_in_an_older_format();
+    story.run_for(ms(30_000));
+    cut_all_power(&mut story);
+    story.wipe(LATE);
+    start_all(&mut story);
+    story.expect("berth", 8);
+}
+
+/// An older release would take that disk's log.
+#[test]
+fn nor_does_it_outrank_that_start_there() {
+    let mut story = with_an_old_disk_in_an_older_format();
+    let keeps_out = |story: &Story| story.node(STALE).unwrap().status().views.is_ahead_of_forced_start;
+    let is_outranked = story.happens_within(ms(30_000), keeps_out);
+    expect_failure(257, "the old log", || assert!(!is_outranked, "a sound node was offered the old log"));
+}
+
+/// The survivor has missed cold starts, and its forced start skips no group.
+fn with_an_old_disk_in_an_older_format() -> Story {
+    let mut story = Story::with(in_format(Format::OLDEST));
+    story.commit(STALE, txn().set("berth", 7));
+    story.run_for(ms(1000));
+    for _ in 0..3 {
+        cut_all_power(&mut story);
+        start_without(&mut story, STALE);
+        story.run_for(ms(1000));
+    }
+    cut_all_power(&mut story);
+    let copy = story.save_disk(LATE);
+    [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+    start_all(&mut story);
+    force_until(&mut story, stale_serves);
+    story.commit(STALE, txn().set("berth", 8));
+    story.run_for(ms(2000));
+    cut_all_power(&mut story);
+    story.rewind(LATE, copy);
+    start_all(&mut story);
+    story
+}
+
+#[test]
+fn the_lone_node_of_a_forced_start_that_was_undone_does_not_serve() {
+    let mut story = Story::new(3);
+    story.commit(DEAD, txn().set("berth", 7));
+    story.run_for(ms(1000));
+    cut_all_power(&mut story);
+    story.start(DEAD);
+    force_until(&mut story, serves);
+    story.run_for(ms(1000));
+    cut_all_power(&mut story);
+    start_without(&mut story, DEAD);
+    story.commit(LATE, txn().set("berth", 8));
+    story.run_for(ms(1000));
+    cut_all_power(&mut story);
+    start_all(&mut story);
+    let is_stale = story.happens_within(ms(30_000), serves) && story.read_on(DEAD, "berth") != 8;
+
+    cut_all_power(&mut story);
+    story.wipe(DEAD);
+    start_all(&mut story);
+    story.expect("berth", 8);
+    expect_failure(257, "old data", || assert!(!is_stale, "it serves old data"));
 }
 
 /// An older release refuses no log, so there the order of the logs is the only guard.
@@ -681,8 +791,7 @@ fn in_an_older_format_a_forced_start_that_was_undone_is_outranked_by_later_cold_
         cut_all_power(&mut story);
     }
     start_all(&mut story);
-    let refuses = |story: &Story| story.node(LATE).unwrap().status().views.is_ahead_of_forced_start;
-    assert!(!story.happens_within(ms(30_000), refuses), "it was offered the undone log");
+    assert!(!story.happens_within(ms(30_000), late_keeps_out), "it was offered the undone log");
 }
 
 #[test]

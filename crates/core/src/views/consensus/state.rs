@@ -4,7 +4,7 @@ use super::voters::VoterChange;
 use crate::types::membership::{Command, Member};
 use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::quorum::is_first_disk;
-use crate::types::recovery_point::{RecoveryPoint, ViewTag};
+use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
 use crate::types::view::{Placement, View};
 use crate::types::{Format, Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
@@ -159,8 +159,23 @@ impl ClusterState {
 
     /// The last view that has opened, or was about to.
     fn last_recovered(&self) -> Option<ViewTag> {
+        self.history().map(History::tag)
+    }
+
+    fn history(&self) -> Option<&History> {
         let newest = self.newest.as_ref().and_then(|newest| newest.recovery_point.as_ref());
-        Some(newest.or(self.recovery_point_before.as_ref())?.history.tag())
+        Some(&newest.or(self.recovery_point_before.as_ref())?.history)
+    }
+
+    /// Whether `other` has recovered a view since a forced start, and this log has certainly gone another way.
+    fn has_forked_from(&self, other: &ClusterState) -> bool {
+        let Some((ours, theirs)) = self.history().zip(other.history()) else { return false };
+        let last = theirs.tag();
+        let has_other_log = ours.log_id.view <= last.view && ours.log_id != theirs.log_id;
+        let before = self.recovery_point_before.iter().flat_map(|point| &point.history.view_spans);
+        let has_namesake =
+            before.chain(&ours.view_spans).any(|span| span.tag.view == last.view && span.tag != last);
+        last.view.0 >= FORCED_GAP && (ours.tag().view < last.view || has_other_log || has_namesake)
     }
 
     /// The view that the last one was recovered from, if that is still known.
@@ -176,7 +191,7 @@ impl ClusterState {
         spans.any(|span| span.tag == tag)
     }
 
-    /// Whether this log has no live view, and a forced start in it may have passed over the last view of `other`.
+    /// Whether this log has no live view, and may lack the last view of `other` because of a forced start in either.
     pub fn is_forced_past(&self, other: &ClusterState) -> bool {
         let Some(theirs) = other.last_recovered() else { return false };
         let Some(ours) = self.last_recovered() else { return self.forced };
@@ -187,7 +202,8 @@ impl ClusterState {
             // In doubt, it is the view of any node that had no part in the start, unless this log still has it.
             _ => is_before_gap(theirs.view) && !other.forced && !self.descends_from(theirs),
         };
-        self.forced && theirs.view > ours.view || !self.is_live() && is_skipped
+        self.forced && theirs.view > ours.view
+            || !self.is_live() && (is_skipped || self.has_forked_from(other))
     }
 
     pub fn awaits_recovery_point(&self, view: ViewId) -> bool {

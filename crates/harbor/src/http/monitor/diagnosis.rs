@@ -300,7 +300,8 @@ fn file_mismatches(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) ->
             true => (
                 left_out.collect(),
                 "In the cluster file, but evicted or removed",
-                "`harbor cluster remove` takes a node out of the file.",
+                "`harbor cluster remove` takes a node out of the file. But if a forced start has removed them, and they \
+                 have served since, there are two clusters: stop every node, and see the runbook.",
             ),
             false => (
                 left_out.collect(),
