@@ -13,6 +13,6 @@ garbage list, which the body may have written too. It gets an expiry that is pas
 
 **Test.** `a_confirmation_commits_that_a_key_has_expired_and_nothing_else` and `also_for_a_large_collection_whose_parts_are_still_freed` in `crates/harbor/src/body/values.rs`. Both fail without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester reran the first case, and a storm of confirmations beside expiring keys and large queues, with savepoints, retries, wrong clocks and pauses. Every count was exact. The memory limit was not tried.
 
 **Cost.** Such a confirmation writes to the log. If the body discovered the key as a copy, it must first fetch it for writing, as its commit would.

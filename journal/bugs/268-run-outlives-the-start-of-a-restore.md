@@ -13,6 +13,6 @@
 
 **Test.** `a_run_that_began_before_a_restore_discovers_nothing_of_it` and `nor_does_it_confirm_or_commit_early` in `crates/harbor/tests/library/backups.rs`. Both fail without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester reran both cases. `WATCH` turns, scripts and bodies with tokens kept exact counts through 53 restores. That tester also found a torn transaction, which is [bug 273](273-ended-run-commits-in-mid-restore.md).
 
 **Cost.** One more run for a transaction that pauses after such an alert, once at most. A view that the node has missed, or one that was assigned around dead links, raises the alert too.

@@ -12,6 +12,6 @@
 
 **Test.** `test_so_does_one_whose_task_is_cancelled_before_its_first_step` and `test_an_interrupt_just_after_the_submission_starts_no_run` in `python/tests/test_waiting.py`. Both fail without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester reran the first case, 17 patterns of asyncio, and a storm of cancels, which lost and doubled no item. Only Python 3.11 was tried.
 
 **Cost.** None.

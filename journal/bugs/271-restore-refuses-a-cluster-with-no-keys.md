@@ -12,6 +12,6 @@
 
 **Test.** `the_scripts_and_tokens_of_redis_do_not_count_as_keys` in `crates/harbor/tests/library/backups.rs`. It fails without the fix.
 
-**Review.** Not yet attacked.
+**Review.** A tester reran the first case, which passes.
 
 **Cost.** None.

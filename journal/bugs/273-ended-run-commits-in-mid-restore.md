@@ -14,6 +14,6 @@ Calls that were submitted before the alert, and not yet offered, run on their ow
 
 **Test.** `nor_does_one_commit_that_had_ended_and_was_waiting_for_its_key` in `crates/harbor/tests/library/backups.rs`. It fails without the fix. Lost records and calls were checked by reading only. The simulator raises no alert.
 
-**Review.** Not yet attacked.
+**Review.** A tester found the case of a lost record on real nodes, before this fix: 6 of 6 scripts were acknowledged in mid-restore, and the restore left half of three. With the fix all 8 were refused, and counts were exact through 32 restores. Procedures were not tried.
 
 **Cost.** At each alert, one more run for each transaction that has a run under way and has yet to commit.

@@ -146,15 +146,18 @@ impl ReceiptList {
 pub(super) fn stamps(key: Key, envelope: Envelope, value: &[u8]) -> Vec<Stamp> {
     match ReceiptList::at(key) {
         Some(list) => list.decode(value).into_iter().flatten().map(|(_, stamp)| stamp).collect(),
-        None if !key.hidden && key.name.starts_with(REDIS_RECEIPTS) && envelope.expires.is_none() => {
-            Vec::from_iter(Stamp::at_end_of(value))
-        }
-        None if key.hidden && key.name.len() == SHA256_OUTPUT_LEN => Vec::from_iter(Stamp::at_end_of(value)),
+        None if is_of_one_token(key) && envelope.expires.is_none() => Vec::from_iter(Stamp::at_end_of(value)),
         None => Vec::new(),
     }
 }
 
+/// Whether it is the key of a spilled result, or of a receipt of Redis.
+fn is_of_one_token(key: Key) -> bool {
+    if key.hidden { key.name.len() == SHA256_OUTPUT_LEN } else { key.name.starts_with(REDIS_RECEIPTS) }
+}
+
 /// Writes an entry of a backup. A list of receipts is added to the one that is stored, whose tokens the backup may lack.
+/// A token may also have been used again since, so what is stored for it stays, unless it is known to be the older.
 pub(crate) fn write_keeping_receipts(tx: &mut Tx, key: Key, envelope: Envelope, value: &[u8]) -> Result<()> {
     if let Some(list) = ReceiptList::at(key)
         && let Some((_, stored)) = tx.read(key, Mode::Write)?
@@ -169,6 +172,13 @@ pub(crate) fn write_keeping_receipts(tx: &mut Tx, key: Key, envelope: Envelope, 
             Err(Error::Failed(Failure::TooLarge)) if tx.format < Some(Format::FIXES) => Ok(()),
             outcome => outcome,
         };
+    }
+    if is_of_one_token(key)
+        && let Some((stored_envelope, stored)) = tx.read(key, Mode::Write)?
+        && let [kept] = stamps(key, stored_envelope, &stored)[..]
+        && !stamps(key, envelope, value).into_iter().any(|saved| kept.is_before(saved))
+    {
+        return Ok(());
     }
     tx.write(key, Some((envelope, value)))
 }
@@ -231,6 +241,34 @@ mod tests {
                 Ok(list.decode(&tx.read(list.key(), Mode::Read)?.unwrap().1)?.len())
             });
             assert_eq!(count.unwrap(), 2);
+        }
+    }
+
+    #[test]
+    fn a_restore_keeps_the_later_use_of_a_token_that_has_a_key_of_its_own() {
+        let redis = [REDIS_RECEIPTS, b"nightly"].concat().leak();
+        for key in [Key { name: redis, hidden: false }, Key { name: &[7; SHA256_OUTPUT_LEN], hidden: true }] {
+            let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let (harbor, file) = (Harbor::open(dirs[0].path()).unwrap(), dirs[1].path().join("backup"));
+            let store = |stamp: Stamp| {
+                let envelope = Envelope::of(Kind::String);
+                harbor.atomically(move |tx| tx.write(key, Some((envelope, &stamp.to_bytes())))).unwrap()
+            };
+            let restored = || {
+                harbor.admin().restore_backup(&file, true).unwrap();
+                let stamp = move |tx: &mut Tx| Ok(Stamp::at_end_of(&tx.read(key, Mode::Read)?.unwrap().1));
+                harbor.atomically(stamp).unwrap().unwrap()
+            };
+            let [first, second, third] = [(); 3].map(|()| {
+                std::thread::sleep(std::time::Duration::from_millis(20));
+                harbor.node().retention.now()
+            });
+            store(second);
+            harbor.admin().save_backup(&file).unwrap();
+            store(third);
+            assert_eq!(restored(), third);
+            store(first);
+            assert_eq!(restored(), second);
         }
     }
 }

@@ -91,6 +91,11 @@ impl Stamp {
         Stamp { clock: (number >> 64) as u64, millis: number as i64 }
     }
 
+    /// False if they are of two clocks.
+    pub(super) fn is_before(self, other: Stamp) -> bool {
+        self.clock == other.clock && self.millis < other.millis
+    }
+
     /// The one that ends a value.
     pub fn at_end_of(value: &[u8]) -> Option<Stamp> {
         value.last_chunk().copied().map(Stamp::from_bytes)
