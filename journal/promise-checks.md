@@ -865,3 +865,146 @@ Each workload ran once at 0122f20, with seed 1, on a quiet machine. All verified
 | `role-fails` | 600 | 1,058,286 | 0.8 s |
 | `shift-change`, `shift-peak` | 600 | 307,635 each | |
 | `thousand` | 1,000 | 307,265 | |
+
+## At 6c73e84
+**61 promises held, and 31 are broken.** All 92 were checked. Of the broken ones, 29 showed here; 2 rest on an open bug that these runs did not show. Six are broken only by this check's finds: D16, D17, D19, D32, D64 and D82.
+None of 15 histories, with about 198,000 acknowledged transactions, had a wrong answer or a lost write. Staged cases did: finds 1 and 4, and bugs 101, 25, 172, 217, 239 and 247.
+
+Every node was its own process, on one machine of 32 cores at a load of 120 to 340. So the histories are shorter than the last ones. The Rust members were test builds. Nothing ran on over 67 nodes.
+*Held* means only that these runs saw no breach. Every open bug counts against a promise, but 256, which costs only time. Bugs 220 and 226 were staged and did not show; 73, 250 and 256 were not staged. Other testing of this commit is not counted, and may break more.
+
+### New finds
+Each repeated, and passed with its trigger left out. Finds 1 to 4 are now bugs 267, 270, 269 and 268.
+
+| | What | Breaks |
+|--:|---|---|
+| 4 | A transaction that is under way as a restore begins may go on, and read half of the backup. In a `WATCH` turn that reaches the client, and its write commits, while every node refuses others. Elsewhere only the body sees it | B2, D16, D17, D64 |
+| 1 | `tx.confirm()` does not commit the deletion of a key that the body found expired. After the body has said that it is gone, a node with a slower clock shows it, and may renew it | B2, D19, D32 |
+| 3 | In Python, a task that is cancelled before its first step, as by `wait_for(pending, 0)`, does not cancel its `Pending`. Nor does a Ctrl-C while a body is being submitted. The body may start later, and commit | D82 |
+| 2 | A script that only reads waits for the writers of its keys, the first time that its text is sent | D18 |
+
+Find 4 showed in 5 of 5 turns whose script spent that time on 300 slow trips, and in none of 4 first attempts. Turns that had used up their time were rightly refused. Find 1 showed in 9 of 9 cases with a clock 3 s fast, and never with `commit_retaining` or true clocks.
+
+### The runs
+The check is 221 jobs. 211 ran as one: 186 passed, 17 showed an open bug or a known difference from Redis, 1 was misjudged by its script, and 7 failed, as told below. The other 10 are new, and ran apart: 5 passed, and 5 show the finds.
+*Rude* clients send wide and long transactions, hang up, repeat tokens, and keep coming.
+
+| Run | Seeds | Acknowledged | Verdict |
+|---|---|--:|---|
+| `harbor-audit local --hard`, rude, on 3 nodes, and on 4 with the library | 892333, 173392 | 47,448 | All kept |
+| 5 nodes, 12 episodes, with queues, collectors, lockers and chasers | 882119 | 21,362 | All kept |
+| 9 nodes, crawling; 24; 67, in partial partitions | 608210, 423608, 843164 | 54,949 | All kept |
+| `harbor-audit remote`: one-way cuts; an upgrade from `86b2857`, and back | 448769, 474948 | 39,291 | All kept. A first start of the upgrade **failed** to find the old program |
+| Mixed histories of Redis, Rust and Python clients on 5, 7 and 4 nodes, with a checker of our own | 246237, 25025, 11972 | 14,647 | No breach, but **failed** by our mistake: 4 of their 100 faults were refused |
+| The same on 5 and 7 nodes, with 27 cuts by a firewall among 66 faults; on 4, with short timeouts | 221021, 393183; 193460 | 13,477 | Passed. In all six the checker saw a planted stale read. A first start of those with cuts **failed** in our script, before any load |
+| The replay: Redis and Python clients on large lists, hashes, sets and sorted sets, under 24 faults. A real Redis then had to give every reply, in the order of the commits | 210600 | 6,791 | Passed |
+| Sorted sets that lose long ranges, against Redis | 789299 | | Passed |
+| Rust members; Python members; scans; collections against a model; odd waiters | 147316, 432660; 815418; 311819; 992636, 819726; 423064 | | Passed |
+| Power cuts and full disks; pipelines; a token's ten minutes | 600345, 965841, 240355 | | Passed |
+| Answers against Redis; Lua; large collections | 283970, 269033, 994151 | | Passed |
+| Odd arguments, against Redis | 331029 | | **Failed** in two corners, as before: `LPOS` and `SETRANGE` |
+| Tokens through Redis; turns in a full cluster; tokens through Python | 999481, 282418; none | | Passed. The last first **failed** by our mistake: one cut was refused |
+| The cases of bugs 211 to 213 | | | **Failed** once: `close` took 12.04 s over 300 large transactions, where our script allows 12, at a load of 273. Every answer was right. It passed when run again |
+| Limits; the memory limit; single promises; security; a holder of 20,000 objects | | | Passed |
+| Open bugs, staged | | | **25, 47, 70, 71, 72, 101, 102, 131, 154, 157, 168, 171, 172, 174, 186, 217, 221, 222, 232 to 235, 237, 239, 240, 246 and 247 showed.** 220 did not, on 9 or 25 nodes, nor did 226. Bug 70's loop that backs off failed 8 times, and then got through |
+| A forced start that fails late (bug 252) | | | The second `force-start` refused, as it should. Our script misjudged that as a loss. The lost writes of bug 235 were not staged |
+| The first 100 bugs' reproductions: 101 scripts, and 24 in Rust | | | **88 shows.** That of 94 gave **no verdict**, and passed when run again. The others pass |
+
+**Whether the faults bite.** Most scripts now note each `cluster fault`, and a refusal fails the job. Of 162 in the first run, 5 were refused: all were cuts of Rust or Python members, which that command does not reach.
+Earlier mixed histories cut no node off at all. We had just added such cuts, and now make them by a firewall. In 15 cuts and pauses of 3 s or more, the node that was struck acknowledged nothing; during a refused cut it acknowledged 50 requests, and the checker said so.
+
+### The verdicts
+| Id | Verdict | Evidence |
+|---|---|---|
+| B1 | **Broken** | Bug 101. Otherwise held in 15 histories; the 6 mixed ones end with f disks destroyed |
+| B2 | **Broken** | Bug 101; finds 1 and 4. Otherwise held in the histories |
+| B3 | **Broken** | Bug 101. Otherwise held in the histories |
+| B4 | **Broken** | Bug 101. Otherwise held, under partitions, lost majorities, 6 one-way or single-link cuts, and 27 cuts of Rust, Python and plain members |
+| B5 | **Broken** | Bugs 70, 88, 154, 168, 221, 234, 235, 237, 246; and 73, 220, 226, 250, not seen here |
+| B6 | **Broken** | Bug 71: 5,762 and 6,100 aborts for 3,000 commits, on 3 and 6 undeclared keys; and 73, not seen here. Held on one key, and for declared keys. 3,000 `WATCH` loops failed 2,440 times |
+| B7 | Held | 1.1, 1.6 and 1.6 hops a move on 9, 24 and 60 nodes. Not checked at 600 |
+| B8 | Held | 3 of 3, with 24,000 to 39,858 objects. All were taken within 1.1 s |
+| B9 | **Broken** | Bug 101; and the lost writes of 235, not seen here. Otherwise held in the histories |
+| B10 | **Broken** | Bug 101. Held in the hard histories, and the reproductions of 2, 90 and 204 |
+| D1 | Held | Disks wiped and rewound in the histories, in blackouts too |
+| D2 | Held | 6 power cuts under load, on ext4. They model no disk cache |
+| D3 | Held | The audit's relay; bug 5's reproduction |
+| D4 | Held | The audit's stand-in |
+| D5 | **Broken** | Bugs 88, 234, 235, 246. Held in every blackout of the histories |
+| D6 | **Broken**, not seen here | Bug 235 is open. Held in the audit's blackout, the check of security, and a write-off of a node that kept out |
+| D7 | Held | The audit's episode of a wiped majority |
+| D8 | Held | The audit's minorities; damage under a running node, with load |
+| D9 | Held | Disks that were really full, one and all three; `ENOSPC` in the hard and mixed histories |
+| D10 | **Broken** | Bugs 101, 235. Otherwise held in the histories |
+| D11 | **Broken**, not seen here | Bug 250 is open. Held in the audit's changes of members, interrupted ones too |
+| D12 | Held | 6 histories end on a bare majority; aimed rebuilds. Bug 256, which only delays a rebuild, was not staged |
+| D13 | Held | The check of security |
+| D14 | Held | The check of security; single checks of Python |
+| D15 | Held | Single checks of Rust and Python, also with the rest of the cluster gone |
+| D16 | **Broken** | Find 4: a script in a turn read, and wrote from, half a backup. Held in the histories, and the replay on Redis |
+| D17 | **Broken** | Find 4: a body that had begun before a restore saw half of it. Held for Python bodies that sum a map, and in the hard history with the library |
+| D18 | **Broken** | Bug 157: a reading script waited 1.4 s for a writer; find 2. No read was stale, and a long reader delayed no writer |
+| D19 | **Broken** | Find 1; by reading, find 4 too. Held in 681 confirmed reads under 13 faults, and the mixed histories |
+| D20 | **Broken** | Bug 102 ended the process. Bugs 240 and 47 showed their causes: invented data, and scopes that do not nest. Held in the histories |
+| D21 | Held | Over 9,000 refusals and aborts |
+| D22 | Held | Over 1,400 requests in doubt, and over 7,000 clients that hung up |
+| D23 | Held | The audit's partitions and lull; 14 kinds of request, and the library's `scan`, on a cut-off node |
+| D24 | Held | Histories with clocks 2 days out, and with turns of 5 ms; the reproduction of 198 |
+| D25 | Held | Scripts with undeclared keys, against Redis; the replay |
+| D26 | Held | Pipelines in the mixed histories, and under partitions |
+| D27 | **Broken** | `LPOS` still refuses a `RANK` of -2^63, as the manual says; `SETRANGE` far beyond the limit has another error. Otherwise held, in over 24,000 commands, 3,416 checks of Lua, and the replay |
+| D28 | Held | The lockers; 1,465 `EXEC`s on large collections, replayed on Redis; writes by the libraries; wrong clocks; a restore |
+| D29 | Held | Single checks of Redis; tokens under faults |
+| D30 | Held | Tokens sent to several nodes at once in the histories; 3,150 replays over ten minutes and 38 faults. Tokens from after a backup that is restored over them were not checked |
+| D31 | Held | Single checks of Redis and of Python |
+| D32 | **Broken** | Find 1. Held through Redis, with clocks 10 s apart. Expired keys were reclaimed |
+| D33 | Held | 36 `KEYS` after a write elsewhere; the library's `scan` |
+| D34 | **Broken** | Bug 233. Held in 282 walks through Redis and 41 of the library, under churn and faults |
+| D35 | Held | 357 snapshots; the audit's listings. `SnapshotLost` was not counted apart |
+| D36 | Held | Flushes under faults |
+| D37 | Held | The collectors; the replay; 1,406 commands on large collections against Redis; 226 Python bodies against a model |
+| D38 | Held | The scans, single checks of Redis, the model of collections; sorted sets that lose long ranges |
+| D39 | Held | Under faults, and with wrong clocks |
+| D40 | Held | The mixed histories; the replay; 281 steps through Redis and Python, against a model |
+| D41 | **Broken** | Bugs 25, 102, 172, 174, 217, 239, 240, 247 |
+| D42 | Held | 4,965 calls under 13 faults. Also one that panics, and one that hangs for good, at the hub |
+| D43 | Held | For bodies and callbacks |
+| D44 | **Broken** | Bugs 72 (2 runs) and 154 (12 runs). The bound of 8 held in the histories |
+| D45 | **Broken** | Bug 221: `UNKNOWN` with no fault, for 1 MB at 2 Mbit/s. Held under overload |
+| D46 | **Broken** | Bugs 221, 237; and 220, 234 in a running cluster, and 250, not seen here. Held in the histories |
+| D47 | Held | 14 kinds of request, the library's scans, and read-only users' `WATCH` loops: 7.9 to 8.6 s. In one run of five some took 11.1 s, at a load of 237; we did not trace that |
+| D48 | Held | Missed deadlines in the histories were never applied. Also timed for procedures |
+| D49 | **Broken** | Bugs 70, 131, 168, 186. Of 3,000 loops one failed twice, whose second attempt took 8.7 s |
+| D50 | Held | A writer waited 0.25 s; a client that reconnects kept its place |
+| D51 | Held | A body and a script. The median wait beside an endless script did not grow. The two milliseconds not timed |
+| D52 | **Broken** | Bug 171: a slow hub under large writes kept its roles for all 15 s. Held for slow links, and under small writes |
+| D53 | **Broken** | Bug 237: commits paused for 23 s beside four sick nodes of nine. Held on 5 to 67 nodes |
+| D54 | Held | 5 SIGTERMs, the audit's rolling restart, and an upgrade |
+| D55 | Held | Over 15,000 pops; 84 rounds of odd waiters under 16 faults; waiters that an expiry wakes |
+| D56 | Held | The same; pops within turns |
+| D57 | Held | Those rounds; the mixed histories; the reproduction of 193 |
+| D58 | Held | Those rounds; nodes that stop or are cut off |
+| D59 | Held | 10,000 idle waiters added no message in 4 s |
+| D60 | Held | In Rust and Python; the reproduction of 193 |
+| D61 | Held | 12 backups under faults were restored, and judged as reads of the mixed histories |
+| D62 | Held | Those, each beside a killed one; the hard histories |
+| D63 | Held | The check of security |
+| D64 | **Broken** | Find 4. Held for requests that began after the restore had: the hard histories, and the reproductions of 7, 8, 21, 89 and 199 |
+| D65 | Held | 1 run beside the real `86b2857`, with 31 faults |
+| D66 | **Broken** | Bug 232. Every check of the limits held, as did the cases of 211 to 213 |
+| D67 | Held | The check of limits |
+| D68 | Held | The check of limits; single checks of Redis; the limit on connections |
+| D69 | Held | The check of the memory limit; turns in a full cluster; the reproduction of 183 |
+| D70 | Held | 20,000 at once; a history with `open_txns = 4` |
+| D71 | Held | The check of security |
+| D72 | Held | The check of security |
+| D73 | Held | The check of security; a peer that shows another node's certificate |
+| D74 | Held | The check of security |
+| D75 | Held | The check of security; bug 44's reproduction |
+| D76 | Held | Single checks of Redis; the reproductions of 33, 51 and 54 |
+| D77 | Held | The check of security |
+| D78 | **Broken** | Bug 222: it says "In doubt" of a cluster that commits; bug 246: it names no node. It answered within 1.2 s in the mixed histories |
+| D79 | Held | A cut-off node; the reproductions of 74, 76 and 197 |
+| D80 | Held | A killed `bench`, and one that cannot verify |
+| D81 | Held | A Python history, the 6 mixed ones, and the replay. Bug 72, and finds 3 and 4, count under their own promises |
+| D82 | **Broken** | Find 3. Held for `fork` and the child's ports, later cancels and Ctrl-Cs, and exit |

@@ -111,8 +111,4 @@ A tester saw these on real processes, while attacking the fixes of bugs 242 to 2
 | A client's socket may take the place of a standard stream that a program closes while it runs | Real: [bug 265](bugs/265-client-becomes-stderr.md) |
 
 ## Seen while reading, and left
-None of these has a test.
-
-- With `max_k = 1` and 16 or more members, a hub's status blames a bare majority for storing every write on every member, though nearly all are up.
-- A client's socket may take the place of a standard stream that a program which embeds Harbor closes while it runs ([bug 229](bugs/229-file-becomes-stderr.md)).
-- The history of `top` and of the page may skip or repeat a second, since a poll counts by the wall clock and each node from its own start.
+The history of `top` and of the page may skip or repeat a second, since a poll counts by the wall clock and each node from its own start. It has no test.

@@ -15,6 +15,6 @@ It failed once it got a place, or 8 s after the waking. So the answer was right,
 
 **Test.** `and_one_that_is_woken_there_and_finds_no_place` in `crates/sim/tests/waiting.rs` fails without the fix. The seed passes.
 
-**Review.** Not yet attacked.
+**Review.** A tester saw a woken `BLPOP` on a cut-off node held for 12.1 s before the fix, and for 8.1 s with it. In 42 random rounds of cuts, pauses and kills, with up to 1,500 waiters, no refusal was early or over a second late, and no item was lost or doubled. Only Redis clients were used.
 
 **Cost.** While a node gives up, each check of its timeouts also looks at those that have stepped back.

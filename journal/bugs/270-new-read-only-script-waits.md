@@ -13,6 +13,6 @@ count on its being part of the script's job. That change seemed riskier than a w
 
 **Test.** `a_script_that_only_reads_keeps_to_its_snapshot_though_its_text_is_new` in `crates/redis/tests/redis/readers.rs`, which is expected to fail.
 
-**Review.** Not yet attacked.
+**Review.** None, as there is no fix.
 
 **Cost.** None.
