@@ -26,7 +26,7 @@ pub enum Error {
     #[error("the procedure {name:?}: {problem}")]
     Procedure { name: &'static str, problem: String },
     /// The transaction **has committed**, but with a result of another type: on a node where the procedure differs, or
-    /// when its token was first sent. `name` is the procedure's, or "token".
+    /// when its token was first sent. Or a restore has met two uses of the token. `name` is the procedure's, or "token".
     #[error("the transaction ({name}) has committed, but its result does not fit: {problem}")]
     UnreadableResult { name: &'static str, problem: String },
     /// Seen only inside a body, which should pass it on with `?`: this run's result will not be used.

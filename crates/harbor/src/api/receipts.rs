@@ -18,6 +18,8 @@ use ring::digest::SHA256_OUTPUT_LEN;
 use serde::{Deserialize, Serialize};
 
 const LISTS: u32 = 1 << 22;
+/// Stands for a result that is not known. Neither a typed value nor a reply of Redis can be read from it.
+const UNREADABLE: [u8; 1] = [u8::MAX];
 
 #[derive(Serialize, Deserialize)]
 struct Receipt {
@@ -157,28 +159,54 @@ fn is_of_one_token(key: Key) -> bool {
 }
 
 /// Writes an entry of a backup. A list of receipts is added to the one that is stored, whose tokens the backup may lack.
-/// A token may also have been used again since, so what is stored for it stays, unless it is known to be the older.
-pub(crate) fn write_keeping_receipts(tx: &mut Tx, key: Key, envelope: Envelope, value: &[u8]) -> Result<()> {
+/// Of two uses of one token the later stays. If their stamps do not tell which that is, the token's time begins again,
+/// at `restored`, and it keeps a result only if both have the same.
+pub(crate) fn write_keeping_receipts(
+    tx: &mut Tx,
+    key: Key,
+    envelope: Envelope,
+    value: &[u8],
+    restored: Stamp,
+) -> Result<()> {
     if let Some(list) = ReceiptList::at(key)
         && let Some((_, stored)) = tx.read(key, Mode::Write)?
-        && let (Ok(mut receipts), Ok(mut saved)) = (list.decode(&stored), list.decode(value))
+        && let (Ok(mut receipts), Ok(saved)) = (list.decode(&stored), list.decode(value))
     {
-        saved.retain(|(old, at)| {
-            !receipts.iter().any(|(kept, stamp)| kept.digest == old.digest && stamp == at)
-        });
-        receipts.append(&mut saved);
+        for (saved, at) in saved {
+            let Some((kept, stamp)) = receipts.iter_mut().find(|(kept, _)| kept.digest == saved.digest)
+            else {
+                receipts.push((saved, at));
+                continue;
+            };
+            match stamp.is_before(at) {
+                Some(true) => (*kept, *stamp) = (saved, at),
+                Some(false) => {}
+                None if (kept.kind, &kept.result) == (saved.kind, &saved.result) => *stamp = restored,
+                None => (kept.kind, kept.result, *stamp) = (Kind::Typed, UNREADABLE.into(), restored),
+            }
+        }
         return match list.write_or_spill(tx, &mut receipts) {
             // It cannot spill, and a restore must be able to finish.
             Err(Error::Failed(Failure::TooLarge)) if tx.format < Some(Format::FIXES) => Ok(()),
             outcome => outcome,
         };
     }
+    let stamp =
+        |envelope: Envelope, value| envelope.expires.map(Stamp::unstamped).or(Stamp::at_end_of(value));
     if is_of_one_token(key)
-        && let Some((stored_envelope, stored)) = tx.read(key, Mode::Write)?
-        && let [kept] = stamps(key, stored_envelope, &stored)[..]
-        && !stamps(key, envelope, value).into_iter().any(|saved| kept.is_before(saved))
+        && let Some((kept_envelope, kept)) = tx.read(key, Mode::Write)?
+        && let (Some(kept_at), Some(at)) = (stamp(kept_envelope, &kept), stamp(envelope, value))
     {
-        return Ok(());
+        let result = |stamped: &[u8]| stamped[..stamped.len() - Stamp::BYTES].to_vec();
+        let (kind, result) = match kept_at.is_before(at) {
+            Some(true) => return tx.write(key, Some((envelope, value))),
+            Some(false) => return Ok(()),
+            None if (kept_envelope.kind, result(&kept)) == (envelope.kind, result(value)) => {
+                (envelope.kind, result(value))
+            }
+            None => (Kind::Typed, UNREADABLE.into()),
+        };
+        return tx.write(key, Some((Envelope::of(kind), &[result, restored.to_bytes().into()].concat())));
     }
     tx.write(key, Some((envelope, value)))
 }
@@ -199,6 +227,7 @@ pub(super) fn forget(tx: &mut Tx, key: Key, horizon: &Horizon) -> Result<()> {
 mod tests {
     use super::*;
     use crate::Harbor;
+    use crate::encoding::typed;
 
     #[test]
     fn an_older_format_spills_nothing() {
@@ -269,6 +298,47 @@ mod tests {
             assert_eq!(restored(), third);
             store(first);
             assert_eq!(restored(), second);
+        }
+    }
+
+    #[test]
+    fn a_restore_gives_no_result_of_a_token_that_may_be_the_earlier_one() {
+        // A large result is spilled, as the list has another.
+        for size in [1, 600_000] {
+            let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let (harbor, file) = (Harbor::open(dirs[0].path()).unwrap(), dirs[1].path().join("backup"));
+            let list = ReceiptList([0; 4]);
+            let store = |stamp: Stamp, result: u8| {
+                let receipt = move |token, result| {
+                    (Receipt { digest: [token; 32], expires: 0, kind: Kind::String, result }, stamp)
+                };
+                let both = move || [receipt(1, vec![result; size + 1]), receipt(2, vec![0; size])];
+                harbor.atomically(move |tx| list.write_or_spill(tx, &mut both())).unwrap()
+            };
+            let restored = || {
+                harbor.admin().restore_backup(&file, true).unwrap();
+                let retention = harbor.node().retention;
+                let read = move |tx: &mut Tx| {
+                    let mut once =
+                        |token| list.once(tx, [token; 32], retention, |_| Err(Error::abort("ran")));
+                    let results = [once(1)?, once(2)?].map(|(kind, bytes)| typed::decode(kind, &bytes));
+                    let stamps =
+                        Vec::from_iter(list.read(tx, retention)?.into_iter().map(|(_, stamp)| stamp));
+                    Ok((results.map(|result: Result<String, _>| Some(result.ok()?.as_bytes()[0])), stamps))
+                };
+                harbor.atomically(read).unwrap()
+            };
+            let at = |clock: u128, millis: u128| Stamp::from_bytes((clock << 64 | millis).to_le_bytes());
+            store(at(7, 2), 2);
+            harbor.admin().save_backup(&file).unwrap();
+            store(at(7, 3), 3);
+            assert_eq!(restored(), ([Some(3), Some(0)], vec![at(7, 3); 2]));
+            store(at(7, 1), 1);
+            assert_eq!(restored(), ([Some(2), Some(0)], vec![at(7, 2); 2]));
+            store(at(8, 1), 1);
+            let (results, stamps) = restored();
+            assert_eq!((results, stamps.len()), ([None, Some(0)], 2));
+            assert!(stamps.iter().all(|stamp| ![at(7, 2), at(8, 1)].contains(stamp)), "it may end too soon");
         }
     }
 }

@@ -91,9 +91,15 @@ impl Stamp {
         Stamp { clock: (number >> 64) as u64, millis: number as i64 }
     }
 
-    /// False if they are of two clocks.
-    pub(super) fn is_before(self, other: Stamp) -> bool {
-        self.clock == other.clock && self.millis < other.millis
+    /// A reading of a clock that no node has, so the sweeper times it from when it first sees it.
+    pub(crate) fn of_restore(attempt: u64) -> Stamp {
+        Stamp { clock: attempt.max(WALL_CLOCK + 1), millis: 0 }
+    }
+
+    /// `None` if they are of two nodes' clocks. The wall clock's readings are from an older release, so they come first.
+    pub(super) fn is_before(self, other: Stamp) -> Option<bool> {
+        (self.clock == other.clock || self.clock.min(other.clock) == WALL_CLOCK)
+            .then(|| (self.clock, self.millis) < (other.clock, other.millis))
     }
 
     /// The one that ends a value.

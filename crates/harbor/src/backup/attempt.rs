@@ -12,6 +12,7 @@ use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
 use crate::api::receipts::write_keeping_receipts;
 use crate::api::restore_check::{LAST_ORDER, MARKER};
+use crate::api::retention::Stamp;
 use crate::api::scan::Listing;
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
@@ -176,10 +177,10 @@ impl Attempt {
             batch.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
             transaction.run(move |tx| {
                 Marker::loading(tx, salt)?;
-                batch
-                    .iter()
-                    .map(|entry| write_keeping_receipts(tx, entry.as_key(), entry.envelope, &entry.value))
-                    .collect()
+                let restored = Stamp::of_restore(salt);
+                let write =
+                    |it: &Entry| write_keeping_receipts(tx, it.as_key(), it.envelope, &it.value, restored);
+                batch.iter().map(write).collect()
             })
         });
         written.map(drop)

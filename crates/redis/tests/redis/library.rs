@@ -258,6 +258,25 @@ fn a_restore_brings_back_every_envelope() {
 }
 
 #[test]
+fn a_restore_gives_no_reply_of_a_token_that_may_be_the_earlier_one() {
+    let new = Cluster::start(1);
+    // The stamps of two nodes do not tell which use is the later.
+    for node in 0..2 {
+        let old = Cluster::start(2);
+        old.client(node).pipeline(&[&format!("ONCE nightly INCRBY fees {}", node + 1), "ONCE same SET a b"]);
+        let dir = tempfile::tempdir().unwrap();
+        old.nodes[0].admin().save_backup(dir.path().join("backup")).unwrap();
+        new.nodes[0].admin().restore_backup(dir.path().join("backup"), true).unwrap();
+    }
+    new.client(0).converse(
+        "ONCE nightly INCRBY fees 2 -> -ERR this token was used, but its receipt is unreadable
+         GET fees -> \"2\"
+         ONCE same SET a c -> +OK
+         GET a -> \"b\"",
+    );
+}
+
+#[test]
 fn a_watch_notices_a_write_that_a_restore_has_undone() {
     let cluster = Cluster::start(1);
     let (harbor, mut watcher, mut writer) = (&cluster.nodes[0], cluster.client(0), cluster.client(0));
