@@ -243,13 +243,13 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: the log of a removed node that still runs | In seed 23013321, a node was removed in the middle of a burst, and kept 0.3% over the budget. It gets no more epochs, so it cannot trim. It now has the limit of a node that is down | Members have the same limit. A second reader found a first replacement too loose, since the node's own peak counted as the burst. Only members' peaks count now, as that reader proposed |
 | The addresses of the tests in `tests/library` and `net/tests.rs`, and the port of the real Redis | Each cluster drew one of 65,280 networks at random. With some 200 clusters a run, and 30 at a time, two must meet in one run of twenty or so. They are now counted out. Redis got a port that was just found free, which a forked child can keep bound. It now has a fixed one, on an address of its own | No step, limit or assertion has changed. A second reader agreed, by reading |
 | `nor_does_it_drop_a_duplicate` (bug 247), `also_if_a_dropped_field_has_the_same_number` and `an_upgrade_from_a_flattened_version_may_give_its_default` (bug 174) | They were expected to fail, and are ordinary tests now | Each asserts what it was excused from, on the same data, and has more cases. A second reader found all three as strict. The third has since gone back: see the next row |
-| `an_upgrade_from_a_flattened_version_may_give_its_default`, the sound case of `such_a_default_hides_no_item_whose_option_fails` (bug 174), and the losses in `a_flattened_option_is_not_emptied_by_a_new_field_beside_its_flattened_ones` (bug 217) | Their mends caused worse bugs, and were undone. They are expected to fail | The first is as it was before its mend. The others have the same data, and two tests that spoke of guesses have new names. No second reader has checked them yet |
+| `an_upgrade_from_a_flattened_version_may_give_its_default`, the sound case of `such_a_default_hides_no_item_whose_option_fails` (bug 174), and the losses in `a_flattened_option_is_not_emptied_by_a_new_field_beside_its_flattened_ones` (bug 217) | Their mends caused worse bugs, and were undone. They are expected to fail | The first is as it was before its mend. The others have the same data, and two tests that spoke of guesses have new names. A second reader agreed, by reading |
 | `a_backup_outlives_a_change_of_view_and_the_death_of_its_node` | It paused the command between naps of 2 ms. Once in some 25 runs on a busy machine, the backup ended well without starting over, so it must have had all its data before the pause. Now relays hold the stream after 2 MB, until the nodes are dead | The same data, faults and assertions. It fails if a backup does not start over. A second reader agreed, and ran it 56 times |
 | `a_cluster_of_embedded_nodes_answers_the_command_and_remembers_what_nobody_watched` | It waited for an idle second, so that its commits would be in the past. After a slow start, the second before them would do. It then depended on `top`'s second look, which may skip a second. Now the commits must be in the node's history too | The same assertions, after a stricter wait. It fails if `top` leaves out what nobody watched. A second reader agreed, and ran it 56 times |
 | Six tests in `library/procedures.rs` (bug 262) | Each runs in a process of its own. Beside the other tests, starting a thread could take so long that the hub moved | The same steps, limits and assertions. A second reader found them as strict, by four mutations |
-| `timers_fire_in_order_and_never_early` | Callbacks run on several threads, so one whose thread lost its core was seen late. A unit test now checks the order | Stricter: it wants all four in order, where the old one passed over two. It fails if the latest timer comes first |
-| `a_key_that_expires_fails_the_exec` | If the `WATCH` came over 1.5 s after the `SET`, the key was gone already, and the `EXEC` rightly passed. Such a set-up is now made again | The same life, sleep and assertion |
-| `an_undeclared_object_that_is_read_and_then_written_takes_one_trip` | Two calls may share one of the 4,096 counters, which costs only time. In one build two of its own did, in half of all runs. If the counts are wrong, it now tries once more, with bodies of other types | The same steps and counts. It still fails if the hash leaves out the body's type |
-| `close_a_stream_and_call` | It wanted `/dev/null` as the standard input. Once in 600 runs that was still closed: a short read of a file by the node can have the number just then. It now wants that no socket has it | It still fails if the listener does not fill the streams |
-| The set-up of the tests of upgrades (`Cluster::unfounded`) | Once, a node of the previous build found its port taken at its first start. The test's process had just tried that port by listening on it, and another test's child may keep a copy of such a listener until its `exec`. That cause is inferred. The set-up now waits until nothing listens on the ports | The same steps and assertions. No second reader yet |
+| `timers_fire_in_order_and_never_early` | Callbacks run on several threads, so one whose thread lost its core was seen late. A unit test now checks the order | Stricter: it wants all four in order, where the old one passed over two. It fails if the latest timer comes first. A second reader agreed, by reading |
+| `a_key_that_expires_fails_the_exec` | If the `WATCH` came over 1.5 s after the `SET`, the key was gone already, and the `EXEC` rightly passed. Such a set-up is now made again | The same life, sleep and assertion. A second reader agreed, by reading |
+| `an_undeclared_object_that_is_read_and_then_written_takes_one_trip` | Two calls may share one of the 4,096 counters, which costs only time. In one build two of its own did, in half of all runs. If the counts are wrong, it now tries once more, with bodies of other types | The same steps and counts. It still fails if the hash leaves out the body's type. A second reader accepted it, by reading, but noted that the better of two tries is weaker against a defect that comes and goes |
+| `close_a_stream_and_call` | It wanted `/dev/null` as the standard input. Once in 600 runs that was still closed: a short read of a file by the node can have the number just then. It now wants that no socket has it | It still fails if the listener does not fill the streams. A second reader agreed, by reading |
+| The set-up of the tests of upgrades (`Cluster::unfounded`) | Once, a node of the previous build found its port taken at its first start. The test's process had just tried that port by listening on it, and another test's child may keep a copy of such a listener until its `exec`. That cause is inferred. The set-up now waits until nothing listens on the ports | The same steps and assertions. A second reader agreed, by reading |
 | `a_latecomer_with_later_writes_is_kept_though_it_restarts` (bug 235) | It was expected to fail, and is an ordinary test now | A second reader found it as strict, by reading |

@@ -1008,3 +1008,7 @@ Earlier mixed histories cut no node off at all. We had just added such cuts, and
 | D80 | Held | A killed `bench`, and one that cannot verify |
 | D81 | Held | A Python history, the 6 mixed ones, and the replay. Bug 72, and finds 3 and 4, count under their own promises |
 | D82 | **Broken** | Find 3. Held for `fork` and the child's ports, later cancels and Ctrl-Cs, and exit |
+
+## Repeated at 02036d9
+**64 promises held, and 28 were broken.** Of 221 jobs 203 passed, and 18 showed an open bug or a known difference from Redis. None of 14 histories, with about 470,000 acknowledged transactions, had a wrong answer or a lost write.
+Of the first 100 bugs only 88 showed. Only these totals were saved: the verdict on each promise was lost with the machine.

@@ -16,6 +16,6 @@ Twice in each period of the scrub, the node also stops if another data directory
 **Test.** `a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_read` in `crates/harbor/src/disk/tests.rs` covers writes on threads, asynchronous writes and reads. Without the fix they succeed. `nor_is_one_whose_whole_directory_was_replaced` covers the path.
 
 **Review.** A second tester found that the first case holds in five variants. No sound node stopped, on ext4, xfs, btrfs, tmpfs, overlayfs or FUSE, or under backups by copy and by hard link. NFS was not tried.
-That tester lost the same writes by replacing whole directories, which the check of the path now ends.
+That tester lost the same writes by replacing whole directories, which the check of the path now ends. A third repeated those cases, and changed the path in 11 ways: all held.
 
-**Cost.** One more system call for each operation on the disk. A node also stops if its files are replaced by true copies, or if it may no longer search its directory. A node of one stops too, though it alone still had the data in memory. An idle node notices only at its next write or scrub. A replaced directory counts as sound until the next scrub, as damage does.
+**Cost.** One more system call for each operation on the disk. A node also stops if its files are replaced by true copies, or if it may no longer search its directory. A node of one stops too, though it alone still had the data in memory; if its path now leads to an older copy, its next start serves that copy, since [it cannot tell](101-old-disks-with-old-files.md). An idle node notices only at its next write or scrub. A replaced directory counts as sound until the next scrub, as damage does.

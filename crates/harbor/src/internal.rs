@@ -197,7 +197,7 @@ impl Internal<'_> {
 
 /// For the benchmark, and for tests.
 impl Internal<'_> {
-    /// Calls `callback` on the node's own thread, the first time that it is awake from `when` on, and wakes it
+    /// Calls `callback` on one of the node's threads, the first time that it is awake from `when` on, and wakes it
     /// at `when + slack` if need be. If the node stops first, the callback is dropped.
     pub fn at(self, when: Instant, slack: Duration, callback: impl FnOnce() + Send + 'static) {
         let runtime = self.0.runtime();
