@@ -112,3 +112,5 @@ A tester saw these on real processes, while attacking the fixes of bugs 242 to 2
 
 ## Seen while reading, and left
 The history of `top` and of the page may skip or repeat a second, since a poll counts by the wall clock and each node from its own start. It has no test.
+
+A token's stamp is taken as its run ends. So a pause of its node between that and the commit shortens the time for which it is remembered after the commit, though not after it was sent. A tester did not hit that window.

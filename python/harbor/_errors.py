@@ -14,7 +14,10 @@ class Unknown(Error):
 
 
 class UnreadableResult(Unknown):
-    """The token's transaction has committed, but its stored result does not fit `returns`."""
+    """The token's transaction has committed, but its stored result does not fit `returns`.
+
+    Or a restore has met two uses of the token, with two results.
+    """
 
 
 class DeadlineMissed(Error, TimeoutError):

@@ -27,6 +27,13 @@ def key_bytes(key: str | bytes) -> bytes:
     raise TypeError(f"a key is a str or bytes, not {type(key).__name__}")
 
 
+def _with_lists(plain: Any) -> Any:
+    """As the store gives it back: with lists for tuples, except in the keys of a dict."""
+    if isinstance(plain, (list, tuple)):
+        return list(map(_with_lists, plain))
+    return dict(zip(plain, map(_with_lists, plain.values()))) if isinstance(plain, dict) else plain
+
+
 class Codec(Generic[T]):
     """Turns values of one type into plain data, and back. With `Any`, they must be plain already."""
 
@@ -75,7 +82,7 @@ class Codec(Generic[T]):
 
     def _to_plain(self, value: T) -> Any:
         try:
-            return msgspec.to_builtins(value, builtin_types=BINARY)
+            return _with_lists(msgspec.to_builtins(value, builtin_types=BINARY))
         except (msgspec.MsgspecError, TypeError, RecursionError) as problem:
             raise self._misfit(problem) from None
 

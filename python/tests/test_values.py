@@ -131,6 +131,8 @@ class One:
         (2**53 + 1, float),
         ({2**53: "a", 2**53 + 1: "b"}, dict[float, str]),
         ([1, 1], set[int]),
+        ({(1, 2)}, set),
+        ({"slots": frozenset({((1, 2), 3)})}, dict[str, frozenset[tuple[Any, ...]]]),
         (REORDERED, dict[str, int]),
         ({Frozen(berth=7): 45}, Any),
         ({1: "a", One(): "b"}, Any),
@@ -157,6 +159,8 @@ def test_a_value_is_not_changed_to_fit_the_type_that_reads_it(node: Harbor) -> N
         ([1, big], set[float]),
         ({big - 1: "a", big: "b"}, dict[float, str]),
         ([1, 1], set[int]),
+        ({(1, 2)}, set),
+        ({"slots": frozenset({((1, 2), 3)})}, dict[str, frozenset[tuple[Any, ...]]]),
         ({"name": "Aurora", "draught": big, "cargo": "Dry"}, Ship),
     ]
     for value, type in cases:

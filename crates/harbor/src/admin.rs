@@ -5,6 +5,7 @@ use crate::api::{Harbor, Snapshot};
 use crate::backup::order::RestoreOrder;
 use crate::backup::{Contents, Restore, attempt, restore, save};
 use crate::config::NodeConfig;
+use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use harbor_core::views::Command;
 use harbor_core::{Format, NodeId};
@@ -86,7 +87,7 @@ impl<'a> Admin<'a> {
 
     /// The entries of a backup: a [snapshot](Harbor::snapshot) that includes Harbor's own hidden keys.
     pub fn backup(self) -> Snapshot {
-        Snapshot::new(self.0, Listing::Backup)
+        Snapshot::new(self.0, Listing::Backup { began: unix_millis() })
     }
 
     /// The steps of a restore. `id` is any number that tells this backup from others.

@@ -191,24 +191,28 @@ pub(crate) fn write_keeping_receipts(
             outcome => outcome,
         };
     }
-    let stamp =
-        |envelope: Envelope, value| envelope.expires.map(Stamp::unstamped).or(Stamp::at_end_of(value));
     if is_of_one_token(key)
         && let Some((kept_envelope, kept)) = tx.read(key, Mode::Write)?
-        && let (Some(kept_at), Some(at)) = (stamp(kept_envelope, &kept), stamp(envelope, value))
+        && let (Some((kept, kept_at)), Some((saved, at))) =
+            (split(kept_envelope, &kept), split(envelope, value))
     {
-        let result = |stamped: &[u8]| stamped[..stamped.len() - Stamp::BYTES].to_vec();
         let (kind, result) = match kept_at.is_before(at) {
             Some(true) => return tx.write(key, Some((envelope, value))),
             Some(false) => return Ok(()),
-            None if (kept_envelope.kind, result(&kept)) == (envelope.kind, result(value)) => {
-                (envelope.kind, result(value))
-            }
-            None => (Kind::Typed, UNREADABLE.into()),
+            None if (kept_envelope.kind, kept) == (envelope.kind, saved) => (envelope.kind, saved),
+            None => (Kind::Typed, &UNREADABLE[..]),
         };
-        return tx.write(key, Some((Envelope::of(kind), &[result, restored.to_bytes().into()].concat())));
+        return tx.write(key, Some((Envelope::of(kind), &[result, &restored.to_bytes()].concat())));
     }
     tx.write(key, Some((envelope, value)))
+}
+
+/// The result and the stamp under the key of one token. A receipt that expires is from an older format.
+fn split(envelope: Envelope, value: &[u8]) -> Option<(&[u8], Stamp)> {
+    match envelope.expires {
+        Some(expires) => Some((value, Stamp::unstamped(expires))),
+        None => value.split_last_chunk().map(|(result, stamp)| (result, Stamp::from_bytes(*stamp))),
+    }
 }
 
 /// Deletes those of the receipts under a key that have had their time.
@@ -335,10 +339,12 @@ mod tests {
             assert_eq!(restored(), ([Some(3), Some(0)], vec![at(7, 3); 2]));
             store(at(7, 1), 1);
             assert_eq!(restored(), ([Some(2), Some(0)], vec![at(7, 2); 2]));
-            store(at(8, 1), 1);
-            let (results, stamps) = restored();
-            assert_eq!((results, stamps.len()), ([None, Some(0)], 2));
-            assert!(stamps.iter().all(|stamp| ![at(7, 2), at(8, 1)].contains(stamp)), "it may end too soon");
+            for other in [at(8, 1), Stamp::unstamped(i64::MAX)] {
+                store(other, 1);
+                let (results, stamps) = restored();
+                assert_eq!((results, stamps.len()), ([None, Some(0)], 2));
+                assert!(stamps.iter().all(|stamp| ![at(7, 2), other].contains(stamp)), "it may end too soon");
+            }
         }
     }
 }

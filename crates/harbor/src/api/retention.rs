@@ -96,10 +96,9 @@ impl Stamp {
         Stamp { clock: attempt.max(WALL_CLOCK + 1), millis: 0 }
     }
 
-    /// `None` if they are of two nodes' clocks. The wall clock's readings are from an older release, so they come first.
+    /// `None` if they are of two clocks.
     pub(super) fn is_before(self, other: Stamp) -> Option<bool> {
-        (self.clock == other.clock || self.clock.min(other.clock) == WALL_CLOCK)
-            .then(|| (self.clock, self.millis) < (other.clock, other.millis))
+        (self.clock == other.clock).then_some(self.millis < other.millis)
     }
 
     /// The one that ends a value.

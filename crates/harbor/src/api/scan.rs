@@ -15,6 +15,8 @@ use std::time::Duration;
 const SNAPSHOT_PAGE: usize = 4096;
 /// Where the sweeper keeps its [sightings](super::retention::Sightings). They are no part of a backup.
 pub(super) const SIGHTINGS: Key = Key { name: b"sightings", hidden: true };
+/// In a backup, the mark of a key that had expired when the backup began.
+pub(crate) const HAD_EXPIRED: [u8; 8] = *b"\0expired";
 
 /// A key with its value, as a scan or a snapshot lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,8 +58,9 @@ pub(crate) enum Listing {
     /// Placeholders too.
     Stored,
     /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
-    /// Marks are left out: one that came back would tell a watcher that its key had not been written.
-    Backup,
+    /// Marks are left out: one that came back would tell a watcher that its key had not been written. But see
+    /// [`HAD_EXPIRED`], for which `began` is the Unix time.
+    Backup { began: i64 },
     /// All that there is, even in a half-restored cluster.
     Everything,
 }
@@ -72,7 +75,10 @@ impl Listing {
                     return Err(Error::Restoring);
                 }
                 if self.shows(key, envelope) {
-                    let mark = envelope.mark.filter(|_| !matches!(self, Listing::Backup));
+                    let mark = match self {
+                        Listing::Backup { began } => envelope.has_expired(began).then_some(HAD_EXPIRED),
+                        _ => envelope.mark,
+                    };
                     let envelope = Envelope { mark, ..envelope };
                     entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
                 }
@@ -86,7 +92,7 @@ impl Listing {
         match self {
             Listing::Values => !key.hidden && is_value,
             Listing::Stored => !key.hidden,
-            Listing::Backup => is_value && key != SIGHTINGS && key != LAST_ORDER,
+            Listing::Backup { .. } => is_value && key != SIGHTINGS && key != LAST_ORDER,
             Listing::Everything => true,
         }
     }

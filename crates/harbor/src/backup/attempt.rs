@@ -13,7 +13,7 @@ use super::orphans::delete_orphans;
 use crate::api::receipts::write_keeping_receipts;
 use crate::api::restore_check::{LAST_ORDER, MARKER};
 use crate::api::retention::Stamp;
-use crate::api::scan::Listing;
+use crate::api::scan::{HAD_EXPIRED, Listing};
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
 use crate::encoding::envelope::{Kind, unix_millis};
@@ -177,13 +177,24 @@ impl Attempt {
             batch.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
             transaction.run(move |tx| {
                 Marker::loading(tx, salt)?;
-                let restored = Stamp::of_restore(salt);
-                let write =
-                    |it: &Entry| write_keeping_receipts(tx, it.as_key(), it.envelope, &it.value, restored);
-                batch.iter().map(write).collect()
+                batch.iter().map(|entry| self.write_entry(tx, entry)).collect()
             })
         });
         written.map(drop)
+    }
+
+    /// A key that had expired was no part of the state that was saved, so it replaces nothing.
+    fn write_entry(self, tx: &mut Tx, entry: &Entry) -> Result<()> {
+        let (key, value, mut envelope) = (entry.as_key(), &entry.value[..], entry.envelope);
+        if envelope.mark.take_if(|mark| *mark == HAD_EXPIRED).is_some()
+            && let Some((kept, stored)) = tx.read(key, Mode::Write)?
+            && kept.kind != Kind::Placeholder
+        {
+            // If this is a repeat, the root that is stored may be its own.
+            let unrooted = id_of(envelope.kind, value).filter(|_| stored[..] != *value);
+            return unrooted.map_or(Ok(()), |id| garbage::add_collection(tx, id));
+        }
+        write_keeping_receipts(tx, key, envelope, value, Stamp::of_restore(self.0))
     }
 
     /// Lets clients in. For whoever has written all of the backup. If `may_repeat`, a repeat succeeds too.

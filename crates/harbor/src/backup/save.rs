@@ -3,8 +3,7 @@
 use super::draft::Draft;
 use super::file::Contents;
 use super::format::{Encoder, Frame};
-use crate::api::scan::Listing;
-use crate::api::{Entry, Harbor, Snapshot};
+use crate::api::{Entry, Harbor};
 use crate::error::{Error, Result};
 use std::path::Path;
 
@@ -31,7 +30,7 @@ pub(crate) fn write(harbor: &Harbor, mut sink: impl FnMut(Vec<u8>) -> Result<()>
     // Asked once the snapshot has begun, so that no value in it has a newer format.
     let mut send = |frame| sink(encoder.encode(harbor.inspect().format().unwrap_or_default(), &frame));
     let (mut entries, mut bytes) = (Vec::new(), 0);
-    for page in Snapshot::new(harbor, Listing::Backup) {
+    for page in harbor.admin().backup() {
         for entry in page.inspect_err(|error| _ = send(Frame::Failed(error.to_string())))? {
             bytes += entry.size();
             entries.push(entry);

@@ -178,6 +178,36 @@ fn entries(node: &Harbor) -> Vec<Entry> {
 }
 
 #[test]
+fn a_key_that_had_expired_before_a_backup_replaces_nothing() {
+    let (cluster, queue) = (one_node(), Queue::<u32>::new("ships"));
+    let node = &cluster.nodes[0];
+    let fill = move |tx: &mut Tx| {
+        (0..5000).try_for_each(|ship| queue.push_back(tx, &ship))?;
+        tx.set_raw("lease", "old")
+    };
+    // The sweeper may delete them first. It then rests for seconds.
+    let backup = std::iter::repeat_with(|| {
+        node.atomically(fill.clone()).unwrap();
+        let expire = |tx: &mut Tx, key| {
+            let (envelope, value) = tx.get_stored(key)?.unwrap();
+            tx.set_stored(key, Some((Envelope { expires: Some(1), ..envelope }, &value)))
+        };
+        node.atomically(move |tx| expire(tx, "ships").and(expire(tx, "lease"))).unwrap();
+        entries(node)
+    })
+    .find(|backup| backup.iter().filter(|entry| !entry.hidden).count() == 2)
+    .unwrap();
+
+    node.atomically(|tx| tx.set_raw("ships", "new").and(tx.set_raw("lease", "new"))).unwrap();
+    let restore = node.admin().restore(1);
+    restore.begin().and_then(|()| restore.write(backup)).and_then(|()| restore.finish()).unwrap();
+    for key in ["ships", "lease"] {
+        assert_eq!(node.atomically(move |tx| tx.get_raw(key)).unwrap().as_deref(), Some(&b"new"[..]));
+    }
+    eventually(|| entries(node).len() == 2);
+}
+
+#[test]
 fn a_restore_that_is_given_up_leaves_each_collection_whole_and_no_stray_part() {
     let (cluster, queue) = (one_node(), Queue::<u32>::new("ships"));
     let (node, for_push) = (&cluster.nodes[0], queue.clone());
