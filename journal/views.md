@@ -47,7 +47,7 @@ and an election needs no sync until the winner's first entry.
 One asking would not do in 5. Node X answers and restarts; L and M readmit it; L and X commit an entry; L is wiped; L and
 M answer. One disk was lost, all three have answered, and no answer has the entry.
 
-A forced start skips the waiting and the counting, and so voids all of this. It jumps the view's id to the next million.
+A forced start skips the waiting and the counting, and so voids all of this. It jumps the view's id to a higher million, drawn at random ([bug 257](bugs/257-old-disk-outranks-a-forced-start.md)).
 If a majority is absent, those present become the whole cluster.
 But it gives up only on the dead. The census, the leader and the recovery each wait for every member that has been heard, until it has been silent for 12 s (`views/leader/survivors.rs`).
 

@@ -473,7 +473,7 @@ impl BootstrapCoordinator {
             _ => Rare::ColdStart,
         });
         let mut state = best.log.state.clone();
-        state.refound(voter_id_of, attempt.forced);
+        state.refound(voter_id_of, attempt.forced, attempt.nonce as u16);
         state.write_off(&attempt.written_off);
         // Those that are here, or that the operator counts on, are not lost, whatever was said of them before.
         let counted_on = attempt.called.iter().chain(self.orders.named()).copied();

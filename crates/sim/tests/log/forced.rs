@@ -701,8 +701,87 @@ fn even_if_the_first_has_changed_its_members() {
         story.run_until("it is removed", |story| story.view().members.len() == 2);
         change_views(story, 1);
     });
-    let berth = berth_in_the_end(story);
-    expect_failure(257, "are lost", || assert!(berth == 8, "the writes since the second start are lost"));
+    assert_eq!(berth_in_the_end(story), 8);
+}
+
+/// The start is forced again, from the disk of `STALE` alone.
+fn force_again(story: &mut Story) {
+    story.run_for(ms(1000));
+    cut_all_power(story);
+    [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+    start_all(story);
+    force_until(story, stale_serves);
+    story.run_for(ms(1000));
+}
+
+#[test]
+fn even_if_the_first_was_forced_three_times() {
+    let story = after_two_forced_starts(0, |story| (0..2).for_each(|_| force_again(story)));
+    assert_eq!(berth_in_the_end(story), 8);
+}
+
+/// Disks are copied, and so many views later a start is forced so many times. It is undone with the copies, but for the
+/// disk of `DEAD`. The others serve, and take a write. Then all are stopped.
+fn undone_with_copies(views: usize, times: usize) -> Story {
+    let mut story = Story::new(3);
+    story.commit(STALE, txn().set("berth", 7));
+    story.run_for(ms(1000));
+    cut_all_power(&mut story);
+    let copies = [STALE, LATE].map(|node| (node, story.save_disk(node)));
+    start_all(&mut story);
+    story.run_until("it serves", stale_serves);
+    change_views(&mut story, views);
+    (0..times).for_each(|_| force_again(&mut story));
+    cut_all_power(&mut story);
+    copies.into_iter().for_each(|(node, copy)| story.rewind(node, copy));
+    start_without(&mut story, DEAD);
+    story.commit(LATE, txn().set("berth", 8));
+    story.run_for(ms(1000));
+    cut_all_power(&mut story);
+    story
+}
+
+#[test]
+fn a_disk_of_a_start_that_was_forced_twice_and_undone_costs_no_write() {
+    for times in [2, 3] {
+        let mut story = undone_with_copies(0, times);
+        start_all(&mut story);
+        assert_eq!(berth_in_the_end(story), 8, "forced {times} times");
+    }
+}
+
+#[test]
+fn nor_if_it_was_undone_with_older_copies() {
+    let mut story = undone_with_copies(3, 1);
+    start_all(&mut story);
+    assert_eq!(berth_in_the_end(story), 8);
+}
+
+#[test]
+fn nor_if_the_others_have_begun_a_forced_start_of_their_own() {
+    let mut story = undone_with_copies(0, 2);
+    [STALE, LATE].into_iter().for_each(|node| story.start(node));
+    story.slow(LATE, ms(100));
+    story.command(STALE, Command::ForceStartWith(vec![STALE, LATE]));
+    story.run_until("it has a forced view", |story| story.node(STALE).unwrap().view().is_some());
+    cut_all_power(&mut story);
+    story.heal();
+    start_all(&mut story);
+    assert_eq!(berth_in_the_end(story), 8);
+}
+
+#[test]
+fn nor_if_an_empty_disk_has_taken_its_log() {
+    let mut story = undone_with_copies(0, 2);
+    story.wipe(STALE);
+    start_all(&mut story);
+    assert!(!story.happens_within(ms(30_000), stale_serves), "it has dropped the later writes");
+
+    cut_all_power(&mut story);
+    EMPTIED.into_iter().for_each(|node| story.wipe(node));
+    start_all(&mut story);
+    force_until(&mut story, stale_serves);
+    story.expect("berth", 8);
 }
 
 #[test]

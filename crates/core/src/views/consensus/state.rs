@@ -10,7 +10,7 @@ use crate::types::{Format, Incarnation, NodeId, ViewId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// A forced start may not know the newest view or group. Its view skips to the next multiple of this, and its group by this.
+/// A forced start may not know the newest view or group. Its view skips to a multiple of this, and its group by this.
 pub(crate) const FORCED_GAP: u64 = 1_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -196,14 +196,15 @@ impl ClusterState {
         let Some(theirs) = other.last_recovered() else { return false };
         let Some(ours) = self.last_recovered() else { return self.forced };
         // A recovery point ends `forced`, though the view may never have served. The gap in the ids still shows.
-        let is_before_gap = |view: ViewId| view.0 / FORCED_GAP < ours.view.0 / FORCED_GAP;
-        let is_skipped = match self.recovered_from() {
-            Some(from) if is_before_gap(from) => from < theirs.view && theirs != ours,
-            // In doubt, it is the view of any node that had no part in the start, unless this log still has it.
-            _ => is_before_gap(theirs.view) && !other.forced && !self.descends_from(theirs),
-        };
+        let is_before_gap = |view: ViewId| era(view) < era(ours.view);
+        let is_skipped = theirs != ours
+            && self.recovered_from().is_some_and(|from| is_before_gap(from) && from < theirs.view);
+        // A lower id need not be an ancestor's. So any node that had no part in the start is in doubt, unless this log
+        // still has its view.
+        let had_part = era(other.last_view) == era(ours.view);
+        let is_in_doubt = is_before_gap(theirs.view) && !had_part && !self.descends_from(theirs);
         self.forced && theirs.view > ours.view
-            || !self.is_live() && (is_skipped || self.has_forked_from(other))
+            || !self.is_live() && (is_skipped || is_in_doubt || self.has_forked_from(other))
     }
 
     pub fn awaits_recovery_point(&self, view: ViewId) -> bool {
@@ -368,8 +369,9 @@ impl ClusterState {
         self.note_order(nodes);
     }
 
-    /// Starts a new Raft group with the voter ids of those who are here.
-    pub fn refound(&mut self, voter_id_of: impl Fn(NodeId) -> Option<VoterId>, forced: bool) {
+    /// Starts a new Raft group with the voter ids of those who are here. A forced start also skips a random number of
+    /// eras, so that two which know nothing of each other are told apart by their views.
+    pub fn refound(&mut self, voter_id_of: impl Fn(NodeId) -> Option<VoterId>, forced: bool, random: u16) {
         let members = || self.members().iter().map(|member| member.id);
         let absent: Vec<NodeId> = members().filter(|&node| voter_id_of(node).is_none()).collect();
         let has_majority = 2 * absent.len() < self.members().len();
@@ -383,7 +385,7 @@ impl ClusterState {
         }
         if forced {
             (self.forced, self.written_off) = (true, absent.into_iter().collect());
-            self.last_view = ViewId((self.last_view.0 / FORCED_GAP + 1).saturating_mul(FORCED_GAP));
+            self.last_view = ViewId((era(self.last_view) + 1 + u64::from(random)).saturating_mul(FORCED_GAP));
         }
         if let Some(newest) = &mut self.newest {
             newest.void = true;
@@ -416,6 +418,11 @@ impl ClusterState {
                 .recovery_point()
                 .is_none_or(|recovery_point| recovery_point.fits(recovery_point.members.len()))
     }
+}
+
+/// The same for all views between one forced start and the next.
+fn era(view: ViewId) -> u64 {
+    view.0 / FORCED_GAP
 }
 
 fn with_members(recovery_point: &RecoveryPoint, members: &[Member]) -> RecoveryPoint {
