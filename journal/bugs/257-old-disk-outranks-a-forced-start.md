@@ -46,7 +46,7 @@ The mends and the last refusal were run through that tester's scripts.
 A second tester attacked them at 02036d95, and found a regression that lost data. A start that was forced twice had added the gap twice. Once it was undone, a disk of it won a later cold start, where 6c73e848 had only stopped.
 The sound nodes took its log, because that was recovered from a higher view than theirs. That tester found the changed tests as strict as before, by reading.
 On three real processes, 0 of 100 new keys were left, both when old disks undid the start and when another forced start did (there the first was forced three times). Now both stop, and keep every key once that disk is erased.
-The developer then swept 2,880 stories of three nodes in the simulator: one to three forcings, views on each side, three ways to undo, either end for the odd disk, and a slow or an empty disk.
+The developer then swept 4,320 stories of three nodes in the simulator: one to three forcings, views on each side, three ways to undo, either end for the odd disk, and a slow or an empty disk.
 That showed more losses: older copies, sound nodes that had begun a forced start, and a first start whose early views had failed. With the mends none loses a write. Nobody else has attacked these mends.
 
 **Cost.** The losses become the stops of [bug 235](235-old-leader-of-a-forced-start.md), and those are now more likely. A disk from either side of a forced start may stop a cold start, however long ago that was.
