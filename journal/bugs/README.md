@@ -303,6 +303,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [273](273-ended-run-commits-in-mid-restore.md) | A run that had ended before a restore commits in the middle of it | fixed |
 | [275](275-expired-key-in-a-backup-deletes-a-live-one.md) | `restore --overwrite` deletes a live key, if one of that name had expired before the backup | fixed |
 | [276](276-python-stores-a-set-that-it-cannot-read.md) | Python stores a set of tuples that it cannot read back | fixed |
+| [277](277-redis-command-before-the-first-view-has-no-format.md) | A Redis command that comes before its node's first view runs with no format | fixed |
+| [278](278-restore-cannot-go-on-with-a-home-down.md) | With a home down, an interrupted restore may be refused for lack of memory | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

@@ -67,7 +67,12 @@ pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, overwrite: bool) -> 
     if contents.format > format {
         return Ok(Some(Obstacle::NewerFormat(contents.format)));
     }
-    match cannot_announce(harbor)?.or_else(|| lack_of_memory(harbor, contents.bytes)) {
+    let lack = match lack_of_memory(harbor, contents.bytes) {
+        // It did fit when it began, and clients are shut out until it ends.
+        Some(_) if unfinished(harbor)? == Some(contents.id) => None,
+        lack => lack,
+    };
+    match cannot_announce(harbor)?.or(lack) {
         None if !overwrite => match unfinished(harbor)? {
             Some(backup) => Ok((backup != contents.id).then_some(Obstacle::AnotherRestore)),
             None => Ok(holds_keys(harbor)?.then_some(Obstacle::Keys)),

@@ -1,7 +1,7 @@
 //! Backup files, saved and restored by a program that embeds Harbor.
 
 use crate::{Cluster, add, eventually, one_node, read};
-use harbor::backup::{Draft, verify};
+use harbor::backup::{Contents, Draft, Obstacle, verify};
 use harbor::{Entry, Envelope, Error, Harbor, Queue, Tx};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, RwLock, mpsc};
@@ -161,6 +161,18 @@ fn nor_does_one_commit_that_had_ended_and_was_waiting_for_its_key() {
     assert!(matches!(writer.wait(), Err(Error::Restoring)), "a write was committed in mid-restore");
     restore.finish().unwrap();
     assert_eq!(read(node, "crane"), None);
+}
+
+#[test]
+fn a_restore_that_has_begun_may_go_on_though_there_is_less_room_now() {
+    let cluster = Cluster::start(1, |config, _| config.settings.memory_limit_mb = Some(4));
+    let (admin, contents) = (cluster.nodes[0].admin(), Contents { bytes: 5 << 20, ..Contents::default() });
+    admin.restore(1).begin().unwrap();
+    for overwrite in [false, true] {
+        let obstacle = |id| admin.restore(id).obstacle(contents, overwrite).unwrap();
+        assert_eq!(obstacle(1), None);
+        assert!(matches!(obstacle(2), Some(Obstacle::MemoryLimit { .. })));
+    }
 }
 
 #[test]

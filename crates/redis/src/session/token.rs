@@ -52,7 +52,7 @@ impl Token {
     pub fn store(&self, keyspace: &mut Keyspace, reply: &Reply) -> Outcome<()> {
         let mut receipt = postcard::to_stdvec(reply).expect("any reply can be serialized");
         // An older release can read a receipt that has no expiry, but would never forget it.
-        if keyspace.format.is_some_and(|format| format < Format::FIXES) {
+        if keyspace.format < Some(Format::FIXES) {
             let expires = keyspace.now().saturating_add(self.retention.millis());
             return keyspace.put(&self.key, Entry::new(Kind::String, receipt, Some(expires)));
         }

@@ -23,7 +23,8 @@ impl Cluster {
         Cluster::start_with(size, |_, _| {})
     }
 
-    pub fn start_with(size: u16, adjust: impl FnOnce(&mut Config, &Path)) -> Cluster {
+    /// Of nodes that have yet to be started.
+    pub fn configure(size: u16) -> (Config, tempfile::TempDir) {
         let (dir, host) = (tempfile::tempdir().unwrap(), private_host());
         // Not ports that were just found free: a process that another test forks meanwhile would keep them bound.
         let nodes = (0..size).map(|id| NodeConfig {
@@ -33,6 +34,11 @@ impl Cluster {
         });
         let mut config = Config::new(nodes.collect());
         config.test_cluster = true;
+        (config, dir)
+    }
+
+    pub fn start_with(size: u16, adjust: impl FnOnce(&mut Config, &Path)) -> Cluster {
+        let (mut config, dir) = Cluster::configure(size);
         adjust(&mut config, dir.path());
         let nodes: Vec<_> = (0..size).map(|id| Harbor::start(config.clone(), NodeId(id)).unwrap()).collect();
         nodes.iter().for_each(|node| node.wait_until_serving(Duration::from_secs(60)).unwrap());
