@@ -1012,3 +1012,146 @@ Earlier mixed histories cut no node off at all. We had just added such cuts, and
 ## Repeated at 02036d9
 **64 promises held, and 28 were broken.** Of 221 jobs 203 passed, and 18 showed an open bug or a known difference from Redis. None of 14 histories, with about 470,000 acknowledged transactions, had a wrong answer or a lost write.
 Of the first 100 bugs only 88 showed. Only these totals were saved: the verdict on each promise was lost with the machine.
+
+## At 4fd519d
+**63 promises held, and 29 are broken.** All 92 were checked. Of the broken ones, 27 showed here; 2 rest on an open bug that these runs did not show. Three are broken only by the new finds below: D16, D30 and D61.
+None of 30 histories, with over 1.2 million acknowledged transactions, had a wrong answer or a lost write. Staged cases did: finds 1, 2 and 4, and bugs 101, 257, 25, 217, 239 and 247.
+
+Every node was its own process, on one machine of 32 cores at a load of 45 to 142. The program and the Python package were release builds, and the Rust members test builds. Nothing ran on over 60 nodes.
+*Held* means only that these runs saw no breach. Every open bug counts against a promise, but 256, which costs only time.
+
+### New finds
+The runs below found no new bug. Other testing of this commit found these four, and we saw each again with its own script. What that testing found later, bugs 277 and 278, is not counted. Finds 1 to 3 are now bugs 274 to 276, and find 4 is part of 259.
+
+| | What | Breaks |
+|--:|---|---|
+| 1 | A script whose node was paused commits with its old time, after later writes, if its key is missing again by then. An id generator gave ids out twice, in 5 of 8 pauses | B2, B9, D16 |
+| 2 | A backup holds keys that had expired before it began. `restore --overwrite` then deletes live keys of those names: 20 of 20 | D61 |
+| 3 | Python's typed `set` commits a set of tuples that its own `get` cannot read. In a `Queue` it blocks all behind it | D41 |
+| 4 | A restore drops a token's later use, if that comes in another cluster's backup from the previous release. The token gave the earlier reply, and then applied again | D30 |
+
+### The runs
+Most jobs ran twice: as they were written, and then as one run of 159. In that run 142 passed, 16 showed an open bug, and 1 gave no verdict. Eight more were added afterwards.
+*Rude* clients send wide and long transactions, hang up, repeat tokens, and keep coming. The *hard* episodes have slow, hung and full disks, wrong clocks, old cluster files, and operators' commands that are killed or overlap.
+
+| Run | Seeds | Acknowledged | Verdict |
+|---|---|--:|---|
+| `harbor-audit local --hard`, rude, on 3 nodes; on 5 with the library | 770094, 801094; 497898, 801898 | 249,364 | All kept |
+| 5 nodes, 14 episodes, with queues, collectors, lockers and chasers | 770991, 801991 | 211,983 | All kept |
+| 4 nodes, with the library and writes of 15 MB | 497008, 801008 | 66,351 | All kept |
+| 9 nodes, crawling; 24 | 770222, 801222; 770682, 801682 | 117,050 | All kept |
+| `harbor-audit remote`: 14 one-way or single-link cuts | 770359, 801359 | 110,748 | All kept |
+| An upgrade from `86b2857`, and back | 497444, 875444, 801444 | 190,910 | All kept. The first **failed** by our mistake: the script expected format 26, and that release founds 27 |
+| Mixed histories of Redis, Rust and Python clients on 4, 5 and 7 nodes, with a checker of our own | 875632, 801632, 411633, 801633, 875635, 801635 | 122,336 | Passed. A first start **failed** in our script, before any load |
+| The same on 3 nodes, with short timeouts and 8 places; on 5, with a second fault on top of each | 411081, 801081; 801344 | 39,457 | Passed |
+| Rust members; Python members | 497296, 801296; 497508, 801508 | 135,489 | Passed |
+| Scans under churn and faults; a token's ten minutes; answers against Redis | 770536, 801536; two runs; 770264, 801264 | | Passed |
+| Power cuts; rebuilds; restores beside slow bodies and turns; files replaced under a running node; damaged backups | | | Passed |
+| Disks that are really full; a scrub under load | | | Passed. Each first **failed** by our mistake: one value was overwritten, which needed no more room; and we looked for the damage in the log, where `status` names it |
+| `WATCH`, tokens, collections and walks across restores, flushes and changes of members | | | Passed twice. It first **failed** by our mistake: a connection that had dawdled in turn after turn was made to wait, as the manual says |
+| Limits; the memory limit; single promises; security; hops; a holder of 20,000 objects | | | Passed |
+| 3,000 `WATCH` loops on one key, four times | | | **Failed** three times: one loop failed twice. They share an event loop, so we count that under bug 186, and did not trace it |
+| Open bugs, staged | | | **25, 70, 71, 72, 101, 102, 131, 154, 157, 168, 171, 186, 217, 221, 222, 233, 234, 239, 246, 247, 257, 258 and 270 showed,** and 237 in part. 250 did not. 47, 73, 172, 174, 220, 226, 232, 235, 240 and 256 were not staged |
+| The first 100 bugs' reproductions: 101 scripts, and 24 in Rust | | | **88 shows.** That of 43 gave **no verdict** in two runs of three: it waits 10 s for two busy processors, and passes with a longer wait. The others pass |
+
+The mixed histories had 213 faults of 15 kinds: kills, stops, wiped, rewound, damaged, hung, slow and full disks, pauses, three kinds of cut, blackouts, clocks two days out, and kills during backups. Each ends with f disks destroyed, and in each the checker saw a planted stale read.
+
+Of the first 100, bugs 25, 70, 71 and 72 pass their first reproductions, and show in the cases that are left. Those of 47, 56, 73 and 98 to 100 were not run. The older reproductions need `harbor found`, which we add.
+At first that made two of them **fail** by our mistake: we founded the emptied disk of bug 2, and did not found the nodes of bug 39.
+Our first stagings of 237, 246 and 258 **failed** on a wrong packet filter. Bug 71 did not show from one node, and bug 258 not until its large write was sent again and again.
+
+### The verdicts
+| Id | Verdict | Evidence |
+|---|---|---|
+| B1 | **Broken** | Bug 101: an acknowledged write was lost. Otherwise held in 30 histories; the 9 mixed ones end with f disks destroyed |
+| B2 | **Broken** | Bugs 101, 257; find 1. Otherwise held in the histories |
+| B3 | **Broken** | Bugs 101, 257. Otherwise held in the histories |
+| B4 | **Broken** | Bug 101. Otherwise held, under partitions, lost majorities and one-way cuts. Of 1,679 requests to cut-off Rust, Python and plain members, none was acknowledged during its cut |
+| B5 | **Broken** | Bugs 70, 88, 154, 168, 221, 234, 246; and 73, 220, 226, 235, 237, 250, not seen here. Held in the histories |
+| B6 | **Broken** | Bug 71: 5,214 and 7,032 aborts for 3,000 commits, on 3 and 6 undeclared keys from 12 nodes; and 73, not seen here. Held on one key, and for declared keys. 3,000 `WATCH` loops failed up to 3,000 times |
+| B7 | Held | 1.1, 1.6 and 1.75 hops a move on 9, 24 and 60 nodes, and 59 to 86 messages a commit. Not checked at 600 |
+| B8 | Held | 6 of 6, with 24,000 to 39,857 objects. All were taken within 0.7 s |
+| B9 | **Broken** | Bugs 101, 257; find 1; and the lost writes of 235, not seen here. Otherwise held in the histories |
+| B10 | **Broken** | Bug 101. Held in the hard histories, and the reproductions of 2 and 90 |
+| D1 | Held | Disks wiped, rewound and damaged in the histories, in blackouts too; files replaced under running nodes |
+| D2 | Held | 10 power cuts under load, on ext4. They model no disk cache |
+| D3 | Held | The audit's relays; bug 5's reproduction |
+| D4 | Held | The audit's 4 episodes with a stand-in |
+| D5 | **Broken** | Bugs 88, 234, 246; and 235, not seen here. Held in every blackout of the histories |
+| D6 | **Broken** | Bug 257: a node that was forced to start, and then written off, served old data on its own disk; and 235, not seen here. Held in the audit's blackouts, and the check of security |
+| D7 | Held | The audit's 2 episodes of a wiped majority |
+| D8 | Held | Damage under stopped nodes in the histories. A scrub under load found it on 2 disks of 5, and 2 others then went |
+| D9 | Held | Disks that were really full, one and all three; `ENOSPC` in the hard and mixed histories |
+| D10 | **Broken** | Bugs 101, 257; and 235, not seen here. Otherwise held in the histories |
+| D11 | **Broken**, not seen here | Bug 250 is open. Held in the audit's changes of members, interrupted ones too, and in a `remove` beside two nodes that lose large packets |
+| D12 | Held | 9 histories end on a bare majority; homes destroyed with their standbys. Bug 256 was not staged |
+| D13 | Held | The check of security |
+| D14 | Held | The check of security; single checks of Python |
+| D15 | Held | Halts and closes in Python, also with the rest of the cluster gone |
+| D16 | **Broken** | Find 1. Held in the histories, with scripts of 9,000 keys and blocks of 15 MB |
+| D17 | Held | Every body of the mixed histories compared twin keys; Python bodies that sum a map; bodies beside 24 restores |
+| D18 | **Broken** | Bugs 157, 270: a reading script waited 1.6 s for a writer. No read of the histories was stale. "Delays none" not checked |
+| D19 | Held | 22,687 confirmed reads under faults |
+| D20 | **Broken** | Bug 102 ended the process; and 47 and 240, not seen here. Held in the histories |
+| D21 | Held | Over 12,000 refusals, and over 30,000 aborts |
+| D22 | Held | Thousands of requests in doubt, and over 12,000 clients that hung up |
+| D23 | Held | The audit's partitions and lulls; the cuts of the mixed histories; 13 kinds of request on a cut-off node, scans among them. The library's `scan` was not aimed at there |
+| D24 | Held | Histories with clocks 2 days out, and with turns of 5 ms |
+| D25 | Held | Scripts with undeclared keys, against Redis; the chasers |
+| D26 | Held | Pipelines in the mixed histories, and against Redis |
+| D27 | **Broken** | `LPOS` still refuses a `RANK` of -2^63, as the manual says; `SETRANGE` far beyond the limit has another error. Otherwise held, in 40,013 commands in RESP2 |
+| D28 | Held | The lockers; 7 kinds of change on 5 kinds of key, restores among them; wrong clocks; watches of up to 590 s |
+| D29 | Held | Single checks of Redis; bug 17's reproduction |
+| D30 | **Broken** | Find 4. Held in the histories, through 24 restores, and in 6,850 replays over ten minutes and 79 faults |
+| D31 | Held | Single checks of Redis and of Python |
+| D32 | Held | No key came back after 9 kinds of look, `confirm` among them, with clocks 10 s apart. Expired keys were reclaimed |
+| D33 | Held | 122 `KEYS` after a write elsewhere; the library's `scan` in the mixed histories |
+| D34 | **Broken** | Bug 233. Held in 1,692 walks through Redis under churn and faults, in walks across changes of members, and in the library's |
+| D35 | Held | 1,142 snapshots, and more in the mixed histories; the audit's listings. `SnapshotLost` was not counted apart |
+| D36 | Held | 16 flushes under faults. An interrupted one said `UNKNOWN` |
+| D37 | Held | 35,913 calls of the collectors; Python's maps and queues; collections that were renamed or deleted beside a restore |
+| D38 | Held | The scans; single checks of Redis, with wrong clocks too |
+| D39 | Held | Under faults, with wrong clocks, and through a backup |
+| D40 | Held | The mixed histories; single checks of Python |
+| D41 | **Broken** | Bugs 25, 102, 217, 239, 247; find 3; and 172, 174, 240, not seen here |
+| D42 | Held | 57,678 calls under 35 faults, some of which panic, fail or are slow; the mixed histories. One that hangs for good not checked |
+| D43 | Held | For bodies and callbacks |
+| D44 | **Broken** | Bugs 72 (3 runs) and 154 (13 runs). The bound of 8 held in the histories |
+| D45 | **Broken** | Bug 221: `UNKNOWN` with no fault, for 1 MB at 1.5 Mbit/s. Held for 2,000 clients, and 20,000 transactions at once |
+| D46 | **Broken** | Bug 221; and 220, 234 in a running cluster, 237 and 250, not seen here. Held in the histories |
+| D47 | Held | 13 kinds of request: 8.0 to 8.1 s |
+| D48 | Held | Over 1,200 missed deadlines, none early or applied. On a cut-off node they were told within about 0.1 s. Not timed for procedures |
+| D49 | **Broken** | Bugs 70, 131, 168, 186. In the calms of the histories, 2 failures at most |
+| D50 | Held | A writer waited 0.26 s; a client that reconnects kept its place |
+| D51 | Held | A body and a script. The median wait beside an endless script was 10 ms at most. The two milliseconds not timed |
+| D52 | **Broken** | Bug 171: a slow hub under large writes kept its roles for all 15 s. With slow links, 6 of 6 handed over within 1.3 s |
+| D53 | **Broken** | Bug 237, in part: commits paused for 7 s beside four sick nodes of nine, though no other refused. A dead link between hubs cost one pause of about 3 s |
+| D54 | Held | The audit's rolling restarts, 3 upgrades, and stops in the mixed histories |
+| D55 | Held | Over 61,000 pops; Python's waiters under faults |
+| D56 | Held | The same; clients that hung up behind a pop |
+| D57 | Held | Those pops, and 9,980 cancels |
+| D58 | Held | Those pops; nodes that stop or are cut off |
+| D59 | Held | 20 items ran 20 of 10,000 waiters. Beside 5,000 idle ones, another node sent 2 messages in 4 s |
+| D60 | Held | In Rust and Python, under faults |
+| D61 | **Broken** | Find 2. Otherwise held: 14 backups under faults were restored, and judged as reads of the mixed histories |
+| D62 | Held | Those, each beside a killed one; the hard histories |
+| D63 | Held | 80 damaged files, one over the limit, and one into a cluster with keys |
+| D64 | Held | The hard histories; 24 restores beside slow bodies and turns; the reproductions of 7, 8, 21 and 89 |
+| D65 | Held | 3 runs beside the real `86b2857`, with 20 faults each |
+| D66 | **Broken**, not seen here | Bug 232 is open. Every check of the limits held |
+| D67 | Held | The check of limits |
+| D68 | Held | The check of limits; single checks of Redis; the limit on connections |
+| D69 | Held | The check of the memory limit; bug 93's reproductions |
+| D70 | Held | 20,000 at once; histories with `open_txns = 8` |
+| D71 | Held | 924 writes by a viewer or a stranger, and other checks |
+| D72 | Held | The check of security |
+| D73 | Held | For clients. A node does not come up with another's certificate; a forged peer not checked |
+| D74 | Held | The check of security |
+| D75 | Held | The check of security; bug 44's reproduction |
+| D76 | Held | Single checks of Redis; the reproductions of 33, 51 and 54 |
+| D77 | Held | The check of security |
+| D78 | **Broken** | Bug 222: it says "In doubt" of a cluster that commits; 246: it names no node; 258: it says that a cluster serves which commits nothing. It answered within 1.2 s in the mixed histories |
+| D79 | **Broken** | Bug 258: `/ready` passed 12 times in half a minute with no commit. Held on cut-off nodes, and in the reproductions of 74 and 76 |
+| D80 | Held | A killed `bench`, and one that cannot verify |
+| D81 | Held | 2 Python histories, and the 9 mixed ones. Bug 72 and find 3 count under their own promises |
+| D82 | Held | `fork` and the child's ports, early and later cancels, Ctrl-C, and exit |

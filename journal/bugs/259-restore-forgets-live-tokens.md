@@ -19,7 +19,7 @@ The first tester's script lost no token in 4 runs. If one of its three nodes had
 **Review.** A second tester saw none of 10,000 tokens apply twice. But a Redis token whose name was used again after its time did, since the backup's receipt replaced the new one.
 The mend kept the stored receipt unless one clock showed it to be the older. A third tester restored two backups in turn, with uses of one token at two nodes: the first use's reply was given, and ended too soon, so the second applied twice. Hence the rule for two clocks.
 A fourth tester restaged that case, which holds, as did Redis, Python and Rust with large results. Among about 30,000 reused tokens, in 6 runs with interrupted restores and kills, none had a wrong reply; the build before had about 4,200.
-That tester found that an older release's receipt was always taken for the earlier one. It now falls under the same rule.
+That tester found that an older release's receipt was always taken for the earlier one. It now falls under the same rule, and a fifth tester saw that case hold.
 
 **Cost.** A token that was used twice, with two results and by two clocks, gets an error after such a restore until its time is over: `UnreadableResult`, or `ERR this token was used, but its receipt is unreadable`. A token that is unique, as the manuals ask, never does.
 A restore reads each list that it writes. Below format 28, in which only a lone node restores, nothing spills: if two lists are together over 1 MiB, the cluster's is kept and the backup's is not.

@@ -13,7 +13,8 @@ Deleting them before the backup, as a snapshot does, would let a backup on a nod
 
 **Test.** `a_key_that_had_expired_before_a_backup_replaces_nothing` in `crates/harbor/tests/library/backups.rs` fails without either part.
 
-**Review.** Nobody else has attacked it.
+**Review.** A second tester reran the first case, which lost no key. 7,500 expired keys of five kinds, most of them large collections, were restored over live and missing ones, with repeats and kills: no value was wrong, and the garbage went.
+That tester found [bug 279](279-restore-ends-a-loaded-script.md), and showed the cost of a fast clock, below. We kept the fix, since the old loss needed no fault.
 
 **Cost.** The mark uses a field that backups had left empty, so no format changes. Older backups have none, and an older release passes over it: they behave as before.
-If the backup's node has a fast clock, a key that was about to expire replaces nothing either. A key that expired after the backup began is part of it, and still deletes a live one. The count of a backup's keys includes the expired ones.
+If the backup's node has a fast clock, a key that had less time left than the error counts as expired, and replaces nothing either, where it did before. A key that expired after the backup began is part of it, and still deletes a live one. The count of a backup's keys includes the expired ones.

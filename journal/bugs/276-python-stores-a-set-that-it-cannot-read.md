@@ -12,6 +12,6 @@
 
 **Test.** Two cases of `test_a_value_that_would_not_read_back_is_not_stored` in `python/tests/test_values.py` fail without the fix. The tester's script passes.
 
-**Review.** Nobody else has attacked it. The finder also saw that a `Counter` under `dict[str, int]` reads back as an equal, plain `dict`. That is so by design, and the manual now says it.
+**Review.** A second tester tried 20,000 random typed values. The fix refuses exactly the 2,228 that the build before had stored and could not read, and the others read back the same. The finder also saw that a `Counter` under `dict[str, int]` reads back as an equal, plain `dict`. That is so by design, and the manual now says it.
 
 **Cost.** A typed write walks its value twice more. Such a set that is stored already can be read with no type, or with an exact one.

@@ -305,6 +305,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [276](276-python-stores-a-set-that-it-cannot-read.md) | Python stores a set of tuples that it cannot read back | fixed |
 | [277](277-redis-command-before-the-first-view-has-no-format.md) | A Redis command that comes before its node's first view runs with no format | fixed |
 | [278](278-restore-cannot-go-on-with-a-home-down.md) | With a home down, an interrupted restore may be refused for lack of memory | fixed |
+| [279](279-restore-ends-a-loaded-script.md) | `restore --overwrite` ends a script that was loaded for good | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

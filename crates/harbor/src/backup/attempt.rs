@@ -16,7 +16,8 @@ use crate::api::retention::Stamp;
 use crate::api::scan::{HAD_EXPIRED, Listing};
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
-use crate::encoding::envelope::{Kind, unix_millis};
+use crate::encoding::envelope::{Envelope, Kind, unix_millis};
+use crate::encoding::keys::REDIS_SCRIPTS;
 use crate::error::{Error, Result};
 use crate::tree::{garbage, id_of};
 use harbor_core::Format;
@@ -188,7 +189,8 @@ impl Attempt {
         written.map(drop)
     }
 
-    /// A key that had expired was no part of the state that was saved, so it replaces nothing.
+    /// A key that had expired was no part of the state that was saved, so it replaces nothing. Of two copies of a
+    /// script, the one that lasts longer stays.
     fn write_entry(self, tx: &mut Tx, entry: &Entry) -> Result<()> {
         let (key, value, mut envelope) = (entry.as_key(), &entry.value[..], entry.envelope);
         if envelope.mark.take_if(|mark| *mark == HAD_EXPIRED).is_some()
@@ -198,6 +200,13 @@ impl Attempt {
             // If this is a repeat, the root that is stored may be its own.
             let unrooted = id_of(envelope.kind, value).filter(|_| stored[..] != *value);
             return unrooted.map_or(Ok(()), |id| garbage::add_collection(tx, id));
+        }
+        let end = |envelope: Envelope| envelope.expires.unwrap_or(i64::MAX);
+        if !key.hidden
+            && key.name.starts_with(REDIS_SCRIPTS)
+            && tx.read(key, Mode::Write)?.is_some_and(|(kept, _)| end(kept) > end(envelope))
+        {
+            return Ok(());
         }
         write_keeping_receipts(tx, key, envelope, value, Stamp::of_restore(self.0))
     }

@@ -13,6 +13,8 @@ use std::ops::Range;
 
 /// How the Redis layer's own keys begin, such as those of scripts.
 pub const REDIS_RESERVED: &[u8] = b"\xffharbor:";
+/// How the key of a script begins. Its digest follows.
+pub(crate) const REDIS_SCRIPTS: &[u8] = b"\xffharbor:script:";
 /// How the key of a receipt of Redis begins. If it has an expiry, it is from an older format, and has no stamp.
 pub const REDIS_RECEIPTS: &[u8] = b"\xffharbor:receipt:";
 

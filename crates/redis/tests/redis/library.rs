@@ -277,6 +277,26 @@ fn a_restore_gives_no_reply_of_a_token_that_may_be_the_earlier_one() {
 }
 
 #[test]
+fn a_restore_shortens_no_script_s_life() {
+    let cluster = Cluster::start(1);
+    let (harbor, mut client) = (&cluster.nodes[0], cluster.client(0));
+    let expiry = |backup: &[Entry]| Vec::from_iter(backup.iter().map(|entry| entry.envelope.expires));
+    let restored = |backup: &[Entry]| {
+        let restore = harbor.admin().restore(1);
+        restore.begin().and_then(|()| restore.write(backup.into())).and_then(|()| restore.finish()).unwrap();
+        expiry(&entries(harbor.admin().backup()))
+    };
+    client.converse("EVAL return(1) 0 -> :1");
+    let run = entries(harbor.admin().backup());
+    let mut long_ago = run.clone();
+    long_ago[0].envelope.expires = Some(1);
+    assert_eq!(restored(&long_ago), expiry(&run));
+    long_ago[0].envelope.expires = None;
+    assert_eq!(restored(&long_ago), [None]);
+    assert_eq!(restored(&run), [None]);
+}
+
+#[test]
 fn a_watch_notices_a_write_that_a_restore_has_undone() {
     let cluster = Cluster::start(1);
     let (harbor, mut watcher, mut writer) = (&cluster.nodes[0], cluster.client(0), cluster.client(0));
