@@ -301,6 +301,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [271](271-restore-refuses-a-cluster-with-no-keys.md) | `restore` says that a cluster with no keys holds some | fixed |
 | [272](272-files-vanish-under-a-running-node.md) | A node goes on writing to files that were deleted or replaced | fixed |
 | [273](273-ended-run-commits-in-mid-restore.md) | A run that had ended before a restore commits in the middle of it | fixed |
+| [274](274-run-stands-with-its-old-time.md) | A run that has lost its turn commits with its old time, after later writes | fixed |
 | [275](275-expired-key-in-a-backup-deletes-a-live-one.md) | `restore --overwrite` deletes a live key, if one of that name had expired before the backup | fixed |
 | [276](276-python-stores-a-set-that-it-cannot-read.md) | Python stores a set of tuples that it cannot read back | fixed |
 | [277](277-redis-command-before-the-first-view-has-no-format.md) | A Redis command that comes before its node's first view runs with no format | fixed |

@@ -47,6 +47,11 @@ impl ContentionManager {
         self.conflicts += 1;
     }
 
+    /// From now on its body runs inside its turn.
+    pub fn prevail(&mut self) {
+        self.is_optimistic = false;
+    }
+
     pub fn after_conflict(&mut self, cx: &mut Context) -> AfterConflict {
         self.conflicts += 1;
         if !self.is_optimistic {
@@ -57,7 +62,7 @@ impl ContentionManager {
             RivalVerdict::RetryNow => AfterConflict::RunAgain,
             RivalVerdict::Wait(delay) => AfterConflict::Wait(delay),
             RivalVerdict::Prevail => {
-                self.is_optimistic = false;
+                self.prevail();
                 AfterConflict::RunAgain
             }
         }

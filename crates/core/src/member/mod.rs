@@ -473,6 +473,7 @@ impl LocalMember {
         self.stray_handoffs.clear();
         self.orphans.drain().for_each(|(_, (_, place))| self.places.leave(&place));
         for txn in self.txns.values_mut() {
+            txn.note_token_gone();
             match &mut txn.hold {
                 _ if txn.is_offered => (txn.hold, txn.may_have_ended_hub) = (Hold::Reported, true),
                 Hold::Reported | Hold::Asleep => {}
@@ -604,6 +605,7 @@ impl LocalMember {
 
     /// Gives back the priority token, or its place in the queue for that.
     fn release_token(&mut self, cx: &mut Context, id: TxnId) {
+        self.txn(id).note_token_gone();
         if self.txn(id).uses_token && self.session.stage() == SessionStage::Serving {
             self.session.send(cx, false, ToHub::ReleaseToken(id));
         }

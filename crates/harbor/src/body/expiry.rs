@@ -31,11 +31,17 @@ impl Tx {
         }
         self.upgrade_expired()?;
         let result = body(self);
+        self.limit_standing();
         if !self.expiry.moment.is_some_and(|moment| moment.is_behind(self.discovered_at)) {
             return result;
         }
         was_outdated.store(true, Relaxed);
         self.start_over()
+    }
+
+    /// The node may yet have to get the run's objects again, and the body would not know.
+    pub(super) fn limit_standing(&self) {
+        self.expiry.moment.inspect(|moment| self.handle.limit_standing(moment.stands_until()));
     }
 
     /// Also fixes the moment, so that no other key at hand expires before the body comes to it.

@@ -2,9 +2,10 @@
 
 use super::stopwatch::Stopwatch;
 use crate::encoding::keys::Names;
+use harbor_core::Time;
 use harbor_core::client::{Objects, Step};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicIsize, Ordering};
 use std::time::Duration;
 
 /// Why a body is suspended.
@@ -21,6 +22,7 @@ pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
     has_token: AtomicBool,
     pub(super) stopwatch: Stopwatch,
     bookkeeping: AtomicIsize,
+    stands_until: AtomicI64,
     on_wake: F,
 }
 
@@ -34,6 +36,7 @@ impl RunHandle {
             has_token: AtomicBool::new(false),
             stopwatch: Stopwatch::default(),
             bookkeeping: AtomicIsize::new(0),
+            stands_until: AtomicI64::new(i64::MAX),
             on_wake,
         })
     }
@@ -73,6 +76,25 @@ impl RunHandle {
 
     pub(crate) fn take_bookkeeping(&self) -> isize {
         self.bookkeeping.swap(0, Ordering::Relaxed)
+    }
+
+    /// The run's next record must come after no write that is later than this, in Unix milliseconds.
+    pub fn limit_standing(&self, until: i64) {
+        self.stands_until.fetch_min(until, Ordering::Relaxed);
+    }
+
+    /// That limit by the node's clock, if `step` asks for a record. The wall clock is read after `now` was, so a pause
+    /// between the two can only make the limit earlier.
+    pub fn take_standing(&self, step: &Step, now: Time, wall_clock: impl FnOnce() -> i64) -> Time {
+        if !matches!(step, Step::Finished { .. } | Step::Confirm { .. }) {
+            return Time::NEVER;
+        }
+        match self.stands_until.swap(i64::MAX, Ordering::Relaxed) {
+            i64::MAX => Time::NEVER,
+            until => {
+                Time(now.0.saturating_add_signed(until.saturating_sub(wall_clock()).saturating_mul(1000)))
+            }
+        }
     }
 
     pub(super) fn waker(self: &Arc<RunHandle>) -> std::task::Waker {

@@ -47,6 +47,11 @@ impl Moment {
 
     /// Whether the run may have seen a write that was made after it.
     pub fn is_behind(&self, discovered_at: i64) -> bool {
-        self.roughly(discovered_at).saturating_add(SLACK) < discovered_at
+        self.stands_until() < discovered_at
+    }
+
+    /// The latest write that the run may come after. `i64::MAX` if no answer rests on the time.
+    pub fn stands_until(&self) -> i64 {
+        self.holds_until.saturating_add(SLACK)
     }
 }

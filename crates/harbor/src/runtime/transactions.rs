@@ -9,6 +9,7 @@ use super::workers::WorkerId;
 use crate::body::alert::Alert;
 use crate::body::handle::{Pause, RunHandle};
 use crate::body::run::Progress;
+use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use harbor_core::Time;
 use harbor_core::client::{Call, Failure, HostedRun, Objects, RunId, Step, Thread, Trace};
@@ -153,6 +154,12 @@ impl Driver {
             }
             _ => 0,
         };
+        let stands_until = match &progress {
+            Progress::Finished(step, _) | Progress::Paused(Pause::Step(step, _)) => {
+                running.handle.take_standing(step, now, unix_millis)
+            }
+            Progress::Paused(Pause::Waker) => Time::NEVER,
+        };
         let step = match progress {
             Progress::Paused(Pause::Waker) => {
                 running.waits_for_waker = true;
@@ -178,6 +185,7 @@ impl Driver {
             }
         };
         self.node_mut().excuse_growth(run, excused);
+        self.node_mut().limit_standing(run, stands_until);
         let waits = matches!(step, Step::Wait { .. });
         self.guarded(|driver| driver.node_mut().body_stepped(now, run, step));
         if waits {

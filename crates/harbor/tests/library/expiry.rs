@@ -113,6 +113,20 @@ fn a_lease_that_ended_before_a_write_is_gone_for_a_body_that_waited_for_that_wri
     assert_eq!(reader.wait().unwrap(), (false, true));
 }
 
+#[test]
+fn and_for_one_that_needs_another_turn_after_its_end() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let node = &cluster.nodes[0];
+    let expires = node.atomically(|tx| Ok(tx.unix_millis() + 300)).unwrap();
+    node.atomically(move |tx| store_until(tx, "lease", expires)).unwrap();
+    let had_lease = node.transaction().reads(["lease", "berth"]).run(move |tx| {
+        let has_lease = tx.get_raw("lease")?.is_some();
+        eventually(|| tx.unix_millis() > expires + 50);
+        tx.set_raw("berth", "mine").map(|()| has_lease)
+    });
+    assert!(!had_lease.unwrap());
+}
+
 fn store_until(tx: &mut Tx, key: &str, expires: i64) -> harbor::Result<()> {
     tx.set_stored(key, Some((Envelope { expires: Some(expires), ..Envelope::default() }, b"mine")))
 }

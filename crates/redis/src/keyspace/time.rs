@@ -2,6 +2,7 @@
 
 use super::{Keyspace, Layer};
 use crate::limits;
+use harbor::Tx;
 use harbor::internal::Moment;
 use std::time::{Duration, Instant};
 
@@ -61,10 +62,23 @@ impl Keyspace<'_> {
             outcome => Some(outcome?).filter(|_| !self.is_behind()),
         };
         match outcome {
-            Some(_) => self.top().absorb(layer),
+            Some(_) => {
+                self.top().absorb(layer);
+                self.stands_until = self.stands_until.min(self.moment.stands_until());
+            }
             None => (self.placeholder_bytes, self.script_bytes, self.dice) = before,
         }
         Ok(outcome)
+    }
+
+    /// Whether an answer of its jobs so far rests on the time.
+    pub fn has_used_time(&self) -> bool {
+        self.stands_until < i64::MAX
+    }
+
+    /// Whether a trip has since ended too late for one of them.
+    pub fn is_overtaken(&self) -> bool {
+        self.stands_until < self.tx.discovered_at()
     }
 
     pub fn lead(&self) -> Option<Duration> {
@@ -84,18 +98,20 @@ impl Keyspace<'_> {
     /// Waits until every time that the pass has shown has come, though for little more than its lead.
     ///
     /// Through a short wait it keeps its turn, as any slow body does. Otherwise it would lose run after run to those who
-    /// write its keys, and end up waiting with the priority token.
+    /// write its keys, and end up waiting with the priority token. After a long one it asks for its turn ahead of its
+    /// time, since the run would not stand in a later one.
     pub fn wait_for_its_time<F: Future>(&mut self, sleep: impl FnOnce(Duration) -> F) -> harbor::Result<()> {
         let Some(lead) = self.lead() else { return Ok(()) };
         let time = millis(self.now()).max(self.running_time.map_or(Duration::ZERO, |time| time.latest));
-        let early = time.saturating_sub(millis(self.tx.unix_millis())).min(lead + millis(1));
+        let left = |tx: &Tx| time.saturating_sub(millis(tx.unix_millis()));
+        let mut early = left(self.tx).min(lead + millis(1));
         // If it has not, it may be on a snapshot, which would be older than its time.
         let has_discovered = self.tx.discovered_at() > i64::MIN;
-        match early {
-            Duration::ZERO => Ok(()),
-            _ if has_discovered && early <= limits::SLEEP_IN_TURN => self.tx.block_on(sleep(early)).map(drop),
-            _ => self.tx.sleep(early),
+        if !early.is_zero() && !has_discovered || early > limits::SLEEP_IN_TURN {
+            self.tx.sleep(early.saturating_sub(limits::SLEEP_IN_TURN))?;
+            early = left(self.tx).min(early).min(limits::SLEEP_IN_TURN);
         }
+        if early.is_zero() { Ok(()) } else { self.tx.block_on(sleep(early)).map(drop) }
     }
 
     /// Unix time in milliseconds. It stands still within a job.

@@ -54,12 +54,13 @@ impl<B: Body> World<B> {
         open.begin_run(run);
         let real = open.real.as_mut().expect("its body is real");
         let body = real.body.clone();
-        real.run = Some((run, Run::new(stack, real.hasher, handle, move |tx| body(tx))));
+        real.run = Some((run, Run::new(stack, real.hasher, handle.clone(), move |tx| body(tx)), handle));
     }
 
     fn play_real(&mut self, id: NodeId, run: RunId, objects: Objects) {
         let real = self.open_mut(id, run).real.as_mut().expect("its body is real");
-        let progress = real.run.as_mut().expect("it has that run").1.resume(objects);
+        let (_, body, handle) = real.run.as_mut().expect("it has that run");
+        let (progress, handle) = (body.resume(objects), handle.clone());
         real.sleeps = matches!(progress, Progress::Paused(Pause::Waker));
         let step = match progress {
             Progress::Paused(Pause::Waker) => {
@@ -68,7 +69,7 @@ impl<B: Body> World<B> {
             Progress::Paused(Pause::Step(step, ..)) => step,
             Progress::Finished(step, returned) => {
                 real.returned = Some(returned);
-                let stack = real.run.take().map(|(_, run)| run.into_stack());
+                let stack = real.run.take().map(|(_, run, _)| run.into_stack());
                 self.reals.spare_stacks.extend(stack);
                 step
             }
@@ -76,6 +77,8 @@ impl<B: Body> World<B> {
         if let Step::Finished { writes, .. } | Step::Confirm { writes, .. } = &step {
             self.reals.written.extend(writes.iter().map(|(object, _)| *object));
         }
+        let stands_until = handle.take_standing(&step, self.clock(id), || Real::unix_millis(self.now));
+        self.process_mut(id).expect("the node is up").node.limit_standing(run, stands_until);
         self.give(id, Input::Played(super::Played::at_once(run, step)));
     }
 

@@ -2,8 +2,12 @@
 
 use super::connection::Reply;
 use super::runtime::Handle;
-use super::watch_bound::{Client, far_apart, simulate};
-use crate::{Setup, ms};
+use super::watch_bound::{Client, far_apart, simulate, simulate_with};
+use crate::clients::Job;
+use crate::{Setup, World, ms};
+use harbor_core::NodeId;
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 const USES_TIME: &str = "local old = redis.call('exists', KEYS[1]) redis.call('set', KEYS[2], 1, 'px', 100)";
@@ -307,4 +311,145 @@ fn a_long_wait_ends_though_no_dry_run_helps() {
         let script = format!("{NOW} local link = 0 for i = 1, 400 do {UNGUESSABLE} end return link");
         assert_eq!(client.ask(&format!("EVAL \"{script}\" 0")).await, Reply::Text("400".into()));
     });
+}
+
+/// A script's own time. Unlike `TIME`, it owes nothing to the machine's clock. It needs a key that nobody else uses.
+const JOB_TIME: &str =
+    "redis.call('set', KEYS[1], 1, 'px', 1000000) local now = redis.call('pexpiretime', KEYS[1]) - 1000000";
+
+/// The counter begins anew each second. A node's packets are held up while it takes an id, and meanwhile the counter comes and goes.
+#[test]
+fn a_script_whose_record_was_lost_does_not_commit_with_its_old_time() {
+    let take_id = |own_key: &str| {
+        format!(
+            "EVAL \"{JOB_TIME} local second, count = math.floor(now / 1000), redis.call('incr', KEYS[2]) \
+            redis.call('expireat', KEYS[2], second + 1) return second .. '-' .. count\" 2 {own_key} counter"
+        )
+    };
+    for (node, delay) in (0..3).flat_map(|node| [0, 10, 30, 50].map(|delay| (node, delay))) {
+        let is_mute = Rc::new(Cell::new(false));
+        let (order, id) = (is_mute.clone(), NodeId(node));
+        let others = [1, 2].map(|step| NodeId((node + step) % 3));
+        let meddle = |world: &mut World<Job>| match (order.get(), world.has_partitions()) {
+            (true, false) => _ = world.partition_one_way(&[id], &others),
+            (false, true) => world.heal(),
+            _ => {}
+        };
+        simulate_with(far_apart(), ms(60_000), meddle, async move |handle| {
+            let index = (0..3).find(|&index| handle.server(index).node == id).expect("it has a server");
+            let mut client = Client::log_in_at(&handle, index, "writer").await;
+            let mut rival = Client::log_in_at(&handle, (index + 1) % 3, "writer").await;
+            let (mine, yours) = (take_id("mine"), take_id("yours"));
+            client.ask(&mine).await;
+            rival.ask("DEL counter").await;
+            handle.sleep(ms(2000 - handle.now().0 / 1000 % 1000)).await;
+            let meanwhile = async {
+                handle.sleep(ms(delay)).await;
+                is_mute.set(true);
+                let id = rival.ask(&yours).await;
+                handle.sleep(ms(2000)).await;
+                assert_eq!(rival.ask("EXISTS counter").await, Reply::Text("0".into()));
+                is_mute.set(false);
+                id
+            };
+            let (first, second) = futures_lite::future::zip(client.ask(&mine), meanwhile).await;
+            assert_ne!(first, second, "node {node} fell mute after {delay} ms");
+        });
+    }
+}
+
+/// A client sends `commands` once, with a script that puts its time in `slot` if that is empty. A rival keeps putting its own
+/// there, and taking it out. The times that it takes out must not go back.
+fn assert_slot_keeps_its_order(commands: String) {
+    for (server, pause) in (0..3).flat_map(|server| [0, 150, 400].map(|pause| (server, pause))) {
+        let commands = commands.clone();
+        simulate(far_apart(), ms(600_000), async move |handle| {
+            let mut client = Client::log_in(&handle, "writer").await;
+            set_ones(&mut client).await;
+            let mut rival = Client::log_in_at(&handle, server, "writer").await;
+            let fill = format!("EVAL \"{JOB_TIME} redis.call('set', KEYS[2], now, 'nx')\" 2 yours slot");
+            let (is_done, mut latest) = (Cell::new(false), 0);
+            let sends = async {
+                handle.sleep(ms(200)).await;
+                client.ask(&commands).await;
+                handle.sleep(ms(1000)).await;
+                is_done.set(true);
+            };
+            let looks = async {
+                while !is_done.get() {
+                    let Reply::Text(time) = rival.ask(&format!("{fill}; GETDEL slot")).await else {
+                        panic!("it is a number")
+                    };
+                    let time = time.parse::<i64>().unwrap();
+                    assert!(time + 10 >= latest, "the time went back by {} ms", latest - time);
+                    latest = time;
+                    handle.sleep(ms(pause)).await;
+                }
+            };
+            futures_lite::future::zip(sends, looks).await;
+        });
+    }
+}
+
+const FILLS_SLOT: &str = "if not redis.call('get', 'slot') then redis.call('set', 'slot', now) end";
+
+fn long_list() -> String {
+    format!("RPUSH list{}", String::from_iter((0..1000).map(|at| format!(" {at:050}"))))
+}
+
+#[test]
+fn nor_one_that_needs_another_turn_to_write_what_it_has_read() {
+    assert_slot_keeps_its_order(format!("EVAL \"{JOB_TIME} {FILLS_SLOT}\" 1 mine"));
+}
+
+#[test]
+fn nor_one_whose_block_makes_a_collection_large() {
+    assert_slot_keeps_its_order(format!(
+        "MULTI; EVAL \"{JOB_TIME} {FILLS_SLOT}\" 2 mine slot; {}; EXEC",
+        long_list()
+    ));
+}
+
+#[test]
+fn nor_one_that_is_followed_by_a_job_which_waits() {
+    let waits = "EVAL \"local key = 0 for i = 1, 7 do key = key + redis.call('get', 'one:' .. key) end\" 0";
+    assert_slot_keeps_its_order(format!("EVAL \"{JOB_TIME} {FILLS_SLOT}\" 2 mine slot; {waits}"));
+}
+
+#[test]
+fn nor_one_that_has_slept_until_its_time() {
+    let trips = format!("local link = 0 for i = 1, 35 do {UNGUESSABLE} end");
+    assert_slot_keeps_its_order(format!("EVAL \"{JOB_TIME} {trips} {FILLS_SLOT}\" 2 mine slot"));
+}
+
+/// Each of these makes a trip after it has used the time, and for other objects each time unless care is taken.
+#[test]
+fn losing_a_run_to_the_clock_does_not_lead_to_the_priority_token() {
+    let get_and_set = |key| {
+        format!(
+            "EVAL \"{JOB_TIME} local key = {key} redis.call('set', key, redis.call('get', key) or 1)\" 1 mine"
+        )
+    };
+    let trips = format!("EVAL \"{JOB_TIME} local link = 0 for i = 1, 35 do {UNGUESSABLE} end\" 1 mine");
+    let leases = String::from_iter((0..100).map(|at| format!("SET lease:{at} 1 EX 100; ")));
+    let cases = [
+        get_and_set("math.random(1e9)"),
+        get_and_set("now"),
+        format!("MULTI; {}; EXPIRE list 100; EXEC", long_list()),
+        format!("{leases}{trips}"),
+        format!("{leases}{}", long_list()),
+        trips,
+    ];
+    for (case, commands) in cases.into_iter().enumerate() {
+        for server in 0..3 {
+            let (mut retries, commands) = (0, commands.clone());
+            let count = |world: &mut World<Job>| retries = world.counters().retries;
+            simulate_with(far_apart(), ms(600_000), count, async move |handle| {
+                let mut client = Client::log_in_at(&handle, server, "writer").await;
+                set_ones(&mut client).await;
+                client.ask(&commands).await;
+            });
+            assert!(retries <= 4, "case {case} had {retries} retries");
+        }
+    }
 }

@@ -285,7 +285,7 @@ impl Shared {
     fn wall_clock(&self) -> i64 {
         let mut state = self.0.lock();
         let skew = state.skew.as_millis() as i64;
-        1_800_000_000_000 + (state.now.0 / 1000) as i64 + state.dice.i64(-skew..=skew)
+        Real::unix_millis(state.now) + state.dice.i64(-skew..=skew)
     }
 }
 

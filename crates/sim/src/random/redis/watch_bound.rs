@@ -23,7 +23,7 @@ impl Client {
         Client::log_in_at(runtime, 0, user).await
     }
 
-    async fn log_in_at(runtime: &Handle, server: usize, user: &str) -> Client {
+    pub async fn log_in_at(runtime: &Handle, server: usize, user: &str) -> Client {
         let server = runtime.server(server);
         let mut client = Client(runtime.clone(), Some(RedisConnection::new(server)));
         client.ask(&format!("AUTH {user} secret")).await;
@@ -151,6 +151,16 @@ pub(super) fn simulate<T: 'static>(
     within: Duration,
     clients: impl AsyncFnOnce(Handle) -> T + 'static,
 ) -> T {
+    simulate_with(setup, within, |_| {}, clients)
+}
+
+/// `meddle` is called before each step of the world.
+pub(super) fn simulate_with<T: 'static>(
+    setup: Setup,
+    within: Duration,
+    mut meddle: impl FnMut(&mut World<Job>),
+    clients: impl AsyncFnOnce(Handle) -> T + 'static,
+) -> T {
     let mut runtime = Runtime::new(&setup, ms(0), Rng::with_seed(setup.seed));
     let users = [("viewer", Role::ReadOnly), ("writer", Role::ReadWrite)];
     Arc::make_mut(&mut runtime.config).users =
@@ -170,6 +180,7 @@ pub(super) fn simulate<T: 'static>(
             return outcome;
         }
         assert!(world.now() < end, "the loop hangs");
+        meddle(&mut world);
         world.step_before(end.min(runtime.next_due()));
     }
 }
