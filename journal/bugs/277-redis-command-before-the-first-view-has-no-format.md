@@ -13,6 +13,6 @@ During an upgrade, such a node stored a token in format 28 though the cluster us
 
 **Test.** `a_command_that_comes_before_the_first_view_runs_in_the_format_of_that_view` in `crates/redis/tests/redis/library.rs` fails without the fix.
 
-**Review.** Nobody else has attacked it.
+**Review.** A second tester reran the first case, and 22 upgrades under kills, pauses and cold starts, with clients that reconnected at once. Every reply was in the format of its time. The same checker failed the build before.
 
 **Cost.** None.

@@ -12,6 +12,6 @@
 
 **Test.** `a_restore_that_has_begun_may_go_on_though_there_is_less_room_now` in `crates/harbor/tests/library/backups.rs` fails without the fix.
 
-**Review.** Nobody else has attacked it.
+**Review.** A second tester reran the first case, and five variants, among them a cold start and two commands at once. Each ended with exactly the saved data. A fresh restore that does not fit is still refused.
 
 **Cost.** The homes that are left may then be over their limit, as after any loss of a home. The cluster refuses to grow until there is room.
