@@ -13,9 +13,10 @@ It missed a turn after a revocation or a lost record, the turn in which a run wr
 **Fix.** A run that asks for a record tells its node until when its time holds (`Node::limit_standing`). If it has had to get its objects again after that, it starts over, which is a retry (`Run::is_overtaken`). That goes for library bodies too, by the keys that they found alive.
 A run that has had the priority token all along is exempt, since nobody has written what it read. So the bound on retries holds, and no job is refused for this.
 
-Four things keep the next run from losing in the same way, until it has the token.
+Five things keep the next run from losing in the same way, until it has the token.
 - It draws the same numbers, which now also name new collections. So it has its objects at hand (`Replay` in `session/batch.rs`).
 - A pipeline ends before the job whose trips came too late for the earlier ones.
+- A job that has used the time fetches the parts that it writes within its pass, so that a lead covers that trip too.
 - If the lost run had written, the next discovers objects for writing.
 - A job that [sleeps until its time](164-script-that-names-keys-by-the-time.md) asks for its turn a second early, and waits for the rest in that turn.
 
@@ -23,8 +24,9 @@ Four things keep the next run from losing in the same way, until it has the toke
 `and_for_one_that_needs_another_turn_after_its_end` in `crates/harbor/tests/library/expiry.rs` fails with the limit switched off. `losing_a_run_to_the_clock_does_not_lead_to_the_priority_token` guards the fix itself.
 In the tester's script no id is handed out twice, after 3 aimed pauses and 8 plain ones, and the list keeps its order, 4 of 4.
 
-**Review.** Nobody else has attacked it.
+**Review.** A second tester found a regression, in time only. A script that named a key by the time, and made a collection large, lost every run until it had the token: 30 clients took 4.8 s a call, for 0.4 s before.
+Its new parts were fetched after it had waited for its time. That is mended, and is the last case of `losing_a_run_to_the_clock_does_not_lead_to_the_priority_token`, which failed before.
 
 **Cost.** A run that has used the time, and needs another turn over 10 ms later, is run again, though nothing may have changed. That includes a `SET ... EX` whose record a view change loses, the first `EVAL` of a text on slow links, and a slow script with undeclared keys, once for each revocation.
-By reading, two kinds may lose each run until they have the token: a job with a lead that works by `TIME` for over a second, and one in an unpinned `WATCH` turn that needs other objects after each run.
+By reading, three kinds may lose each run until they have the token: a job with a lead that works by `TIME` for over a second, one with a lead that drops a large collection, and one in an unpinned `WATCH` turn that needs other objects after each run.
 A long sleep now holds its keys for its last second, which counts against the time limit. No format or protocol changes.

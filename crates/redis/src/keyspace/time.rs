@@ -55,7 +55,13 @@ impl Keyspace<'_> {
         self.moment = Moment::new(clock, self.lead().unwrap_or_default());
         self.running_time = self.lead().is_none().then(|| RunningTime::new(millis(clock), clock));
         self.layers.push(Layer::default());
-        let outcome = job(self);
+        let outcome = job(self).and_then(|outcome| {
+            // That trip too must end before its time is over.
+            if self.moment.stands_until() < i64::MAX {
+                self.fetch_written_parts()?;
+            }
+            Ok(outcome)
+        });
         let layer = self.layers.pop().expect("pushed above");
         let outcome = match outcome {
             Err(harbor::Error::Aborted(reason)) if reason.is::<Overtaken>() => None,

@@ -439,6 +439,9 @@ fn losing_a_run_to_the_clock_does_not_lead_to_the_priority_token() {
         format!("{leases}{trips}"),
         format!("{leases}{}", long_list()),
         trips,
+        format!(
+            "EVAL \"{JOB_TIME} for i = 1, 80 do redis.call('rpush', now, string.rep('x', 500)) end\" 1 mine"
+        ),
     ];
     for (case, commands) in cases.into_iter().enumerate() {
         for server in 0..3 {
