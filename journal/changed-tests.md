@@ -253,4 +253,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `close_a_stream_and_call` | It wanted `/dev/null` as the standard input. Once in 600 runs that was still closed: a short read of a file by the node can have the number just then. It now wants that no socket has it | It still fails if the listener does not fill the streams. A second reader agreed, by reading |
 | The set-up of the tests of upgrades (`Cluster::unfounded`) | Once, a node of the previous build found its port taken at its first start. The test's process had just tried that port by listening on it, and another test's child may keep a copy of such a listener until its `exec`. That cause is inferred. The set-up now waits until nothing listens on the ports | The same steps and assertions. A second reader agreed, by reading |
 | `a_latecomer_with_later_writes_is_kept_though_it_restarts` (bug 235) | It was expected to fail, and is an ordinary test now | A second reader found it as strict, by reading |
-| `even_if_the_first_has_changed_its_members` (bug 257) | It was expected to fail, and is an ordinary test now | The same steps and assertion. No second reader yet |
+| `even_if_the_first_has_changed_its_members` (bug 257) | It was expected to fail, and is an ordinary test now | The same steps and assertion. A second reader found it as strict |

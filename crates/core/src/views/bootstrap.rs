@@ -473,7 +473,9 @@ impl BootstrapCoordinator {
             _ => Rare::ColdStart,
         });
         let mut state = best.log.state.clone();
-        state.refound(voter_id_of, attempt.forced, attempt.nonce as u16);
+        // An older release refuses no log. Its only guard is that a later start has higher view ids.
+        let random = if best.has_fixes() { attempt.nonce as u16 } else { 0 };
+        state.refound(voter_id_of, attempt.forced, random);
         state.write_off(&attempt.written_off);
         // Those that are here, or that the operator counts on, are not lost, whatever was said of them before.
         let counted_on = attempt.called.iter().chain(self.orders.named()).copied();

@@ -40,7 +40,7 @@ mod tests;
 pub use crate::types::membership::{Command, Generation, Member};
 pub use crate::types::view::{Cell, Reason, Shard, View};
 pub(crate) use condition::LogCondition;
-pub use joining::{OUTGROWN, REPLACED};
+pub use joining::{OUTGROWN, REPLACED, UNDONE};
 
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
@@ -210,7 +210,7 @@ impl Views {
                     let wake = control.tick(cx, store);
                     (wake, cx.to_self.is_empty() && wake > cx.now)
                 });
-                if !self.publish() && settled {
+                if !self.publish(node_cx) && settled {
                     break wake;
                 }
             };
@@ -220,7 +220,7 @@ impl Views {
     }
 
     /// Turns changes of state into events. Returns whether there may have been any.
-    fn publish(&mut self) -> bool {
+    fn publish(&mut self, node_cx: &mut Context) -> bool {
         if !std::mem::take(&mut self.control.changed) {
             return false;
         }
@@ -230,6 +230,10 @@ impl Views {
         else {
             return true;
         };
+        // It would enter no view, and yet be counted on.
+        if state.has_undone(self.view) {
+            node_cx.effects.push(Effect::Stop(UNDONE.into()));
+        }
         // A joiner has nothing to do with the views before its first.
         let concerned =
             state.is_member(self.me) || state.view_members().iter().any(|member| member.id == self.me);

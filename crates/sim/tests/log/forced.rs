@@ -621,7 +621,15 @@ fn nor_does_such_a_disk_outrank_that_start() {
 /// A start is forced from `STALE`, which has missed so many cold starts, and serves. Then the disk of `LATE` is found,
 /// and a second start is forced from that. `DEAD` keeps its disk from the first. After a write, all start cold.
 fn after_two_forced_starts(cold_starts: usize, meanwhile: impl FnOnce(&mut Story)) -> Story {
-    let mut story = Story::new(3);
+    after_two_forced_starts_in(Format::NEWEST, cold_starts, meanwhile)
+}
+
+fn after_two_forced_starts_in(
+    format: Format,
+    cold_starts: usize,
+    meanwhile: impl FnOnce(&mut Story),
+) -> Story {
+    let mut story = Story::with(in_format(format));
     story.commit(STALE, txn().set("berth", 7));
     story.run_for(ms(1000));
     for _ in 0..cold_starts {
@@ -695,13 +703,85 @@ fn even_if_the_first_was_forced_twice() {
 
 #[test]
 fn even_if_the_first_has_changed_its_members() {
-    let story = after_two_forced_starts(0, |story| {
-        change_views(story, 3);
-        story.command(STALE, Command::Remove(vec![LATE]));
-        story.run_until("it is removed", |story| story.view().members.len() == 2);
-        change_views(story, 1);
-    });
+    let story = after_two_forced_starts(0, change_members);
     assert_eq!(berth_in_the_end(story), 8);
+}
+
+#[test]
+fn and_has_done_so_in_an_older_format() {
+    let berth = berth_in_the_end(after_two_forced_starts_in(Format::OLDEST, 0, change_members));
+    expect_failure(257, "has won", || assert!(berth == 8, "the undone start has won"));
+}
+
+fn change_members(story: &mut Story) {
+    change_views(story, 3);
+    story.command(STALE, Command::Remove(vec![LATE]));
+    story.run_until("it is removed", |story| story.view().members.len() == 2);
+    change_views(story, 1);
+}
+
+/// `DEAD` has an empty disk in a forced start, and is then `left` out. A second start undoes the first, and takes a write.
+/// These are the stories in which the first has drawn the higher view ids.
+fn undone_by_lower_views(left: fn(&mut Story)) -> Vec<Story> {
+    let stories = (0..8).filter_map(|seed| {
+        let mut story = Story::with(Setup::new(3).seed(seed));
+        story.commit(LATE, txn().set("berth", 7));
+        story.run_for(ms(1000));
+        cut_all_power(&mut story);
+        let copy = story.save_disk(LATE);
+        [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+        start_all(&mut story);
+        force_until(&mut story, stale_serves);
+        story.run_for(ms(1000));
+        let first = story.view().id;
+        left(&mut story);
+        [STALE, LATE].into_iter().for_each(|node| story.cut_power(node));
+        story.rewind(LATE, copy);
+        story.wipe(STALE);
+        [STALE, LATE].into_iter().for_each(|node| story.start(node));
+        story.command(STALE, Command::ForceStartWith(vec![STALE, LATE]));
+        story.run_until("it serves", stale_serves);
+        story.commit(LATE, txn().set("berth", 8));
+        story.run_for(ms(1000));
+        // Its group now outranks the first.
+        [STALE, LATE].into_iter().for_each(|node| story.cut_power(node));
+        start_without(&mut story, DEAD);
+        story.run_for(ms(1000));
+        (story.node(STALE).unwrap().view().unwrap().id < first).then_some(story)
+    });
+    let stories = Vec::from_iter(stories);
+    assert!(!stories.is_empty(), "the first start never drew the higher view ids");
+    stories
+}
+
+#[test]
+fn a_disk_of_an_undone_start_counts_once_it_has_caught_up() {
+    for mut story in undone_by_lower_views(|story| story.cut_power(DEAD)) {
+        story.start(DEAD);
+        story.run_until("it has joined", serves);
+        story.run_for(ms(3000));
+        cut_all_power(&mut story);
+        story.wipe(STALE);
+        start_all(&mut story);
+        assert!(story.happens_within(ms(30_000), serves), "it counts as lost\n{}", story.describe());
+        story.expect("berth", 8);
+    }
+}
+
+#[test]
+fn a_process_that_was_paused_in_an_undone_start_stops() {
+    for mut story in undone_by_lower_views(|story| story.pause(DEAD)) {
+        story.resume(DEAD);
+        let stops = story.happens_within(ms(30_000), |story| story.node(DEAD).is_none());
+        assert!(stops, "it stays, and enters no view\n{}", story.describe());
+        story.wipe(DEAD);
+        story.start(DEAD);
+        story.run_until("it has joined", serves);
+        story.run_for(ms(3000));
+        story.kill(LATE);
+        story.commit(DEAD, txn().add("berth", 1));
+        assert_eq!(story.read_on(DEAD, "berth"), 9);
+    }
 }
 
 /// The start is forced again, from the disk of `STALE` alone.

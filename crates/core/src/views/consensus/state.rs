@@ -207,6 +207,11 @@ impl ClusterState {
             || !self.is_live() && (is_skipped || is_in_doubt || self.has_forked_from(other))
     }
 
+    /// Whether this log serves, though it is from before the forced start that led to `view`, or beside it.
+    pub fn has_undone(&self, view: ViewId) -> bool {
+        self.is_live() && era(self.last_view) < era(view)
+    }
+
     pub fn awaits_recovery_point(&self, view: ViewId) -> bool {
         self.placement().is_some_and(|placement| placement.id == view) && !self.has_recovery_point()
     }

@@ -15,7 +15,7 @@ use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
 use crate::types::settings::Settings;
 use crate::types::view::View;
 use crate::types::{Effect, Epoch, Incarnation, NodeId, Time, ViewId};
-use crate::views::joining::{OUTGROWN, REPLACED};
+use crate::views::joining::{OUTGROWN, REPLACED, UNDONE};
 use crate::views::{LogCondition, ViewEvent, Views};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -407,7 +407,8 @@ impl Cluster {
                 self.schedule(done, node, Happening::Disk(process.node_cx.incarnation, id, file, op));
             }
             // A peer that lies can tell a node that it has been replaced.
-            Effect::Stop(reason) if [REPLACED, OUTGROWN].contains(&&*reason) && self.garbling > 0.0 => {}
+            Effect::Stop(reason)
+                if [REPLACED, OUTGROWN, UNDONE].contains(&&*reason) && self.garbling > 0.0 => {}
             other => panic!("node {node}: {other:?}"),
         }
     }
