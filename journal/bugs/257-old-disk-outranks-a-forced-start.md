@@ -56,7 +56,8 @@ That showed more losses: older copies, sound nodes that had begun a forced start
 A third tester attacked 804f5b69. A forced start that stands held: with five nodes, latecomers, empty disks, a removal, backups, beside the previous release, and in 44 rounds of interrupted forced starts.
 That tester found three regressions of the drawing, each after an undone start that had drawn the higher million. After a rollback in format 27, a disk of it won in silence, where the older release used to stop.
 A disk that was empty in it rejoined, but counted as lost at every later cold start. And a process that was paused in it was admitted, entered no view, and the next failure stopped the cluster.
-All three are mended, the first by drawing only from format 28 on. Nobody else has attacked these three mends.
+All three are mended, and were run through that tester's scripts. The rollback stops again (3 of 3), and a further forced start then loses the new keys, as before the drawing. The disk counts (5 of 5 with the first start higher).
+The paused process stops (5 of 5). If it is started again on that disk while the cluster is down, the cluster stays stopped until the disk is erased, and then has every key (2 of 2). Nobody else has attacked these three mends.
 
 **Cost.** The losses become the stops of [bug 235](235-old-leader-of-a-forced-start.md), and those are now more likely. A disk from either side of a forced start may stop a cold start, however long ago that was.
 So may a node that only missed a forced start, until it is written off. If the odd disk outranks the rest, it is the sound nodes that keep out, and their coordinator remembers its log.
