@@ -212,3 +212,8 @@ Each of the seven kinds of random run had an equal share. Of 31,575 seeds at 328
 | 26019984, `--hung-disks` | Nothing committed for 60 s, and the check gave up after 47. One page of a scan, of over 840 kB, was crossing the link between the two hubs at 18 kB a second, through a window of 2,163 bytes. Commits waited behind it. With a longer wait, the run passes to its end | The judge's mistake: it allows time for [a large record](bugs/254-large-record-is-called-a-standstill.md), but not for a page, which may hold 1 MiB whatever the window. A real node's window is 16 MiB. The judge is unchanged, so this seed still fails |
 | 26024065, `--waiting` | All three nodes lost power, and one came back with an old disk. Through a window of 3,276 bytes the rebuild took over 300 s, and tables of megabytes were still being copied when the check gave up, after 534 s. The cluster settled after 994 s, and the run passes to its end | The judge's mistake, like 24008142: `settle` sees progress only in answers to clients, and not in a recovery. The judge is unchanged, so this seed still fails |
 | 26046857, `--waiting` | Nothing committed for 12.2 s, and the check gave up after 11.3. In a run that adds and removes nodes, a new view had its tables, of 550 kB, after 1.1 s. Its first fragments then crossed the links to one hub at a steady 100 kB a second, through a window of 2,935 bytes. With a longer wait, the run passes to its end | The judge's mistake, like 24008142: it allows for 120 windows, and one link carried 367. The judge is unchanged, so this seed still fails |
+| 27018662, `--stand-ins` | Nothing committed for 51 s under the rival `naive`, and the check gave up after 44. With 457 transactions open, over 120 runs were thrown away meanwhile, each of another transaction. With a longer wait, the run passes to its end | Like 23010962: the rivals promise no progress. It still fails, as it does at 0f64300c |
+| 27019337 | A rebuild asked for a batch that had rotted, and its repeat was not yet due when the view ended, 0.6 s later. It held the log's start, while empty epochs for the rotted node's sake grew four logs to 5 MB. Those four nodes were then removed, and one was killed as it freed its segments. The one member left had been down during the burst. If the peaks of removed nodes that run count too, the run passes to its end | The judge's mistake: it excuses a dead node only for a burst that a present member has had. The empty epochs are a waste of Harbor's, but the nodes that ran gave the space back. It still fails, as it does at 0f64300c |
+| 27019923, `--hung-disks` | A home's hung disk held the log's start for 2.3 s. Another member stored 6 MB meanwhile, and its own hung disk then kept it from trimming. The judge weighed it 10 ms after that disk came back. The record that trims was staged, and the hub told of its flush 88 ms later, which left 4 kB. With that wait the run passes to its end | The judge's mistake, like 24005261. It still fails, as it does at 0f64300c |
+| 27043077, `--long-partitions` | Nothing committed for 8.08 s, and the check gave up after 8. Eleven cuts began in the first 4.6 s of that. The last parted two role holders of view 5. A probe showed it 0.4 s into that view, but the leader replaced the view only 2.5 s later, after their complaints. With a longer wait, the run passes to its end | Harbor's slowness, of a known kind: each partial partition [may pause commits for 3 s or more](partial-partitions.md), and the judge allows 8 s for all together. We did not trace why that probe did not end the view. It still fails, as it does at 0f64300c |
+| 27045358, `--hung-disks` | Nothing committed for 21 s, and the check gave up after 18. Large transactions that shared an object took turns through a window of 2,356 bytes, at about 14 kB a second, and some had to run again. With a longer wait, the run passes to its end | The judge's mistake, like 26019984: it allows time for one large record, but not for the objects of several turns. It still fails. It passes at 0f64300c, but that is another run: the two part at 55 s, where a collection's parts get other ids |
