@@ -62,6 +62,7 @@ pub(crate) struct Views {
     control: Control,
     /// What the rest of the node has been told.
     view: ViewId,
+    root: Option<Incarnation>,
     live: bool,
     is_ending: bool,
     events: VecDeque<ViewEvent>,
@@ -90,6 +91,7 @@ impl Views {
             clock,
             store,
             view: ViewId(0),
+            root: None,
             live: false,
             is_ending: false,
             events: VecDeque::new(),
@@ -231,7 +233,7 @@ impl Views {
             return true;
         };
         // It would enter no view, and yet be counted on.
-        if state.has_undone(self.view) {
+        if state.has_undone(self.view, self.root) {
             node_cx.effects.push(Effect::Stop(UNDONE.into()));
         }
         // A joiner has nothing to do with the views before its first.
@@ -242,7 +244,7 @@ impl Views {
             let previous = view.previous.iter().flat_map(|recovery_point| &recovery_point.members);
             let leaving = previous.filter(|member| Member::find(&view.members, member.id).is_none());
             leaving.for_each(|member| self.control.remember(member));
-            (self.view, self.live) = (newest, false);
+            (self.view, self.root, self.live) = (newest, view.holders.get(&view.root).copied(), false);
             self.control.requests.enter(newest);
             self.events.push_back(ViewEvent::Entered(Arc::new(view)));
         }

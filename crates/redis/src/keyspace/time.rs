@@ -56,8 +56,8 @@ impl Keyspace<'_> {
         self.running_time = self.lead().is_none().then(|| RunningTime::new(millis(clock), clock));
         self.layers.push(Layer::default());
         let outcome = job(self).and_then(|outcome| {
-            // That trip too must end before its time is over.
-            if self.moment.stands_until() < i64::MAX {
+            // That trip too must end before its time is over. As a rule one for the whole batch will do.
+            if (self.is_replay || self.lead().is_some()) && self.moment.stands_until() < i64::MAX {
                 self.fetch_written_parts()?;
             }
             Ok(outcome)

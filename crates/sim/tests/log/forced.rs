@@ -784,6 +784,67 @@ fn a_process_that_was_paused_in_an_undone_start_stops() {
     }
 }
 
+/// In format 27, `paused` is paused in a forced start. A second start undoes that, with a view of the same
+/// id, and takes a write. Then the process goes on.
+fn resumed_beside_a_namesake(
+    seed: u64,
+    paused: impl Fn(&Story) -> Option<NodeId>,
+) -> Option<(Story, NodeId)> {
+    let mut story = Story::with(in_format(Format::OLDEST).seed(seed));
+    story.commit(LATE, txn().set("berth", 7));
+    story.run_for(ms(1000));
+    cut_all_power(&mut story);
+    let mut copies = Vec::from_iter([STALE, DEAD, LATE].map(|node| (node, story.save_disk(node))));
+    [DEAD, LATE].into_iter().for_each(|node| story.wipe(node));
+    start_all(&mut story);
+    force_until(&mut story, stale_serves);
+    story.run_for(ms(1000));
+    let (first, paused) = (story.view().id, paused(&story)?);
+    story.pause(paused);
+    copies.retain(|(node, _)| *node != paused);
+    let [(kept, copy), (emptied, _)] = copies.try_into().ok().unwrap();
+    [kept, emptied].into_iter().for_each(|node| story.cut_power(node));
+    story.rewind(kept, copy);
+    story.wipe(emptied);
+    [kept, emptied].into_iter().for_each(|node| story.start(node));
+    story.command(kept, Command::ForceStartWith(vec![kept, emptied]));
+    story.run_until("it serves", |story| story.node(kept).unwrap().status().serving);
+    story.commit(kept, txn().set("berth", 8));
+    story.run_for(ms(1000));
+    let second = story.node(kept).unwrap().view().unwrap().id;
+    story.resume(paused);
+    (first == second).then_some((story, paused))
+}
+
+fn leader(story: &Story) -> Option<NodeId> {
+    story.node(STALE).unwrap().status().views.leader
+}
+
+#[test]
+fn so_does_one_whose_view_has_the_same_id_as_the_cluster_s() {
+    let follower = |story: &Story| {
+        [STALE, DEAD, LATE].into_iter().find(|&node| Some(node) != leader(story) && node != story.view().root)
+    };
+    let stories = Vec::from_iter((0..8).filter_map(|seed| resumed_beside_a_namesake(seed, follower)));
+    assert!(!stories.is_empty(), "the views never had the same id");
+    for (mut story, paused) in stories {
+        let stops = story.happens_within(ms(30_000), |story| story.node(paused).is_none());
+        assert!(stops, "it stays in the view that was undone\n{}", story.describe());
+    }
+}
+
+#[test]
+fn the_paused_leader_of_an_undone_start_stops_no_sound_node() {
+    let stories = Vec::from_iter((0..8).filter_map(|seed| resumed_beside_a_namesake(seed, leader)));
+    assert!(!stories.is_empty(), "the views never had the same id");
+    let stops_another = |(mut story, paused): (Story, NodeId)| {
+        let is_stopped = |story: &Story, node| node != paused && story.node(node).is_none();
+        story.happens_within(ms(30_000), |story| [STALE, DEAD, LATE].iter().any(|&it| is_stopped(story, it)))
+    };
+    let stopped = stories.into_iter().any(stops_another);
+    expect_failure(257, "has stopped", || assert!(!stopped, "a sound node has stopped"));
+}
+
 /// The start is forced again, from the disk of `STALE` alone.
 fn force_again(story: &mut Story) {
     story.run_for(ms(1000));

@@ -207,9 +207,12 @@ impl ClusterState {
             || !self.is_live() && (is_skipped || is_in_doubt || self.has_forked_from(other))
     }
 
-    /// Whether this log serves, though it is from before the forced start that led to `view`, or beside it.
-    pub fn has_undone(&self, view: ViewId) -> bool {
-        self.is_live() && era(self.last_view) < era(view)
+    /// Whether this log serves, though it is from before the forced start that led to `view`, or beside it. Two such
+    /// starts may give one id to two views, but not the same `root`.
+    pub fn has_undone(&self, view: ViewId, root: Option<Incarnation>) -> bool {
+        let is_namesake = |ours: &Placement| ours.id == view && ours.holders.get(&ours.root) != root.as_ref();
+        self.is_live()
+            && (era(self.last_view) < era(view) || era(view) > 0 && self.placement().is_some_and(is_namesake))
     }
 
     pub fn awaits_recovery_point(&self, view: ViewId) -> bool {
