@@ -1155,3 +1155,39 @@ Our first stagings of 237, 246 and 258 **failed** on a wrong packet filter. Bug 
 | D80 | Held | A killed `bench`, and one that cannot verify |
 | D81 | Held | 2 Python histories, and the 9 mixed ones. Bug 72 and find 3 count under their own promises |
 | D82 | Held | `fork` and the child's ports, early and later cancels, Ctrl-C, and exit |
+
+## Repeated at e4d223f
+**66 promises held, and 26 are broken,** each by an open bug in [the known issues](../README.md#known-issues) but D27, which has two small differences from Redis. Of the broken ones, 24 showed here. No new bug was found.
+None of 15 histories, with 690,043 acknowledged transactions, had a wrong answer or a lost write. Staged cases still do: bugs 101, 257, 25, 217, 239 and 247.
+
+These are the jobs of 4fd519d, run once with fresh seeds, at a load of 29 to 79. Of 167, 152 passed, 14 showed an open bug, and 1 gave no verdict. The scripts of the later finds were run besides.
+The program and the Python package were release builds, and the Rust members test builds. Nothing ran on over 60 nodes, and what was not checked at 4fd519d was not checked here.
+
+| Run | Seeds | Verdict |
+|---|---|---|
+| `harbor-audit local`: 3 and 5 nodes, rude and `--hard`; 5, 14 episodes; 4, with large writes; 9, crawling; 24 | 483094, 483898, 483991, 483008, 483222, 483682 | All kept: 345,838 acknowledged, and the longest wait was 8.3 s |
+| One-way cuts; an upgrade from `86b2857`, and back | 483359, 483444 | All kept: 137,088 acknowledged |
+| Mixed histories on 4, 5 and 7 nodes; with short timeouts; with overlapping faults | 483632, 483633, 483635, 483081, 483344 | Passed: 97,784 acknowledged, 123 faults |
+| Rust members; Python members | 483296, 483508 | Passed: 109,333 commits |
+| Scans; answers against Redis; a token's ten minutes; all the single checks | 483536, 483264 | Passed. So did 3,000 `WATCH` loops on one key, three times |
+| The four finds at 4fd519d: bugs 274 to 276, and the rest of 259 | | None shows |
+| The scripts of bugs 277 to 279, twice each | | None shows |
+| Scripts that name a key by the time, which the first fix of 274 had slowed | | 30 clients took 0.37 s a call, with no retry. Twelve pipelines were answered within 15 s, as before that fix |
+| A disk of an undone forced start rejoins (257), three times | | Passed |
+| A backup by nodes whose clocks are 2 hours fast | | **Failed:** see D61 |
+| Open bugs, staged | | **25, 70, 71, 72, 101, 102, 131, 154, 157, 168, 171, 186, 217, 221, 222, 233, 234, 239, 246, 247, 257, 258 and 270 showed,** and 237 in part: commits paused for 7 s, twice. 250 did not. 47, 73, 172, 174, 220, 226, 232, 235, 240 and 256 were not staged |
+| The first 100 bugs' reproductions: 101 scripts, and 24 in Rust | | **88 shows.** That of 43 gave **no verdict,** twice, and again passes with a longer wait. The others pass. As before, 25, 70, 71 and 72 show in the cases that are left, and those of 47, 56, 73 and 98 to 100 were not run |
+
+**Three verdicts have changed.** The other 89 stand.
+
+| Id | Now | Why |
+|---|---|---|
+| D16 | Held | Bug 274 no longer shows: no id was given out twice, in 3 aimed pauses and 8 plain ones |
+| D30 | Held | Bugs 259 and 277 no longer show, and 3,000 replays under 40 faults gave the first reply. If a restore meets two uses of one token, that may get an error in place of either reply. It did here, and did not apply again. The manual has always asked for unique tokens |
+| D61 | Held | Bug 275 no longer shows: none of 20 keys went. But if a backup's node has a fast clock, `restore --overwrite` passes over a key that had expired by that clock, and leaves the cluster's value. The file still holds the key. We count that under D24's exception for expiry; it is a cost of [that fix](bugs/275-expired-key-in-a-backup-deletes-a-live-one.md), and the runbook now says so |
+
+The 26 that are broken, with their open bugs:
+- B1, B4 and B10 (101); B2 and B3 (101, 257); B9 and D10 (101, 235, 257); B5 (70, 73, 88, 154, 168, 220, 221, 226, 234, 235, 237, 246, 250); B6 (71, 73).
+- D5 (88, 234, 235, 246); D6 (235, 257); D18 (157, 270); D20 (47, 102, 240); D27 (the `RANK` of `LPOS`, and an error of `SETRANGE`); D34 (233); D41 (25, 102, 172, 174, 217, 239, 240, 247); D44 (72, 154).
+- D45 (221); D46 (220, 221, 234, 237, 250); D49 (70, 131, 168, 186); D52 (171); D53 (237); D78 (222, 246, 258); D79 (258).
+- Not seen here: D11 (250); D66 (232).

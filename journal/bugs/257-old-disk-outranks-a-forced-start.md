@@ -17,24 +17,25 @@ And a node [refused a forced start's log](252-failed-forced-start-drops-later-wr
   That holds even if the log was recovered from a higher view than the node's, and if the node has begun another forced start.
 - From format 28 on, a forced start's views begin at a million that is drawn from the next 65,536 (`ClusterState::refound`). So of two starts that know nothing of each other, each sees that it had no part in the other.
 - A node that has recovered a view since a forced start refuses a log that has no live view, and has certainly gone another way (`has_forked_from`). That log ends before its view, has another view of that id, or has another log id from no later.
-- So an undone start may have far higher view ids than the cluster. A process that has been in such a view stops, once it is admitted to a live log of a lower million (`has_undone`).
+- So an undone start may have far higher view ids than the cluster. A process that has been in such a view stops, once it is admitted to a live log of a lower million, or whose view has the same id and another root (`has_undone`).
   A disk whose birth mark is from such a view gets the mark that an empty disk would have got, but only once it has caught up in a live view (`renew_mark`). Until then it counts as lost.
 
-The model checker does not cover a forced start. In other starts a node only refuses more than it did. Three cases are left.
+The model checker does not cover a forced start. In other starts a node only refuses more than it did. Four cases are left.
 1. *Two forced starts that know nothing of each other.* The one from the later group wins, or else the longer log. A start that was founded twice has added the gap twice.
    If the undone one wins, the refusals make that a stop, unless both have the same million. That takes bad luck, or format 27, where nothing is drawn.
-   Then, once the undone log's history has dropped the view in question, and it has a newer log id, a sound node looks like one that is merely behind. No test shows that.
+   Then, once the undone log's history has dropped the view in question, and it has a newer log id, a sound node looks like one that is merely behind. A test shows that in format 27.
    To refuse in doubt would stop ordinary cold starts. To rank by time would need a wall clock, which the core has not, and would be wrong if it is the second start that is undone.
 2. *Format 27.* The gap was tried there, and undone: an older release has no refusal, so a disk of an undone start silently won over it. Without the gap a disk from before the start may outrank it, if the survivor had missed cold starts.
    This release then refuses that log, and an older one takes it. No number is right for both cases.
    The drawing was tried there too, and undone: an older release's only guard is that the later start has the higher view ids.
 3. *A minority that was forced to start alone*, while the rest went on after all. It has removed them, so it is the whole of its own log's membership, and starts by itself. They are never offered that log.
    It cannot wait for them, since a forced start that stands leaves just the same disk. Only the advice of `status` was changed, which now speaks of two clusters.
+4. *The paused leader of an undone start.* Its heartbeats name generations that the cluster has not reached, so the sound nodes stop as replaced. Nothing is lost. It was found last, and no fix was built: the groups of two such starts may tie.
 
 Nodes that refuse a log have already promised the number of its group, and a cold start's safety needs that. So their next group outranks the undone one, which is good.
 But it may also outrank a later forced start from a survivor that has missed it. The last refusal is the guard there too; that case was only reasoned.
 
-**Test.** All are in `crates/sim/tests/log/forced.rs`. `nor_does_it_outrank_that_start_there`, `and_has_done_so_in_an_older_format` and `the_lone_node_of_a_forced_start_that_was_undone_does_not_serve` are expected to fail. The simulator has no release without the refusals, so the first shows only the wrong order.
+**Test.** All are in `crates/sim/tests/log/forced.rs`. `nor_does_it_outrank_that_start_there`, `and_has_done_so_in_an_older_format`, `the_paused_leader_of_an_undone_start_stops_no_sound_node` and `the_lone_node_of_a_forced_start_that_was_undone_does_not_serve` are expected to fail. The simulator has no release without the refusals, so the first shows only the wrong order.
 `nor_does_such_a_disk_outrank_that_start` fails without the gap, and `a_disk_of_a_forced_start_that_was_undone_after_several_views_costs_no_write` without the first refusal.
 `of_two_forced_starts_the_one_from_the_later_group_is_kept` fails if the number is rounded, and `in_an_older_format_a_forced_start_that_was_undone_is_outranked_by_later_cold_starts` if format 27 has the gap.
 `and_the_second_is_kept_if_both_are_from_the_same_group`, `even_if_the_first_was_forced_twice` and `in_an_older_format_a_disk_from_before_a_forced_start_costs_no_write` failed without the last refusal, before the million was drawn.
@@ -57,7 +58,10 @@ A third tester attacked 804f5b69. A forced start that stands held: with five nod
 That tester found three regressions of the drawing, each after an undone start that had drawn the higher million. After a rollback in format 27, a disk of it won in silence, where the older release used to stop.
 A disk that was empty in it rejoined, but counted as lost at every later cold start. And a process that was paused in it was admitted, entered no view, and the next failure stopped the cluster.
 All three are mended, and were run through that tester's scripts. The rollback stops again (3 of 3), and a further forced start then loses the new keys, as before the drawing. The disk counts (5 of 5 with the first start higher).
-The paused process stops (5 of 5). If it is started again on that disk while the cluster is down, the cluster stays stopped until the disk is erased, and then has every key (2 of 2). Nobody else has attacked these three mends.
+The paused process stops (5 of 5). If it is started again on that disk while the cluster is down, the cluster stays stopped until the disk is erased, and then has every key (2 of 2).
+
+A fourth tester attacked those at e4d223f3. No sound node stopped in 37 rounds of forced starts that were doubled, paused and killed, and a renewed disk kept every key through two later losses.
+But in format 27, with nothing drawn, an older loss was back: a paused process went on in a view of the same id, and 298 of 300 writes that it had acknowledged were lost. It now stops, and `so_does_one_whose_view_has_the_same_id_as_the_cluster_s` failed before. That tester also found case 4.
 
 **Cost.** The losses become the stops of [bug 235](235-old-leader-of-a-forced-start.md), and those are now more likely. A disk from either side of a forced start may stop a cold start, however long ago that was.
 So may a node that only missed a forced start, until it is written off. If the odd disk outranks the rest, it is the sound nodes that keep out, and their coordinator remembers its log.
@@ -66,4 +70,4 @@ A node that missed a forced start and the last view before it may now keep out f
 A node with an empty disk takes the odd log, and must then be erased again with the odd disk. A process that outlived an undone start may stop with exit code 3. From format 28 on, view ids after a forced start have up to eleven digits, or more after several.
 An older release that coordinates a forced start skips no group. No format changes.
 
-**Known issue.** One disk from the other side of a forced start may still cost data at a later cold start. If a minority was forced to start, and the rest went on without it after all, that minority serves its old data by itself, and `status` calls the rest removed. If a forced start was undone by a second one, a disk of the first may win, and lose every write since: below format 28, whichever release runs, and otherwise by a chance of about 1 in 65,536. Below format 28, a disk from before a forced start may also outrank it. That stops the cluster, and loses every write since if nodes of an older release take its log. After a forced start, erase every disk that is not on the side that you keep, and start no node from a copy of one.
+**Known issue.** One disk from the other side of a forced start may still cost data at a later cold start. If a minority was forced to start, and the rest went on without it after all, that minority serves its old data by itself, and `status` calls the rest removed. If a forced start was undone by a second one, a disk of the first may win, and lose every write since: below format 28, whichever release runs, and otherwise by a chance of about 1 in 65,536. Below format 28, a disk from before a forced start may also outrank it. That stops the cluster, and loses every write since if nodes of an older release take its log. If the leader of an undone start was only paused, and goes on, the sound nodes may stop as "replaced": stop all, erase its disk, and start them again. After a forced start, erase every disk that is not on the side that you keep, and start no node from a copy of one.

@@ -16,7 +16,7 @@ A run that has had the priority token all along is exempt, since nobody has writ
 Five things keep the next run from losing in the same way, until it has the token.
 - It draws the same numbers, which now also name new collections. So it has its objects at hand (`Replay` in `session/batch.rs`).
 - A pipeline ends before the job whose trips came too late for the earlier ones.
-- A job that has used the time fetches the parts that it writes within its pass, so that a lead covers that trip too.
+- In the next run, or with a lead, a job that has used the time fetches the parts that it writes within its pass, so that a lead covers that trip too.
 - If the lost run had written, the next discovers objects for writing.
 - A job that [sleeps until its time](164-script-that-names-keys-by-the-time.md) asks for its turn a second early, and waits for the rest in that turn.
 
@@ -26,7 +26,10 @@ In the tester's script no id is handed out twice, after 3 aimed pauses and 8 pla
 
 **Review.** A second tester found a regression, in time only. A script that named a key by the time, and made a collection large, lost every run until it had the token: 30 clients took 4.8 s a call, for 0.4 s before.
 Its new parts were fetched after it had waited for its time. That is mended, and is the last case of `losing_a_run_to_the_clock_does_not_lead_to_the_priority_token`, which failed before.
+Pipelines of such scripts had also waited for 155 s. That tester saw no wrong answer, lost item or shared collection id. Another judged that no test can now fail by chance, and ran the likeliest some 3,500 times.
+A third found that the mend made a pipeline of large lists with expiries 13 to 38 times slower, by a trip for each. So a first run without a lead fetches them all in one, as before. No test in the project shows that last mend.
 
 **Cost.** A run that has used the time, and needs another turn over 10 ms later, is run again, though nothing may have changed. That includes a `SET ... EX` whose record a view change loses, the first `EVAL` of a text on slow links, and a slow script with undeclared keys, once for each revocation.
 By reading, three kinds may lose each run until they have the token: a job with a lead that works by `TIME` for over a second, one with a lead that drops a large collection, and one in an unpinned `WATCH` turn that needs other objects after each run.
+A slow first `EVAL` of a text that uses the time runs three times. Contended scripts that name keys by the time, on links of 30 ms, made 377 calls for 919 before, at ad8e60ca.
 A long sleep now holds its keys for its last second, which counts against the time limit. No format or protocol changes.

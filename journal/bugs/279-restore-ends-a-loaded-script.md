@@ -12,6 +12,6 @@
 
 **Test.** `a_restore_shortens_no_script_s_life` in `crates/redis/tests/redis/library.rs` fails without the fix.
 
-**Review.** Nobody else has attacked it.
+**Review.** A second tester reran the first case, and restored 3,000 scripts, loaded, run and flushed on either side of the backup, with a node killed. The longer life always stayed.
 
 **Cost.** None.

@@ -319,6 +319,8 @@ About 7% more processor time, where it was 2% up to f339f93. No change in the wa
 | `shift-peak`, at 1899ff3 | 172, 164, 164 | 168, 175, 167 | 387, 378, 384 | 392, 405, 388 |
 | `shift-change`, at f339f93 | not kept | not kept | 385, 373, 340 | 407, 347, 347 |
 | `shift-peak`, at 8145cce | 174, 156, 5,273 | 158, over 10,000, 2,161 | 352, 341, 381 | 376, 375, 405 |
+| `shift-peak`, at e4d223f | 199, 157, 155 | 194, 161, 157 | 388, 355, 349 | 408, 381, 376 |
 
 At f339f93 the host was busy during the first three runs. In the quiet ones, the log's p99 was 59 ms against 60 and 61.
 At 8145cce it was busy during the last three, when the cores waited for it for 458, 351 and 206 s in all. In the worst, which had the fixes, 1.3% of the transactions missed their deadline. No other run refused any.
+At e4d223f it was busy during the first two.
