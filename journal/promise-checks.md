@@ -1191,3 +1191,16 @@ The 26 that are broken, with their open bugs:
 - D5 (88, 234, 235, 246); D6 (235, 257); D18 (157, 270); D20 (47, 102, 240); D27 (the `RANK` of `LPOS`, and an error of `SETRANGE`); D34 (233); D41 (25, 102, 172, 174, 217, 239, 240, 247); D44 (72, 154).
 - D45 (221); D46 (220, 221, 234, 237, 250); D49 (70, 131, 168, 186); D52 (171); D53 (237); D78 (222, 246, 258); D79 (258).
 - Not seen here: D11 (250); D66 (232).
+
+Two small mends, of bugs 257 and 274, came after this check, in 5af36b9. They had a tester of their own.
+
+### On 600 and 1,000 processes, at 5af36b9
+Each workload ran once, with the seed and the options used at 0122f20. All verified, and no transaction failed except on nodes under a fault.
+
+| Workload | Nodes | Transactions | Slowest other transaction around a fault |
+|---|--:|--:|--:|
+| `minority` | 600 | 76,337 | 1.6 s |
+| `holder-fails` | 600 | 1,337,161 | 0.3 s |
+| `role-fails` | 600 | 1,058,292 | 0.9 s |
+| `shift-change`, `shift-peak` | 600 | 307,635 each | |
+| `thousand` | 1,000 | 307,265 | |

@@ -191,7 +191,7 @@ Of 48,250 seeds on 151f48b one failed, and of 29,800 on 53dc0c7 one. None had a 
 The two hangs have one cause: a report that is repeated counts as traffic that something awaited may be behind. With the usual window a report must be over 1 MiB for that. We bounded both waits, and left the cause.
 
 ## The last campaigns
-Each of the seven kinds of random run had an equal share. Of 31,575 seeds at 3288264 one failed, of 26,625 at c8db172 seven, and of 10,625 at 0122f20 two. None had a wrong answer. Seed 920108 is from a run apart.
+Each of the seven kinds of random run had an equal share. Of 31,575 seeds at 3288264 one failed, of 26,625 at c8db172 seven, and of 10,625 at 0122f20 two. Of 50,000 at 0f64300 six failed, and of 50,000 at ad8e60c five; their verdicts have had no second reader. None had a wrong answer. Seed 920108 is from a run apart.
 
 | Seed | What happened | Verdict |
 |---|---|---|

@@ -62,6 +62,7 @@ The paused process stops (5 of 5). If it is started again on that disk while the
 
 A fourth tester attacked those at e4d223f3. No sound node stopped in 37 rounds of forced starts that were doubled, paused and killed, and a renewed disk kept every key through two later losses.
 But in format 27, with nothing drawn, an older loss was back: a paused process went on in a view of the same id, and 298 of 300 writes that it had acknowledged were lost. It now stops, and `so_does_one_whose_view_has_the_same_id_as_the_cluster_s` failed before. That tester also found case 4.
+A fifth reran that loss at 5af36b95: the process stops, 3 of 3. No sound node stopped in about 110 faults after forced starts, or in 16 interrupted ones. In format 27, a paused process whose undone view has a higher id stays up, and is not ready.
 
 **Cost.** The losses become the stops of [bug 235](235-old-leader-of-a-forced-start.md), and those are now more likely. A disk from either side of a forced start may stop a cold start, however long ago that was.
 So may a node that only missed a forced start, until it is written off. If the odd disk outranks the rest, it is the sound nodes that keep out, and their coordinator remembers its log.

@@ -28,8 +28,10 @@ In the tester's script no id is handed out twice, after 3 aimed pauses and 8 pla
 Its new parts were fetched after it had waited for its time. That is mended, and is the last case of `losing_a_run_to_the_clock_does_not_lead_to_the_priority_token`, which failed before.
 Pipelines of such scripts had also waited for 155 s. That tester saw no wrong answer, lost item or shared collection id. Another judged that no test can now fail by chance, and ran the likeliest some 3,500 times.
 A third found that the mend made a pipeline of large lists with expiries 13 to 38 times slower, by a trip for each. So a first run without a lead fetches them all in one, as before. No test in the project shows that last mend.
+A fourth reran all these scripts at 5af36b95. Those pipelines are as fast as before, and no id is handed out twice.
 
 **Cost.** A run that has used the time, and needs another turn over 10 ms later, is run again, though nothing may have changed. That includes a `SET ... EX` whose record a view change loses, the first `EVAL` of a text on slow links, and a slow script with undeclared keys, once for each revocation.
 By reading, three kinds may lose each run until they have the token: a job with a lead that works by `TIME` for over a second, one with a lead that drops a large collection, and one in an unpinned `WATCH` turn that needs other objects after each run.
 A slow first `EVAL` of a text that uses the time runs three times. Contended scripts that name keys by the time, on links of 30 ms, made 377 calls for 919 before, at ad8e60ca.
+On links of 5 ms, one that also makes a collection large has about one retry, and takes 0.1 s for 0.05 before; twelve pipelines of them took 3 to 11 s, for 1.3 before.
 A long sleep now holds its keys for its last second, which counts against the time limit. No format or protocol changes.
