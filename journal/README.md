@@ -91,7 +91,7 @@ The simulator had been kinder than the world, and our test clients had been poli
 - **Take out what does not pay.** The designs that lost are in [`experiments/`](../experiments), and their entries stay here.
 
 ## The entries
-An entry's figures are of the code of its day, and name their machine. Their data, and the commands that repeat them, are in [`results/`](../results/README.md). [The README](../README.md#measured) has today's figures.
+An entry's figures are of the code of its day, and name their machine. Their data, and the commands that repeat them, are in [`results/`](../results/README.md). [Performance](../docs/performance.md) has today's figures.
 A few entries, and files of results, still use older words, which [a table](structure.md#words-that-older-entries-use) translates. Some tell of transactions that were *refused*: that was before overload made callers wait.
 
 | Who goes first | |
@@ -139,6 +139,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | Measurements | |
 |---|---|
 | [One machine](one-machine.md), [the baseline](baseline.md) | The main job on 32 cores |
+| [Early figures](early-figures.md) | The headline figures of 86b2857 and earlier |
 | [Many machines](many-machines.md), [scaling](scaling.md) | The main job on 24, stage by stage; and what stops 48 |
 | [Peers](peers.md) | Nine nodes against PostgreSQL and Redis |
 | [Measuring](measuring.md), [injected delay](injected-delay.md) | A benchmark that neither disturbs nor flatters |

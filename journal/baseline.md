@@ -1,7 +1,7 @@
 # The baseline
 
 **Decision.** Progress is measured against one fixed commit, the *baseline*: `9b7b57527c814db781dae014ac07460c5d51902f`, an early version that ran the main job from end to end.
-This entry is the first such comparison. [One machine](one-machine.md) and [the README](../README.md#measured) have later ones.
+This entry is the first such comparison. [One machine](one-machine.md) and [the early figures](early-figures.md) have later ones.
 
 We ran the baseline and `41fc439` in turn, three times each, on an otherwise idle 32-core EPYC virtual machine with one virtio
 disk: the slower of our [two kinds](one-machine.md). Every run verified, on a fresh seed, with default settings.

@@ -529,7 +529,7 @@ At first, twelve scripts lacked that dependency, and bug 39's lacked `found`, wh
 | D82 | Held | `fork`, a cancel, `close` and Ctrl-C; the reproductions of 19, 32 and 50 |
 
 ## Repeated at f339f93
-**70 promises held, and 22 are broken,** each by an open bug in [the known issues](../README.md#known-issues). No history had a wrong answer or a lost write. Two staged cases still do: bugs 101 and 25. No new bug was found.
+**70 promises held, and 22 are broken,** each by an open bug in [the known issues](../docs/known-issues.md). No history had a wrong answer or a lost write. Two staged cases still do: bugs 101 and 25. No new bug was found.
 
 This was a release build with its wheel; the Rust members were test builds. Each check ran once, with fresh seeds, at a load of 5 to 37. It is a smaller check than the last: the histories began with 9 nodes at most, and the reproductions in Rust were not run. A change to the fix of bug 143 landed after it.
 
@@ -1157,7 +1157,7 @@ Our first stagings of 237, 246 and 258 **failed** on a wrong packet filter. Bug 
 | D82 | Held | `fork` and the child's ports, early and later cancels, Ctrl-C, and exit |
 
 ## Repeated at e4d223f
-**66 promises held, and 26 are broken,** each by an open bug in [the known issues](../README.md#known-issues) but D27, which has two small differences from Redis. Of the broken ones, 24 showed here. No new bug was found.
+**66 promises held, and 26 are broken,** each by an open bug in [the known issues](../docs/known-issues.md) but D27, which has two small differences from Redis. Of the broken ones, 24 showed here. No new bug was found.
 None of 15 histories, with 690,043 acknowledged transactions, had a wrong answer or a lost write. Staged cases still do: bugs 101, 257, 25, 217, 239 and 247.
 
 These are the jobs of 4fd519d, run once with fresh seeds, at a load of 29 to 79. Of 167, 152 passed, 14 showed an open bug, and 1 gave no verdict. The scripts of the later finds were run besides.

@@ -1,6 +1,6 @@
 # 88. With one node dead and one restarted, of three, the cluster waits, and names the wrong cause and the wrong cure
 
-**Status:** open
+**Status:** limit
 
 **Found by.** A reader of the views and the operator's commands, at 86b2857.
 
@@ -17,4 +17,4 @@ That is one lost disk, which the promises allow, and the two who are left cannot
 
 **Cost.** None known. The cluster still waits for the missing node, or for a write-off.
 
-**Known issue.** If the nodes that are dead or have just restarted are together more than a minority, the cluster waits though a majority is up, since a restarted node cannot vouch for its disk. Start the missing nodes, or write them off.
+**Limit,** as [the manual](../../docs/limits.md#when-a-majority-is-up-and-the-cluster-waits) states. If the nodes that are dead or have just restarted are together more than a minority, the cluster waits though a majority is up, since a restarted node cannot vouch for its disk. Start the missing nodes, or write them off.

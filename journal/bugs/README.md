@@ -3,7 +3,8 @@
 Random faults found no wrong answer in 86b2857. Reading its code with intent to break it, and checking each promise from outside, found bugs 1 to 100.
 Each has a file: who found it, how it showed, its cause, the fix, its test, and what the fix cost. The numbers are fixed, and a new bug takes the next.
 
-An open bug has a test that is expected to fail (`crates/known-bugs`), and a line in [the known issues](../../README.md#known-issues). `HARBOR_NO_EXCUSES=1` makes those tests fail plainly.
+An open bug has a test that is expected to fail (`crates/known-bugs`), and a line in [the known issues](../../docs/known-issues.md). `HARBOR_NO_EXCUSES=1` makes those tests fail plainly.
+A *limit* is a bug that no design can mend, or whose cure would cost far more than it gains. It keeps its test, and [the limits](../../docs/limits.md) state it.
 
 ## Lost data and wrong answers
 | | What went wrong | |
@@ -85,7 +86,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [67](67-restarted-waiter-never-wakes.md) | A restarted node's waiter is never woken | fixed |
 | [68](68-cut-off-waiter-is-never-told.md) | A waiter that wakes now and then never learns that its node is cut off | fixed |
 | [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | fixed |
-| [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | open |
+| [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | limit |
 | [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | open |
 | [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | open |
 | [73](73-long-waits-after-a-disturbance.md) | Some workloads wait for over 12 s, or never drain their backlog | open |
@@ -107,7 +108,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [85](85-write-off-of-a-joiner.md) | `write-off` refuses the member that the cluster waits for | fixed |
 | [86](86-two-adds-at-once.md) | After two `add`s at once, a cold start waits for a stranger | fixed |
 | [87](87-even-cluster-waits.md) | An even cluster waits for its last node, though every file is up to date | fixed |
-| [88](88-wrong-cause-and-cure.md) | With one node dead and one restarted, of three, the cluster waits, and names the wrong cause and the wrong cure | open |
+| [88](88-wrong-cause-and-cure.md) | With one node dead and one restarted, of three, the cluster waits, and names the wrong cause and the wrong cure | limit |
 | [89](89-restore-with-a-host-off.md) | A restore with a host switched off fails, and leaves clients shut out | fixed |
 | [90](90-emptied-node-votes-early.md) | An emptied node votes and answers before it has caught up | fixed |
 | [91](91-scrub-misses-views-files.md) | The scrub skips the `views` files | fixed |
@@ -129,7 +130,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | | What went wrong | |
 |--:|---|---|
 | [101](101-old-disks-with-old-files.md) | Old disks with old cluster files, from before the cluster grew, serve alone | open |
-| [102](102-endless-type-in-serdes-buffer.md) | A type that wraps only itself overflows the stack within a tagged or untagged enum | open |
+| [102](102-endless-type-in-serdes-buffer.md) | A type that wraps only itself overflows the stack within a tagged or untagged enum | limit |
 | [103](103-stopped-node-keeps-its-ports.md) | A stopped node's ports stay taken while its program starts a child | fixed |
 | [104](104-long-load-outlasts-the-lease.md) | Transactions fail while a start loads a long log | fixed |
 | [105](105-zeros-hide-a-segment.md) | Zeros at the start of a segment hide all of it | fixed |
@@ -158,7 +159,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [128](128-late-command.md) | A paused node forces a start long after it was told to | fixed |
 | [129](129-time-of-a-transaction-that-waits.md) | A transaction that waits in mid-run keeps the time of its start | fixed |
 | [130](130-watched-placeholder-expires.md) | An `EXEC` on a missing key fails after some minutes, though nobody wrote it | fixed |
-| [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
+| [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | limit |
 | [132](132-overlapping-adds-copy-one-disk.md) | Of two `add`s at once in a local cluster, one fails though its nodes have joined | fixed |
 | [133](133-large-writes-excuse-a-slow-holder.md) | A slow role holder keeps its role while it writes large values | fixed |
 | [134](134-a-key-that-is-a-field-elsewhere.md) | One item of a list can hide what a change of type does to another | fixed |
@@ -195,7 +196,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [165](165-pop-with-a-token-ends-a-turn.md) | A `WATCH` loop that pops with `ONCE` loses for ever | fixed |
 | [166](166-full-cluster-ends-a-turn.md) | In a full cluster, a `WATCH` loop that writes before `MULTI` loses for ever | fixed |
 | [167](167-expired-key-costs-a-turn.md) | A `WATCH` loop that reads an expired key fails twice | fixed |
-| [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | open |
+| [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | limit |
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
@@ -213,7 +214,7 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [183](183-full-cluster-refuses-a-mixed-hset.md) | A full cluster refuses an `HSET` that shrinks an overfull hash, if an early field grows | fixed |
 | [184](184-unseen-move-of-blocks.md) | Where the kernel will not say where a file's blocks are, a defragmented log still loses writes | fixed |
 | [185](185-key-expires-in-a-turn.md) | A `WATCH` loop still fails twice if a key that it reads expires in its turn | fixed |
-| [186](186-slow-second-attempt-fails.md) | A `WATCH` loop fails twice if its second attempt takes over 200 ms | open |
+| [186](186-slow-second-attempt-fails.md) | A `WATCH` loop fails twice if its second attempt takes over 200 ms | limit |
 | [187](187-cut-off-after-its-order.md) | A node that is cut off just after its order forces a start alone | fixed |
 | [188](188-restore-crowds-a-slow-link.md) | A restore crowds itself off a very slow link | fixed |
 | [189](189-abort-denies-itself.md) | `restore --abort` says that there was nothing to abort, if its first answer is lost | fixed |
@@ -260,8 +261,8 @@ An open bug has a test that is expected to fail (`crates/known-bugs`), and a lin
 | [230](230-long-turns-make-a-node-give-up.md) | With a long `turn_deadline_ms`, a sound node refuses transactions | fixed |
 | [231](231-too-many-keys-in-a-turn.md) | In a `WATCH` turn, a command may use more keys than the limit | fixed |
 | [232](232-receipt-of-a-neighbour-counts.md) | The receipt of another token counts toward a transaction's limits | open |
-| [233](233-scan-of-names-with-one-checksum.md) | `HSCAN` is refused if tens of megabytes of fields share one CRC | open |
-| [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | open |
+| [233](233-scan-of-names-with-one-checksum.md) | `HSCAN` is refused if tens of megabytes of fields share one CRC | limit |
+| [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | limit |
 | [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | open |
 | [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
 | [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | open |
