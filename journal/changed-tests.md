@@ -195,7 +195,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs with `--collections` (bug 96) | After one action in four, a client also acts on a sorted set. So each seed is another run | **Was weaker:** the old seeds lost their draws. Seeds 0 to 199 draw what they did again, up to the last census. The sorted set has seeds of its own, from 200, and CI runs 100 |
 | Random runs: the majority commits | A transaction that a rival scheduler has put to sleep does not count as waiting, until it is due. In seed 1904 of `--stand-ins`, the last one slept for over 40 s under `backoff`, as that may | The old check was wrong, by reading: `backoff` may sleep for 60 s, and the limit can be 8. The new one excuses only a sleeper that is not yet due, and none sleeps under `ring` or `fifo`. It still catches `HideLoad`. Other fixes have shifted seed 1904, which now passes either way |
 | Five tests of bugs 49, 72, 90, 96 and 97, in `refusals.rs`, `threads.rs`, `health.rs` and `limits.rs` | They were expected to fail, and had no row | As strict. Only the mark went |
-| `the_oldest_part_of_a_large_sorted_set_can_be_trimmed`, `a_range_of_any_size_is_removed_from_a_sorted_set` | Unchanged, but the fix of bug 97 let a transaction hold what they remove | **Had become weaker:** both passed without the fix of bug 96. `so_can_more_than_a_transaction_may_read` does not |
+| `the_oldest_part_of_a_large_sorted_set_can_be_trimmed`, `a_range_of_any_size_is_removed_from_a_sorted_set` | Unchanged, but the fix of bug 97 let a transaction hold what they remove | **Had become weaker:** both passed without the fix of bug 96. `a_sorted_set_can_be_trimmed_by_more_than_a_transaction_may_read` does not |
 | `nor_do_they_where_another_variant_has_a_field_of_that_name` | It was expected to fail (bug 134). A new test is, for what is left of that | As strict. It asserts the refusal that it was excused from, and fails if the check finds no key absorbed |
 | `a_range_of_any_size_is_removed_from_a_sorted_set` | It also scans the copy, since it passed if `COPY` took the stale names along | Stricter, by reading. One more check, and no other change |
 
@@ -207,7 +207,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `an_outline_is_what_would_be_stored` | The three keys that name a variant now have the form `Variant`, and not `Name` (bug 162) | As strict, by reading. It still compares the whole list, and now tells a variant from a field |
 | `waiting_for_the_budget_costs_one_retry_at_most_and_holds_nobody_up` | Its declared writers now lose no run (bug 72), and it asserts that. It also runs with revocable ones, for which its assertions are unchanged | Stricter, by reading. A revocable writer gives its objects back as a declared one did, and meets the old assertions |
 | Random runs with clients that keep coming | Large declared writers must run once too, until some run is dropped for want of memory (bug 72) | Stricter, by reading. A light writer must run once as before, whatever was dropped, and the check draws nothing |
-| `large_writers_of_one_declared_object_do_not_cost_each_other_a_run`, `and_if_its_own_block_makes_it_large` | They were expected to fail (bugs 72 and 131) | As strict, by reading. Only the mark went |
+| `large_writers_of_one_declared_object_do_not_cost_each_other_a_run`, `a_loop_fails_at_most_once_though_its_own_block_makes_its_collection_large` | They were expected to fail (bugs 72 and 131) | As strict, by reading. Only the mark went |
 | The harness of the simulator's `watch_bound.rs` | Every node has a Redis server, and a loop may go round them (bug 70) | As strict, by reading. The first server is at the last node, as the only one was, and no bound changed |
 | `a_map_behaves_as_a_btree_map_does`, `a_queue_behaves_as_a_deque_does` | Eight more seeds put splits off (bug 131) | Stricter, by reading. Seeds 0 to 23 draw what they did, and put nothing off |
 | `a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node` (bug 135) | In format 28, routes reach the absentees before the recovery misses them. So the story runs in format 27 with its old assertions, and in 28, where now nobody at all may refuse | As strict, by reading. The old story wanted a wait that routes now prevent. Its set-up is the same, and in 28 it allows less. But only format 27 still shows that a successor assigns again |
@@ -218,10 +218,10 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: standbys (bug 122) | After each episode, a standby must equal its home at the same epoch. It had no row | Stricter, by reading. The check draws nothing, and takes no time |
 | Random runs: when a run is stuck (bug 175) | It also gets on while the Redis clients' actions get fewer. A longer wait, where a link takes over 15 s to carry the data, was tried too | The old check was wrong: that seed's links need over 270 s to carry its data once. The actions only fall, so a run that is stuck is still found, by reading. The longer wait **was looser,** and is undone |
 | Random runs: the majority commits (bug 176) | A node does not count as waiting while all its threads are in bodies that have overrun the time limit | The old check was wrong, by reading: the test's own bodies held the thread. The excuse begins only past the time limit, needs every thread, and ends with the body. The other nodes still count |
-| `nor_by_a_command_that_first_adds_something_and_then_removes_more` | It was expected to fail (bug 183). It now tells the tree that the cluster is full, since only then is the split put off. A new test goes through a full cluster | A second reader found the assertion the same, and the set-up that of the only case where it matters |
+| `a_split_that_was_put_off_is_not_made_by_a_command_that_adds_and_then_removes_more` | It was expected to fail (bug 183). It now tells the tree that the cluster is full, since only then is the split put off. A new test goes through a full cluster | A second reader found the assertion the same, and the set-up that of the only case where it matters |
 | `a_script_that_reads_a_large_hash_waits_for_no_writer` | It was expected to fail (bug 157), and now has a second script too. A new test is expected to fail, for what is left of that | Stricter, by a second reader |
 | `a_key_with_many_seconds_to_live_is_not_about_to_expire` (bugs 167, 185) | The function that it called is gone. It is in the simulator now, and times a rival behind a turn: on a key with 50 s to live, and on one with 1.5 s | Stricter, by a second reader: it checks both sides, from end to end |
-| `and_then_retry_on_another_connection`, `a_loop_may_wait_in_vain_for_an_item` (bugs 70, 168) | They were expected failures, and are ordinary tests now, with more cases. They allow 2 failures and 1, where they allowed 8. One new case allows 8 | Stricter, by a second reader |
+| `a_client_may_back_off_and_then_retry_on_another_connection`, `a_loop_may_wait_in_vain_for_an_item` (bugs 70, 168) | They were expected failures, and are ordinary tests now, with more cases. They allow 2 failures and 1, where they allowed 8. One new case allows 8 | Stricter, by a second reader |
 | Random runs: when a scan is stuck (bug 175) | All scans still have 120 s together. That is extended by the lesser of two times: that in which links waited for credit, and that which the window needs for the objects that the walks have got | The old check was wrong: one page of 2 MB takes 80 s a hop through such a window. Where no link waits for credit, the limit is the old one. A limit for each walk, from its last new object, **was looser** on every seed, as a tester found, and is undone. A second reader read the present check, and found it as strict wherever a window does not explain the time: beyond 120 s, both of its bounds must hold |
 | The expected failures of bugs 169, 170 and 175 | They are ordinary tests now | The same steps and limits. As strict, by a tester's reading |
 | `a_waiter_is_told_if_only_the_data_lane_from_its_hub_is_dead` (bug 169) | It asked for a refusal, and the waiter now gets its item by a detour. It is two tests: the same fault must end in a commit, and with the data lanes from all nodes held, in the same refusal | The same steps and limits. As strict, by a tester's reading |

@@ -54,7 +54,7 @@ After one long walk, a cell goes without extensions for a few seconds, and each 
 
 ## Review
 A second reader took each rule out in turn, and ran `crates/sim/tests/extensions.rs`. A test fails without extensions, without the hub's score, without the rules on readers and on formats, and if a turn outlives the one that fed it. Two things were mended:
-- The two scores multiplied, to one trial in 1,024 runs. One long walk left a cell of four with no extensions for some 1,500 runs. Hence the trial by time, and `but_a_cell_does_not_go_without_extensions_for_thousands_of_runs`.
+- The two scores multiplied, to one trial in 1,024 runs. One long walk left a cell of four with no extensions for some 1,500 runs. Hence the trial by time, and `a_cell_does_not_go_without_extensions_for_thousands_of_runs`.
   To forgive the whole debt after that time was tried first, and 20202 collapsed again.
 - No story had a turn queued behind an extension as it joins. The code was right, and `whoever_queues_behind_an_extension_follows_the_turn_that_it_joins` now fails without it.
 

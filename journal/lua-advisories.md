@@ -43,15 +43,15 @@ Tests are in `crates/redis/tests/redis/scripts.rs`: **A** is `the_published_atta
 | CVE-2015-4335 | Crafted bytecode | No: only text is compiled | | B |
 | CVE-2022-0543 | `package.loadlib` left in | No | | B |
 | CVE-2015-8080, 2018-11219, 2020-14147 | `struct` | No: absent | | A |
-| CVE-2018-11218 | `cmsgpack` overflows Lua's stack | No: ours is safe Rust, and bounds its results and their depth | | A, `nor_overflows_a_stack` |
+| CVE-2018-11218 | `cmsgpack` overflows Lua's stack | No: ours is safe Rust, and bounds its results and their depth | | A, `no_script_overflows_a_stack` |
 | CVE-2024-31449 | `bit.tohex` | No: ours is safe Rust | | A |
 | CVE-2022-24834 | Heap overflows in `cjson` and `cmsgpack` | No: ours are safe Rust, but for a call of `strtod` on a copy | | A |
-| CVE-2021-32626 | Converting replies overflows Lua's stack | No: `mlua` checks for room, and nesting is bounded | | A, `nor_overflows_a_stack` |
+| CVE-2021-32626 | Converting replies overflows Lua's stack | No: `mlua` checks for room, and nesting is bounded | | A, `no_script_overflows_a_stack` |
 | CVE-2021-32672, 2020-24370, 2019-6706 | Redis's debugger; `debug` | No: absent | | B |
 | CVE-2021-43519 | Coroutines overflow the C stack | No: absent | | B |
 | CVE-2025-67733 | A line break in an error forges a reply | No: we write it as a space | | A |
 | CVE-2026-23631 | A replica syncs while a script yields | No: that is Redis's replication | | |
-| Lua bug 5.2.1-1 | A pattern overflows the C stack | No: our own matcher | | `nor_overflows_a_stack` |
+| Lua bug 5.2.1-1 | A pattern overflows the C stack | No: our own matcher | | `no_script_overflows_a_stack` |
 | Lua bug 5.1.5-1 | `load` calls its reader once too often | No: absent | | B |
 | Lua: a table whose growth fails for memory is left inconsistent | | No: the script cannot catch that error, and can grow no table that outlives it | | `nor_past_the_limits...` |
 | CVE-2020-15888, 15889, 15945, 24371; 2022-28805, 33099 | | No: Lua 5.4 only | | |

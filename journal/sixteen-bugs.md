@@ -23,7 +23,7 @@ suspicions, and all five were true. Each is fixed at its cause, and has a test. 
 | 11 | `restore --overwrite` shut clients out and could not finish | The values that a batch replaces count against the limit on reads | A batch that is too large is halved, in `FLUSHALL` and the expirer too; `restore --abort` ([backups](backups.md)) | Tests restored only into clusters that were empty, or held the same data | [`cli/tests/operate/backup.rs`](../crates/cli/tests/operate/backup.rs): `a_restore_overwrites_values_that_have_outgrown_a_transaction`, `an_aborted_restore_lets_clients_in_to_what_is_there`; [`redis/src/commands/walks.rs`](../crates/redis/src/commands/walks.rs): `keys_that_have_outgrown_one_transaction_take_several` |
 | 12a | A client that polled in its turn kept a writer out for 5 s or more | Each confirmation restarted the hub's deadline, and nobody was charged for the wait | The clock stands still for 8 confirmations, and then runs ([WATCH](watch.md)) | No test confirmed more than a few times | [`sim/tests/turns.rs`](../crates/sim/tests/turns.rs): `a_body_that_keeps_confirming_loses_its_turn_like_any_slow_one`, `a_body_that_confirms_for_ever_meets_the_time_limit` |
 | 12b | 16 dropped snapshots made a backup fail | Nothing freed a snapshot but its last page or a minute of disuse, and the 17th was refused | Dropping frees it, and the 17th waits ([scans](scans.md)) | Every test read its snapshots to the end | [`harbor/tests/library/transactions.rs`](../crates/harbor/tests/library/transactions.rs): `dropped_snapshots_hold_up_no_other`; [`sim/tests/log/scans.rs`](../crates/sim/tests/log/scans.rs): `a_snapshot_over_the_limit_waits_until_another_is_let_go` |
-| 13 | `WATCH` missed a key that came and went | In a turn the placeholder stayed uncommitted, and the run was revalidated by value | `Tx::commit_retaining` commits marks and keeps the turn ([WATCH](watch.md)) | The test of this case never had a turn | [`redis/tests/redis/watch.rs`](../crates/redis/tests/redis/watch.rs): `a_key_that_comes_and_goes_during_a_turn_fails_the_exec`, `so_does_one_that_the_library_changes_and_changes_back`; [`sim/tests/planted.rs`](../crates/sim/tests/planted.rs): `keeping_the_marks_of_a_turn_uncommitted` |
+| 13 | `WATCH` missed a key that came and went | In a turn the placeholder stayed uncommitted, and the run was revalidated by value | `Tx::commit_retaining` commits marks and keeps the turn ([WATCH](watch.md)) | The test of this case never had a turn | [`redis/tests/redis/watch.rs`](../crates/redis/tests/redis/watch.rs): `a_key_that_comes_and_goes_during_a_turn_fails_the_exec`, `a_key_that_the_library_changes_and_changes_back_during_a_turn_fails_the_exec`; [`sim/tests/planted.rs`](../crates/sim/tests/planted.rs): `keeping_the_marks_of_a_turn_uncommitted` |
 | 14 | A changed type read wrong values; some types committed and could not be read. The same for idempotency tokens' results | `postcard` names no fields and no types, and `set` never read its bytes back | [CBOR, checked in both directions](typed-values.md) | Tests read plain types, with the type that wrote them | [`harbor/src/encoding/typed/tests.rs`](../crates/harbor/src/encoding/typed/tests.rs); [`harbor/tests/library/transactions.rs`](../crates/harbor/tests/library/transactions.rs): `a_token_returns_its_first_result_or_an_error` |
 | 15 | A nested `atomically` committed once for each run of the outer body | Nothing told a body's call from any other | `Error::Nested`; and `Error::WouldBlockNode` for a callback that would wait for a node ([running bodies](running-bodies.md)) | No test or simulated body ever submitted | [`harbor/tests/library/bodies.rs`](../crates/harbor/tests/library/bodies.rs): `a_body_can_neither_submit_nor_wait_for_its_node`, `a_callback_may_submit_but_not_wait` |
 | 16a | A change of view ended `KEYS` on healthy nodes, with an untrue reason | A lost snapshot was reported as `Unavailable`, and scans had timeouts of their own | Scans share the member's session and give-up timer; `SnapshotLost`; `KEYS` starts over ([scans](scans.md)) | The simulator let any scan fail | [`redis/tests/redis/faults.rs`](../crates/redis/tests/redis/faults.rs): `a_change_of_view_ends_no_command_over_all_keys_on_a_node_that_stays`; [`sim/tests/log/scans.rs`](../crates/sim/tests/log/scans.rs): `a_page_waits_out_a_change_of_view_and_a_snapshot_says_that_it_is_lost` |
@@ -31,7 +31,7 @@ suspicions, and all five were true. Each is fixed at its cause, and has a test. 
 | Suspicion 1 | True: an overheard admin token let anyone restore, back up or command | One fixed token both looked and acted | The token only looks; a change is signed over a challenge ([strangers](strangers.md)) | We tested wrong credentials, never replayed right ones | [`cli/tests/operate/strangers.rs`](../crates/cli/tests/operate/strangers.rs): `what_is_overheard_of_the_harbor_command_changes_nothing`; [`harbor/src/http/access.rs`](../crates/harbor/src/http/access.rs): `a_signature_is_good_for_one_node_challenge_path_and_body` |
 | Suspicion 2 | True: a recorded conversation on plain TCP was accepted again | The fingerprint was a constant | Hellos are signed, and on plain TCP answer a challenge ([strangers](strangers.md)) | The same | [`harbor/src/net/tests.rs`](../crates/harbor/src/net/tests.rs): `a_conversation_that_was_overheard_cannot_be_replayed` |
 | Suspicion 3 | True: idle connections kept peers out | A full port stopped accepting | It closes its oldest stranger ([strangers](strangers.md)) | Only the HTTP port had such a test | [`harbor/src/net/tests.rs`](../crates/harbor/src/net/tests.rs): `silent_strangers_make_way_for_a_peer` |
-| Suspicion 4 | True: a block sent again after `TRYAGAIN` or `UNKNOWN` ran without its `WATCH` | Any reply to `EXEC` ended the attempt | The connection keeps its marks; the documents say to begin again from `WATCH` ([WATCH](watch.md)) | Tests resent only unwatched commands | [`redis/tests/redis/faults.rs`](../crates/redis/tests/redis/faults.rs): `nor_when_it_is_sent_again_after_a_refusal`; [`sim/tests/planted.rs`](../crates/sim/tests/planted.rs): `forgetting_a_watch_when_its_exec_is_refused` |
+| Suspicion 4 | True: a block sent again after `TRYAGAIN` or `UNKNOWN` ran without its `WATCH` | Any reply to `EXEC` ended the attempt | The connection keeps its marks; the documents say to begin again from `WATCH` ([WATCH](watch.md)) | Tests resent only unwatched commands | [`redis/tests/redis/faults.rs`](../crates/redis/tests/redis/faults.rs): `an_exec_does_not_run_unguarded_when_it_is_sent_again_after_a_refusal`; [`sim/tests/planted.rs`](../crates/sim/tests/planted.rs): `forgetting_a_watch_when_its_exec_is_refused` |
 | Suspicion 5 | True: a restore stuck at `memory_limit_mb` | Its writes were refused like any others, and no client could make room | A backup that cannot fit is refused first; any other passes the limit ([backups](backups.md)) | No test had both | [`cli/tests/operate/backup.rs`](../crates/cli/tests/operate/backup.rs): `a_restore_is_refused_if_it_cannot_fit_and_otherwise_finishes_whatever_the_memory_limit` |
 
 ## What the misses had in common

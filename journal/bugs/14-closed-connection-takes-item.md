@@ -12,8 +12,8 @@
 Then the client is held back, and the pop waits on. When an item comes, it first reads until the socket has been quiet for a second, or 64 MiB more have come, which is far more than a closed socket still holds.
 A connection can still break between a pop's commit and its reply, as in Redis. RESP has no acknowledgement, so only `ONCE` or `BLMOVE` can cover that.
 
-**Test.** `nor_does_one_that_has_sent_more_than_the_sockets_hold` in `crates/redis/tests/redis/blocking.rs`. Without the fix the pop goes on waiting.
-`all_that_is_sent_while_a_pop_waits_runs_after_it` is its control. `and_takes_nothing_if_it_has_closed_meanwhile` in `crates/redis/src/server/tests.rs` has the buffers full. Neither reproduction shows now.
+**Test.** `a_client_that_hangs_up_takes_nothing_though_it_has_sent_more_than_the_sockets_hold` in `crates/redis/tests/redis/blocking.rs`. Without the fix the pop goes on waiting.
+`all_that_is_sent_while_a_pop_waits_runs_after_it` is its control. `a_client_that_is_held_back_behind_a_pop_takes_nothing_if_it_has_closed_meanwhile` in `crates/redis/src/server/tests.rs` has the buffers full. Neither reproduction shows now.
 
 **Review.** Run over TLS, with up to 30 MB behind the pop. A closed client took nothing, and its commands did not run. A live one got every reply, in order.
 The first fix closed a live client that sent too much. That is mended under [bug 52](52-overload-resets-connections.md).

@@ -23,7 +23,7 @@ The fix of [bug 164](164-script-that-names-keys-by-the-time.md) does not carry o
   A script has no clock but ours. A body has the machine's, and would see a key gone before its time.
 
 **Test.** `a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_are_counted` in `crates/harbor/tests/library/expiry.rs`. Without the fix it has 10 runs, and a trace with no retry.
-`even_if_each_of_its_runs_takes_over_a_second` is expected to fail.
+`a_body_whose_keys_keep_expiring_has_8_retries_at_most_though_each_run_takes_a_second` is expected to fail.
 
 **Review.** A tester ran 51,000 commits with short leases, and saw 6 retries at most. By reading, the token's holder may end a short lease that is being renewed, since it holds the key while it waits that out.
 

@@ -13,8 +13,8 @@ Two more rules had the same flaw. A slow holder was judged by the age of its wri
 **Fix.** The leader compares disks (`views/leader/detector.rs`). One counts as slow for 12 s after a write of its has been out for 1.2 s, to the log or to Raft's files. While most are slow, none counts as late, and one that says that it hangs keeps its standing for another 2.4 s.
 A hub waits for an epoch for at least three times as long as its own last write took. A node still says truly that its disk hangs, and none says that it serves while most do. Who may vote or count is unchanged.
 
-**Test.** In `crates/sim/tests/health.rs`, these failed without the fix: `disks_that_are_all_about_as_slow_as_a_hung_one_fail_no_transaction`, `they_end_no_view_whether_they_take_turns_at_hanging_or_hang_together`,
-`nor_do_disks_that_all_take_four_seconds` and `a_failover_on_such_disks_takes_one_view`. `a_disk_that_really_hangs_among_them_still_loses_its_role` guards the other side.
+**Test.** In `crates/sim/tests/health.rs`, these failed without the fix: `disks_that_are_all_about_as_slow_as_a_hung_one_fail_no_transaction`, `very_slow_disks_end_no_view_whether_they_take_turns_at_hanging_or_hang_together`,
+`disks_that_all_take_four_seconds_end_no_view` and `a_failover_on_very_slow_disks_takes_one_view`. `a_disk_that_really_hangs_among_them_still_loses_its_role` guards the other side.
 In the simulator, 1 to 30 nodes ran for a minute with each of seven ranges of write times, from 0.1 to 4.5 s. No view ended. With writes of up to 3 s no transaction failed, and with up to 3.5 s one did.
 
 **Review.** A tester ran 9 real nodes with syncs of 2.2 to 2.5 s. No view ended and nothing failed, where the old build had 3 view changes and 18 `UNKNOWN`s. At 3.5 to 4.5 s no view ended either, but 8 requests got `UNKNOWN`. A hub that hung or died among slow disks cost one view, and under 7 s.

@@ -15,7 +15,7 @@ It does so 16 times at most, and only while it has computed for under 50 ms. The
 What is left cannot be mended without old versions, which homes do not keep. A snapshot cannot be extended, and what a script wants next may depend on values that a busy writer changes each time.
 So the reader must either begin again without bound, or take a turn. The answer is right, and the wait is bounded as any other.
 
-**Test.** `a_script_that_reads_a_large_hash_waits_for_no_writer` in `crates/redis/tests/redis/large.rs` failed before. `however_many_fields_it_reads_one_by_one` is expected to fail.
+**Test.** `a_script_that_reads_a_large_hash_waits_for_no_writer` in `crates/redis/tests/redis/large.rs` failed before. `a_script_that_reads_thousands_of_fields_one_by_one_waits_for_no_writer` is expected to fail.
 
 **Review.** A tester checked sums beside writers, and reads behind a turn, on real processes. Scripts with 4 to 12 lookups did not wait, and those with 20 did.
 

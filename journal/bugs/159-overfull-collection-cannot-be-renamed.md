@@ -10,7 +10,7 @@
 
 **Fix.** If it has no room beside its new key, they make the split that was put off (`Keyspace::put_moved`).
 
-**Test.** `one_whose_split_was_put_off_can_have_as_long_a_name_as_any` in `crates/redis/tests/redis/large.rs`, with all four types. It failed without the fix.
+**Test.** `a_collection_whose_split_was_put_off_can_have_as_long_a_name_as_any` in `crates/redis/tests/redis/large.rs`, with all four types. It failed without the fix.
 
 **Review.** A tester ran 120 copies and renames of all four types. All kept their contents.
 

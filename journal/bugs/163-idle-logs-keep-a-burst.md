@@ -10,7 +10,7 @@
 
 **Fix.** It also counts what it has sent, as of its last epoch, since a member hears of a trim only with the next (`Ledger::held_bytes`).
 
-**Test.** `and_trims_them_after_a_burst_though_nothing_more_is_written` in `crates/sim/tests/log/log.rs` fails without the fix. The seed now passes.
+**Test.** `logs_beside_a_slow_home_are_trimmed_after_a_burst_though_nothing_more_is_written` in `crates/sim/tests/log/log.rs` fails without the fix. The seed now passes.
 
 **Review.** A second reader ran 32 bursts on 3 and 5 nodes, each ending with a restart of one node, the hub too. Every cluster came to rest, so the new measure made no endless epochs. In three, the restarted member missed the trim: [bug 177](177-member-misses-a-trim.md).
 

@@ -22,8 +22,8 @@ That had been tried for bug 129, and taken out, for three reasons. Each has its 
 Keys that are named by that time can be fetched before it only if it is chosen ahead, and any lead may prove too short. The number grows with the logarithm of the longest pass.
 Each transaction keeps its bound on retries.
 
-**Test.** In `crates/sim/src/random/redis/expiry.rs`, these failed before: `a_script_that_names_its_keys_by_the_time_sees_no_later_write`, `nor_of_a_key_that_is_written_all_the_time`,
-`nor_in_a_watch_loop_which_keeps_its_bound` and `nor_does_one_that_follows_leases_which_end_in_quick_succession`. `a_script_may_wait_for_its_time_for_longer_than_a_body_may_run` guards the fix itself.
+**Test.** In `crates/sim/src/random/redis/expiry.rs`, these failed before: `a_script_that_names_its_keys_by_the_time_sees_no_later_write`, `a_script_that_names_keys_by_the_time_sees_no_later_write_of_a_busy_key`,
+`a_watch_loop_that_names_keys_by_the_time_sees_no_later_write_and_keeps_its_bound` and `a_script_that_follows_leases_which_end_in_quick_succession_sees_no_later_write`. `a_script_may_wait_for_its_time_for_longer_than_a_body_may_run` guards the fix itself.
 On three real nodes 20 ms apart, 24 clients ran such scripts, each reading one of 13 keys that others kept writing. 74 of 403 saw a later write before, and none of 524 does.
 Under 9 kills and pauses, none of 1,997 was behind, early or applied twice.
 

@@ -26,9 +26,9 @@ A loop with `SUNION` of such a key and a large set went from 1 failure to 9. So 
 
 A turn also still ends at two [published limits](../../docs/redis.md#limits): if a reply must wait for room, or in a full cluster if a placeholder is over its quota.
 
-**Test.** In `crates/sim/src/random/redis/watch_bound.rs`, `a_loop_may_wait_in_vain_for_an_item`, `also_on_a_list_that_its_turn_holds` and `a_loop_may_wait_for_an_item_that_comes` each lost 9 times before.
-So did `also_if_a_command_is_refused_for_memory` in `crates/redis/tests/redis/limits.rs`, in each of three ways. `a_turn_goes_on_without_the_writes_that_were_refused` is beside it.
-`nor_do_they_if_they_wait_for_items` has a crowd of such loops. `also_after_a_command_on_both_the_list_and_a_watched_key` is expected to fail.
+**Test.** In `crates/sim/src/random/redis/watch_bound.rs`, `a_loop_may_wait_in_vain_for_an_item`, `a_loop_may_wait_in_vain_on_a_list_that_its_turn_holds` and `a_loop_may_wait_for_an_item_that_comes` each lost 9 times before.
+So did `a_watch_loop_keeps_its_bound_though_a_command_is_refused_for_memory` in `crates/redis/tests/redis/limits.rs`, in each of three ways. `a_turn_goes_on_without_the_writes_that_were_refused` is beside it.
+`loops_that_write_each_other_s_keys_and_wait_for_items_do_not_block_each_other` has a crowd of such loops. `a_loop_may_wait_for_an_item_after_a_command_on_both_the_list_and_a_watched_key` is expected to fail.
 
 **Review.** The first fix held the watched keys for writing, and in a mixed crowd its author found that cycle on any key.
 `a_pop_beside_a_turn_waits_for_nobody_who_waits_for_that_turn` failed first. Loops with such pops and refusals ran on three processes in a full cluster through 58 faults, and their counters stayed exact.
@@ -40,9 +40,9 @@ Another tester found that this mend held for idle workers, and for 528 pops thro
 
 A second reader broke that mend twice, in the simulator.
 - A loop whose pops wait only in every other attempt failed 100 times of 100. It took ordinary turns in between, and each began the count of failures anew. Now every prompt failure under a bar counts.
-  `also_if_only_some_of_its_pops_wait` failed first. In 80 runs of 100 prompt attempts, mixed at random, no barred loop then failed over 4 times.
+  `a_prompt_loop_keeps_its_bound_if_only_some_of_its_pops_wait` failed first. In 80 runs of 100 prompt attempts, mixed at random, no barred loop then failed over 4 times.
 - A worker whose items came at random, ten a second, waited 63 s in one `WATCH`: a few long gaps had doubled its bar. Now the third failure earns a turn at once.
-  `nor_does_it_wait_for_the_bar_to_end` failed first. Among 20 workers with an item a second each, the longest `WATCH` fell from 59 s to 1.6. That of an unrelated pinned loop stayed at 1.4 s, and its mean rose from 24 ms to 49.
+  `a_prompt_loop_whose_pops_have_outlasted_turns_does_not_wait_for_the_bar_to_end` failed first. Among 20 workers with an item a second each, the longest `WATCH` fell from 59 s to 1.6. That of an unrelated pinned loop stayed at 1.4 s, and its mean rose from 24 ms to 49.
 
 A tester found that these two mends held in 558 attempts under a bar, with at most 3 failures in a row.
 

@@ -15,8 +15,8 @@ But its Redis clients push items of 5,000 bytes, and read the whole list under t
 For the second, all scans still have 120 s together. Time beyond that must be accounted for twice over: links were waiting for credit, and the window needs that long for the objects that the walks have got, each counted once.
 A longer wait for everything was tried first, and undone, since a second reader judged it looser than the old limit. So was a limit for each walk, from its last new object.
 
-**Test.** In `crates/sim/src/random/trial.rs`, `redis_clients_that_get_on_slowly_are_not_stuck` fails without the first mend, and `nor_is_a_scan_of_megabytes_through_a_tiny_window` without the second.
-`but_a_scan_that_is_slower_than_its_window_is` and `and_so_is_a_scan_that_gets_no_page` show that the check can still fail. The seed itself has passed since other fixes changed its run, so it shows nothing now.
+**Test.** In `crates/sim/src/random/trial.rs`, `redis_clients_that_get_on_slowly_are_not_stuck` fails without the first mend, and `a_scan_of_megabytes_through_a_tiny_window_is_not_stuck` without the second.
+`a_scan_that_is_slower_than_its_window_is_stuck` and `a_scan_that_gets_no_page_is_stuck` show that the check can still fail. The seed itself has passed since other fixes changed its run, so it shows nothing now.
 
 **Review.** See [the changed tests](../changed-tests.md). A tester found the limit for each walk looser on every seed: a stall of nearly 240 s passed, and so did one new object every 120 s, for ever. What replaced it has no second reader yet.
 

@@ -11,7 +11,7 @@ So it was for one that had been cut off, paused, or behind with a slow disk.
 
 **Fix.** A hub notes which log start it has sent to each member (`log/fanout/member_stream.rs`). If one that answers has missed a trim, and the log has been far over its budget in this view, the hub makes one more epoch.
 
-**Test.** `so_does_a_member_that_was_away_during_the_trim` and `and_one_that_was_only_cut_off_or_slow_and_then_the_cluster_rests` in `crates/sim/tests/log/log.rs` fail without the fix.
+**Test.** `a_member_that_was_away_during_a_trim_trims_its_log` and `a_member_that_was_cut_off_or_slow_during_a_trim_trims_its_log_and_the_cluster_rests` in `crates/sim/tests/log/log.rs` fail without the fix.
 The random runs [weigh the log of a node that is down](../changed-tests.md#since-86b2857) again.
 
 **Review.** A tester killed or paused a real member during a trim, in 7 ways, and found no harm. The old build trimmed too in those, so they do not show the bug.

@@ -12,8 +12,8 @@
 That also serves a block or a script, a list, and a collection that was not overfull before. The root may then hold twice as much as a `WATCH` loop leaves in it: 4,096 entries, or 512 KiB.
 A job that passes that on its way is still refused. A split within a large collection still counts as data, which is some tens of bytes.
 
-**Test.** `and_takes_what_first_grows_one_beyond_its_root_and_then_shrinks_it` in `crates/redis/tests/redis/large.rs` failed before.
-`nor_by_a_command_that_first_adds_something_and_then_removes_more` in `crates/harbor/src/tree/tests.rs` now says that the cluster is full.
+**Test.** `a_full_cluster_takes_what_first_grows_a_collection_beyond_its_root_and_then_shrinks_it` in `crates/redis/tests/redis/large.rs` failed before.
+`a_split_that_was_put_off_is_not_made_by_a_command_that_adds_and_then_removes_more` in `crates/harbor/src/tree/tests.rs` now says that the cluster is full.
 
 **Review.** A tester tried shrinking `HSET`s, and pushes with trims, in a full cluster of real processes. It held, and real growth is still refused.
 

@@ -10,7 +10,7 @@
 
 **Fix.** The turn decides, before it runs anything. If a key that it has only for reading expires within 2 s, it gives way to a turn that has that key for writing. Nobody can change an expiry once it has begun.
 
-**Test.** `also_if_it_had_no_expiry_in_the_failed_attempt_or_a_late_one` and `also_if_its_user_is_read_only` in `crates/sim/src/random/redis/watch_bound.rs` failed before.
+**Test.** `a_loop_fails_once_though_a_key_that_had_no_expiry_or_a_late_one_expires` and `a_read_only_user_s_loop_fails_once_though_a_key_that_it_reads_expires` in `crates/sim/src/random/redis/watch_bound.rs` failed before.
 
 **Review.** A tester's loop on a key that expires in its turn failed once on real processes, and twice before. Read-only users were not tried.
 

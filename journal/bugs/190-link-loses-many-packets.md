@@ -10,7 +10,7 @@
 
 **Fix.** The detours of [bug 169](169-link-loses-large-packets.md). Either the control lane is dead too, and the probe shows it, or it is not, and the member goes by way of another node. None of those 900 runs refuses now.
 
-**Test.** In `crates/sim/tests/black_holes.rs`, `nobody_refuses_whichever_link_loses_half_its_packets` and `nor_if_the_link_to_a_hub_loses_fewer`. Both fail without detours. The simulator's links can now lose packets.
+**Test.** In `crates/sim/tests/black_holes.rs`, `nobody_refuses_whichever_link_loses_half_its_packets` and `nobody_refuses_if_the_link_to_a_hub_loses_under_a_third_of_its_packets`. Both fail without detours. The simulator's links can now lose packets.
 
 **Review.** A tester ran it once. No detour was taken in that run, so it shows little.
 

@@ -11,7 +11,7 @@
 **Fix.** One clock times every read of the log that the node waits for: for the load, the audit or a recovery (`log/server.rs`). The load now reads in pieces like the others, so that a slow disk does not pass for a hung one.
 Two kinds of read are still not timed. Nobody waits for the scrub. And a node that has not read Raft's files answers nobody, so it counts as down anyway.
 
-**Test.** `a_node_whose_reads_hang_during_the_audit_says_so_and_lets_its_clients_go` and `so_does_one_whose_reads_hang_during_the_load` in `crates/sim/tests/health.rs` fail without the fix. `a_disk_that_reads_slowly_does_not_count_as_hung_at_a_start` guards the other side.
+**Test.** `a_node_whose_reads_hang_during_the_audit_says_so_and_lets_its_clients_go` and `a_node_whose_reads_hang_during_the_load_says_so_and_lets_its_clients_go` in `crates/sim/tests/health.rs` fail without the fix. `a_disk_that_reads_slowly_does_not_count_as_hung_at_a_start` guards the other side.
 On real nodes the client now gets `TRYAGAIN` after 10 s, and `status` names the disk.
 
 **Review.** A tester ran about 50 rounds of faults on 3, 5 and 9 real nodes, for bugs 207 and 208 together. The fix held, and all 3,259 confirmed writes were read back byte for byte.

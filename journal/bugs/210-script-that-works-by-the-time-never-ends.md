@@ -18,8 +18,8 @@ On a large list alone it ran past its time limit. A script that catches up on on
 
 A job does not end because its client has hung up. As in Redis, what was sent is run.
 
-**Test.** In `crates/sim/src/random/redis/expiry.rs`, these failed before: `a_script_that_works_for_so_long_by_the_time_ends`, `so_does_one_that_catches_up_on_a_key_for_each_tick`,
-`one_that_can_never_catch_up_is_refused_and_changes_nothing` and `a_short_wait_for_its_time_does_not_cost_a_script_all_its_retries`. `a_long_wait_ends_though_no_dry_run_helps` guards the fix itself.
+**Test.** In `crates/sim/src/random/redis/expiry.rs`, these failed before: `a_script_that_works_for_so_long_by_the_time_ends`, `a_script_that_catches_up_on_a_key_for_each_tick_ends`,
+`a_script_that_can_never_catch_up_is_refused_and_changes_nothing` and `a_short_wait_for_its_time_does_not_cost_a_script_all_its_retries`. `a_long_wait_ends_though_no_dry_run_helps` guards the fix itself.
 The tester's scripts are answered within 0.4 s, and no `RPUSH` waits over 0.1 s. Of 2,359 scripts that name keys by the time, about half under kills and pauses, none was behind, early or applied twice.
 
 **Review.** A tester ran about 900 scripts of eight kinds, with and without faults. None was behind, early or applied twice. A count of leases that seemed to have gone early was a fault of the tester's harness.

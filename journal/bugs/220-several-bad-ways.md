@@ -16,7 +16,7 @@ In the simulator that gets a request of 5 kB past seven bad ways, and one of 100
 **Left.** More bad ways than that. And in a large cluster it tests only a sample of the nodes, which may all be bad. Refusing only once every way has failed would hold requests for minutes.
 A tester also saw a member refuse for 30 to 50 s after its ways were mended, since it tries one that has failed only once a minute. Trying sooner costs the others a turn that never ends, each time.
 
-**Test.** In `crates/sim/tests/black_holes.rs`, `a_member_with_several_bad_ways_refuses_nothing` was expected to fail, and passes. `nor_does_one_whose_every_tested_way_is_bad` is expected to fail.
+**Test.** In `crates/sim/tests/black_holes.rs`, `a_member_with_several_bad_ways_refuses_nothing` was expected to fail, and passes. `a_member_whose_every_tested_way_is_bad_refuses_nothing` is expected to fail.
 On real nodes the tester's request committed after 9 s.
 
 **Review.** A tester attacked it, on no more than 15 nodes, and it held. A member that is cut off still fails its requests at 8 s.

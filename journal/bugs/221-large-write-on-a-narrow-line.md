@@ -16,7 +16,7 @@ In the simulator, values that take up to 3.5 s on the line now commit, though so
 It cannot tell a narrow line from a member that was paused, and all who want the same objects would wait with it.
 A tester also saw such a member refuse small requests while others wrote two to ten times what its line carries. Most likely its grants queue behind its fragments of the log. The fix does not mend that.
 
-**Test.** In `crates/sim/tests/black_holes.rs`, `a_member_on_a_narrow_line_keeps_committing_large_values` was expected to fail, and passes. `such_a_value_commits` and `a_member_on_a_narrow_line_refuses_nothing_for_the_writes_of_others` are expected to fail.
+**Test.** In `crates/sim/tests/black_holes.rs`, `a_member_on_a_narrow_line_keeps_committing_large_values` was expected to fail, and passes. `a_value_that_is_too_large_for_its_line_commits` and `a_member_on_a_narrow_line_refuses_nothing_for_the_writes_of_others` are expected to fail.
 On real nodes the tester's two cases refused nothing.
 
 **Review.** A tester attacked it, on no more than 15 nodes, and it held as documented. Its author's first version counted the renewals, but other signs of progress set that count back. `a_value_that_is_too_large_for_its_line_is_answered` guards the bound.

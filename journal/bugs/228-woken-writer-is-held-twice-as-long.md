@@ -10,7 +10,7 @@
 
 **Fix.** Every transaction counts from when it was first submitted. It still fails only once the node's lease has run out, and with `Unknown` if it may have written.
 
-**Test.** `so_does_one_that_is_woken_there_and_goes_on_to_write` in `crates/sim/tests/waiting.rs` fails without the fix, and so does the seed.
+**Test.** `a_waiter_that_is_woken_on_a_cut_off_node_and_goes_on_to_write_fails_in_time` in `crates/sim/tests/waiting.rs` fails without the fix, and so does the seed.
 
 **Review.** A tester woke 600 pops of five kinds during cuts of 7 to 20 s. All were told within 8.9 s, and no item was lost.
 

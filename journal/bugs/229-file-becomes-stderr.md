@@ -14,7 +14,7 @@ The lone node still started again with its data. A segment became descriptor 2 a
 **Test.** `test_no_file_of_a_node_takes_the_place_of_a_closed_stream` in `python/tests/test_process.py` fails both ways without the fix.
 
 **Review.** A tester found that it held with streams closed before the start, after it, and again and again.
-But Python's mailbox (an eventfd) could still take a closed stream's number. That is mended: `test_nor_does_the_mailbox_of_an_event_loop` failed first.
+But Python's mailbox (an eventfd) could still take a closed stream's number. That is mended: `test_no_mailbox_of_an_event_loop_takes_the_place_of_a_closed_stream` failed first.
 So could a Redis or HTTP client's socket: [bug 265](265-client-becomes-stderr.md).
 The mailbox's mend held for another tester, in seven ways of closing the streams.
 

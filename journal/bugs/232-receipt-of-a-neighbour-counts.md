@@ -11,7 +11,7 @@
 **Tried.** Writes are mended: hidden objects do not count toward the 16 MiB (`Tx::check_written_bytes`). Receipts share the 4 MiB that the parts of collections have besides.
 Reads are not. The hub counts those before the body runs, and cannot tell a receipt from a key. More room there would move the limit for every transaction, and for older releases too, so we did not build it.
 
-**Test.** In `crates/harbor/tests/library/transactions.rs`, `the_receipt_of_a_neighbour_leaves_room_for_all_that_may_be_written` fails without the fix. `and_for_all_that_may_be_read` is expected to fail.
+**Test.** In `crates/harbor/tests/library/transactions.rs`, `the_receipt_of_a_neighbour_leaves_room_for_all_that_may_be_written` fails without the fix. `the_receipt_of_a_neighbour_leaves_room_for_all_that_may_be_read` is expected to fail.
 
 **Review.** A tester only read the change.
 

@@ -14,7 +14,7 @@ With one slow disk a group is founded every half minute, but elects nobody. A fo
 **Tried.** No fix was built. Limits that grow while there is no leader would end the start. But a commit may wait for two writes, which outlasts the 8 s after which a node that is cut off must refuse, and a node cannot tell the two apart.
 So such a cluster needs longer timeouts in any case. With `suspect_after_ms = 2000` and `give_up_after_ms = 40000` it starts, and commits.
 
-**Test.** `a_cold_start_goes_on_though_every_write_takes_over_four_seconds` in `crates/sim/tests/health.rs` is expected to fail. `it_does_if_the_timeouts_are_raised` shows the remedy.
+**Test.** `a_cold_start_goes_on_though_every_write_takes_over_four_seconds` in `crates/sim/tests/health.rs` is expected to fail. `a_cold_start_on_disks_that_take_over_four_seconds_ends_if_the_timeouts_are_raised` shows the remedy.
 `an_odd_cluster_starts_beside_one_disk_that_hangs_at_every_write` is expected to fail too, and shows that a write-off ends the wait. One order did so within 16 s in 11 of those 12 runs.
 
 **Review.** None, as there is no fix.

@@ -10,7 +10,7 @@
 
 **Fix.** Both waits read a key meanwhile, as [scans](194-walks-queue-to-be-refused.md) do, and are refused if that read is (`Host::unless_cut_off`).
 
-**Test.** `nor_do_the_watch_loops_of_read_only_users` in `crates/redis/tests/redis/faults.rs` had no reply in two minutes without the fix.
+**Test.** `the_watch_loops_of_read_only_users_do_not_queue_to_be_refused` in `crates/redis/tests/redis/faults.rs` had no reply in two minutes without the fix.
 
 **Review.** A tester found that it held with 300 read-only users.
 

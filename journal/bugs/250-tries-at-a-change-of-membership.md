@@ -10,7 +10,7 @@
 
 **Tried.** The pause of bug 249. Before it, no write committed.
 
-**Test.** `and_those_tries_fail_no_write` in `crates/sim/tests/failing_changes.rs`, expected to fail.
+**Test.** `tries_at_a_change_whose_new_members_have_dead_data_links_fail_no_write` in `crates/sim/tests/failing_changes.rs`, expected to fail.
 
 **Review.** A tester saw it on real processes, in six kinds of change: commits stalled for 5 to 9 s at each try.
 

@@ -13,8 +13,8 @@ That link ran at its full rate from then until the check gave up, 11.6 s after t
 **Fix.** The limit is the same. Time beyond it must be accounted for twice over, at a round trip for each window: one link has carried that many windows in full packets since the last answer, and they are at most four times the whole windows of the run's largest record.
 So nothing changes in a run whose records are all smaller than a window. Idle links earn no time, and endless traffic earns only so much.
 
-**Test.** `nor_is_a_large_record_on_its_way_through_a_tiny_window` in `crates/sim/src/random/trial.rs` fails with the same words without the fix.
-`but_a_record_that_is_slower_than_its_window_is` and `and_so_are_busy_links_that_no_record_explains` show that the check can still fail. The seed passes, to its end.
+**Test.** `a_large_record_on_its_way_through_a_tiny_window_is_no_standstill` in `crates/sim/src/random/trial.rs` fails with the same words without the fix.
+`a_record_that_is_slower_than_its_window_is_a_standstill` and `busy_links_that_no_record_explains_are_a_standstill` show that the check can still fail. The seed passes, to its end.
 
 **Review.** See [the changed tests](../changed-tests.md).
 

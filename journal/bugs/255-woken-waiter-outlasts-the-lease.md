@@ -13,7 +13,7 @@ It failed once it got a place, or 8 s after the waking. So the answer was right,
 
 **Fix.** `give_up` counts from the first submission in that queue too, and in those for shares.
 
-**Test.** `and_one_that_is_woken_there_and_finds_no_place` in `crates/sim/tests/waiting.rs` fails without the fix. The seed passes.
+**Test.** `a_waiter_that_is_woken_on_a_cut_off_node_and_finds_no_place_fails_in_time` in `crates/sim/tests/waiting.rs` fails without the fix. The seed passes.
 
 **Review.** A tester saw a woken `BLPOP` on a cut-off node held for 12.1 s before the fix, and for 8.1 s with it. In 42 random rounds of cuts, pauses and kills, with up to 1,500 waiters, no refusal was early or over a second late, and no item was lost or doubled. Only Redis clients were used.
 

@@ -10,7 +10,7 @@
 
 **Fix.** It looks among all nodes of the file (`bench/src/launcher/mod.rs`). It still asks only three that serve, so for a moment it may be misled if all three have just been removed.
 
-**Test.** `nor_does_it_count_one_that_has_not_heard_of_its_removal` plays that node's last report back. It failed in each of five runs without the fix. The test of bug 251 is unchanged.
+**Test.** `up_does_not_count_a_node_that_has_not_heard_of_its_removal` plays that node's last report back. It failed in each of five runs without the fix. The test of bug 251 is unchanged.
 
 **Review.** A tester ran `up` just after a removal eight times, and the test 159 times. Nothing failed.
 

@@ -11,7 +11,7 @@
 **Fix.** A run that has not read the marker heeds the node's alert before and after each pause. If that is raised, it starts over, and the next run reads the marker first.
 [Bug 273](273-ended-run-commits-in-mid-restore.md) has the runs that had ended by then.
 
-**Test.** `a_run_that_began_before_a_restore_discovers_nothing_of_it` and `nor_does_it_confirm_or_commit_early` in `crates/harbor/tests/library/backups.rs`. Both fail without the fix.
+**Test.** `a_run_that_began_before_a_restore_discovers_nothing_of_it` and `a_run_that_began_before_a_restore_neither_confirms_nor_commits_early_during_it` in `crates/harbor/tests/library/backups.rs`. Both fail without the fix.
 
 **Review.** A tester reran both cases. `WATCH` turns, scripts and bodies with tokens kept exact counts through 53 restores. That tester also found a torn transaction, which is [bug 273](273-ended-run-commits-in-mid-restore.md).
 

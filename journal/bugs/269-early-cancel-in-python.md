@@ -10,7 +10,7 @@
 
 **Fix.** A `Pending` has a coroutine's methods, so that asyncio throws the cancellation into it. `atomically`, `atomically_async` and `submit` make the body first, and cancel it on any exception.
 
-**Test.** `test_so_does_one_whose_task_is_cancelled_before_its_first_step` and `test_an_interrupt_just_after_the_submission_starts_no_run` in `python/tests/test_waiting.py`. Both fail without the fix.
+**Test.** `test_a_waiter_whose_task_is_cancelled_before_its_first_step_takes_nothing` and `test_an_interrupt_just_after_the_submission_starts_no_run` in `python/tests/test_waiting.py`. Both fail without the fix.
 
 **Review.** A tester reran the first case, 17 patterns of asyncio, and a storm of cancels, which lost and doubled no item. Only Python 3.11 was tried.
 

@@ -13,7 +13,7 @@ The third lost its disk in a power cut. A counter then read 20, where 70 had bee
 A file that is not open is found by name, so the scrub has always seen what became of it.
 Twice in each period of the scrub, the node also stops if another data directory has taken its path. If the path leads nowhere, or to an empty directory, it [goes on in its own](10-log-leaves-its-directory.md): a node of one that was started again there would have no data at all.
 
-**Test.** `a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_read` in `crates/harbor/src/disk/tests.rs` covers writes on threads, asynchronous writes and reads. Without the fix they succeed. `nor_is_one_whose_whole_directory_was_replaced` covers the path.
+**Test.** `a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_read` in `crates/harbor/src/disk/tests.rs` covers writes on threads, asynchronous writes and reads. Without the fix they succeed. `a_file_whose_whole_directory_was_replaced_is_not_written` covers the path.
 
 **Review.** A second tester found that the first case holds in five variants. No sound node stopped, on ext4, xfs, btrfs, tmpfs, overlayfs or FUSE, or under backups by copy and by hard link. NFS was not tried.
 That tester lost the same writes by replacing whole directories, which the check of the path now ends. A third repeated those cases, and changed the path in 11 ways: all held.

@@ -12,7 +12,7 @@ By reading, a restore without `--overwrite` could then replace it. The same held
 **Fix.** When the driver raises the alert, it tells the node (`Node::outdate_runs`). A run of that time then makes no further record: it is treated as after a conflict, and the next run reads the marker.
 Calls that were submitted before the alert, and not yet offered, run on their own node.
 
-**Test.** `nor_does_one_commit_that_had_ended_and_was_waiting_for_its_key` in `crates/harbor/tests/library/backups.rs`. It fails without the fix. Lost records and calls were checked by reading only. The simulator raises no alert.
+**Test.** `a_run_that_had_ended_and_was_waiting_for_its_key_does_not_commit_during_a_restore` in `crates/harbor/tests/library/backups.rs`. It fails without the fix. Lost records and calls were checked by reading only. The simulator raises no alert.
 
 **Review.** A tester found the case of a lost record on real nodes, before this fix: 6 of 6 scripts were acknowledged in mid-restore, and the restore left half of three. With the fix all 8 were refused, and counts were exact through 32 restores. Procedures were not tried.
 

@@ -21,7 +21,7 @@ Five things keep the next run from losing in the same way, until it has the toke
 - A job that [sleeps until its time](164-script-that-names-keys-by-the-time.md) asks for its turn a second early, and waits for the rest in that turn.
 
 **Test.** In `crates/sim/src/random/redis/expiry.rs`, `a_script_whose_record_was_lost_does_not_commit_with_its_old_time` and the four that begin with `nor_one_` failed before.
-`and_for_one_that_needs_another_turn_after_its_end` in `crates/harbor/tests/library/expiry.rs` fails with the limit switched off. `losing_a_run_to_the_clock_does_not_lead_to_the_priority_token` guards the fix itself.
+`a_lease_that_has_ended_is_gone_for_a_body_that_needs_another_turn_to_commit` in `crates/harbor/tests/library/expiry.rs` fails with the limit switched off. `losing_a_run_to_the_clock_does_not_lead_to_the_priority_token` guards the fix itself.
 In the tester's script no id is handed out twice, after 3 aimed pauses and 8 plain ones, and the list keeps its order, 4 of 4.
 
 **Review.** A second tester found a regression, in time only. A script that named a key by the time, and made a collection large, lost every run until it had the token: 30 clients took 4.8 s a call, for 0.4 s before.

@@ -15,7 +15,7 @@ Memory is bounded, so clients that stall can still fill it all. Then either they
 Spilling to disk was not built. It needs a bound too, and would share the disk with the log.
 
 **Test.** In `crates/redis/src/server/tests.rs`: `requests_and_replies_that_find_no_room_wait_for_it`, `clients_that_send_all_before_they_read_do_not_wait_for_each_other`, `clients_that_never_read_keep_no_pipeline_out`,
-`a_client_that_trickles_gives_the_pass_up_and_is_answered`, `nor_does_it_keep_the_pass_if_the_reserve_is_empty` and `a_client_that_sends_more_behind_a_pop_than_there_is_room_for_is_held_back`. All but the first failed with the first fix alone.
+`a_client_that_trickles_gives_the_pass_up_and_is_answered`, `a_client_that_trickles_does_not_keep_the_pass_if_the_reserve_is_empty` and `a_client_that_sends_more_behind_a_pop_than_there_is_room_for_is_held_back`. All but the first failed with the first fix alone.
 `the_holder_of_the_pass_does_not_wait_for_room_for_its_reply` is in `crates/redis/src/session/tests.rs`. The reproduction no longer shows.
 
 **Review.** The first fix was run with 300 clients over TLS, each with a request or a reply of 15 MB. So was the second, with 40 clients that never read and filled the buffers. 21 of those were closed, and everybody else was answered within 51 s.

@@ -11,7 +11,7 @@
 **Fix.** Whoever could not be made to wait is a *guest* of its objects (`Pass::Regardless`), and is not held against those who do wait.
 Such requests can fill the hub's window too. That became [bug 119](119-storm-takes-every-place-at-a-hub.md).
 
-**Test.** `those_that_skip_the_hubs_queue_do_not_keep_an_objects_share` in `crates/sim/tests/starvation.rs`. Without the fix the writer starves.
+**Test.** `requests_that_skip_the_hubs_queue_do_not_keep_an_objects_share` in `crates/sim/tests/starvation.rs`. Without the fix the writer starves.
 
 **Review.** A second reader read the counting of guests, and ran the first reproduction again, in the simulator and in the real library. It no longer shows.
 

@@ -10,7 +10,7 @@
 
 **Fix.** The same rule: a transaction is a guest of what it discovers, unless it has waited for that very share.
 
-**Test.** `those_that_cannot_step_back_do_not_keep_an_objects_share` in `crates/sim/tests/starvation.rs`. Without the fix the writer starves.
+**Test.** `requests_that_cannot_step_back_do_not_keep_an_objects_share` in `crates/sim/tests/starvation.rs`. Without the fix the writer starves.
 
 **Review.** A second reader read the counting of guests, and ran the first reproduction again, in the simulator and in the real library. It no longer shows.
 

@@ -14,7 +14,7 @@ And after an attempt that a turn itself lost, only the waits of the run that hol
 A loop whose own block makes a small collection large is [bug 131](131-watch-loop-that-makes-a-collection-large.md).
 
 **Test.** `a_loop_on_one_large_collection_fails_at_most_once`, in `crates/sim/src/random/redis/watch_bound.rs`. It failed without the fix, as did its twin on a real node.
-Beside it, `also_if_it_has_grown_large_since_the_failure` has the turn find that out. And `attempts_that_the_turn_loses_do_not_use_up_the_client_s_time` lost 9 times without the new allowance, and `nor_do_they_use_up_its_free_replies` did if only the free replies were not renewed.
+Beside it, `a_loop_fails_at_most_once_though_its_collection_has_grown_large_since_the_failure` has the turn find that out. And `attempts_that_the_turn_loses_do_not_use_up_the_client_s_time` lost 9 times without the new allowance, and `attempts_that_the_turn_loses_do_not_use_up_the_client_s_free_replies` did if only the free replies were not renewed.
 Neither reproduction shows now.
 
 **Review.** By reading, the first fix let one run wait for twice 500 ms with nobody let in. Now it keeps its own waits.

@@ -21,11 +21,11 @@ Nor can a node tell a retry from another loop on the same key, to which a pool h
 
 **Test.** In `crates/sim/src/random/redis/watch_bound.rs`, each of these lost 9 times without its fix: `a_client_may_think_for_longer_than_a_first_turn_lasts`, `a_read_only_user_gets_a_turn`, `a_read_only_user_may_retry_on_another_connection`,
 `a_client_may_pause_once_for_longer_than_any_turn_lasts`, `a_loop_may_write_before_its_multi`, `a_loop_may_watch_other_keys_in_each_attempt`, `a_loop_may_watch_a_new_key_and_write_another` and `a_loop_with_a_new_key_each_time_may_retry_on_another_connection`.
-`such_a_write_is_applied_once_though_its_run_is_lost` fails if the receipt is ignored. A third of the random runs on strings now write before `MULTI`.
+`a_write_before_multi_is_applied_once_though_its_run_is_lost` fails if the receipt is ignored. A third of the random runs on strings now write before `MULTI`.
 `a_loop_may_write_before_its_multi_what_its_block_uses` in `crates/redis/tests/redis/watch_bound.rs` now passes, and the reproduction no longer shows.
-`a_client_may_think_for_longer_than_any_turn_lasts`, in the simulator, is expected to fail. `and_then_retry_on_another_connection` lost 9 times with a memory of one second, and passes. `a_failure_is_soon_forgotten_if_its_own_connection_has_retried` limits the cost.
-`or_serves_another_loop_on_the_same_key` and `or_at_another_node_each_time` are expected to fail too. The latter's control is `a_loop_may_retry_at_each_of_a_few_nodes_in_turn`, which fails once at each of three nodes, and then has its turn.
-`nor_do_many_fresh_ones_push_out_one_that_backs_off`, in `session/contention.rs`, is expected to fail: a node's memory of failures is bounded ([bug 245](245-pooled-watch-loops-are-forgotten.md)).
+`a_client_may_think_for_longer_than_any_turn_lasts`, in the simulator, is expected to fail. `a_client_may_back_off_and_then_retry_on_another_connection` lost 9 times with a memory of one second, and passes. `a_failure_is_soon_forgotten_if_its_own_connection_has_retried` limits the cost.
+`a_client_may_back_off_while_its_connection_serves_another_loop_on_the_same_key` and `a_loop_may_retry_at_another_node_each_time` are expected to fail too. The latter's control is `a_loop_may_retry_at_each_of_a_few_nodes_in_turn`, which fails once at each of three nodes, and then has its turn.
+`many_fresh_failures_do_not_push_out_one_that_backs_off`, in `session/contention.rs`, is expected to fail: a node's memory of failures is bounded ([bug 245](245-pooled-watch-loops-are-forgotten.md)).
 
 **Review.** The first fix let a turn grow to 4 s, and gave turns to read-only users like anybody else. Both were run against a writer. One slow client kept it out for 1.8 s at a time, and 20 read-only ones cut it to 60 writes, from 833.
 The longer turns are taken out, and read-only users' turns are rationed. The writer then waited 0.52 s at most, beside a client that thought for 450 ms.

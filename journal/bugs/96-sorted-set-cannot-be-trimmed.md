@@ -12,7 +12,7 @@
 Its names are then *stale*. While a set has any, a name counts only if its entry by score exists. The top of the tree counts them, so the length is still read there, and a set with none is stored as it always was.
 The collector removes the names as it comes to the dropped leaves, up to 1,024 in a step. It spares a member that has been added again. `COPY` of such a set copies its members, and not its parts.
 
-**Test.** `the_oldest_part_of_a_large_sorted_set_can_be_trimmed` in `crates/redis/tests/redis/limits.rs` failed before, but since the fix of bug 97 it passes without this one. `so_can_more_than_a_transaction_may_read` fails, and also if a short range is never dropped.
+**Test.** `the_oldest_part_of_a_large_sorted_set_can_be_trimmed` in `crates/redis/tests/redis/limits.rs` failed before, but since the fix of bug 97 it passes without this one. `a_sorted_set_can_be_trimmed_by_more_than_a_transaction_may_read` fails, and also if a short range is never dropped.
 `a_range_of_any_size_is_removed_from_a_sorted_set`, beside those, tries the commands that could show a stale name.
 `the_collector_removes_the_names_of_dropped_members_and_no_others` in `crates/harbor/src/tree/tests.rs` compares with a model, and wants no part left. The first reproduction no longer shows.
 

@@ -17,7 +17,7 @@ def planner(language: str) -> list[object]:
 
 
 @pytest.mark.parametrize("language", ["rust", "python"])
-def test_a_planner_alone(spawn: Spawn, language: str) -> None:
+def test_a_planner_alone_moves_all_its_containers(spawn: Spawn, language: str) -> None:
     process = spawn(*planner(language))
     lines = process.communicate()[0].splitlines()
     assert process.returncode == 0 and len(lines) == 7 and lines[-1].startswith("done: 12 containers")

@@ -99,7 +99,7 @@ def test_no_file_of_a_node_takes_the_place_of_a_closed_stream(script: Spawn, clo
     assert read_line(process) == "/dev/null /dev/null"
 
 
-def test_nor_does_the_mailbox_of_an_event_loop(script: Spawn) -> None:
+def test_no_mailbox_of_an_event_loop_takes_the_place_of_a_closed_stream(script: Spawn) -> None:
     process = script("""
         from harbor._native import Mailbox
         os.close(2)

@@ -105,7 +105,7 @@ def test_a_cancelled_waiter_takes_nothing(node: Harbor) -> None:
     asyncio.run(main())
 
 
-def test_so_does_one_whose_task_is_cancelled_before_its_first_step(node: Harbor) -> None:
+def test_a_waiter_whose_task_is_cancelled_before_its_first_step_takes_nothing(node: Harbor) -> None:
     pending = node.submit(JOBS.take_front)
 
     async def main() -> None:

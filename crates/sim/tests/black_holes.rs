@@ -51,7 +51,7 @@ fn a_member_whose_link_to_its_hub_loses_large_packets_gets_another() {
 }
 
 #[test]
-fn a_member_whose_hub_is_the_leader_gets_around_such_a_link_too() {
+fn a_member_whose_hub_is_the_leader_gets_around_a_link_that_loses_large_packets() {
     let mut story = Story::new(6);
     story.nodes().chunks(2).for_each(|pair| _ = story.partition(&pair[..1], &pair[1..]));
     story.nodes().into_iter().for_each(|node| _ = story.commit(node, chart()));
@@ -218,7 +218,7 @@ fn nobody_refuses_whichever_link_loses_half_its_packets() {
 
 /// The leader's probe then more often finds nothing wrong. Node 1 is the hub.
 #[test]
-fn nor_if_the_link_to_a_hub_loses_fewer() {
+fn nobody_refuses_if_the_link_to_a_hub_loses_under_a_third_of_its_packets() {
     (0..60).for_each(|seed| expect_no_refusal(3, seed, (1, 2), 0.3));
 }
 
@@ -310,7 +310,7 @@ fn a_member_with_several_bad_ways_refuses_nothing() {
 
 /// It tests only every third node. Its links to a third of all are bad.
 #[test]
-fn nor_does_one_whose_every_tested_way_is_bad() {
+fn a_member_whose_every_tested_way_is_bad_refuses_nothing() {
     expect_failure(220, "did not commit", || {
         for first in 0..3 {
             let mut story = Story::with(Setup { thorough: false, ..Setup::new(23) });
@@ -346,7 +346,7 @@ fn a_member_on_a_narrow_line_takes_no_detour() {
 
 /// It cannot at once tell such a link from a narrow one.
 #[test]
-fn but_one_whose_link_loses_a_larger_value_does() {
+fn a_member_whose_link_loses_a_large_value_takes_a_detour() {
     for (out, back) in [(true, true), (true, false), (false, true)] {
         let mut story = Story::new(5);
         let (member, hub) = member_and_hub(&story);
@@ -378,7 +378,7 @@ fn a_value_that_is_too_large_for_its_line_is_answered() {
 }
 
 #[test]
-fn such_a_value_commits() {
+fn a_value_that_is_too_large_for_its_line_commits() {
     let (mut story, member) = narrow_member(50_000);
     let ticket = story.submit(member, txn().set("chart", 1).padded_to(250_000));
     story.happens_within(ms(45_000), |story| story.outcome(ticket).is_some());

@@ -47,7 +47,7 @@ fn in_each_case(nodes: usize, test: impl Fn(Story, NodeId)) {
 
 /// It stays with the majority, and catching up takes far longer than the lease.
 #[test]
-fn it_neither_answers_nor_refuses_until_it_has_caught_up() {
+fn a_node_that_is_behind_neither_answers_nor_refuses_until_it_has_caught_up() {
     let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = 8 << 10));
     let (hub, node) = story.hub_and_member();
     let old = story.save_disk(node);
@@ -71,7 +71,7 @@ fn it_neither_answers_nor_refuses_until_it_has_caught_up() {
 }
 
 #[test]
-fn it_gives_up_if_it_is_cut_off_or_its_disk_hangs() {
+fn a_node_that_is_behind_gives_up_if_it_is_cut_off_or_its_disk_hangs() {
     for is_cut_off in [true, false] {
         let (mut story, node) = with_one_behind(Setup::new(3), true);
         match is_cut_off {
@@ -87,7 +87,7 @@ fn it_gives_up_if_it_is_cut_off_or_its_disk_hangs() {
 
 /// What it stores must count meanwhile. Otherwise no checkpoint could become durable, and it would never catch up.
 #[test]
-fn it_has_no_vote_until_it_has_caught_up_from_a_bare_majority() {
+fn a_node_has_no_vote_until_it_has_caught_up_from_a_bare_majority() {
     in_each_case(3, |mut story, node| {
         let leader = story.leader().unwrap();
         story.kill(leader);

@@ -109,7 +109,7 @@ fn a_long_walk_teaches_its_whole_cell() {
 
 /// Each member lets one run in 32 ask, and needs two that succeed.
 #[test]
-fn but_a_cell_does_not_go_without_extensions_for_thousands_of_runs() {
+fn a_cell_does_not_go_without_extensions_for_thousands_of_runs() {
     let mut story = Story::with(port());
     beside_writers(&mut story, |n| walk(n, 6));
     let mut extended_in = |round: usize| {

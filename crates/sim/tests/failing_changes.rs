@@ -120,7 +120,7 @@ fn the_old_members_serve_between_tries_while_the_data_links_of_the_new_carry_not
 }
 
 #[test]
-fn and_those_tries_fail_no_write() {
+fn tries_at_a_change_whose_new_members_have_dead_data_links_fail_no_write() {
     expect_failure(250, "the majority refused", || {
         for change in CHANGES {
             assert_eq!(change.write(&mut change.begin(sicken)), 0, "the majority refused, {change:?}");

@@ -342,7 +342,7 @@ fn an_even_cluster_starts_without_a_node_that_stops_at_its_first_write_and_is_al
 }
 
 #[test]
-fn an_odd_cluster_starts_without_such_a_node_only_once_it_is_written_off() {
+fn an_odd_cluster_starts_without_a_node_in_a_crash_loop_only_once_it_is_written_off() {
     for failing in [NodeId(0), NodeId(4)] {
         assert!(!serves_beside_a_crash_loop(5, failing, 1000, None));
         assert!(serves_beside_a_crash_loop(5, failing, 1000, Some(Command::WriteOff(vec![failing]))));
@@ -492,12 +492,12 @@ fn disks_that_are_all_about_as_slow_as_a_hung_one_fail_no_transaction() {
 }
 
 #[test]
-fn nor_would_they_if_none_counted_as_hung() {
+fn very_slow_disks_would_fail_no_transaction_if_none_counted_as_hung() {
     commit_on_slow_disks(Setup::new(9).with(|settings| settings.planted = Some(Bug::HideHungDisk)));
 }
 
 #[test]
-fn they_end_no_view_whether_they_take_turns_at_hanging_or_hang_together() {
+fn very_slow_disks_end_no_view_whether_they_take_turns_at_hanging_or_hang_together() {
     for nodes in [2, 3, 5, 9] {
         for millis in [100..=3000, 2000..=3000, 2350..=2600] {
             let mut story = Story::new(nodes);
@@ -515,7 +515,7 @@ fn they_end_no_view_whether_they_take_turns_at_hanging_or_hang_together() {
 
 /// A commit takes two writes, so some outlast their clients' patience. A new view would take longer still.
 #[test]
-fn nor_do_disks_that_all_take_four_seconds() {
+fn disks_that_all_take_four_seconds_end_no_view() {
     let mut story = Story::new(9);
     let view = story.view().id;
     load_slow_disks(&mut story, 3500..=4500, None, 240);
@@ -524,7 +524,7 @@ fn nor_do_disks_that_all_take_four_seconds() {
 }
 
 #[test]
-fn a_failover_on_such_disks_takes_one_view() {
+fn a_failover_on_very_slow_disks_takes_one_view() {
     for nodes in [3, 5, 9] {
         let mut story = Story::new(nodes);
         let view = story.view();
@@ -595,7 +595,7 @@ fn a_hub_whose_flush_for_its_members_hangs_loses_its_role() {
 }
 
 #[test]
-fn but_not_if_all_flushes_are_about_that_slow() {
+fn a_hub_keeps_its_role_if_all_flushes_are_about_as_slow_as_a_hung_one() {
     for millis in [700, 1300, 1950] {
         let disk = DiskModel { sync: ms(millis), jitter: 0.2, ..DiskModel::default() };
         let setup = Setup { shared_devices: true, disk, ..Setup::new(9).spread(3, 1) };
@@ -636,7 +636,7 @@ fn a_node_whose_reads_hang_during_the_audit_says_so_and_lets_its_clients_go() {
 }
 
 #[test]
-fn so_does_one_whose_reads_hang_during_the_load() {
+fn a_node_whose_reads_hang_during_the_load_says_so_and_lets_its_clients_go() {
     restart_until_reads_hang(false);
 }
 
@@ -683,7 +683,7 @@ fn a_cold_start_goes_on_though_every_write_takes_over_four_seconds() {
 }
 
 #[test]
-fn it_does_if_the_timeouts_are_raised() {
+fn a_cold_start_on_disks_that_take_over_four_seconds_ends_if_the_timeouts_are_raised() {
     let mut story = Story::with(Setup::new(3).with(|settings| {
         (settings.timing.suspect_after, settings.timing.give_up_after) = (ms(2000), ms(40_000));
     }));

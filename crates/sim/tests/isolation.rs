@@ -73,14 +73,14 @@ fn lift(crane: usize, work_us: u64) -> Txn {
 }
 
 #[test]
-fn a_burst_of_tens_of_thousands_from_one_node() {
+fn a_burst_of_tens_of_thousands_from_one_node_spares_bystanders() {
     let body = |number| lift(0, 30).add(&format!("box {number}"), 1);
     expect_isolation(|step, callers| burst(step, callers.own, 40_000, body));
     expect_isolation(|step, callers| burst(step, callers.any, 40_000, body));
 }
 
 #[test]
-fn a_burst_of_undeclared_bodies_on_one_object() {
+fn a_burst_of_undeclared_bodies_on_one_object_spares_bystanders() {
     let (mut story, backlog) = expect_isolation(|step, callers| {
         burst(step, callers.own, 20_000, |_| {
             txn().discover().add("crane 0", 1).work(Duration::from_micros(60))
@@ -91,26 +91,26 @@ fn a_burst_of_undeclared_bodies_on_one_object() {
 }
 
 #[test]
-fn an_object_that_is_offered_more_than_it_can_do() {
+fn an_object_that_is_offered_more_than_it_can_do_spares_bystanders() {
     expect_isolation(|_, callers| vec![(callers.any, lift(0, 500)); 12]);
 }
 
 #[test]
-fn an_object_that_undeclared_bodies_find_second_and_ask_too_much_of() {
+fn an_object_that_undeclared_bodies_find_second_and_ask_too_much_of_spares_bystanders() {
     let body =
         |step, number| txn().discover().read(&format!("order {step}.{number}")).add("crane", 1).work(ms(1));
     expect_isolation(|step, callers| Vec::from_iter((0..15).map(|number| (callers.own, body(step, number)))));
 }
 
 #[test]
-fn long_bodies_on_one_object() {
+fn long_bodies_on_one_object_spare_bystanders() {
     for work_us in [20_000, 150_000, 700_000] {
         expect_isolation(|_, callers| vec![(callers.any, lift(0, work_us))]);
     }
 }
 
 #[test]
-fn several_unrelated_hot_spots() {
+fn several_unrelated_hot_spots_spare_bystanders() {
     expect_isolation(|step, callers| {
         let mut all = burst(step, callers.own, 20_000, |number| lift(number % 8, 1000));
         all.extend((8..16).map(|crane| (callers.any, lift(crane, 2000))));

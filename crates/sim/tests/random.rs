@@ -65,7 +65,7 @@ fn collections_stay_whole_and_leave_nothing_under_random_faults() {
 }
 
 #[test]
-fn so_does_a_sorted_set_with_stale_names() {
+fn a_sorted_set_with_stale_names_stays_whole_and_leaves_nothing_under_random_faults() {
     all_pass_from(200, 100, Skew::Collections);
 }
 

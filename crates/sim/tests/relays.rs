@@ -256,7 +256,7 @@ fn two_large_halves_find_the_only_node_between_them_within_the_lease() {
 }
 
 #[test]
-fn so_do_halves_of_any_size_whichever_node_is_between() {
+fn halves_of_any_size_find_the_node_between_them_whichever_it_is() {
     for (nodes, middle) in [(65, 0), (65, 33), (81, 80), (151, 77), (301, 200)] {
         let mut story = Story::with(Setup { thorough: false, ..Setup::new(nodes) });
         let mut others = Vec::from_iter(story.nodes().into_iter().filter(|node| node.0 != middle));
@@ -268,7 +268,7 @@ fn so_do_halves_of_any_size_whichever_node_is_between() {
 
 /// The halves are joined by many links, but no node has more than one of them.
 #[test]
-fn so_do_halves_in_which_each_member_has_a_neighbour_of_its_own() {
+fn halves_in_which_each_member_has_a_neighbour_of_its_own_all_serve() {
     for nodes in [66, 80, 150] {
         let mut story = Story::with(Setup { thorough: false, ..Setup::new(nodes) });
         let mut all = story.nodes();

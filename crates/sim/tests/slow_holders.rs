@@ -53,12 +53,12 @@ fn hands_over(setup: Setup, within: Duration, fault: impl Fn(&mut Story, NodeId,
 }
 
 #[test]
-fn its_links_are_slow() {
+fn a_holder_whose_links_are_slow_hands_over() {
     hands_over(six_racks(), ms(1500), |story, slow, _| story.slow(slow, ms(30)));
 }
 
 #[test]
-fn it_seldom_gets_a_core() {
+fn a_holder_that_seldom_gets_a_core_hands_over() {
     hands_over(six_racks(), ms(1500), |story, slow, step| match step % 12 {
         0 => story.pause(slow),
         11 => story.resume(slow),
@@ -67,12 +67,12 @@ fn it_seldom_gets_a_core() {
 }
 
 #[test]
-fn its_processor_is_slow() {
+fn a_holder_whose_processor_is_slow_hands_over() {
     hands_over(six_racks().on(MachineModel::QUIET), ms(2000), |story, slow, _| story.throttle(slow, 10.0));
 }
 
 #[test]
-fn its_disk_is_slow() {
+fn a_holder_whose_disk_is_slow_hands_over() {
     hands_over(six_racks(), ms(6000), |story, slow, _| {
         story.set_disk_trouble(slow, Some(DiskTrouble::Slow(ms(200))))
     });
@@ -266,7 +266,7 @@ fn a_hub_whose_large_writes_make_its_polls_long_is_not_blamed_for_its_disk() {
 }
 
 #[test]
-fn nor_is_one_whose_large_writes_make_all_disks_slow() {
+fn a_hub_whose_large_writes_make_all_disks_slow_keeps_its_roles() {
     assert!(writer_keeps_its_roles(24, |story, _, step| {
         for node in story.nodes() {
             let millis = 300 + u64::from(step + 7 * u32::from(node.0)) % 30 * 10;
@@ -329,6 +329,6 @@ fn a_hub_whose_flushes_alone_are_slow_hands_over() {
 }
 
 #[test]
-fn but_none_does_if_the_flushes_of_all_are() {
+fn no_hub_hands_over_if_the_flushes_of_all_are_slow() {
     assert!(view_outlasts_slow_flushes(|_, _| true));
 }

@@ -176,7 +176,7 @@ fn slow_members_with_many_clients_do_not_jam_the_wait_queues() {
 
 /// In a minute nearly all of their transactions grow old.
 #[test]
-fn nor_do_they_if_they_set_no_deadlines_and_none_of_them_starves() {
+fn slow_members_with_no_deadlines_neither_jam_the_wait_queues_nor_starve() {
     for cell_size in [9, 3] {
         let (mut story, slow, tickets) = crowd(cell_size, 3000, None);
         let (healed, mut starved) = (story.now(), slow.clone());

@@ -67,7 +67,7 @@ fn a_machine_whose_links_stand_still_loses_no_role_and_not_the_lead() {
 }
 
 #[test]
-fn nor_does_it_at_full_size_where_most_members_are_seldom_asked() {
+fn a_machine_whose_links_stand_still_loses_no_role_at_full_size() {
     let mut story = port(25);
     let leader = story.leader().unwrap();
     [8, 17].into_iter().for_each(|machines| expect_no_harm(&mut story, leader, machines, ms(1500)));

@@ -167,7 +167,7 @@ fn a_storm_on_one_berth_ends_though_its_hub_stays_full() {
 /// Each client reads ten objects of its own, and then adds to the berth, with nothing declared. So it asks for
 /// reservations, and skips its hub's admission queue.
 #[test]
-fn those_that_skip_the_hubs_queue_do_not_keep_an_objects_share() {
+fn requests_that_skip_the_hubs_queue_do_not_keep_an_objects_share() {
     let plan = |client| (0..10).map(move |step| format!("plan {client}.{step}"));
     let mut story = Story::with(setup(3));
     let writes = (0..400).map(|client| plan(client).fold(txn(), |all, step| all.set(&step, 1)));
@@ -184,7 +184,7 @@ fn those_that_skip_the_hubs_queue_do_not_keep_an_objects_share() {
 
 /// A body that has confirmed may not step back from the backlog that it then discovers.
 #[test]
-fn those_that_cannot_step_back_do_not_keep_an_objects_share() {
+fn requests_that_cannot_step_back_do_not_keep_an_objects_share() {
     let mut crowd = Crowd::new(Story::with(setup(3)), |client| {
         let ship = format!("ship {client}");
         txn().read(&ship).reveal(&ship).discover().add("berth", 1).work(ms(1))
@@ -320,7 +320,7 @@ fn a_storm_of_undeclared_bodies_on_a_busy_object_does_not_take_a_lap_for_each() 
 }
 
 #[test]
-fn nor_does_one_whose_bodies_go_on_to_a_second_object() {
+fn a_storm_whose_bodies_go_on_to_a_second_object_does_not_take_a_lap_for_each() {
     a_storm_passes_on_a_busy_object(|n| undeclared_write().add(&format!("crane {}", n % 50), 1));
 }
 

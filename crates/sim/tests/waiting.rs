@@ -411,7 +411,7 @@ fn a_waiter_that_wakes_now_and_then_learns_that_its_node_is_cut_off() {
 }
 
 #[test]
-fn so_does_one_that_is_woken_there_and_goes_on_to_write() {
+fn a_waiter_that_is_woken_on_a_cut_off_node_and_goes_on_to_write_fails_in_time() {
     let mut story = Story::new(5);
     let (hub, _) = story.hub_and_member();
     let pop = suspend_one(&mut story, hub, txn().take("jobs"));
@@ -424,7 +424,7 @@ fn so_does_one_that_is_woken_there_and_goes_on_to_write() {
 }
 
 #[test]
-fn and_one_that_is_woken_there_and_finds_no_place() {
+fn a_waiter_that_is_woken_on_a_cut_off_node_and_finds_no_place_fails_in_time() {
     let mut story = Story::with(Setup::new(5).with(|settings| settings.limits.open_txns = 4));
     let (hub, _) = story.hub_and_member();
     let pop = suspend_one(&mut story, hub, txn().take("jobs"));

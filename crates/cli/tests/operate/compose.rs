@@ -28,7 +28,7 @@ fn command(words: &Value, edit: impl Fn(&str) -> String) -> Command {
 }
 
 #[test]
-fn its_nodes_turn_healthy_and_the_failover_example_outlives_each_of_them() {
+fn the_compose_nodes_turn_healthy_and_the_failover_example_outlives_each_of_them() {
     let Some(mut python) = python_with_redis().filter(|_| is_installed("curl", "curl")) else { return };
     let cluster = Cluster::not_yet();
     std::fs::create_dir(cluster.dir()).unwrap();

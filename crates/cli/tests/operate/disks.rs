@@ -114,17 +114,17 @@ fn a_write_outlasts_a_power_cut_though_its_file_was_just_defragmented() {
 }
 
 #[test]
-fn so_does_one_that_a_hub_flushed_for_its_members() {
+fn a_write_that_a_hub_flushed_outlasts_defragmenting_and_a_power_cut() {
     defragment_and_cut_the_power(true);
 }
 
 #[test]
-fn and_one_in_a_container() {
+fn a_write_in_a_container_outlasts_defragmenting_and_a_power_cut() {
     VolatileDisks::new(1).into_iter().for_each(defragment_beneath_an_overlay);
 }
 
 #[test]
-fn even_if_the_kernel_will_not_say_where_the_blocks_are() {
+fn a_write_outlasts_defragmenting_and_a_power_cut_where_the_kernel_hides_its_blocks() {
     let Some(disks) = VolatileDisks::new(1) else { return };
     refuse_fiemap();
     defragment_beneath_an_overlay(disks);

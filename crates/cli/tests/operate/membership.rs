@@ -176,7 +176,7 @@ fn up_does_not_wait_for_a_removed_node_that_is_still_in_the_file() {
 
 /// A removed node says that it serves until its lease ends. Here its last report is played back.
 #[test]
-fn nor_does_it_count_one_that_has_not_heard_of_its_removal() {
+fn up_does_not_count_a_node_that_has_not_heard_of_its_removal() {
     let cluster = Cluster::up("--nodes 3");
     let local = harbor_bench::launcher::LocalCluster::open(&cluster.dir()).unwrap();
     let report = eventually(|| {

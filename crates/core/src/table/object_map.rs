@@ -131,7 +131,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     #[test]
-    fn it_agrees_with_a_tree_as_it_grows_and_shrinks() {
+    fn the_map_agrees_with_a_tree_as_it_grows_and_shrinks() {
         let mut rng = fastrand::Rng::with_seed(1);
         for ids in [1, 5, 40, 3000] {
             let (mut map, mut tree) = (ObjectMap::default(), BTreeMap::new());

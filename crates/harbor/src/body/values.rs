@@ -221,7 +221,7 @@ mod tests {
     }
 
     #[test]
-    fn also_for_a_large_collection_whose_parts_are_still_freed() {
+    fn a_confirmation_commits_a_large_collections_expiry_and_its_parts_are_still_freed() {
         let long_past = Some(Envelope { kind: Kind::List, expires: Some(0), mark: None });
         let seen = confirm_expired(Kind::List, &crate::tree::large_root(7));
         assert_eq!(seen, [(long_past, false), (long_past, false), (None, true)]);

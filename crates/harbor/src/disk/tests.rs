@@ -151,7 +151,7 @@ fn any_file_whose_blocks_have_moved_has_its_inode_changed_before_it_is_synced() 
 }
 
 #[test]
-fn so_has_one_at_every_write_if_the_kernel_will_not_say_where_its_blocks_are() {
+fn a_file_has_its_inode_changed_at_every_write_if_the_kernel_hides_its_blocks() {
     let dir = tempfile::tempdir().unwrap();
     let (directory, mut handle) = (Directory::lock(dir.path()).unwrap(), None);
     let write = || Op::Write { offset: 0, data: vec![1; ALIGN], sync: true };
@@ -264,7 +264,7 @@ fn a_file_that_is_deleted_or_replaced_while_it_is_open_is_neither_written_nor_re
 }
 
 #[test]
-fn nor_is_one_whose_whole_directory_was_replaced() {
+fn a_file_whose_whole_directory_was_replaced_is_not_written() {
     let dir = tempfile::tempdir().unwrap();
     let (path, config) = (dir.path().join("data"), Config::new(vec![NodeConfig::new(NodeId(0), "")]));
     let mut rig = Rig::new(&path);

@@ -352,7 +352,7 @@ fn keys_may_differ_only_at_their_ends() {
 }
 
 #[test]
-fn a_short_range_among_many_such_keys_stays_within_the_limits() {
+fn a_short_range_among_keys_that_differ_only_at_their_ends_stays_within_the_limits() {
     let (mut world, key) = (World::default(), |end: u16| [&[1; 140_000][..], &end.to_be_bytes()].concat());
     (0..600).for_each(|end| {
         _ = world.with_map(Kind::Map, 0, |map, parts| map.insert(parts, &key(end), b"")).unwrap()
@@ -465,7 +465,7 @@ fn a_split_that_was_put_off_is_made_by_the_next_write_that_adds_something() {
 }
 
 #[test]
-fn nor_by_a_command_that_first_adds_something_and_then_removes_more() {
+fn a_split_that_was_put_off_is_not_made_by_a_command_that_adds_and_then_removes_more() {
     let mut world = World::default();
     world.parts.puts_off_splits = true;
     for key in 0..100 {

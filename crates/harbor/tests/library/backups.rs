@@ -133,13 +133,13 @@ fn a_run_that_began_before_a_restore_discovers_nothing_of_it() {
 }
 
 #[test]
-fn nor_does_it_confirm_or_commit_early() {
+fn a_run_that_began_before_a_restore_neither_confirms_nor_commits_early_during_it() {
     assert!(!step_in_mid_restore(Tx::commit_retaining));
     assert!(!step_in_mid_restore(Tx::confirm));
 }
 
 #[test]
-fn nor_does_one_commit_that_had_ended_and_was_waiting_for_its_key() {
+fn a_run_that_had_ended_and_was_waiting_for_its_key_does_not_commit_during_a_restore() {
     let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
     let (node, (tell, told)) = (&cluster.nodes[0], mpsc::channel());
     assert_eq!(read(node, "crane"), None);

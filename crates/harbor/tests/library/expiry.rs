@@ -114,7 +114,7 @@ fn a_lease_that_ended_before_a_write_is_gone_for_a_body_that_waited_for_that_wri
 }
 
 #[test]
-fn and_for_one_that_needs_another_turn_after_its_end() {
+fn a_lease_that_has_ended_is_gone_for_a_body_that_needs_another_turn_to_commit() {
     let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
     let node = &cluster.nodes[0];
     let expires = node.atomically(|tx| Ok(tx.unix_millis() + 300)).unwrap();
@@ -201,7 +201,7 @@ fn a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_
 }
 
 #[test]
-fn even_if_each_of_its_runs_takes_over_a_second() {
+fn a_body_whose_keys_keep_expiring_has_8_retries_at_most_though_each_run_takes_a_second() {
     let (runs, retries) = outlive_leases(1010);
     assert!(runs <= retries + 1, "{runs} runs, and {retries} retries");
     harbor_known_bugs::expect_failure(154, "too many retries", || assert!(retries <= 8, "too many retries"));

@@ -368,7 +368,7 @@ fn the_receipt_of_a_neighbour_leaves_room_for_all_that_may_be_written() {
 }
 
 #[test]
-fn and_for_all_that_may_be_read() {
+fn the_receipt_of_a_neighbour_leaves_room_for_all_that_may_be_read() {
     beside_a_large_receipt(63, 1).unwrap();
     harbor_known_bugs::expect_failure(232, "TooLarge", || beside_a_large_receipt(64, 1).unwrap());
 }

@@ -113,7 +113,7 @@ fn a_client_that_trickles_gives_the_pass_up_and_is_answered() {
 }
 
 #[test]
-fn nor_does_it_keep_the_pass_if_the_reserve_is_empty() {
+fn a_client_that_trickles_does_not_keep_the_pass_if_the_reserve_is_empty() {
     trickle(0);
 }
 
@@ -220,7 +220,7 @@ fn a_client_that_sends_more_behind_a_pop_than_there_is_room_for_is_held_back() {
 }
 
 #[test]
-fn and_takes_nothing_if_it_has_closed_meanwhile() {
+fn a_client_that_is_held_back_behind_a_pop_takes_nothing_if_it_has_closed_meanwhile() {
     assert!(!send_behind_a_pop(0, 200, true));
 }
 

@@ -47,7 +47,7 @@ mod tests {
     use std::time::Duration;
 
     #[test]
-    fn it_narrows_while_it_waits_for_others_and_widens_again() {
+    fn a_batch_narrows_while_it_waits_for_others_and_widens_again() {
         let alone =
             Trace { travel: Duration::from_millis(9), log: Duration::from_millis(2), ..Trace::default() };
         let in_line = Trace { contended: true, ..alone };

@@ -181,7 +181,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_do_failures_that_were_retried_on_other_connections() {
+    fn failures_that_were_retried_on_other_connections_push_out_none_that_awaits_its_retry() {
         let claim = |keys: &[Arg]| {
             let keys = Arc::new(KeySet::from_iter(keys.iter().map(|key| (&key[..], harbor::Mode::Write))));
             Claim { keys, grip: Grip::Locked, has_written: false, has_waited: false }
@@ -203,7 +203,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_do_many_fresh_ones_push_out_one_that_backs_off() {
+    fn many_fresh_failures_do_not_push_out_one_that_backs_off() {
         let claim = Claim { keys: Arc::default(), grip: Grip::Locked, has_written: false, has_waited: false };
         let (contention, hot) = (Contention::default(), [Arg::from("hot".to_owned())]);
         let again = Duration::from_millis(1500);

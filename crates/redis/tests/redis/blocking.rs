@@ -199,7 +199,7 @@ fn every_job_is_delivered_once_while_the_hub_is_cut_off() {
 
 /// Its close cannot arrive before all that it has sent is read.
 #[test]
-fn nor_does_one_that_has_sent_more_than_the_sockets_hold() {
+fn a_client_that_hangs_up_takes_nothing_though_it_has_sent_more_than_the_sockets_hold() {
     let cluster = Cluster::start(1);
     let later = encode(&["SET", "ran", &"x".repeat(100_000)]);
     // The second is more than is kept for it.

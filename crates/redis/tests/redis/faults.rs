@@ -47,7 +47,7 @@ fn commands_over_all_keys_do_not_queue_to_be_refused() {
 
 /// They take their turns one at a time, with pauses. One after another, these would take over two minutes.
 #[test]
-fn nor_do_the_watch_loops_of_read_only_users() {
+fn the_watch_loops_of_read_only_users_do_not_queue_to_be_refused() {
     let cluster = Cluster::start_with(5, |config, _| {
         (config.settings.give_up_after_ms, config.users) = (Some(2000.0), crate::security::users())
     });
@@ -127,7 +127,7 @@ fn an_exec_does_not_run_unguarded_when_its_watch_was_refused() {
 }
 
 #[test]
-fn nor_when_it_is_sent_again_after_a_refusal() {
+fn an_exec_does_not_run_unguarded_when_it_is_sent_again_after_a_refusal() {
     let cluster = cluster();
     let (mut watcher, mut refused, mut rival) = (cluster.client(4), cluster.client(4), cluster.client(0));
     assert_eq!(watcher.ask("WATCH berth"), "+OK");

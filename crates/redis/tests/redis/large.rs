@@ -85,7 +85,7 @@ fn random_commands_give_what_they_do_in_redis() {
 }
 
 #[test]
-fn one_that_no_transaction_could_read_is_renamed_trimmed_and_deleted() {
+fn a_list_that_no_transaction_could_read_is_renamed_trimmed_and_deleted() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
     fill(&mut client, "list", 0..90_000, 900);
@@ -225,7 +225,7 @@ fn a_full_cluster_lets_them_shrink_and_go() {
 }
 
 #[test]
-fn and_takes_what_first_grows_one_beyond_its_root_and_then_shrinks_it() {
+fn a_full_cluster_takes_what_first_grows_a_collection_beyond_its_root_and_then_shrinks_it() {
     let cluster = Cluster::start_with(1, |config, _| config.settings.memory_limit_mb = Some(2));
     let mut client = cluster.client(0);
     fill(&mut client, "hash", 0..128, 100);
@@ -360,7 +360,7 @@ fn random_members_come_evenly_after_most_were_scanned_and_removed() {
 
 /// The turn of a `WATCH` loop leaves each collection overfull, with no room for such a name.
 #[test]
-fn one_whose_split_was_put_off_can_have_as_long_a_name_as_any() {
+fn a_collection_whose_split_was_put_off_can_have_as_long_a_name_as_any() {
     let cluster = Cluster::start(1);
     let (mut client, mut rival) = (cluster.client(0), cluster.client(0));
     let kinds = [("RPUSH", "LLEN"), ("SADD", "SCARD"), ("HSET", "HLEN"), ("ZADD", "ZCARD")];
@@ -419,7 +419,7 @@ fn a_script_that_reads_a_large_hash_waits_for_no_writer() {
 }
 
 #[test]
-fn however_many_fields_it_reads_one_by_one() {
+fn a_script_that_reads_thousands_of_fields_one_by_one_waits_for_no_writer() {
     let script =
         "for i = 1, 2000 do redis.call('hget', KEYS[1], i) end return redis.call('hget', KEYS[1], '7')";
     let is_answered = is_answered_beside_a_writer(script);

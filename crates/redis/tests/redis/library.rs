@@ -141,7 +141,7 @@ fn a_watch_notices_every_write_by_the_library() {
 }
 
 #[test]
-fn a_read_only_user_notices_them_too() {
+fn a_read_only_user_s_watch_notices_writes_by_the_library() {
     let cluster = Cluster::start_with(1, |config, _| config.users = crate::security::users());
     let (harbor, mut client) = (&cluster.nodes[0], cluster.client(0));
     client.converse("AUTH viewer viewer-secret -> +OK\nWATCH ship -> +OK");

@@ -51,7 +51,7 @@ fn a_watch_loop_keeps_its_turn_in_a_full_cluster() {
 }
 
 #[test]
-fn also_if_a_command_is_refused_for_memory() {
+fn a_watch_loop_keeps_its_bound_though_a_command_is_refused_for_memory() {
     let script = "redis.call('INCR', 'b') return redis.call('SET', 'new', 1)";
     assert_bounded_when_full([&["SET", "new", "1"], &["COPY", "hot", "new"], &["EVAL", script, "0"]]);
 }
@@ -157,7 +157,7 @@ fn the_oldest_part_of_a_large_sorted_set_can_be_trimmed() {
 
 /// Of many members, and of a few large ones.
 #[test]
-fn so_can_more_than_a_transaction_may_read() {
+fn a_sorted_set_can_be_trimmed_by_more_than_a_transaction_may_read() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
     for (members, bytes) in [(400, 100_000), (200, 200_000)] {

@@ -50,7 +50,7 @@ fn a_client_without_a_password_is_refused() {
 }
 
 #[test]
-fn one_that_never_logs_in_loses_its_connection() {
+fn a_client_that_never_logs_in_loses_its_connection() {
     let cluster = Cluster::start_with(1, |config, _| config.users = users());
     let (mut known, mut stranger) = (cluster.client(0), cluster.client(0));
     known.converse("AUTH default-secret -> +OK");
@@ -90,7 +90,7 @@ fn each_role_may_do_only_its_share() {
 }
 
 #[test]
-fn it_listens_beyond_loopback_only_with_users_or_when_told_to() {
+fn a_node_listens_beyond_loopback_only_with_users_or_when_told_to() {
     let listens = |cluster: Cluster| {
         harbor_redis::serve_on(&cluster.nodes[0], TcpListener::bind("0.0.0.0:0").unwrap()).is_ok()
     };

@@ -124,7 +124,7 @@ fn a_used_token_gets_its_first_reply_after_a_watch_that_was_refused() {
 }
 
 #[test]
-fn or_with_a_command_that_is_refused() {
+fn a_used_token_gets_its_first_reply_with_a_command_that_is_refused() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
     client.converse(
@@ -141,7 +141,7 @@ fn or_with_a_command_that_is_refused() {
 }
 
 #[test]
-fn or_with_keys_that_have_grown_too_large_to_fetch() {
+fn a_used_token_gets_its_first_reply_though_its_keys_have_grown_too_large_to_fetch() {
     let cluster = Cluster::start(1);
     let (mut client, keys) = (cluster.client(0), Vec::from_iter((0..70).map(|key| key.to_string())));
     let delete = |token: &str| format!("ONCE {token} DEL {}", keys.join(" "));

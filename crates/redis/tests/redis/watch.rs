@@ -81,7 +81,7 @@ fn a_loop_ends_within_the_bound() {
 }
 
 #[test]
-fn so_does_one_that_writes_a_new_key_each_time() {
+fn a_loop_that_writes_a_new_key_each_time_ends_within_the_bound() {
     let worst = contend(|client, seen| {
         client.exec(&[&format!("SET counter {}", seen + 1), &format!("SET order:{seen} x")])
     });
@@ -89,7 +89,7 @@ fn so_does_one_that_writes_a_new_key_each_time() {
 }
 
 #[test]
-fn so_does_one_that_reads_and_writes_other_keys_before_its_multi() {
+fn a_loop_that_reads_and_writes_other_keys_before_its_multi_ends_within_the_bound() {
     let worst = contend(|client, seen| {
         client.ask(&format!("MGET counter order:{seen}"));
         client.ask("INCR attempts");
@@ -101,7 +101,7 @@ fn so_does_one_that_reads_and_writes_other_keys_before_its_multi() {
 }
 
 #[test]
-fn so_does_one_that_retries_on_another_connection() {
+fn a_loop_that_retries_on_another_connection_ends_within_the_bound() {
     let worst = contend(|client, seen| {
         let reply = client.exec(&[&format!("SET counter {}", seen + 1)]);
         *client = Client::connect(client.0.get_ref().peer_addr().unwrap());
@@ -200,7 +200,7 @@ fn a_key_that_comes_and_goes_during_a_turn_fails_the_exec() {
 }
 
 #[test]
-fn so_does_one_that_the_library_changes_and_changes_back() {
+fn a_key_that_the_library_changes_and_changes_back_during_a_turn_fails_the_exec() {
     let cluster = Cluster::start(1);
     let (mut watcher, mut rival) = (cluster.client(0), cluster.client(0));
     let set = |value| cluster.nodes[0].atomically(move |tx| tx.set_raw("tide", value)).unwrap();

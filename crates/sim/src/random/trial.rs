@@ -634,14 +634,14 @@ mod tests {
 
     /// Bug 175.
     #[test]
-    fn nor_is_a_scan_of_megabytes_through_a_tiny_window() {
+    fn a_scan_of_megabytes_through_a_tiny_window_is_not_stuck() {
         begin_scan_through_a_tiny_window().finish_scans();
     }
 
     /// Only the check is told of a larger window.
     #[test]
     #[should_panic(expected = "stuck: scans took")]
-    fn but_a_scan_that_is_slower_than_its_window_is() {
+    fn a_scan_that_is_slower_than_its_window_is_stuck() {
         let mut trial = begin_scan_through_a_tiny_window();
         trial.settings.limits.window_bytes *= 16;
         trial.finish_scans();
@@ -649,7 +649,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "stuck: a scan")]
-    fn and_so_is_a_scan_that_gets_no_page() {
+    fn a_scan_that_gets_no_page_is_stuck() {
         let mut trial = Trial::new(1, Skew::None, |setup| *setup = Setup::new(3));
         trial.found();
         let node = trial.chaos.living()[0];
@@ -697,7 +697,7 @@ mod tests {
 
     /// Bug 254.
     #[test]
-    fn nor_is_a_large_record_on_its_way_through_a_tiny_window() {
+    fn a_large_record_on_its_way_through_a_tiny_window_is_no_standstill() {
         let (mut trial, node) = begin_write_through_a_tiny_window();
         let took = watch_until_answered(&mut trial, node);
         assert!(took > plan::ample_wait(trial.settings.timing.suspect_after));
@@ -707,7 +707,7 @@ mod tests {
     /// Only the check is told of a shorter round trip.
     #[test]
     #[should_panic(expected = "the majority stands still")]
-    fn but_a_record_that_is_slower_than_its_window_is() {
+    fn a_record_that_is_slower_than_its_window_is_a_standstill() {
         let (mut trial, node) = begin_write_through_a_tiny_window();
         trial.settings.timing.widest_rtt /= 8;
         trial.standstill = Standstill::new(&trial.settings.timing);
@@ -716,7 +716,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "the majority stands still")]
-    fn and_so_are_busy_links_that_no_record_explains() {
+    fn busy_links_that_no_record_explains_are_a_standstill() {
         let (mut trial, node) = begin_write_through_a_tiny_window();
         while trial.world.windows_in_a_record() == 0 {
             trial.world.run_for(ms(10));

@@ -195,7 +195,7 @@ fn a_home_with_a_slow_disk_keeps_the_logs_of_the_others_short() {
 }
 
 #[test]
-fn and_trims_them_after_a_burst_though_nothing_more_is_written() {
+fn logs_beside_a_slow_home_are_trimmed_after_a_burst_though_nothing_more_is_written() {
     let mut story = Story::with(small_log(Setup::new(3)));
     let (hub, member) = story.hub_and_member();
     story.set_disk_trouble(hub, Some(harbor_sim::DiskTrouble::Slow(harbor_sim::ms(300))));
@@ -206,7 +206,7 @@ fn and_trims_them_after_a_burst_though_nothing_more_is_written() {
 }
 
 #[test]
-fn so_does_a_member_that_was_away_during_the_trim() {
+fn a_member_that_was_away_during_a_trim_trims_its_log() {
     let mut story = Story::with(small_log(Setup::new(3)));
     let (hub, member) = story.hub_and_member();
     let away = story.nodes().into_iter().find(|node| ![hub, member].contains(node)).unwrap();
@@ -223,7 +223,7 @@ fn so_does_a_member_that_was_away_during_the_trim() {
 }
 
 #[test]
-fn and_one_that_was_only_cut_off_or_slow_and_then_the_cluster_rests() {
+fn a_member_that_was_cut_off_or_slow_during_a_trim_trims_its_log_and_the_cluster_rests() {
     let troubles: [fn(&mut Story, NodeId); 3] = [
         |story, away| _ = story.isolate(&[away]),
         |story, away| story.pause(away),

@@ -89,7 +89,7 @@ fn a_chase_must_go_where_its_reads_led() {
 }
 
 #[test]
-fn a_lost_write() {
+fn a_lost_write_is_caught() {
     let mut story = Story::default();
     story.txn(1, [0, 1], &[], &[X]);
     assert_eq!(story.ending_with(&[], &[]), [AcknowledgedWritesSurvive]);
@@ -119,7 +119,7 @@ fn a_backup_may_take_long_but_not_be_stale() {
 }
 
 #[test]
-fn a_stale_read() {
+fn a_stale_read_is_caught() {
     let mut story = Story::default();
     story.txn(1, [0, 1], &[], &[X]);
     story.txn(2, [0, 2], &[], &[Y]);
@@ -151,7 +151,7 @@ fn a_transaction_that_reads_its_own_earlier_run() {
 }
 
 #[test]
-fn a_lost_update() {
+fn a_lost_update_is_caught() {
     let mut story = Story::default();
     story.txn(1, [0, 9], &[(X, &[])], &[X]);
     story.txn(2, [0, 9], &[(X, &[])], &[X]);
@@ -159,7 +159,7 @@ fn a_lost_update() {
 }
 
 #[test]
-fn write_skew() {
+fn write_skew_is_caught() {
     let mut story = Story::default();
     story.txn(1, [0, 9], &[(Y, &[])], &[X]);
     story.txn(2, [0, 9], &[(X, &[])], &[Y]);

@@ -128,7 +128,7 @@ mod tests {
     }
 
     #[test]
-    fn stalls_do_not() {
+    fn a_node_that_only_stalls_now_and_then_does_not_lag() {
         assert!(!is_slow(|sent| if (2000..3500).contains(&sent) { 3500 } else { sent }));
         assert!(!is_slow(|sent| if sent % 1000 >= 700 { sent.next_multiple_of(1000) } else { sent }));
     }

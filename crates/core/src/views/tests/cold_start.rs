@@ -262,7 +262,7 @@ fn members_that_are_written_off_count_as_empty_disks() {
 /// The cluster shrinks from six to three while nodes 2 and 5 are down. Node 0 is put back, the two that saw their
 /// removal are erased, and node 1, which alone knows of the change, is missing.
 #[test]
-fn it_waits_for_all_if_a_cluster_file_lists_other_members_than_the_log() {
+fn a_cold_start_waits_for_all_if_a_cluster_file_lists_other_members_than_the_log() {
     let mut cluster = Cluster::serving(6, 1, 1);
     let old = cluster.machines[0].disk.clone();
     [2, 5].into_iter().for_each(|node| cluster.kill(node));

@@ -9,7 +9,7 @@ fn has_members(count: usize) -> impl Fn(&Cluster) -> bool {
 }
 
 #[test]
-fn it_grows_from_one_to_three_to_fifty_and_shrinks_to_the_last() {
+fn a_cluster_grows_from_one_to_three_to_fifty_and_shrinks_to_the_last() {
     let all = members(50, 1, 2);
     let mut cluster = Cluster::new(1, &all, 1, |_| {});
     cluster.settle(ms(100));

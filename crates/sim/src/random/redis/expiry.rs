@@ -40,7 +40,7 @@ fn a_script_s_time_is_no_earlier_than_a_write_that_it_has_waited_for() {
 }
 
 #[test]
-fn even_if_it_had_used_the_time_before() {
+fn a_script_that_had_used_the_time_before_it_waited_still_comes_after_that_write() {
     assert_comes_after_the_rival(format!("{USES_TIME} local held = redis.call('get', 'held')"));
     assert_comes_after_the_rival(format!("{USES_TIME} {FOLLOWS_LINKS} local held = redis.call('get', key)"));
 }
@@ -85,7 +85,7 @@ fn a_script_that_uses_the_time_may_draw_most_of_the_keys_that_it_is_allowed() {
 }
 
 #[test]
-fn or_name_them_by_the_time() {
+fn a_script_may_name_most_of_the_keys_that_it_is_allowed_by_the_time() {
     assert_eq!(run_far_away(reads_6000_keys("now .. ':' .. i")).0, Reply::Text("6000".into()));
 }
 
@@ -162,7 +162,7 @@ async fn assert_was_in_time(client: &mut Client, reply: &Reply) {
 }
 
 #[test]
-fn nor_of_a_key_that_is_written_all_the_time() {
+fn a_script_that_names_keys_by_the_time_sees_no_later_write_of_a_busy_key() {
     for count in [1, 10] {
         simulate(far_apart(), ms(600_000), async move |handle| {
             keep_stamping(&handle).await;
@@ -174,7 +174,7 @@ fn nor_of_a_key_that_is_written_all_the_time() {
 }
 
 #[test]
-fn nor_in_a_watch_loop_which_keeps_its_bound() {
+fn a_watch_loop_that_names_keys_by_the_time_sees_no_later_write_and_keeps_its_bound() {
     for count in [1, 70] {
         simulate(far_apart(), ms(600_000), async move |handle| {
             keep_stamping(&handle).await;
@@ -194,7 +194,7 @@ fn nor_in_a_watch_loop_which_keeps_its_bound() {
 
 /// One lease ends every 200 ms, and it follows a chain of records for each that has.
 #[test]
-fn nor_does_one_that_follows_leases_which_end_in_quick_succession() {
+fn a_script_that_follows_leases_which_end_in_quick_succession_sees_no_later_write() {
     simulate(far_apart(), ms(600_000), async |handle| {
         keep_stamping(&handle).await;
         let mut client = Client::log_in(&handle, "writer").await;
@@ -253,7 +253,7 @@ async fn catch_up(client: &mut Client, each_tick: &str) -> Reply {
 }
 
 #[test]
-fn so_does_one_that_catches_up_on_a_key_for_each_tick() {
+fn a_script_that_catches_up_on_a_key_for_each_tick_ends() {
     simulate(far_apart(), ms(60_000), async |handle| {
         let mut client = Client::log_in(&handle, "writer").await;
         assert_eq!(
@@ -271,7 +271,7 @@ async fn set_ones(client: &mut Client) {
 }
 
 #[test]
-fn one_that_can_never_catch_up_is_refused_and_changes_nothing() {
+fn a_script_that_can_never_catch_up_is_refused_and_changes_nothing() {
     simulate(far_apart(), ms(60_000), async |handle| {
         let mut client = Client::log_in(&handle, "writer").await;
         set_ones(&mut client).await;
@@ -398,12 +398,12 @@ fn long_list() -> String {
 }
 
 #[test]
-fn nor_one_that_needs_another_turn_to_write_what_it_has_read() {
+fn a_script_that_needs_another_turn_to_write_does_not_commit_with_its_old_time() {
     assert_slot_keeps_its_order(format!("EVAL \"{JOB_TIME} {FILLS_SLOT}\" 1 mine"));
 }
 
 #[test]
-fn nor_one_whose_block_makes_a_collection_large() {
+fn a_script_whose_block_makes_a_collection_large_does_not_commit_with_its_old_time() {
     assert_slot_keeps_its_order(format!(
         "MULTI; EVAL \"{JOB_TIME} {FILLS_SLOT}\" 2 mine slot; {}; EXEC",
         long_list()
@@ -411,13 +411,13 @@ fn nor_one_whose_block_makes_a_collection_large() {
 }
 
 #[test]
-fn nor_one_that_is_followed_by_a_job_which_waits() {
+fn a_script_that_is_followed_by_a_job_which_waits_does_not_commit_with_its_old_time() {
     let waits = "EVAL \"local key = 0 for i = 1, 7 do key = key + redis.call('get', 'one:' .. key) end\" 0";
     assert_slot_keeps_its_order(format!("EVAL \"{JOB_TIME} {FILLS_SLOT}\" 2 mine slot; {waits}"));
 }
 
 #[test]
-fn nor_one_that_has_slept_until_its_time() {
+fn a_script_that_has_slept_until_its_time_does_not_commit_with_an_old_one() {
     let trips = format!("local link = 0 for i = 1, 35 do {UNGUESSABLE} end");
     assert_slot_keeps_its_order(format!("EVAL \"{JOB_TIME} {trips} {FILLS_SLOT}\" 2 mine slot"));
 }

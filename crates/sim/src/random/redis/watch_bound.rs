@@ -242,7 +242,7 @@ fn none_of_3000_prompt_loops_on_one_key_fails_twice() {
 }
 
 #[test]
-fn also_on_a_new_connection_each_time_or_on_a_large_collection() {
+fn a_slow_loop_keeps_its_bound_on_a_new_connection_each_time_or_on_a_large_collection() {
     assert_bounded(BOUND, Loop { think_ms: 450, reconnects: true, ..PLAIN });
     assert_bounded(BOUND, Loop { think_ms: 450, ..LARGE });
 }
@@ -255,7 +255,7 @@ fn a_client_may_pause_once_for_longer_than_any_turn_lasts() {
 }
 
 #[test]
-fn also_if_its_connection_then_watches_other_keys_between_attempts() {
+fn a_loop_that_has_paused_keeps_its_bound_though_its_connection_watches_other_keys() {
     const COLD: &str = "WATCH cold; MULTI; INCR cold; EXEC";
     for before in [&[COLD, "WATCH hot"][..], &[COLD, COLD, "WATCH hot"]] {
         assert_bounded(5, Loop { before, think_ms: 10, pause_ms: 700, ..PLAIN });
@@ -273,14 +273,14 @@ fn a_client_may_back_off_for_over_a_second() {
 }
 
 #[test]
-fn and_then_retry_on_another_connection() {
+fn a_client_may_back_off_and_then_retry_on_another_connection() {
     for back_off_ms in [1100, 5000] {
         assert_bounded(2, Loop { back_off_ms, reconnects: true, ..PLAIN });
     }
 }
 
 #[test]
-fn also_if_its_connection_watches_other_keys_meanwhile() {
+fn a_client_may_back_off_while_its_connection_watches_other_keys() {
     let meanwhile = Some("WATCH cold; MULTI; INCR cold; EXEC");
     for reconnects in [false, true] {
         assert_bounded(2, Loop { back_off_ms: 1200, meanwhile, reconnects, ..PLAIN });
@@ -288,7 +288,7 @@ fn also_if_its_connection_watches_other_keys_meanwhile() {
 }
 
 #[test]
-fn or_serves_another_loop_on_the_same_key() {
+fn a_client_may_back_off_while_its_connection_serves_another_loop_on_the_same_key() {
     let meanwhile = Some("WATCH hot; MULTI; HINCRBY hot 0 1; EXEC");
     let (failures, _) = contend(0, Loop { back_off_ms: 1200, meanwhile, ..PLAIN });
     expect_failure(70, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
@@ -304,7 +304,7 @@ fn a_loop_on_hundreds_of_keys_may_retry_on_another_connection() {
 }
 
 #[test]
-fn also_if_they_come_in_a_second_watch() {
+fn a_loop_with_hundreds_of_keys_in_a_second_watch_may_retry_on_another_connection() {
     let others = format!("WATCH{}", String::from_iter((0..300).map(|number| format!(" crate{number}"))));
     assert_bounded(1, Loop { before: vec!["WATCH hot", others.leak()].leak(), reconnects: true, ..PLAIN });
 }
@@ -341,7 +341,7 @@ fn a_loop_may_retry_at_each_of_a_few_nodes_in_turn() {
 }
 
 #[test]
-fn or_at_another_node_each_time() {
+fn a_loop_may_retry_at_another_node_each_time() {
     let (failures, _) = contend_in(Setup::new(9), Loop { reconnects: true, nodes: 9, ..PLAIN });
     expect_failure(70, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
 }
@@ -383,7 +383,7 @@ fn attempts_that_the_turn_loses_do_not_use_up_the_client_s_time() {
 
 /// The reply to the failed `EXEC` is the first of a run. If it were not free, the attempt's eighth would not be.
 #[test]
-fn nor_do_they_use_up_its_free_replies() {
+fn attempts_that_the_turn_loses_do_not_use_up_the_client_s_free_replies() {
     const READS: [&str; 8] =
         ["WATCH hot", "HLEN hot", "HLEN hot", "HLEN hot", "HLEN hot", "HLEN hot", "HLEN hot", "HLEN hot"];
     let (failures, _) = contend_in(far_apart(), Loop { before: &READS, think_ms: 400, ..NEW_KEY });
@@ -400,7 +400,7 @@ fn a_loop_on_one_large_collection_fails_at_most_once() {
 
 /// The hash is small when the first attempt fails, and large when the second has its turn.
 #[test]
-fn also_if_it_has_grown_large_since_the_failure() {
+fn a_loop_fails_at_most_once_though_its_collection_has_grown_large_since_the_failure() {
     let reply = simulate(Setup::new(1), ms(60_000), async |handle| {
         let (mut client, mut rival) =
             (Client::log_in(&handle, "writer").await, Client::log_in(&handle, "writer").await);
@@ -451,12 +451,12 @@ fn pinned_turns_that_wait_in_line_hold_up_no_other_command() {
 
 /// Each `_` stands for 5,000 bytes.
 #[test]
-fn and_if_its_own_block_makes_it_large() {
+fn a_loop_fails_at_most_once_though_its_own_block_makes_its_collection_large() {
     assert_bounded(1, Loop { block: "HSET hot a _ b _ c _ d _ e _ f _ g _ h _ i _ j _", ..PLAIN })
 }
 
 #[test]
-fn or_makes_another_collection_large_and_by_much() {
+fn a_loop_fails_at_most_once_though_it_makes_another_collection_large_and_by_much() {
     for (command, item) in
         [("RPUSH log", " _"), ("HSET log", " N _"), ("SADD log", " N"), ("ZADD log", " N N")]
     {
@@ -499,7 +499,7 @@ fn a_loop_fails_once_if_only_its_second_block_makes_a_collection_large() {
 }
 
 #[test]
-fn also_if_that_block_is_far_larger() {
+fn a_loop_fails_once_though_its_second_block_is_far_larger_than_its_first() {
     expect_failure(131, "it lost", || {
         assert!(!fails_twice([set_fields(1), set_fields(100)]), "it lost twice")
     });
@@ -543,7 +543,7 @@ fn a_loop_may_write_before_its_multi() {
 
 /// After its free replies, a turn is revoked while a write's record is on its way, and the rival costs it the run.
 #[test]
-fn such_a_write_is_applied_once_though_its_run_is_lost() {
+fn a_write_before_multi_is_applied_once_though_its_run_is_lost() {
     for seed in 0..3 {
         simulate(far_apart().seed(seed), ms(60_000), async |handle| {
             let (mut client, mut rival) =
@@ -668,7 +668,7 @@ fn loops_that_write_each_other_s_keys_before_multi_do_not_block_each_other() {
 
 /// After such a pop, their commands on each other's keys run beside their turns.
 #[test]
-fn nor_do_they_if_they_wait_for_items() {
+fn loops_that_write_each_other_s_keys_and_wait_for_items_do_not_block_each_other() {
     assert_crowd_is_bounded(&["WATCH A", "blpop none 0.005", "INCR B", "MULTI; SET A 0; EXEC"]);
     assert_crowd_is_bounded(&["WATCH A", "INCR B; GET A; blpop none 0.005", "MULTI; SET A 0; INCR B; EXEC"]);
 }
@@ -742,7 +742,7 @@ fn a_loop_may_wait_in_vain_for_an_item() {
 }
 
 #[test]
-fn also_on_a_list_that_its_turn_holds() {
+fn a_loop_may_wait_in_vain_on_a_list_that_its_turn_holds() {
     assert_bounded(1, Loop { before: &["WATCH hot none", "BLPOP none 0.005"], ..PLAIN });
     assert_bounded(1, Loop { before: &["WATCH hot", "EXISTS hot none", "BLPOP none 0.005"], ..PLAIN });
 }
@@ -786,7 +786,7 @@ fn a_loop_may_wait_for_an_item_that_comes() {
 }
 
 #[test]
-fn also_after_a_command_on_both_the_list_and_a_watched_key() {
+fn a_loop_may_wait_for_an_item_after_a_command_on_both_the_list_and_a_watched_key() {
     let failures = failures_with_a_producer("EXISTS hot jobs", 1);
     expect_failure(168, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
 }
@@ -916,13 +916,13 @@ fn a_prompt_loop_keeps_its_bound_though_its_pops_have_outlasted_turns() {
 
 /// An attempt that did not wait earns an ordinary turn, which the next attempt's pop ends.
 #[test]
-fn also_if_only_some_of_its_pops_wait() {
+fn a_prompt_loop_keeps_its_bound_if_only_some_of_its_pops_wait() {
     let (failures, _) = under_the_bar(&[POP_THAT_GETS_AN_ITEM, "RPUSH jobs a; BLPOP jobs 4; GET hot"]);
     assert!(failures <= BOUND, "it lost {failures} times");
 }
 
 #[test]
-fn nor_does_it_wait_for_the_bar_to_end() {
+fn a_prompt_loop_whose_pops_have_outlasted_turns_does_not_wait_for_the_bar_to_end() {
     let (_, longest) = under_the_bar(&[POP_THAT_GETS_AN_ITEM]);
     assert!(longest < ms(500), "an attempt took {longest:?}");
 }
@@ -981,13 +981,13 @@ fn fails_again_on_a_lease(user: &'static str, first_life: &'static str, back_off
 }
 
 #[test]
-fn also_if_it_had_no_expiry_in_the_failed_attempt_or_a_late_one() {
+fn a_loop_fails_once_though_a_key_that_had_no_expiry_or_a_late_one_expires() {
     assert!(!fails_again_on_a_lease("writer", "", 0));
     assert!(!fails_again_on_a_lease("writer", "PX 3100", 3000));
 }
 
 #[test]
-fn also_if_its_user_is_read_only() {
+fn a_read_only_user_s_loop_fails_once_though_a_key_that_it_reads_expires() {
     assert!(!fails_again_on_a_lease("viewer", "PX 1000", 0));
 }
 
