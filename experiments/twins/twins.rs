@@ -1,4 +1,4 @@
-//! An attempt at bug 25: to refuse a value if a second variant of an untagged enum could have written it.
+//! An attempt to refuse a value if a second variant of an untagged enum could have written it.
 //!
 //! Serde tries the variants in turn, and each that fails makes an error of the reader's type. So spoil one leaf of the
 //! data, and see what the variants had expected there. Two that expect the same at every leaf are taken for twins.

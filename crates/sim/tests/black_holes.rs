@@ -78,7 +78,6 @@ fn a_member_whose_every_link_loses_large_packets_refuses_and_the_others_carry_on
     }
 }
 
-/// The first fix of bug 169 broke this.
 #[test]
 fn small_transactions_go_on_over_such_links_after_the_hub_has_restarted() {
     let mut story = Story::new(5);
@@ -259,7 +258,7 @@ fn the_others_serve_if_every_link_of_their_hub_loses_large_packets() {
     assert_eq!(failed, 0, "so many were refused\n{}", story.describe());
 }
 
-/// Bug 219. Its connection to the node between breaks again and again, as in a rolling restart.
+/// Its connection to the node between breaks again and again, as in a rolling restart.
 #[test]
 fn detours_that_work_do_not_add_up_to_a_refusal() {
     let mut story = Story::new(9);
@@ -289,7 +288,6 @@ fn spoil_four_links(first: usize) -> (Story, NodeId) {
     (story, member)
 }
 
-/// Bug 219.
 #[test]
 fn a_member_tries_a_fourth_way() {
     for first in 0..7 {
@@ -331,12 +329,11 @@ fn narrow_member(bytes_a_second: u32) -> (Story, NodeId) {
     (story, member)
 }
 
-/// Bug 218.
 #[test]
 fn a_member_on_a_narrow_line_takes_no_detour() {
     for (bytes_a_second, bytes) in [(16_000, 30_000), (50_000, 100_000), (500_000, 1_000_000)] {
         let (mut story, member) = narrow_member(bytes_a_second);
-        // The first may be refused: that is bug 221.
+        // The first may be refused: that is a known issue.
         let first = story.submit(member, txn().set("chart", 1).padded_to(bytes));
         story.wait_for(first);
         story.commit(member, txn().set("chart", 2).padded_to(bytes));

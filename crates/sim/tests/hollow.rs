@@ -1,4 +1,4 @@
-//! Objects whose values are left out, since a link or a hub has no room for them (bug 49).
+//! Objects whose values are left out, since a link or a hub has no room for them.
 //! The world itself checks the bytes that each node holds.
 
 use harbor_core::client::Failure;

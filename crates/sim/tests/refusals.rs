@@ -1,4 +1,4 @@
-//! `TooLarge` and `OutOfMemory` tell of the data, so they are never answered from old values (bug 30).
+//! `TooLarge` and `OutOfMemory` tell of the data, so they are never answered from old values.
 
 use harbor_core::client::{Failure, MAX_OBJECT_BYTES};
 use harbor_core::{Lane, NodeId, Rare};

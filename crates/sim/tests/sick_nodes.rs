@@ -61,7 +61,6 @@ fn write_beside(story: &mut Story, sick: &[NodeId], seconds: usize) {
     write_for(story, &story.nodes(), seconds);
 }
 
-/// The first fix of bug 214 broke this.
 #[test]
 fn a_sound_leader_does_not_give_way_to_sick_nodes() {
     for nodes in [7, 9, 15] {
@@ -99,7 +98,7 @@ fn nobody_else_refuses_while_the_roles_leave_a_sick_minority() {
     });
 }
 
-/// Bug 236. The home and its standby die, and the disks take 20 s to read the log back.
+/// The home and its standby die, and the disks take 20 s to read the log back.
 #[test]
 fn one_sick_member_does_not_end_every_long_recovery() {
     let mut story = start(7);
@@ -152,7 +151,7 @@ fn a_root_that_hears_nobody_and_accuses_each_in_turn_loses_its_roles() {
     }
 }
 
-/// Bug 227. The hub, its standby and one more lose them. The leader and three others are sound.
+/// The hub, its standby and one more lose them. The leader and three others are sound.
 #[test]
 fn a_recovery_ends_beside_a_minority_that_loses_large_packets() {
     let mut story = Story::with(Setup { thorough: false, ..Setup::new(7).seed(0) });
@@ -178,7 +177,7 @@ fn a_recovery_ends_beside_a_minority_that_loses_large_packets() {
     assert_eq!(write_for(&mut story, &sound, 10), 0, "the majority refused\n{}", story.describe());
 }
 
-/// Bug 169. The leader's probe finds nothing, since it calls on the control lane.
+/// The leader's probe finds nothing, since it calls on the control lane.
 #[test]
 fn a_member_that_has_no_data_link_to_its_next_hub_takes_a_detour() {
     let mut story = start(5);
@@ -243,7 +242,7 @@ fn a_fallback_that_is_called_off_too_soon_fails_no_transaction() {
     assert!(story.view().id.0 > view.id.0, "it was never tried again");
 }
 
-/// Bug 214. While no majority has data links, the lead goes round, and may be with the sick node when the outage ends.
+/// While no majority has data links, the lead goes round, and may be with the sick node when the outage ends.
 #[test]
 fn a_sick_leader_gives_way_soon_however_long_the_outage_was() {
     let mut story = start(3);

@@ -1,4 +1,4 @@
-//! A few of the draws of `harbor sim --stability`, what the draws cover, and one case for each cause of bug 73.
+//! A few of the draws of `harbor sim --stability`, what the draws cover, and one case for each known cause of long waits.
 
 use harbor_core::NodeId;
 use harbor_known_bugs::expect_failure;

@@ -1,4 +1,4 @@
-//! Transactions with many objects. However many come at once, each poll works on only a few (bugs 34 and 35).
+//! Transactions with many objects. However many come at once, each poll works on only a few.
 
 use harbor_core::client::MAX_RETRIES;
 use harbor_core::{NodeId, Rare};
@@ -95,7 +95,7 @@ fn large_transactions_on_the_same_objects_cost_their_hub_no_more_than_on_differe
     }
 }
 
-/// There is no room to keep their runs, so each discovery costs a retry, and they all queue for the token (bug 45).
+/// There is no room to keep their runs, so each discovery costs a retry, and they all queue for the token.
 #[test]
 fn a_new_view_asks_again_for_the_priority_token_a_few_at_a_time() {
     let setup = Setup::new(5).with(|settings| {

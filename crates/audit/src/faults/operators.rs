@@ -40,7 +40,7 @@ impl FaultInjector<'_> {
     }
 
     /// The cluster grows until its old members are a minority. They come back by themselves, knowing too little.
-    /// If their disks *and* their files were from before the growth, they could not know it (bug 101).
+    /// If their disks *and* their files were from before the growth, they could not know it.
     pub(super) fn old_files(&mut self) -> Result<()> {
         let old = self.line_up();
         let (current, outdated) = (self.cluster.dir.join("cluster.toml"), self.cluster.dir.join("old.toml"));

@@ -597,7 +597,6 @@ mod tests {
         assert!((second..third).contains(&trial.world.now()), "it ended {}", trial.describe());
     }
 
-    /// Bug 175.
     #[test]
     fn redis_clients_that_get_on_slowly_are_not_stuck() {
         let mut trial = Trial::new(5, Skew::Waiting, |setup| *setup = Setup::new(5).seed(5).spread(3, 1));
@@ -632,7 +631,6 @@ mod tests {
         trial
     }
 
-    /// Bug 175.
     #[test]
     fn a_scan_of_megabytes_through_a_tiny_window_is_not_stuck() {
         begin_scan_through_a_tiny_window().finish_scans();
@@ -658,7 +656,6 @@ mod tests {
         trial.finish_scans();
     }
 
-    /// Bug 176.
     #[test]
     fn a_node_whose_only_thread_is_stuck_in_a_body_is_no_standstill() {
         let mut trial = Trial::new(1, Skew::None, |setup| {
@@ -695,7 +692,6 @@ mod tests {
         trial.world.now() - began
     }
 
-    /// Bug 254.
     #[test]
     fn a_large_record_on_its_way_through_a_tiny_window_is_no_standstill() {
         let (mut trial, node) = begin_write_through_a_tiny_window();
