@@ -4,6 +4,7 @@
 //! `ARCHITECTURE.md` is the map. Each part of the design has a folder here, and owns its state.
 
 mod admission;
+mod client_side;
 mod context;
 mod directory;
 mod hub;
@@ -18,6 +19,7 @@ mod table;
 mod types;
 pub mod views;
 
+pub use client_side::Client;
 pub use log::prepare_coding;
 pub use node::{Boot, Node};
 pub use types::ids::{Epoch, Incarnation, NodeId, ObjectId, Time, Value, ViewId};

@@ -73,9 +73,11 @@ impl Cluster {
         let (id, cursor) = (self.any_node(), self.rng.u64(..));
         let wants = (0..self.rng.usize(1..4)).map(|_| self.any_want()).collect();
         match self.rng.u8(..40) {
-            0 => self.give(id, |node, now| _ = node.scan(now, Scan::Live { cursor }, 5)),
-            1 => self.give(id, |node, now| _ = node.scan(now, Scan::Snapshot, 5)),
-            _ => self.give(id, |node, now| _ = node.submit(now, wants, Default::default(), None, None)),
+            0 => self.give(id, |node, now| _ = node.client_mut().scan(now, Scan::Live { cursor }, 5)),
+            1 => self.give(id, |node, now| _ = node.client_mut().scan(now, Scan::Snapshot, 5)),
+            _ => self.give(id, |node, now| {
+                _ = node.client_mut().submit(now, wants, Default::default(), None, None)
+            }),
         }
     }
 
@@ -155,7 +157,7 @@ impl Cluster {
             }
         };
         node.body_begins(self.now, run);
-        node.body_stepped(self.now, run, step);
+        node.client_mut().body_stepped(self.now, run, step);
     }
 }
 

@@ -304,7 +304,7 @@ fn a_run_that_has_lost_keeps_no_room_from_others() {
     // A rival makes them lose again and again, so that their sleeps grow.
     let have_backed_off = (0..2000).any(|_| {
         story.commit(hub, txn().add("berth", 1));
-        story.node(member).unwrap().backing_off() >= 9
+        story.node(member).unwrap().client().backing_off() >= 9
     });
     assert!(have_backed_off, "some found no room, and kept their turns");
     assert_eq!(story.commit(member, charts.discover().read("tide")).runs, 1);

@@ -37,7 +37,8 @@ use crate::types::messages::{ControlMessage, Message, MessagePart, RelayedPacket
 use crate::types::packet::{Body, Lane, Packet, Reroute, RerouteKind};
 use crate::types::planted::Bug;
 use crate::types::view::View;
-use crate::types::{Incarnation, NodeId, Time};
+use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
+use pace::Pace;
 use probes::Probes;
 use proofs::{Statement, Subject};
 use reroutes::Reroutes;
@@ -51,6 +52,7 @@ const EARLY_PACKETS: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Links {
+    is_in_view: bool,
     view: Option<Arc<View>>,
     /// Whether that view needs this node.
     is_needed: bool,
@@ -79,15 +81,19 @@ impl Links {
     pub fn enter(
         &mut self,
         cx: &mut LinkContext,
-        view: &Arc<View>,
+        view: ViewId,
+        format: Format,
         generation: Generation,
     ) -> Vec<(NodeId, Packet)> {
-        cx.outbox.enter(view, generation);
-        std::mem::replace(
-            self,
-            Links { view: Some(view.clone()), is_needed: view.needs(cx.me), ..Links::default() },
-        )
-        .early
+        cx.outbox.enter(view, format, generation);
+        std::mem::replace(self, Links { is_in_view: true, ..Links::default() }).early
+    }
+
+    /// For a node of the view that has just been entered, which has links to others than its hub.
+    pub fn learn_roles(&mut self, cx: &mut LinkContext, view: &Arc<View>) {
+        assert_eq!(view.id, cx.outbox.view(), "roles belong to the view that was entered");
+        cx.outbox.pace = Pace::new(view);
+        (self.view, self.is_needed) = (Some(view.clone()), view.needs(cx.me));
     }
 
     pub fn receive(&mut self, cx: &mut LinkContext, from: NodeId, packet: Packet) -> Option<Received> {
@@ -99,7 +105,7 @@ impl Links {
                     self.early.push((from, packet));
                 }
             }
-            Body::Data { view, number, messages } if view == current && self.view.is_some() => {
+            Body::Data { view, number, messages } if view == current && self.is_in_view => {
                 let heard_anyway = cx.settings.has_planted(Bug::HearReplacedProcess)
                     || cx.settings.has_planted(Bug::ReadmitReplacedProcess);
                 if cx.outbox.is_replaced(from, packet.generation) && !heard_anyway {

@@ -22,7 +22,6 @@ use crate::types::packet::{Body, Packet};
 use crate::types::planted::Bug;
 use crate::types::settings::{HEADER_BYTES, Settings, Timing};
 use crate::types::signer::Signer;
-use crate::types::view::View;
 use crate::types::{Effect, Format, Incarnation, NodeId, Time, ViewId, wire};
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -95,12 +94,12 @@ impl Outbox {
     }
 
     /// Drops all that belongs to the older view.
-    pub(super) fn enter(&mut self, view: &View, generation: Generation) {
-        (self.view, self.generation, self.pace) = (view.id, generation, Pace::new(view));
+    pub(super) fn enter(&mut self, view: ViewId, format: Format, generation: Generation) {
+        (self.view, self.generation, self.pace) = (view, generation, Pace::default());
         self.generations.clear();
         self.health.enter_view();
         self.detours.enter_view();
-        self.signs_copies = self.signer.is_some() && view.format >= Format::FIXES;
+        self.signs_copies = self.signer.is_some() && format >= Format::FIXES;
         (self.outgoing, self.waiting, self.used, self.to_self, self.expected, self.begun) =
             Default::default();
     }

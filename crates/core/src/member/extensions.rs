@@ -13,7 +13,6 @@ use crate::quota::Width;
 use crate::types::Format;
 use crate::types::client::{Mode, TxnId, Want, Wants};
 use crate::types::messages::{GrantId, ToHub};
-use crate::types::view::View;
 
 #[derive(Default)]
 pub(super) struct Extensions {
@@ -23,8 +22,8 @@ pub(super) struct Extensions {
 }
 
 impl Extensions {
-    pub fn new(view: &View) -> Extensions {
-        Extensions { is_in_format: view.format >= Format::FIXES, credit: Credit::FULL }
+    pub fn new(format: Format) -> Extensions {
+        Extensions { is_in_format: format >= Format::FIXES, credit: Credit::FULL }
     }
 
     /// Whether a run that has had so many may ask for another.

@@ -5,7 +5,6 @@
 
 use crate::context::Context;
 use crate::types::messages::ControlMessage;
-use crate::types::view::View;
 use crate::types::{Format, NodeId, Time};
 
 /// The last of these has only just been sent, and one may be lost.
@@ -22,8 +21,8 @@ pub(super) struct HubHeartbeat {
 }
 
 impl HubHeartbeat {
-    pub fn new(cx: &Context, view: &View, hub: Option<NodeId>) -> HubHeartbeat {
-        let hub = hub.filter(|&hub| hub != cx.me && view.format >= Format::FIXES);
+    pub fn new(cx: &Context, format: Format, hub: Option<NodeId>) -> HubHeartbeat {
+        let hub = hub.filter(|&hub| hub != cx.me && format >= Format::FIXES);
         HubHeartbeat { hub, due: None, unanswered: 0 }
     }
 

@@ -54,13 +54,24 @@ struct Streak {
     has_refused: bool,
 }
 
+/// The nodes by way of which `me` may reach its hub. One that the view needs has none: a stall of its own ends the view.
+pub(super) fn ways(view: &View, me: NodeId, hub: Option<NodeId>) -> Vec<NodeId> {
+    if view.format < Format::FIXES || view.needs(me) {
+        return Vec::new();
+    }
+    let others = view.members.iter().map(|member| member.id).filter(|&id| id != me && Some(id) != hub);
+    let step = view.members.len().div_ceil(WAYS + 2).max(1);
+    others.skip(usize::from(me.0) % step).step_by(step).collect()
+}
+
 impl Stalls {
-    /// A node that the view needs takes no detour: a stall of its own ends the view.
-    pub fn enter(&mut self, cx: &mut Context, view: &View, hub: Option<NodeId>, former: Option<NodeId>) {
-        let others = view.members.iter().map(|member| member.id).filter(|&id| id != cx.me && Some(id) != hub);
-        let step = view.members.len().div_ceil(WAYS + 2).max(1);
-        let mut ways = Vec::from_iter(others.skip(usize::from(cx.me.0) % step).step_by(step));
-        ways.retain(|_| view.format >= Format::FIXES && !view.needs(cx.me));
+    pub fn enter(
+        &mut self,
+        cx: &mut Context,
+        ways: Vec<NodeId>,
+        hub: Option<NodeId>,
+        former: Option<NodeId>,
+    ) {
         if let Some(former) = former {
             self.end_stall(cx, former);
             let is_kept = |via: &NodeId| hub == Some(former) && ways.contains(via);

@@ -175,14 +175,14 @@ impl Harbor {
     }
 
     fn end_snapshot(&self, cursor: u64) {
-        self.runtime().with_driver(|driver, now| driver.node_mut().end_snapshot(now, cursor));
+        self.runtime().with_driver(|driver, now| driver.client_mut().end_snapshot(now, cursor));
     }
 
     fn ask_for_page(&self, scan: &Scan, count: usize) -> Result<scan::Page> {
         loop {
             let (answer, answered) = std::sync::mpsc::sync_channel(1);
             self.runtime().with_driver(|driver, now| {
-                let id = driver.node_mut().scan(now, scan.clone(), count);
+                let id = driver.client_mut().scan(now, scan.clone(), count);
                 driver.scans.insert(id, answer);
             });
             match answered.recv().unwrap_or(Err(ScanFailure::Unavailable)) {

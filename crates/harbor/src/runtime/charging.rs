@@ -26,7 +26,7 @@ impl Driver {
                     own = own.max(gap.min(longest_gap));
                 }
             }
-            self.node.charge_body(now, run, own);
+            self.node.client_mut().charge_body(now, run, own);
         }
     }
 
@@ -38,6 +38,6 @@ impl Driver {
         let at_least = if waits_for_waker { gap.min(self.turn_deadline) } else { Duration::ZERO };
         let own = account.settle(handle.processor_time()).max(at_least);
         account.unseen = (account.unseen + gap).saturating_sub(own);
-        self.node.charge_body(now, run, own);
+        self.node.client_mut().charge_body(now, run, own);
     }
 }

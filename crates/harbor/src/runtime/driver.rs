@@ -17,7 +17,7 @@ use futures_channel::oneshot;
 use harbor_core::client::Failure;
 use harbor_core::pacer::Pacer;
 use harbor_core::scan::{Page, ScanFailure, ScanId};
-use harbor_core::{Boot, Effect, Format, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
+use harbor_core::{Boot, Client, Effect, Format, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
 use rustc_hash::FxHashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -147,6 +147,11 @@ impl Driver {
         &mut self.node
     }
 
+    /// The same for its transactions and scans.
+    pub fn client_mut(&mut self) -> &mut Client {
+        self.node_mut().client_mut()
+    }
+
     /// Whether every transaction submitted so far has had its callback.
     pub fn has_answered_all(&mut self) -> bool {
         // Taking the inputs marks the poller as awake, and then no later call would wake it. So wake it first.
@@ -189,7 +194,7 @@ impl Driver {
         }
         self.inputs = inputs;
         if !unwanted.is_empty() {
-            self.node_mut().withdraw(now, &unwanted);
+            self.client_mut().withdraw(now, &unwanted);
         }
         if !cancelled.is_empty() {
             self.cancel(now, &cancelled);
@@ -272,7 +277,7 @@ impl Driver {
     /// A restore may have begun. Whatever commits from now on must have looked for its marker.
     pub(super) fn raise_restore_alert(&mut self) {
         self.restore_alerts.fetch_add(1, Ordering::SeqCst);
-        self.node.outdate_runs();
+        self.node.client_mut().outdate_runs();
     }
 
     fn note_view(&mut self) {

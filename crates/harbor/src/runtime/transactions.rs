@@ -20,7 +20,7 @@ impl Driver {
         submission.call.take_if(|_| submission.restore_alert.as_ref().is_some_and(Alert::is_raised));
         let within = submission.deadline.map(|deadline| deadline - now);
         let accepted = self.guarded(|driver| {
-            driver.node_mut().submit(now, declared, submission.reads, within, submission.call.clone())
+            driver.client_mut().submit(now, declared, submission.reads, within, submission.call.clone())
         });
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {
@@ -60,7 +60,7 @@ impl Driver {
                     running.objects = objects;
                     running.resume(&mut self.workers);
                     if let Some(since) = running.worker.and_then(|worker| self.workers.busy_since(worker)) {
-                        self.node_mut().body_is_held_up(now, run, now - since);
+                        self.client_mut().body_is_held_up(now, run, now - since);
                     }
                 }
             }
@@ -184,10 +184,10 @@ impl Driver {
                 step
             }
         };
-        self.node_mut().excuse_growth(run, excused);
-        self.node_mut().limit_standing(run, stands_until);
+        self.client_mut().excuse_growth(run, excused);
+        self.client_mut().limit_standing(run, stands_until);
         let waits = matches!(step, Step::Wait { .. });
-        self.guarded(|driver| driver.node_mut().body_stepped(now, run, step));
+        self.guarded(|driver| driver.client_mut().body_stepped(now, run, step));
         if waits {
             self.note_wait(now, run.txn);
         }
@@ -199,7 +199,7 @@ impl Driver {
         running.woken = !std::mem::take(&mut running.waits_for_waker);
         if !running.woken {
             running.resume(&mut self.workers);
-            self.guarded(|driver| driver.node_mut().body_woke(now, run));
+            self.guarded(|driver| driver.client_mut().body_woke(now, run));
         }
     }
 

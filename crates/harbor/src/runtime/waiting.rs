@@ -24,7 +24,7 @@ impl Driver {
             Box::new(WaitState { _subscriptions: subscriptions.collect(), is_cancelled: false })
         };
         if waiter.get_or_insert_with(begin).is_cancelled || self.inbox.is_draining() {
-            self.guarded(|driver| driver.node_mut().cancel(now, &[txn]));
+            self.guarded(|driver| driver.client_mut().cancel(now, &[txn]));
         }
     }
 
@@ -34,7 +34,7 @@ impl Driver {
                 waiter.is_cancelled = true;
             }
         }
-        self.node_mut().cancel(now, txns);
+        self.client_mut().cancel(now, txns);
     }
 
     /// Refuses new transactions from now on, and ends those that wait.
@@ -42,7 +42,7 @@ impl Driver {
         self.inbox.drain();
         let waiters = self.runs.open.iter().filter(|(_, open)| open.waiter.is_some());
         let waiters = Vec::from_iter(waiters.map(|(&txn, _)| txn));
-        self.node_mut().cancel(now, &waiters);
+        self.client_mut().cancel(now, &waiters);
     }
 
     /// The last durable epoch, if the node serves, and its open transactions wait for nothing but the cluster.

@@ -34,7 +34,7 @@ impl Standstill {
         let waits = |(id, node): &(_, &harbor_core::Node)| {
             // A rival scheduler may put a transaction to sleep for a minute. And here no stuck thread is replaced.
             chaos.stayed_with_majority(*id, self.ended.1..now)
-                && node.status().open_txns > node.backing_off()
+                && node.status().open_txns > node.client().backing_off()
                 && !world.is_out_of_threads(*id)
         };
         let waiter = nodes().find(waits).map(|(id, _)| id);

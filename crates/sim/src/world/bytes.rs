@@ -109,8 +109,9 @@ impl Bytes {
 
     /// Light transactions are bounded by their number.
     fn weigh_member(&mut self, id: NodeId, node: &Node) {
-        self.largest_read = node.held_values().fold(self.largest_read, usize::max);
-        let bytes: usize = node.held_values().filter(|&bytes| bytes > self.limits.light_bytes()).sum();
+        self.largest_read = node.client().held_values().fold(self.largest_read, usize::max);
+        let bytes: usize =
+            node.client().held_values().filter(|&bytes| bytes > self.limits.light_bytes()).sum();
         // Those five, and the holder of the priority token.
         let most = MEMBER_WINDOWS * self.limits.window_bytes + 6 * self.largest_read;
         assert!(bytes <= most, "a member holds too much: {bytes} bytes of {most}, at node {id}");

@@ -243,7 +243,8 @@ impl<B: Body> World<B> {
     /// Asks a running node for a page. The answer will show in [`World::take_page`].
     pub fn scan(&mut self, node: NodeId, scan: Scan, max_objects: usize) -> ScanId {
         let clock = self.clock(node);
-        let id = self.process_mut(node).expect("the node is up").node.scan(clock, scan, max_objects);
+        let id =
+            self.process_mut(node).expect("the node is up").node.client_mut().scan(clock, scan, max_objects);
         self.poll_soon(node);
         id
     }
@@ -255,7 +256,7 @@ impl<B: Body> World<B> {
 
     pub fn end_snapshot(&mut self, node: NodeId, cursor: u64) {
         let clock = self.clock(node);
-        self.process_mut(node).expect("the node is up").node.end_snapshot(clock, cursor);
+        self.process_mut(node).expect("the node is up").node.client_mut().end_snapshot(clock, cursor);
         self.poll_soon(node);
     }
 
@@ -335,7 +336,7 @@ impl<B: Body> World<B> {
                     open.is_cancelled = true;
                     // A blocking pop is withdrawn whether it has waited or not.
                     if open.waits > 0 || open.real.is_some() {
-                        node.cancel(clock, &[txn]);
+                        node.client_mut().cancel(clock, &[txn]);
                     }
                 }
             }
@@ -347,9 +348,9 @@ impl<B: Body> World<B> {
                     threads.forget(run);
                 }
                 let waits = matches!(step, Step::Wait { .. });
-                node.body_stepped(clock, run, step);
+                node.client_mut().body_stepped(clock, run, step);
                 if waits && txns.get(&run.txn).is_some_and(|open| open.is_cancelled && open.waits > 0) {
-                    node.cancel(clock, &[run.txn]);
+                    node.client_mut().cancel(clock, &[run.txn]);
                 }
             }
             Input::Woken(run) => {
@@ -358,13 +359,13 @@ impl<B: Body> World<B> {
                     .and_then(|open| open.real.as_mut())
                     .is_some_and(|real| real.wake(run))
                 {
-                    node.body_woke(clock, run);
+                    node.client_mut().body_woke(clock, run);
                     threads.resume(now, run, Vec::new());
                 }
             }
             Input::Submit(open) => {
                 let (declared, within) = (open.body.declared(), open.within(now));
-                match node.submit(clock, declared, open.body.reads(), within, open.call()) {
+                match node.client_mut().submit(clock, declared, open.body.reads(), within, open.call()) {
                     Ok(txn) => assert!(txns.insert(txn, open).is_none(), "node {id} gave out {txn:?} twice"),
                     Err(failure) => self.end(id, open, Outcome::Failed(failure), Trace::default()),
                 }
@@ -507,7 +508,7 @@ impl<B: Body> World<B> {
             Call::Run(run, objects, thread) => threads.start(run, objects, thread),
             Call::Resume(run, objects) => {
                 if let Some(span) = threads.resume(now, run, objects) {
-                    node.body_is_held_up(clock, run, span);
+                    node.client_mut().body_is_held_up(clock, run, span);
                     self.poll_soon(id);
                 }
             }

@@ -78,7 +78,7 @@ impl<B: Body> World<B> {
             self.reals.written.extend(writes.iter().map(|(object, _)| *object));
         }
         let stands_until = handle.take_standing(&step, self.clock(id), || Real::unix_millis(self.now));
-        self.process_mut(id).expect("the node is up").node.limit_standing(run, stands_until);
+        self.process_mut(id).expect("the node is up").node.client_mut().limit_standing(run, stands_until);
         self.give(id, Input::Played(super::Played::at_once(run, step)));
     }
 

@@ -1,0 +1,149 @@
+//! Opening a transaction, and ending it.
+//!
+//! Invariant: each transaction is answered once, and gives up its place once the hub holds no request of its.
+
+use super::LocalMember;
+use super::session::SessionStage;
+use super::txn::{Txn, tidy};
+use crate::admission::{Place, TimeBounds};
+use crate::context::Context;
+use crate::table::Set;
+use crate::types::client::{Call, Failure, MAX_WANTS, ProcedureCall, Reads, Trace, TxnId, Wants};
+use crate::types::messages::{Ask, ToHub};
+use crate::types::{Effect, Time};
+use std::time::Duration;
+
+impl LocalMember {
+    pub fn submit(
+        &mut self,
+        cx: &mut Context,
+        declared: Wants,
+        reads: Reads,
+        within: Option<Duration>,
+        call: Option<ProcedureCall>,
+    ) -> Result<TxnId, Failure> {
+        let declared = tidy(declared);
+        if declared.len() > MAX_WANTS {
+            return Err(Failure::TooLarge);
+        }
+        if within == Some(Duration::ZERO) {
+            return Err(Failure::DeadlineMissed);
+        }
+        self.last_txn += 1;
+        let id = TxnId(self.last_txn);
+        if let Some(call) = call {
+            self.calls.add(id, call);
+        }
+        let bounds =
+            TimeBounds { submitted: cx.now, deadline: within.map_or(Time::NEVER, |span| cx.now + span) };
+        if let Some(place) = self.places.arrive(cx, id, bounds, declared, reads) {
+            self.open(cx, id, bounds, place);
+        }
+        Ok(id)
+    }
+
+    /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
+    pub fn withdraw(&mut self, cx: &mut Context, unwanted: &[TxnId]) {
+        let unwanted = Set::from_iter(unwanted.iter().copied());
+        self.fail_waiting(cx, Failure::DeadlineMissed, |id, _| unwanted.contains(&id));
+    }
+
+    pub(super) fn open(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, place: Place) {
+        let txn = match self.stepped_back.remove(&id) {
+            Some(mut txn) => {
+                txn.place = place;
+                txn
+            }
+            None => Box::new(Txn::new(cx, id, bounds, place)),
+        };
+        let is_pinned = txn.place.is_pinned;
+        self.txns.insert(id, txn);
+        if is_pinned {
+            self.pin(id);
+        }
+        self.start(cx, id, bounds);
+    }
+
+    pub(super) fn start(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds) {
+        if bounds.deadline <= cx.now {
+            self.fail(cx, id, Failure::DeadlineMissed)
+        } else {
+            self.proceed(cx, id)
+        }
+    }
+
+    /// Fails every open transaction whose time `is_up`. One that may have written is in doubt.
+    pub(super) fn fail_open(&mut self, cx: &mut Context, failure: Failure, is_up: impl Fn(&Txn) -> bool) {
+        let mut ids = Vec::from_iter(self.txns.values().filter(|txn| is_up(txn)).map(|txn| txn.id));
+        ids.sort_unstable();
+        for id in ids {
+            self.fail(cx, id, if self.txns[&id].may_have_written() { Failure::Unknown } else { failure });
+        }
+    }
+
+    pub(super) fn fail_waiting(
+        &mut self,
+        cx: &mut Context,
+        failure: Failure,
+        unwanted: impl Fn(TxnId, TimeBounds) -> bool + Copy,
+    ) {
+        for (id, bounds) in self.places.remove_all(unwanted) {
+            self.calls.take(id);
+            let unopened = Trace { directory: cx.now - bounds.submitted, ..Trace::default() };
+            let trace = self.stepped_back.remove(&id).map_or(unopened, |mut txn| txn.close_trace(cx.now));
+            answer(cx, id, Err(failure), trace);
+        }
+    }
+
+    pub(super) fn fail(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
+        let unanswered = self.txns[&id].unanswered();
+        self.calls.note_failure(cx.now, &self.txns[&id]);
+        self.let_go(cx, id);
+        self.txn(id).abandon_run(cx);
+        self.release_token(cx, id);
+        let place = self.finish(cx, id, Err(failure));
+        match unanswered {
+            Some(ask) => {
+                self.orphans.insert(id, (ask, place));
+                if self.tells_of_orphans && self.session.stage() == SessionStage::Serving {
+                    self.session.send(cx, false, ToHub::Abandoned(id));
+                }
+            }
+            None => self.places.leave(&place),
+        }
+    }
+
+    /// Gives back the priority token, or its place in the queue for that.
+    pub(super) fn release_token(&mut self, cx: &mut Context, id: TxnId) {
+        self.txn(id).note_token_gone();
+        if self.txn(id).uses_token && self.session.stage() == SessionStage::Serving {
+            self.session.send(cx, false, ToHub::ReleaseToken(id));
+        }
+    }
+
+    /// The hub has replied to a request that nobody waits for.
+    pub(super) fn forget(&mut self, ask: Ask) {
+        if self.orphans.get(&ask.txn).is_some_and(|(orphan, _)| *orphan == ask) {
+            self.orphans.remove(&ask.txn).inspect(|(_, place)| self.places.leave(place));
+        }
+    }
+
+    pub(super) fn finish(&mut self, cx: &mut Context, id: TxnId, result: Result<(), Failure>) -> Place {
+        let mut txn = self.txns.remove(&id).expect("a transaction ends once");
+        self.asking.release(id);
+        self.budget.release(id);
+        self.kept.release(id);
+        self.calls.take(id);
+        if txn.place.is_pinned {
+            self.unpin(cx, &mut txn);
+        }
+        answer(cx, id, result, txn.close_trace(cx.now));
+        txn.place
+    }
+}
+
+/// The last that is said of a transaction.
+pub(super) fn answer(cx: &mut Context, id: TxnId, result: Result<(), Failure>, trace: Trace) {
+    *(if result.is_ok() { &mut cx.counters.committed } else { &mut cx.counters.failed }) += 1;
+    cx.effects.push(Effect::Client(Call::Done(id, result, trace)));
+}

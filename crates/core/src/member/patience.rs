@@ -1,0 +1,138 @@
+//! How long a member waits: for a deadline, for a body, and for a cluster that shows no sign of working.
+
+use super::{LocalMember, NodeHealth};
+use crate::admission::TimeBounds;
+use crate::context::Context;
+use crate::table::Set;
+use crate::types::client::Failure;
+use crate::types::planted::Bug;
+use crate::types::{NodeId, Time};
+use std::time::Duration;
+
+/// However long a turn may be. Deadlines and the lease are no more exact than this.
+const CHECK_AT_LEAST_EVERY: Duration = Duration::from_millis(100);
+
+impl LocalMember {
+    /// The view's recovery, or a load of the log before it, goes on. With much data either may outlast `give_up_after`.
+    pub fn hear_of_recovery(&mut self, cx: &Context) {
+        self.lease.note_recovery(cx.outbox.view());
+    }
+
+    /// `peer` says that its links carry large values. Over slow links that may outlast `give_up_after`.
+    pub fn hear_of_transfer(&mut self, cx: &Context, peer: NodeId) {
+        if self.hub == Some(peer) {
+            self.lease.note_transfer(cx.outbox.view(), cx.settings.timing.give_up_after);
+        }
+    }
+
+    /// `peer` has answered a ping.
+    pub fn hear_from_hub(&mut self, peer: NodeId, is_attached: bool, is_behind_large: bool) {
+        if is_attached {
+            self.heartbeat.hear_answer(peer);
+        }
+        if self.hub == Some(peer) {
+            self.stalls.hear_answer(is_attached, is_behind_large);
+        }
+    }
+
+    pub fn hear_echo(&mut self, cx: &Context, peer: NodeId) {
+        if self.hub == Some(peer) {
+            let opened = self.txns.values().map(|txn| txn.patient_since());
+            if self.is_led
+                && self.stalls.has_waited_for_large(cx)
+                && let Some(oldest) = opened.clone().min()
+            {
+                self.lease.note_late_packet(
+                    cx.outbox.view(),
+                    cx.now - oldest,
+                    cx.settings.timing.give_up_after,
+                );
+            }
+            self.stalls.hear_echo(opened.chain(self.scans.asked_at()));
+        }
+    }
+
+    /// Returns when it next needs a call.
+    pub(super) fn watch_link(&mut self, cx: &mut Context) -> Time {
+        let Some(hub) = self.hub else { return Time::NEVER };
+        let (wake, is_lost) = self.stalls.tick(cx, hub, &self.session, self.places.is_idle());
+        if is_lost {
+            self.link_broken(cx, hub);
+        }
+        wake
+    }
+
+    /// Looks for missed deadlines, overrun bodies and a stalled cluster. It goes early if the node is awake
+    /// anyway.
+    pub(super) fn check_timeouts(&mut self, cx: &mut Context, node: NodeHealth) -> Time {
+        // Those that sleep expect no commit. But if the leader or the hub is not heard, the node may be cut off.
+        let may_sleep = node.is_led && !self.heartbeat.is_missed() || self.suspended.is_empty();
+        if self.places.is_idle() && may_sleep && !self.scans.is_waiting() && !self.lease.has_run_out() {
+            self.last_check = None;
+            self.lease.note_progress();
+            return Time::NEVER;
+        }
+        let interval = (cx.settings.timing.turn_deadline / 2).min(CHECK_AT_LEAST_EVERY);
+        let last = *self.last_check.get_or_insert(cx.now);
+        if cx.now - last < interval / 2 {
+            return last + interval;
+        }
+        self.last_check = Some(cx.now);
+        // Time for which this node was paused counts against nobody.
+        let elapsed = (cx.now - last).min(interval * 2);
+        self.stray_handoffs.clear();
+        let now = cx.now;
+        self.fail_open(cx, Failure::DeadlineMissed, |txn| txn.is_overdue(now));
+        self.fail_waiting(cx, Failure::DeadlineMissed, |_, bounds| bounds.deadline <= now);
+        self.expire_offers(cx);
+        self.time_bodies(cx);
+        self.stop_slow_borrowers(cx);
+        // A node catches up while the cluster commits, unless its own disk hangs.
+        let may_answer = node.has_caught_up || !node.disk_hangs;
+        if !cx.planted(Bug::NeverGiveUp)
+            && self.lease.wait(elapsed, cx.settings.timing.give_up_after)
+            && may_answer
+        {
+            self.test_cluster(cx, node.is_led);
+        }
+        if self.lease.has_run_out() {
+            self.give_up(cx);
+        }
+        cx.now + interval
+    }
+
+    /// Each transaction gets the whole time: it may have been submitted just as the fault ended.
+    pub(super) fn give_up(&mut self, cx: &mut Context) {
+        let (now, limit) = (cx.now, cx.settings.timing.give_up_after);
+        let open = self.txns.len();
+        self.fail_open(cx, Failure::Unavailable, |txn| now - txn.patient_since() >= limit);
+        if self.txns.len() < open {
+            self.stalls.note_refusal();
+        }
+        // The bounds of a woken waiter are newer than it is.
+        let old = self.stepped_back.values().filter(|txn| now - txn.patient_since() >= limit);
+        let old = Set::from_iter(old.map(|txn| txn.id));
+        let is_old = |id, bounds: TimeBounds| now - bounds.submitted >= limit || old.contains(&id);
+        self.fail_waiting(cx, Failure::Unavailable, is_old);
+        self.give_up_on_suspended(cx);
+    }
+
+    pub(super) fn test_cluster(&mut self, cx: &mut Context, is_led: bool) {
+        self.session.test_cluster(cx);
+        let Some(hub) = self.hub else { return };
+        self.stalls.probe(cx, hub);
+        if hub != cx.me && cx.now - cx.outbox.health.heard_at(hub) > cx.settings.timing.longest_round_trip() {
+            cx.miss_hub();
+        }
+        // The echo may be far behind.
+        if is_led && cx.now - cx.outbox.busy_at(hub) < cx.settings.timing.suspect_after {
+            self.hear_of_transfer(cx, hub);
+        }
+    }
+
+    pub fn test_as_hub(&mut self, cx: &mut Context) {
+        if self.hub == Some(cx.me) {
+            self.session.test_cluster(cx);
+        }
+    }
+}

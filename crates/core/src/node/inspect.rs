@@ -1,0 +1,99 @@
+//! What a node tells of itself. None of it changes anything.
+
+use super::Node;
+use crate::client_side::Client;
+use crate::hub::Hub;
+use crate::types::inspect::{Counters, Holdings, HotObject, Sighting, Status};
+use crate::types::membership::Member;
+use crate::types::planted::Bug;
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, ObjectId, Value};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+impl Node {
+    /// Where to reach a node that this one sends to.
+    pub fn member(&self, id: NodeId) -> Option<&Member> {
+        self.views.member(id)
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.view.as_ref()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.client.cx.counters
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.views.is_leader()
+    }
+
+    /// Whether it can run transactions now. An idle member's lease does not run, so the member alone cannot tell.
+    pub fn is_serving(&self) -> bool {
+        let has_majority =
+            self.views.has_working_majority() || self.client.cx.planted(Bug::ServeWithoutMajority);
+        self.client.member.is_serving() && !self.halted && has_majority
+    }
+
+    pub fn status(&self) -> Status {
+        let at_hub = self.hub().map_or(0, |hub| hub.objects_held());
+        Status {
+            id: self.client.cx.me,
+            serving: self.is_serving(),
+            prefers_roles: self.client.cx.settings.prefers_roles,
+            open_txns: self.client.member.open_count(),
+            waiting_txns: self.client.member.suspended_count(),
+            objects_held: self.client.member.objects_cached() + at_hub,
+            views: self.views.status(),
+            log: self.log.status(),
+        }
+    }
+
+    pub fn sighting(&self, object: ObjectId) -> Sighting {
+        self.roles.as_ref().map(|roles| roles.sighting(self.client.cx.now, object)).unwrap_or_default()
+    }
+
+    /// The objects with the most waiters at this node, most first.
+    pub fn hot_objects(&self, most: usize) -> Vec<HotObject> {
+        self.roles.as_ref().map(|roles| roles.hot_objects(self.client.cx.now, most)).unwrap_or_default()
+    }
+
+    /// Objects that this node, as a hub of its view, could accept a write to now. It walks them all.
+    pub fn writable_objects(&self) -> Vec<ObjectId> {
+        self.hub().map(|hub| hub.writable_objects()).unwrap_or_default()
+    }
+
+    /// It walks every epoch.
+    pub fn holdings(&self) -> Holdings {
+        self.log.holdings()
+    }
+
+    /// A copy of this node's table of a shard in its view, and the first epoch that is not in it.
+    pub fn table(&self, shard: usize) -> Option<(Epoch, BTreeMap<ObjectId, Value>)> {
+        self.log.table(shard)
+    }
+
+    /// The size of its log, without the segments that are free.
+    pub fn log_bytes(&self) -> u64 {
+        self.log.log_bytes()
+    }
+
+    /// The bytes of writes in the epoch that this node, as a hub, has open.
+    pub fn open_epoch_bytes(&self) -> usize {
+        self.hub().map_or(0, |hub| hub.open_epoch_bytes())
+    }
+
+    /// The size of each value that this node holds as a hub, and that nobody is using. It walks them all.
+    pub fn idle_values(&self) -> impl Iterator<Item = usize> {
+        self.hub().into_iter().flat_map(Hub::idle_values)
+    }
+
+    fn hub(&self) -> Option<&Hub> {
+        self.roles.as_ref()?.hub()
+    }
+}
