@@ -12,6 +12,7 @@ mod health;
 mod membership;
 mod memory;
 mod observe;
+mod old_directories;
 mod page;
 mod roles;
 mod security;
