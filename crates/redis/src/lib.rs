@@ -35,3 +35,8 @@ mod session;
 
 pub use server::{Server, serve, serve_on};
 pub use session::{Service, Session, host};
+
+/// Runs the recipes of the guide, one of which needs this crate as well as the library.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/rust.md")]
+struct RustGuide;
