@@ -8,7 +8,7 @@
 
 **Cause.** The verifier tries every path through the certificates that it is sent. One call took 1.3 s, on the node's event loop.
 
-**Fix.** A chain of more than four intermediates is refused unread (`tls/short_chains.rs`): by the peer port, by the node that dials, and by the HTTP client. And no handshake runs on the loop any more: see [bug 51](51-stranger-hellos.md).
+**Fix.** A chain of more than four intermediates is refused unread (`tls/verifier.rs`): by the peer port, by the node that dials, and by the HTTP client. And no handshake runs on the loop any more: see [bug 51](51-stranger-hellos.md).
 
 **Test.** `a_long_chain_of_certificates_is_refused_unread_at_either_end` in `crates/harbor/src/net/tests.rs`. Without the fix the chain is searched, and accepted. The reproduction no longer shows.
 

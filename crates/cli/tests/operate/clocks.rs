@@ -2,6 +2,7 @@
 
 use crate::support::{Cluster, connect, eventually};
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
 /// A library that moves the wall clock of the process that preloads it.
 const SHIFT: &str = r#"
@@ -78,4 +79,21 @@ fn a_token_applies_once_though_a_clock_is_an_hour_out() {
             eventually(|| cluster.redis::<u64>(node, "DBSIZE"));
         }
     }
+}
+
+#[test]
+fn nodes_with_tls_serve_though_their_clocks_are_at_1970() {
+    let cluster = Cluster::only_a_file(3);
+    let (library, mut config) = (compile(&cluster, SHIFT), cluster.config());
+    let tls = harbor::tls::generate(&config, &cluster.dir().join("tls")).unwrap();
+    config.tls = Some(harbor::config::Tls { clients: false, ..tls });
+    config.save(cluster.dir().join("cluster.toml")).unwrap();
+    let shift = format!("-{}", UNIX_EPOCH.elapsed().unwrap().as_secs() - 60);
+    for node in 0..3 {
+        let mut start = cluster.command(&format!("cluster start --node {node}"));
+        assert!(start.env("LD_PRELOAD", &library).env("SHIFT_S", &shift).output().unwrap().status.success());
+    }
+    cluster.wait_until_healthy();
+    assert!(cluster.redis::<(i64, i64)>(0, "TIME").unwrap().0 < 86_400, "the clock did not move");
+    eventually(|| cluster.redis::<()>(1, "SET berth:1 Aurora"));
 }

@@ -4,8 +4,8 @@
 //! that claims to be node 7 must show it. It also carries the node's hosts, which is what clients check.
 //! A packet that comes by way of a third node must bear its sender's signature, and that certificate.
 
-mod short_chains;
 mod signatures;
+mod verifier;
 
 pub use rustls;
 pub(crate) use signatures::Signatures;
@@ -21,11 +21,11 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
     ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier, crypto::CryptoProvider,
 };
-use short_chains::ShortChains;
 use std::collections::BTreeSet;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
+use verifier::Verifier;
 
 /// Makes, in `dir`, a certificate and key for each node that has none, and first an authority if need be.
 /// Returns the `[tls]` section that names them. No node needs `ca.key`: keep it elsewhere, for adding nodes.
@@ -72,7 +72,7 @@ impl Mutual {
         }
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider()).build();
         let verifier = verifier.map_err(|error| unusable(&tls.ca, error))?;
-        let server = server_builder().with_client_cert_verifier(Arc::new(ShortChains(verifier)));
+        let server = server_builder().with_client_cert_verifier(Arc::new(Verifier(verifier)));
         let server = server.with_single_cert(chain.clone(), key.clone_key());
         let mut server = server.map_err(|error| unusable(&tls.cert, error))?;
         let client = client_builder(tls)?.with_client_auth_cert(chain, key);
@@ -119,7 +119,7 @@ fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {
 
 fn client_builder(tls: &Tls) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
     let verifier = WebPkiServerVerifier::builder_with_provider(authority(tls)?, provider()).build();
-    let verifier = ShortChains(verifier.map_err(|error| unusable(&tls.ca, error))?);
+    let verifier = Verifier(verifier.map_err(|error| unusable(&tls.ca, error))?);
     let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
     Ok(builder.expect("ring has them").dangerous().with_custom_certificate_verifier(Arc::new(verifier)))
 }
@@ -149,7 +149,7 @@ fn unusable(path: &Path, problem: impl std::fmt::Display) -> Error {
 
 fn make_files(config: &Config, dir: &Path) -> Result<(), Box<dyn std::error::Error>> {
     std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-    let mut authority = CertificateParams::default();
+    let mut authority = timeless(Vec::new())?;
     authority.distinguished_name.push(DnType::CommonName, format!("Harbor cluster {}", config.cluster));
     authority.is_ca = IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -171,11 +171,18 @@ fn make_files(config: &Config, dir: &Path) -> Result<(), Box<dyn std::error::Err
     Ok(())
 }
 
+/// Valid by any clock, for clients that check with a library of their own.
+fn timeless(names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new(names)?;
+    params.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    Ok(params)
+}
+
 fn describe(node: &NodeConfig) -> Result<CertificateParams, rcgen::Error> {
     let name = server_name(node.id).to_str().into_owned();
     let hosts = node.addresses().filter_map(|(_, address)| host_of(address));
     let names: BTreeSet<&str> = hosts.chain([&name, "localhost", "127.0.0.1"]).collect();
-    let mut params = CertificateParams::new(names.into_iter().map(String::from).collect::<Vec<_>>())?;
+    let mut params = timeless(names.into_iter().map(String::from).collect())?;
     params.distinguished_name.push(DnType::CommonName, name);
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

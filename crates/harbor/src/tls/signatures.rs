@@ -2,7 +2,7 @@
 //!
 //! A proof is a signature by the node's key, with its certificates. So it needs nothing to have been said before.
 
-use super::short_chains::ShortChains;
+use super::verifier::Verifier;
 use super::{authority, belongs_to, identity, provider, unusable};
 use crate::config::{ClusterId, Tls};
 use crate::error::Result;
@@ -43,7 +43,7 @@ impl Signatures {
         let key = key.choose_scheme(&algorithms.supported_schemes());
         let key = key.ok_or_else(|| unusable(&tls.key, "this kind of key cannot sign"))?;
         let verifier = WebPkiClientVerifier::builder_with_provider(authority(tls)?, provider).build();
-        let verifier = Box::new(ShortChains(verifier.map_err(|error| unusable(&tls.ca, error))?));
+        let verifier = Box::new(Verifier(verifier.map_err(|error| unusable(&tls.ca, error))?));
         Ok(Signatures { cluster, chain, key, algorithms, verifier, trusted: FxHashMap::default() })
     }
 
