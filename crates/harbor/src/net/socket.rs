@@ -148,13 +148,15 @@ impl Socket {
     pub fn is_within_this_machine(&self) -> bool {
         let here = self.stream.local_addr().ok();
         let (is_unix, here) = here.map_or((false, None), |here| (here.is_unix(), here.as_socket()));
-        let same =
-            |there: SocketAddr| there.ip().is_loopback() || here.is_some_and(|here| here.ip() == there.ip());
+        let here = here.map(|here| here.ip().to_canonical());
+        let same = |there: SocketAddr| there.ip().is_loopback() || here == Some(there.ip());
         is_unix || self.remote().is_some_and(same)
     }
 
+    /// A listener for both families shows an IPv4 caller as `::ffff:a.b.c.d`. This does not.
     pub fn remote(&self) -> Option<SocketAddr> {
-        self.stream.peer_addr().ok()?.as_socket()
+        let remote = self.stream.peer_addr().ok()?.as_socket()?;
+        Some(SocketAddr::new(remote.ip().to_canonical(), remote.port()))
     }
 }
 

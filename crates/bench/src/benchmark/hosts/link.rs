@@ -7,7 +7,7 @@ use harbor_workload::Micros;
 use serde::{Serialize, de::DeserializeOwned};
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
-use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 /// How long hosts wait for each other to be started.
@@ -20,7 +20,8 @@ pub struct Link(TcpStream);
 impl Link {
     /// The first host's side. Returns the links to hosts 1, 2, ...
     pub fn gather(hosts: &[String]) -> Result<Vec<Link>> {
-        let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, PORT))
+        // Any name stands for every interface.
+        let listener = harbor::listen(&format!("first-host:{PORT}"))
             .with_context(|| format!("cannot listen on port {PORT}; is another benchmark running?"))?;
         listener.set_nonblocking(true)?;
         let mut links: Vec<Option<Link>> = hosts[1..].iter().map(|_| None).collect();
