@@ -33,6 +33,8 @@ mod native {
     #[pymodule_init]
     fn init(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
         crate::gil::locate();
+        // The hook is this module's own: no other extension shares its copy of `std`.
+        harbor::QueuedStderr::take_panics();
         Ok(())
     }
 }

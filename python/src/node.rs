@@ -7,7 +7,7 @@ use crate::fork::{ParentOnly, refuse_in_child, watch_for_forks};
 use crate::held::{Held, free_dropped};
 use crate::interpreter::{is_in_body, refuse_at_exit};
 use crate::values::{duration, from_python};
-use harbor::{Config, Error, Failure, Harbor, NodeId, Object, Result};
+use harbor::{Config, Error, Failure, Harbor, NodeId, Object, QueuedStderr, Result};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -126,6 +126,8 @@ impl Node {
 }
 
 /// Writes the nodes' messages of this level and above to stderr. Only the first call counts.
+///
+/// No node waits for stderr: if its reader stalls, the oldest lines past a megabyte are dropped.
 #[pyfunction]
 #[pyo3(signature = (level = "info"))]
 pub fn log_to_stderr(level: &str) -> PyResult<()> {
@@ -133,8 +135,8 @@ pub fn log_to_stderr(level: &str) -> PyResult<()> {
     _ = tracing_subscriber::fmt()
         .with_max_level(level)
         .with_target(false)
-        .with_writer(std::io::stderr)
-        // To report a failed write on stderr would panic.
+        .with_writer(|| QueuedStderr)
+        // The subscriber would report its own errors straight to stderr.
         .log_internal_errors(false)
         .try_init();
     Ok(())

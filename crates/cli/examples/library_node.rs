@@ -50,7 +50,7 @@ fn main() -> Result<()> {
 }
 
 fn node(file: &Path, id: NodeId) -> Result<()> {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).json().flatten_event(true).init();
+    tracing_subscriber::fmt().with_writer(|| harbor::QueuedStderr).json().flatten_event(true).init();
     harbor_admin::cluster::raise_file_limit();
     let harbor = Harbor::start_without_http(Config::load(file)?, id)?;
     harbor.register(RUN, |tx, request| body(tx, &request))?;

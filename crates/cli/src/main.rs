@@ -5,7 +5,7 @@ mod operate;
 mod profile;
 
 use clap::{Parser, Subcommand};
-use harbor::Format;
+use harbor::{Format, QueuedStderr};
 #[cfg(feature = "bench")]
 use harbor_bench::{benchmark, demo, html, sim};
 use profile::MemoryProfile;
@@ -66,7 +66,8 @@ fn main() -> ExitCode {
     // Before anything is allocated, for a huge page cannot be taken back.
     profile::set_memory(MemoryProfile::Small);
     let command = Cli::parse().command;
-    if !matches!(command, Command::Node(_)) {
+    let is_node = matches!(command, Command::Node(_));
+    if !is_node {
         profile::set_memory(MemoryProfile::Large);
     }
     let result = match command {
@@ -92,8 +93,9 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            // The exit code must be right even if this cannot be written.
-            _ = writeln!(std::io::stderr(), "harbor: {error:#}");
+            // The exit code must be right even if this cannot be written. A node must exit even if nobody reads it.
+            let stderr: &mut dyn Write = if is_node { &mut QueuedStderr } else { &mut std::io::stderr() };
+            _ = stderr.write_all(format!("harbor: {error:#}\n").as_bytes());
             // A service manager must not restart it unasked, or two machines would replace each other for ever.
             if error.downcast_ref().is_some_and(harbor::Error::is_replaced) {
                 3.into()

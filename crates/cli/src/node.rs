@@ -1,9 +1,10 @@
 //! `harbor node`: the library's node, with a Redis port and an HTTP port.
 //!
-//! A thousand of these may share a machine. Beyond the library's threads, an idle one has one for each port.
+//! A thousand of these may share a machine. Beyond the library's threads, an idle one has one for each port, and one
+//! for its log.
 
 use anyhow::{Context, Result, ensure};
-use harbor::{Config, Harbor, NodeConfig, NodeId};
+use harbor::{Config, Harbor, NodeConfig, NodeId, QueuedStderr};
 use harbor_admin::cluster::{self, CONFIG_FILE, addresses};
 use harbor_admin::server::Endpoint;
 use rustix::process::{Pid, Signal};
@@ -87,10 +88,11 @@ pub fn run(args: NodeArgs) -> Result<()> {
 }
 
 fn start_logging(level: LevelFilter) {
-    // A line that cannot be written is dropped. To report that on stderr would panic.
+    QueuedStderr::take_panics();
+    // The subscriber would report its own errors straight to stderr.
     let logs = tracing_subscriber::fmt()
         .with_max_level(level)
-        .with_writer(std::io::stderr)
+        .with_writer(|| QueuedStderr)
         .log_internal_errors(false);
     if std::io::stderr().is_terminal() {
         logs.with_target(false).init();

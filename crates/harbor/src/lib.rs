@@ -48,6 +48,7 @@
 //! - A [`Procedure`] is a body that Harbor may run on another node, which helps with the very busiest objects.
 //! - [`Harbor::inspect`] watches a node, and [`Harbor::admin`] changes the cluster and takes [backups](backup).
 //! - [`config`] describes a cluster, and [`tls`] secures it.
+//! - Harbor logs through `tracing`. Give your subscriber [`QueuedStderr`], or another writer that never blocks.
 
 // For those who read the source. The protocol is in `harbor_core`, and touches nothing. Each module here uses only
 // those below it:
@@ -104,4 +105,5 @@ pub use harbor_core::client::{
 pub use harbor_core::settings::Scheduler;
 pub use harbor_core::{Format, NodeId};
 pub use net::listen;
+pub use os::QueuedStderr;
 pub use runtime::Cancel;

@@ -4,7 +4,8 @@ use crate::support::{Cluster, eventually, expect, signal};
 use harbor::{Harbor, NodeId};
 use rustix::process::Signal;
 use std::fs::File;
-use std::process::Command;
+use std::io::{PipeReader, PipeWriter, Write};
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 
 #[test]
@@ -93,16 +94,53 @@ fn idle_nodes_with_no_majority_are_not_ready_and_a_write_off_starts_them() {
 #[test]
 fn a_node_whose_log_cannot_be_written_serves_and_stops() {
     let cluster = Cluster::only_a_file(1);
-    let mut node = Command::new(env!("CARGO_BIN_EXE_harbor"))
-        .args(["node", "--id", "0", "--die-with", &std::process::id().to_string(), "--config"])
-        .arg(cluster.dir().join("cluster.toml"))
-        .stderr(File::options().write(true).open("/dev/full").unwrap())
-        .spawn()
-        .unwrap();
+    let mut node = node_logging_to(&cluster, File::options().write(true).open("/dev/full").unwrap());
     eventually(|| {
         assert_eq!(node.try_wait().unwrap(), None);
         cluster.redis::<()>(0, "SET berth:1 Aurora")
     });
     signal(node.id().into(), Signal::TERM);
     assert!(eventually(|| node.try_wait().unwrap().ok_or("it still runs")).success());
+}
+
+#[test]
+fn a_node_whose_log_nobody_reads_serves_and_stops() {
+    let (cluster, (_unread, pipe)) = (Cluster::only_a_file(1), full_pipe());
+    let mut node = node_logging_to(&cluster, pipe);
+    eventually(|| cluster.redis::<()>(0, "SET berth:1 Aurora"));
+    // A second is refused the directory, and has an error to print.
+    let (_unread, pipe) = full_pipe();
+    let mut second = node_logging_to(&cluster, pipe);
+    assert_eq!(eventually(|| second.try_wait().unwrap().ok_or("the second still runs")).code(), Some(1));
+    signal(node.id().into(), Signal::TERM);
+    assert!(eventually(|| node.try_wait().unwrap().ok_or("it still runs")).success());
+}
+
+#[test]
+fn a_log_that_is_read_late_has_the_first_words_and_the_last() {
+    let (cluster, (reader, pipe)) = (Cluster::only_a_file(1), full_pipe());
+    let mut node = node_logging_to(&cluster, pipe);
+    eventually(|| cluster.redis::<()>(0, "SET berth:1 Aurora"));
+    let log = std::thread::spawn(|| std::io::read_to_string(reader).unwrap());
+    signal(node.id().into(), Signal::TERM);
+    assert!(node.wait().unwrap().success());
+    let log = log.join().unwrap();
+    assert!(log.contains(r#""started""#) && log.lines().last().unwrap().contains(r#""stopped""#), "{log}");
+}
+
+fn full_pipe() -> (PipeReader, PipeWriter) {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(&[b'\n'; 4096]).is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    (reader, writer)
+}
+
+fn node_logging_to(cluster: &Cluster, stderr: impl Into<Stdio>) -> Child {
+    Command::new(env!("CARGO_BIN_EXE_harbor"))
+        .args(["node", "--id", "0", "--die-with", &std::process::id().to_string(), "--config"])
+        .arg(cluster.dir().join("cluster.toml"))
+        .stderr(stderr)
+        .spawn()
+        .unwrap()
 }
