@@ -308,6 +308,9 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [277](277-redis-command-before-the-first-view-has-no-format.md) | A Redis command that comes before its node's first view runs with no format | fixed |
 | [278](278-restore-cannot-go-on-with-a-home-down.md) | With a home down, an interrupted restore may be refused for lack of memory | fixed |
 | [279](279-restore-ends-a-loaded-script.md) | `restore --overwrite` ends a script that was loaded for good | fixed |
+| [305](305-stalled-log-reader.md) | A stalled reader of stderr freezes a node | fixed |
+| [306](306-names-with-only-ipv6.md) | Host names with only IPv6 addresses are not served | fixed |
+| [307](307-clock-at-1970.md) | With TLS, a clock at 1970 shuts a node out | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
