@@ -12,7 +12,7 @@ use std::time::Duration;
 const MOST_QUEUED_BYTES: usize = 1 << 20;
 const FLUSH_LIMIT: Duration = Duration::from_secs(2);
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue::EMPTY);
+static QUEUE: Mutex<LineQueue> = Mutex::new(LineQueue::EMPTY);
 static CHANGED: Condvar = Condvar::new();
 /// The process that has the writing thread. A forked child has a copy of the queue, perhaps locked, and no thread.
 static WRITING_PROCESS: AtomicU32 = AtomicU32::new(0);
@@ -66,7 +66,7 @@ impl Write for QueuedStderr {
 
 extern "C" fn flush() {
     if WRITING_PROCESS.load(Relaxed) == std::process::id() {
-        let is_busy = |queue: &mut Queue| queue.is_writing || !queue.lines.is_empty();
+        let is_busy = |queue: &mut LineQueue| queue.is_writing || !queue.lines.is_empty();
         CHANGED.wait_while_for(&mut QUEUE.lock(), is_busy, FLUSH_LIMIT);
     }
 }
@@ -92,7 +92,7 @@ fn write_lines() {
     }
 }
 
-struct Queue {
+struct LineQueue {
     lines: VecDeque<Box<[u8]>>,
     bytes: usize,
     /// Since the last warning.
@@ -100,8 +100,8 @@ struct Queue {
     is_writing: bool,
 }
 
-impl Queue {
-    const EMPTY: Queue = Queue { lines: VecDeque::new(), bytes: 0, dropped: 0, is_writing: false };
+impl LineQueue {
+    const EMPTY: LineQueue = LineQueue { lines: VecDeque::new(), bytes: 0, dropped: 0, is_writing: false };
 
     /// The newest line always stays: it may be the last words.
     fn push(&mut self, line: &[u8]) {
@@ -123,7 +123,7 @@ mod tests {
 
     #[test]
     fn a_full_queue_drops_its_oldest_lines_and_counts_them() {
-        let mut queue = Queue::EMPTY;
+        let mut queue = LineQueue::EMPTY;
         (0..10).for_each(|number| queue.push(&vec![number; MOST_QUEUED_BYTES / 4]));
         assert_eq!(Vec::from_iter(queue.lines.iter().map(|line| line[0])), [6, 7, 8, 9]);
         assert_eq!((queue.dropped, queue.bytes), (6, MOST_QUEUED_BYTES));
