@@ -74,7 +74,7 @@ fn large_writers_of_one_declared_object_do_not_cost_each_other_a_run() {
 }
 
 #[test]
-fn nor_do_they_from_all_nodes_at_once() {
+fn large_writers_on_all_nodes_at_once_do_not_cost_each_other_a_run() {
     let mut story = Story::with(narrow());
     let nodes = story.nodes();
     let writers = (0..270).map(|n| (nodes[n % 9], large_write(["chart", "log"][n % 2])));
@@ -85,7 +85,7 @@ fn nor_do_they_from_all_nodes_at_once() {
 
 /// The revocable ones give the chart back, get their shares, and queue for it again.
 #[test]
-fn one_that_waits_with_its_objects_does_not_wait_for_shares_that_are_queued_behind_it() {
+fn a_writer_that_waits_with_its_objects_does_not_wait_for_shares_that_are_queued_behind_it() {
     let mut story = Story::with(narrow());
     let (_, member) = story.hub_and_member();
     let (began, mut tickets) = (story.now(), Vec::new());
@@ -113,14 +113,14 @@ fn holding_the_chart(writer: Txn) -> (Story, Ticket) {
 }
 
 #[test]
-fn one_that_waits_with_its_objects_still_meets_its_deadline() {
+fn a_writer_that_waits_with_its_objects_still_meets_its_deadline() {
     let (mut story, ticket) = holding_the_chart(large_write("chart").deadline_in(ms(50)));
     assert_eq!(story.wait_for(ticket).outcome, Outcome::Failed(Failure::DeadlineMissed));
     story.expect("chart", 0);
 }
 
 #[test]
-fn one_that_waits_with_its_objects_freezes_nobody_if_its_node_pauses() {
+fn a_writer_that_waits_with_its_objects_freezes_nobody_if_its_node_pauses() {
     let (mut story, ticket) = holding_the_chart(large_write("chart"));
     let (hub, member) = story.hub_and_member();
     story.pause(member);
@@ -234,7 +234,7 @@ fn a_recovery_carries_an_epoch_that_takes_long_to_cross_the_links() {
     story.expect("chart/63", 1);
 }
 
-/// Bug 46. They are granted while their objects are still small, and each body keeps a copy for as long as it runs.
+/// They are granted while their objects are still small, and each body keeps a copy for as long as it runs.
 #[test]
 fn readers_behind_a_writer_of_large_values_keep_to_their_members_window() {
     let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.window_bytes = 1 << 20));
@@ -253,7 +253,7 @@ fn readers_behind_a_writer_of_large_values_keep_to_their_members_window() {
     }
 }
 
-/// Bug 45. Each reads a window, and then gives its turn back for an object that a slow body holds in another cell.
+/// Each reads a window, and then gives its turn back for an object that a slow body holds in another cell.
 #[test]
 fn only_a_few_runs_keep_large_values_while_they_wait_for_another_object() {
     discover_after_large_values(narrow());
