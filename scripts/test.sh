@@ -24,8 +24,6 @@ case "$*" in
 esac
 
 cargo fmt --all --check
-# For the test of upgrades, which reports any failure. It is built beside the lints, so as not to disturb a test.
-scripts/previous-build.sh >/dev/null &
 cargo clippy --workspace --all-targets --locked -- --deny warnings
 scripts/test-packages.sh
 # The production program: it must work, and hold nothing that is only for tests.
@@ -35,7 +33,6 @@ if grep -E 'harbor-(bench|sim|workload) |harbor(-[a-z]+)* v.*\[.*(faults|simulat
     echo "The production program must not depend on the above." >&2
     exit 1
 fi
-wait
 
 # A program of tests that hangs is ended. By then it has named the test that "has been running for over 60 seconds".
 limited=(--config 'target."cfg(all())".runner = "timeout --verbose --foreground --kill-after 10s 40m"')

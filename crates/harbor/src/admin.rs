@@ -6,7 +6,7 @@ use crate::backup::order::RestoreOrder;
 use crate::backup::{Contents, Restore, attempt, restore, save};
 use crate::config::NodeConfig;
 use crate::encoding::envelope::unix_millis;
-use crate::error::{Error, Result};
+use crate::error::Result;
 use harbor_core::views::Command;
 use harbor_core::{Format, NodeId};
 use std::path::Path;
@@ -47,13 +47,7 @@ impl<'a> Admin<'a> {
     /// has heard in the last 12 s or hears meanwhile, and for each that has joined a leader. To do without one that
     /// has fallen silent since, [write it off](Admin::write_off) and call this again.
     /// **Acknowledged writes may be lost.**
-    ///
-    /// Every node should run this release, since an older one may drop the log of a slow node. This fails with
-    /// [`Error::Config`], and orders nothing, while such a node is connected to this one.
     pub fn force_start(self) -> Result<()> {
-        if let Some(old) = self.0.runtime().peer_older_than(Format::FIXES) {
-            return Err(Error::Config(format!("nothing was forced: first give node {old} this release")));
-        }
         self.0.runtime().command(Command::ForceStart);
         Ok(())
     }

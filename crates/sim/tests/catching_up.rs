@@ -3,7 +3,7 @@
 use harbor_core::client::Failure;
 use harbor_core::scan::Scan;
 use harbor_core::views::Command;
-use harbor_core::{Format, MessageKind, NodeId};
+use harbor_core::{MessageKind, NodeId};
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, reader, txn};
 use std::time::Duration;
 
@@ -36,12 +36,10 @@ fn put_behind(story: &mut Story, node: NodeId, is_empty: bool) {
 }
 
 fn in_each_case(nodes: usize, test: impl Fn(Story, NodeId)) {
-    for format in [Format::SHORT_CHECKPOINTS, Format::NEWEST] {
-        for is_empty in [true, false] {
-            let setup = Setup::new(nodes).with(|settings| settings.newest_format = format);
-            let (story, node) = with_one_behind(setup, is_empty);
-            test(story, node);
-        }
+    for is_empty in [true, false] {
+        let setup = Setup::new(nodes);
+        let (story, node) = with_one_behind(setup, is_empty);
+        test(story, node);
     }
 }
 
@@ -118,11 +116,11 @@ fn a_leader_that_stops_hands_over_to_a_node_that_may_stand() {
     assert!(story.leader() != Some(node) && !story.is_caught_up(node));
 }
 
-/// In format 27 the leader cannot tell who is behind. Whoever that is, it may be the first in line.
+/// Whoever is behind, it may be the first in line.
 #[test]
-fn a_leader_that_is_ignored_hands_over_to_another() {
+fn a_leader_that_stops_passes_over_any_node_that_is_behind() {
     for nodes in [3, 5] {
-        let start = || Story::with(Setup::new(nodes).with(|s| s.newest_format = Format::SHORT_CHECKPOINTS));
+        let start = || Story::new(nodes);
         for node in idlers(&start()) {
             let mut story = start();
             put_behind(&mut story, node, true);
@@ -216,34 +214,31 @@ fn an_empty_disk_votes_once_the_others_have_failed_to_elect_a_leader() {
 /// The leader dies as the change ends. The hub stalls meanwhile, so the next leader is one of those who leave.
 #[test]
 fn a_removed_leader_hands_over_to_a_node_that_has_caught_up() {
-    for format in [Format::SHORT_CHECKPOINTS, Format::NEWEST] {
-        let mut removed_leaders = 0;
-        for delay in (0..6000).step_by(250) {
-            let mut story = Story::with(Setup::new(7).with(|settings| settings.newest_format = format));
-            let (leader, hub, idlers) = (story.leader().unwrap(), story.view().root, idlers(&story));
-            let (leaving, node) = (&idlers[..4], idlers[4]);
-            story.commit(hub, txn().set("berth", 7));
-            story.command(leader, Command::Remove(leaving.to_vec()));
-            story.run_until("the change begins", |story| story.view().members.len() == 3);
-            story.run_for(Duration::from_micros(delay));
-            story.kill(leader);
-            story.pause(hub);
-            story.wipe(node);
-            story.start(node);
-            story.happens_within(ms(3000), |story| story.leader().is_some());
-            story.run_for(ms(200));
-            let is_removed = |id| story.node(id).unwrap().status().views.removed.contains(&id);
-            let was_removed = story.leader().is_some_and(is_removed);
-            story.resume(hub);
-            // Late in the change, two of the three who stay are too many to lose.
-            if story.happens_within(ms(3000), |story| story.leader().is_some_and(|id| !leaving.contains(&id)))
-            {
-                assert!(story.leader() == Some(hub), "it leads (format {format}, {delay} µs)");
-                removed_leaders += usize::from(was_removed);
-            }
+    let mut removed_leaders = 0;
+    for delay in (0..6000).step_by(250) {
+        let mut story = Story::with(Setup::new(7));
+        let (leader, hub, idlers) = (story.leader().unwrap(), story.view().root, idlers(&story));
+        let (leaving, node) = (&idlers[..4], idlers[4]);
+        story.commit(hub, txn().set("berth", 7));
+        story.command(leader, Command::Remove(leaving.to_vec()));
+        story.run_until("the change begins", |story| story.view().members.len() == 3);
+        story.run_for(Duration::from_micros(delay));
+        story.kill(leader);
+        story.pause(hub);
+        story.wipe(node);
+        story.start(node);
+        story.happens_within(ms(3000), |story| story.leader().is_some());
+        story.run_for(ms(200));
+        let is_removed = |id| story.node(id).unwrap().status().views.removed.contains(&id);
+        let was_removed = story.leader().is_some_and(is_removed);
+        story.resume(hub);
+        // Late in the change, two of the three who stay are too many to lose.
+        if story.happens_within(ms(3000), |story| story.leader().is_some_and(|id| !leaving.contains(&id))) {
+            assert!(story.leader() == Some(hub), "it leads ({delay} µs)");
+            removed_leaders += usize::from(was_removed);
         }
-        assert!(removed_leaders > 0);
     }
+    assert!(removed_leaders > 0);
 }
 
 /// Node 0 coordinates, and would be the first to stand.

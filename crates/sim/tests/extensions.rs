@@ -2,7 +2,7 @@
 
 mod cast;
 
-use harbor_core::{Format, Lane, Rare};
+use harbor_core::{Lane, Rare};
 use harbor_known_bugs::expect_failure;
 use harbor_sim::{Setup, Story, Ticket, Txn, ms, txn};
 use std::time::Duration;
@@ -122,15 +122,6 @@ fn a_cell_does_not_go_without_extensions_for_thousands_of_runs() {
         extended.last() > Some(&48),
         "of 96 bodies in each round, so many had an extension: {extended:?}"
     );
-}
-
-#[test]
-fn no_turn_is_extended_in_an_older_format() {
-    for format in [Format::SHORT_CHECKPOINTS, Format::NEWEST] {
-        let mut story = Story::with(port().with(|settings| settings.newest_format = format));
-        beside_writers(&mut story, |n| walk(n, 2));
-        assert_eq!(story.reached(Rare::TurnExtended) > 0, format >= Format::FIXES);
-    }
 }
 
 /// The body is handed the berth by a turn whose record never reaches the hub. That turn is dropped before the extension

@@ -2,7 +2,7 @@
 
 use harbor_core::planted::Bug;
 use harbor_core::views::Command;
-use harbor_core::{Format, Lane, NodeId};
+use harbor_core::{Lane, NodeId};
 use harbor_sim::{DiskModel, DiskTrouble, Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -177,26 +177,24 @@ fn a_cold_start_goes_on_once_a_running_node_whose_disk_hangs_is_written_off() {
 
 #[test]
 fn a_restart_beside_a_hung_disk_ends_as_it_would_beside_a_dead_node() {
-    for format in [Format::OLDEST, Format::NEWEST] {
-        for (nodes, leader_restarts) in (3..=6).flat_map(|nodes| [(nodes, false), (nodes, true)]) {
-            let mut story = Story::with(Setup::new(nodes).with(|settings| settings.newest_format = format));
-            let leader = story.leader().unwrap();
-            let mut others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != leader));
-            let hung = others.pop().unwrap();
-            story.set_disk_trouble(hung, HUNG);
-            story.submit(leader, txn().set("tide", 1));
-            story.run_for(ms(15_000));
-            story.commit(leader, txn().set("berth", 7));
-            others.insert(if leader_restarts { 0 } else { others.len() }, leader);
-            others[..(nodes - 1) / 2].iter().for_each(|&node| story.restart(node));
-            story.run_for(ms(15_000));
-            if nodes % 2 == 1 {
-                story.command(leader, Command::WriteOff(vec![hung]));
-            }
-            let serves = story.happens_within(ms(20_000), |story| story.is_serving(others[0]));
-            assert!(serves, "{nodes} nodes, {format:?}, {leader_restarts}\n{}", story.describe());
-            assert_eq!(story.read_on(others[0], "berth"), 7);
+    for (nodes, leader_restarts) in (3..=6).flat_map(|nodes| [(nodes, false), (nodes, true)]) {
+        let mut story = Story::with(Setup::new(nodes));
+        let leader = story.leader().unwrap();
+        let mut others = Vec::from_iter(story.nodes().into_iter().filter(|&node| node != leader));
+        let hung = others.pop().unwrap();
+        story.set_disk_trouble(hung, HUNG);
+        story.submit(leader, txn().set("tide", 1));
+        story.run_for(ms(15_000));
+        story.commit(leader, txn().set("berth", 7));
+        others.insert(if leader_restarts { 0 } else { others.len() }, leader);
+        others[..(nodes - 1) / 2].iter().for_each(|&node| story.restart(node));
+        story.run_for(ms(15_000));
+        if nodes % 2 == 1 {
+            story.command(leader, Command::WriteOff(vec![hung]));
         }
+        let serves = story.happens_within(ms(20_000), |story| story.is_serving(others[0]));
+        assert!(serves, "{nodes} nodes, {leader_restarts}\n{}", story.describe());
+        assert_eq!(story.read_on(others[0], "berth"), 7);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Links that are dead for good, though the leader reaches everybody.
 
-use harbor_core::{Format, Lane, MessageKind, NodeId, Rare};
+use harbor_core::{Lane, MessageKind, NodeId, Rare};
 use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -150,10 +150,8 @@ fn a_view_that_never_opens_does_not_make_a_cut_off_node_hold_its_clients_longer(
 
 #[test]
 fn a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_last_sign() {
-    for (loses_leader, format) in
-        [(true, Format::SHORT_CHECKPOINTS), (true, Format::NEWEST), (false, Format::NEWEST)]
-    {
-        let mut story = without_reroutes(format);
+    for loses_leader in [true, false] {
+        let mut story = without_reroutes();
         let (leader, view) = (story.leader().unwrap(), story.view());
         let is_plain = |id: &&NodeId| **id != leader && !view.holders.contains_key(id);
         let member = *view.cells[2].members.iter().find(is_plain).unwrap();
@@ -162,8 +160,8 @@ fn a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_las
         story.run_for(ms(2000));
         let lost = if loses_leader { vec![leader] } else { all_but(&story, &[leader, member]) };
         story.partition(&[member], &lost);
-        // In this format the others would find it another leader, if they heard it.
-        if loses_leader && format == Format::NEWEST {
+        // The others would find it another leader, if they heard it.
+        if loses_leader {
             all_but(&story, &[leader, member])
                 .into_iter()
                 .for_each(|other| story.hold(member, other, Lane::Control));
@@ -172,15 +170,13 @@ fn a_node_that_is_cut_off_while_commits_are_paused_refuses_a_lease_after_its_las
     }
 }
 
-fn without_reroutes(format: Format) -> Story {
-    Story::with(
-        Setup::new(60).spread(3, 1).with(|s| (s.timing.reroute_after, s.newest_format) = (None, format)),
-    )
+fn without_reroutes() -> Story {
+    Story::with(Setup::new(60).spread(3, 1).with(|settings| settings.timing.reroute_after = None))
 }
 
 /// A dead link between the first two hubs stops all commits.
 fn paused_port() -> Story {
-    paused(without_reroutes(Format::NEWEST))
+    paused(without_reroutes())
 }
 
 fn paused(mut story: Story) -> Story {
@@ -217,19 +213,14 @@ fn a_node_that_is_cut_off_just_as_a_view_is_assigned_around_others_dead_links_re
 
 #[test]
 fn a_late_word_from_the_leader_neither_shortens_a_lease_nor_renews_it() {
-    hear_the_leader_late(Format::SHORT_CHECKPOINTS, false);
-    // In this format the others would find it another leader, if they heard it.
-    hear_the_leader_late(Format::NEWEST, true);
-}
-
-fn hear_the_leader_late(format: Format, is_unheard: bool) {
-    let mut story = paused(without_reroutes(format));
+    let mut story = paused_port();
     let (leader, old_hub) = (story.leader().unwrap(), story.view().cells[1].hub);
     let ticket = story.submit(old_hub, txn().add("berth", 1));
     story.run_for(ms(2000));
     let cut = story.partition(&[old_hub], &[leader]);
     let others = all_but(&story, &[leader, old_hub]);
-    others.iter().filter(|_| is_unheard).for_each(|&other| story.hold(old_hub, other, Lane::Control));
+    // The others would find it another leader, if they heard it.
+    others.iter().for_each(|&other| story.hold(old_hub, other, Lane::Control));
     // It has been its own hub all this while, and so has heard that too.
     story.run_for(ms(3500));
     let new_hub = story.hub_of(old_hub);
@@ -363,23 +354,18 @@ fn with_a_wiped_root(mut story: Story) -> (Story, NodeId) {
 
 #[test]
 fn a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node() {
-    for format in [Format::SHORT_CHECKPOINTS, Format::NEWEST] {
-        let setup = Setup::new(7).spread(3, 1).with(|settings| settings.newest_format = format);
-        let (mut story, root) = with_a_wiped_root(Story::with(setup));
-        let leader = story.leader().unwrap();
-        let others = all_but(&story, &[leader, root]);
-        // The leader keeps a bare majority, in which one is not caught up. Only `between` can do better.
-        let (between, near, far) = (others[0], others[1], &others[2..]);
-        story.partition(&[leader, root, near], far);
-        story.partition(&[near], &[between, root]);
-        let Toll { refusers, .. } = toll(&mut story);
-        // In the newer format, routes reach the absentees before the recovery misses them.
-        let has_routes = format == Format::NEWEST;
-        assert!(
-            story.reached(if has_routes { Rare::PacketRelayed } else { Rare::RecoveryWaitsForAbsentees }) > 0
-        );
-        assert!(refusers.iter().all(|&node| node == near && !has_routes), "{refusers:?} refused");
-    }
+    let setup = Setup::new(7).spread(3, 1);
+    let (mut story, root) = with_a_wiped_root(Story::with(setup));
+    let leader = story.leader().unwrap();
+    let others = all_but(&story, &[leader, root]);
+    // The leader keeps a bare majority, in which one is not caught up. Only `between` can do better.
+    let (between, near, far) = (others[0], others[1], &others[2..]);
+    story.partition(&[leader, root, near], far);
+    story.partition(&[near], &[between, root]);
+    let Toll { refusers, .. } = toll(&mut story);
+    // Routes reach the absentees before the recovery misses them.
+    assert!(story.reached(Rare::PacketRelayed) > 0);
+    assert!(refusers.is_empty(), "{refusers:?} refused");
 }
 
 #[test]

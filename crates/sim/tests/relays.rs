@@ -1,7 +1,7 @@
 //! Every node has dead links, and yet each reaches a majority. So no leader reaches everybody, and nobody may refuse.
 
 use harbor_core::views::Command;
-use harbor_core::{Format, NodeId, Rare};
+use harbor_core::{NodeId, Rare};
 use harbor_sim::{Outcome, Setup, Story, ms, txn};
 use std::collections::BTreeSet;
 
@@ -179,24 +179,6 @@ fn a_cold_start_by_the_operators_order_goes_by_routes() {
     story.command(NodeId(4), Command::WriteOff(vec![NodeId(0), NodeId(1)]));
     assert!(story.happens_within(ms(15_000), |story| story.is_serving(NodeId(4))));
     assert_eq!(story.read_on(NodeId(5), "crane"), 7);
-}
-
-#[test]
-fn a_member_on_a_disk_from_before_the_upgrade_finds_the_leader() {
-    let mut story = Story::with(Setup::new(16).with(|settings| settings.newest_format = Format::OLDEST));
-    let member = NodeId(15);
-    story.install_build(Format::NEWEST);
-    story.nodes().into_iter().for_each(|node| story.restart(node));
-    story.settle();
-    let old_disk = story.save_disk(member);
-    story.command(NodeId(0), Command::Upgrade(Format::NEWEST));
-    story.run_until("the format has risen", |story| story.view().format == Format::NEWEST);
-    story.kill(member);
-    story.rewind(member, old_disk);
-    let leader = story.leader().unwrap();
-    story.partition(&[member], &[NodeId(0), NodeId(1), leader]);
-    story.start(member);
-    story.commit(member, txn().add("berth", 1));
 }
 
 /// Its admission takes a vote from the far side, which only it can pass on.

@@ -6,7 +6,7 @@ mod cast;
 use cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
-use harbor_core::{Format, Lane, MessageKind, NodeId, Rare, Settings};
+use harbor_core::{Lane, MessageKind, NodeId, Rare, Settings};
 use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, ms, named, reader, txn};
 use std::time::Duration;
 
@@ -257,20 +257,25 @@ fn trap_59_the_one_waiter_that_is_woken_does_not_take_the_item() {
 
 #[test]
 fn trap_60_a_waiter_is_fenced_and_the_news_is_lost() {
-    // From `Format::FIXES` on the member finds out by itself. Before that it has only the hub's reminders.
-    let old = Format::SHORT_CHECKPOINTS;
-    for (format, bug) in [(Format::NEWEST, None), (old, None), (old, Some(Bug::TellFencedOnce))] {
-        let mut story =
-            Story::with(port().with(|settings| (settings.newest_format, settings.planted) = (format, bug)));
+    // The member finds out by itself. It does so in the same view too, if nobody hears it complain.
+    for is_heard in [true, false] {
+        let mut story = Story::with(port().with(|settings| {
+            if !is_heard {
+                settings.timing.give_up_after = 5 * MINUTE;
+            }
+        }));
         let (hub, [crane, ship]) = cell(&story, 0);
         let job = suspend_one(&mut story, crane, txn().take("jobs"));
         story.run_for(ms(3000));
         // It hears the leader all along, has nothing to send, and nothing is committed once the cut has healed.
-        story.partition(&[crane], &[hub]);
+        let cut = story.partition(&[crane], &[hub]);
+        for other in story.nodes().into_iter().filter(|_| !is_heard) {
+            story.hold(crane, other, Lane::Control);
+        }
         story.commit(ship, txn().add("jobs", 1));
         story.run_for(MINUTE);
-        story.heal();
-        assert_eq!(story.happens_within(MINUTE, |story| story.outcome(job).is_some()), bug.is_none());
+        story.mend(cut);
+        story.expect_commit(job);
     }
 }
 

@@ -7,7 +7,7 @@
 //! Code under `#[cfg(test)]` is exempt. Only names are seen: a method call on a value whose type is never
 //! written is not.
 //!
-//! [`documents`] checks the Markdown files, and [`schema`] lists the shapes of all that is sent or stored.
+//! [`documents`] checks the Markdown files, and [`schema`] lists the shapes of stored types.
 
 pub mod documents;
 mod module;

@@ -1,65 +1,64 @@
-//! The shapes of all that is serialized: one line for each struct, and one for each variant of an enum.
+//! The shapes of stored types: one line for each struct and alias, and one for each variant of an enum.
 //!
 //! Postcard writes no names and skips no field. So a struct must stay as it is, and an enum may only gain variants at
-//! its end. A build can then read an older format if it still has every one of that format's lines.
+//! its end. A build can then read what is stored if it still has every line that the writer had.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quote::ToTokens;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use syn::{Attribute, Fields, Item};
 
-/// Of the types that derive `Serialize` or `Deserialize` in the source below `folder`, and of the aliases that they use.
-/// `is_format` gets the path of each file within `folder`.
-pub fn read(folder: &Path, is_format: impl Fn(&str) -> bool) -> Result<BTreeSet<String>> {
-    let (mut lines, mut aliases) = (BTreeSet::new(), Vec::new());
+/// The lines of each type, by its name.
+type Shapes = BTreeMap<String, Vec<String>>;
+
+/// Of the types named `roots` in the source below `folder`, and of all that they contain.
+pub fn read(folder: &Path, roots: &[&str]) -> Result<BTreeSet<String>> {
+    let mut shapes = Shapes::new();
     for entry in ignore::Walk::new(folder) {
         let file = entry?.into_path();
         let name = file.strip_prefix(folder)?.to_string_lossy();
-        if name.ends_with(".rs") && !name.contains("tests") && is_format(&name) {
+        if name.ends_with(".rs") && !name.contains("tests") {
             let source = syn::parse_file(&std::fs::read_to_string(&file)?).context(name.into_owned())?;
-            describe(&source.items, &mut lines, &mut aliases);
+            describe(&source.items, &mut shapes);
         }
     }
-    let is_used = |lines: &BTreeSet<String>, name: &str| {
-        lines
-            .iter()
-            .flat_map(|line| line.split(|c: char| !c.is_alphanumeric()).skip(1))
-            .any(|word| word == name)
-    };
-    while let Some(at) = aliases.iter().position(|(name, _)| is_used(&lines, name)) {
-        let (name, meaning) = aliases.swap_remove(at);
-        lines.insert(format!("{name} = {meaning}"));
+    for root in roots {
+        ensure!(shapes.contains_key(*root), "the stored type `{root}` is gone");
+    }
+    let (mut lines, mut names) = (BTreeSet::new(), Vec::from_iter(roots.iter().map(|&root| root.to_owned())));
+    while let Some(name) = names.pop() {
+        for line in shapes.remove(&name).into_iter().flatten() {
+            let contents = line.split_once(['(', '=']).map_or("", |(_, contents)| contents);
+            names.extend(contents.split(|c: char| !c.is_alphanumeric()).map(str::to_owned));
+            lines.insert(line);
+        }
     }
     Ok(lines)
 }
 
-fn describe(items: &[Item], lines: &mut BTreeSet<String>, aliases: &mut Vec<(String, String)>) {
+fn describe(items: &[Item], shapes: &mut Shapes) {
     let is_serialized = |attributes| of_kind(attributes, "derive").to_lowercase().contains("serialize");
     for item in items {
-        match item {
+        let (name, lines) = match item {
             Item::Struct(item) if is_serialized(&item.attrs) => {
-                lines.insert(format!(
-                    "{}{}{}",
-                    item.ident,
-                    of_kind(&item.attrs, "serde"),
-                    fields(&item.fields)
-                ));
+                (&item.ident, vec![of_kind(&item.attrs, "serde") + &fields(&item.fields)])
             }
             Item::Enum(item) if is_serialized(&item.attrs) => {
-                lines.extend(item.variants.iter().enumerate().map(|(place, variant)| {
+                let lines = item.variants.iter().enumerate().map(|(place, variant)| {
                     let options = of_kind(&item.attrs, "serde") + &of_kind(&variant.attrs, "serde");
-                    format!("{} {place:02} {}{options}{}", item.ident, variant.ident, fields(&variant.fields))
-                }));
+                    format!(" {place:02} {}{options}{}", variant.ident, fields(&variant.fields))
+                });
+                (&item.ident, lines.collect())
             }
-            Item::Type(item) => aliases.push((item.ident.to_string(), text(&item.ty))),
+            Item::Type(item) => (&item.ident, vec![format!(" = {}", text(&item.ty))]),
             Item::Macro(item) => {
-                if let Ok(body) = item.mac.parse_body::<syn::File>() {
-                    describe(&body.items, lines, aliases);
-                }
+                item.mac.parse_body::<syn::File>().iter().for_each(|body| describe(&body.items, shapes));
+                continue;
             }
-            _ => {}
-        }
+            _ => continue,
+        };
+        shapes.entry(name.to_string()).or_default().extend(lines.iter().map(|line| format!("{name}{line}")));
     }
 }
 

@@ -1,7 +1,12 @@
 //! This build on the data directories of released ones.
 
-use crate::support::{Cluster, Manifest, Samples, eventually};
-use harbor::Harbor;
+use crate::support::{Cluster, Manifest, Samples, VolatileDisks, eventually, expect};
+use harbor::{Format, Harbor};
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 #[test]
 fn a_lone_node_of_each_format_opens_whole() {
@@ -28,6 +33,82 @@ fn a_cluster_that_has_used_every_format_opens_whole() {
     opens_whole("28-upgraded");
 }
 
+/// So the operator who has replaced one program by mistake can put the old one back.
+#[test]
+fn a_node_that_meets_no_other_changes_nothing() {
+    let (cluster, _) = Cluster::old("28-seven");
+    let disk = cluster.dir().join("node-0");
+    let before = files_in(&disk);
+    cluster.run("cluster start --node 0");
+    eventually(|| expect(cluster.log(0).contains("started"), || cluster.log(0)));
+    std::thread::sleep(Duration::from_secs(3));
+    cluster.run("cluster down");
+    assert!(files_in(&disk) == before);
+}
+
+/// Each cut comes later than the last, and the next start finds what that one has left.
+#[test]
+fn power_cuts_all_through_the_first_start_lose_nothing() {
+    for name in ["26-one", "27-seven", "28-changed"] {
+        let (cluster, manifest) = Cluster::old(name);
+        let nodes = cluster.config().nodes;
+        let Some(mut disks) = VolatileDisks::new(nodes.len()) else { return };
+        for (disk, node) in nodes.iter().enumerate() {
+            let moved = disks.mount_point(disk).join("data");
+            assert!(Command::new("mv").arg(&node.data_dir).arg(&moved).status().unwrap().success());
+            rustix::fs::syncfs(fs::File::open(&moved).unwrap()).unwrap();
+            std::os::unix::fs::symlink(moved, &node.data_dir).unwrap();
+        }
+        let originals = Vec::from_iter(nodes.iter().map(|node| files_in(&node.data_dir)));
+        let (mut delay, mut has_served) = (Duration::from_millis(10), false);
+        while !has_served {
+            let mut processes = Vec::from_iter(nodes.iter().map(|node| {
+                let mut command = Command::new(env!("CARGO_BIN_EXE_harbor"));
+                command.args(["node", "--config", "cluster.toml", "--id", &node.id.to_string()]);
+                command
+                    .current_dir(cluster.dir())
+                    .stdout(Stdio::piped())
+                    .stderr(Stdio::piped())
+                    .spawn()
+                    .unwrap()
+            }));
+            std::thread::sleep(delay);
+            disks.cut_power();
+            processes.iter_mut().for_each(|process| process.kill().unwrap());
+            for process in processes {
+                let log = process.wait_with_output().unwrap().stderr;
+                has_served |= String::from_utf8_lossy(&log).contains("\"serving\"");
+            }
+            disks.power_on().unwrap();
+            for (node, original) in nodes.iter().zip(&originals) {
+                assert!(
+                    is_marked(&node.data_dir) || files_in(&node.data_dir) == *original,
+                    "node {}",
+                    node.id
+                );
+            }
+            println!("{name}: the power was cut after {delay:?}");
+            delay = delay.mul_f64(1.2);
+            assert!(delay < crate::support::TIMEOUT, "it never serves");
+        }
+        cluster.run("cluster up");
+        is_whole(&cluster, &manifest);
+    }
+}
+
+/// All but the draft of an identity, which every release passes over.
+fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let kept = paths.filter(|path| !path.ends_with("identity.toml.new"));
+    kept.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// Whether older releases leave it alone.
+fn is_marked(data_dir: &Path) -> bool {
+    let identity = fs::read_to_string(data_dir.join("identity.toml")).unwrap();
+    identity.contains(&format!("disk_version = {}\n", Format::NEWEST))
+}
+
 fn opens_whole(name: &str) {
     println!("opening {name}");
     let (cluster, manifest) = Cluster::old(name);
@@ -42,6 +123,7 @@ fn is_whole(cluster: &Cluster, manifest: &Manifest) {
     let address = cluster.resp_address(config.nodes.last().unwrap().id.0);
     manifest.check(&address);
     let samples = Samples::write(&address, "new");
+    assert!(config.nodes.iter().all(|node| is_marked(&node.data_dir)));
 
     cluster.run("cluster down");
     for node in &config.nodes[1..] {

@@ -62,7 +62,7 @@ impl FlowControl {
         };
         let window = self.outbound.entry(hub).or_default();
         if !window.has_room(cx) && hub != cx.me && matches!(to, Destination::Turn(_)) {
-            transfer.make_hollow(cx, &self.view, object);
+            transfer.make_hollow(cx, object);
         }
         // Its hop is counted if it is refilled.
         if transfer.is_hollow() {

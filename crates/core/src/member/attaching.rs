@@ -40,11 +40,10 @@ impl LocalMember {
     /// There is no session until the view is live.
     pub fn enter(&mut self, cx: &mut Context, posting: Posting) {
         let former = std::mem::replace(&mut self.hub, posting.hub);
-        self.heartbeat = HubHeartbeat::new(cx, posting.format, self.hub);
+        self.heartbeat = HubHeartbeat::new(cx, self.hub);
         self.stalls.enter(cx, posting.ways, self.hub, former);
-        self.extensions = Extensions::new(posting.format);
+        self.extensions = Extensions::new();
         self.session.leave_view();
-        self.tells_of_orphans = posting.format >= Format::FIXES;
         self.lose_session(cx);
     }
 

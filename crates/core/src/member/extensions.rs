@@ -10,20 +10,18 @@ use super::txn::{Hold, Txn, tidy};
 use crate::admission::{Credit, MOST_EXTENSIONS};
 use crate::context::Context;
 use crate::quota::Width;
-use crate::types::Format;
 use crate::types::client::{Mode, TxnId, Want, Wants};
 use crate::types::messages::{GrantId, ToHub};
 
 #[derive(Default)]
 pub(super) struct Extensions {
-    is_in_format: bool,
     /// Each extension earns, and pays more if it is withdrawn.
     credit: Credit,
 }
 
 impl Extensions {
-    pub fn new(format: Format) -> Extensions {
-        Extensions { is_in_format: format >= Format::FIXES, credit: Credit::FULL }
+    pub fn new() -> Extensions {
+        Extensions { credit: Credit::FULL }
     }
 
     /// Whether a run that has had so many may ask for another.
@@ -32,7 +30,7 @@ impl Extensions {
             self.credit.forfeit();
             return false;
         }
-        let may = self.is_in_format && (had > 0 || self.credit.allows_one());
+        let may = had > 0 || self.credit.allows_one();
         if may {
             self.credit.earn();
         }

@@ -5,14 +5,14 @@
 
 use crate::context::Context;
 use crate::types::messages::ControlMessage;
-use crate::types::{Format, NodeId, Time};
+use crate::types::{NodeId, Time};
 
 /// The last of these has only just been sent, and one may be lost.
 const MOST_UNANSWERED: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct HubHeartbeat {
-    /// `None` if this node is its own hub, or the format has no such pings.
+    /// `None` if this node is its own hub.
     hub: Option<NodeId>,
     /// `None` while nobody sleeps.
     due: Option<Time>,
@@ -21,8 +21,8 @@ pub(super) struct HubHeartbeat {
 }
 
 impl HubHeartbeat {
-    pub fn new(cx: &Context, format: Format, hub: Option<NodeId>) -> HubHeartbeat {
-        let hub = hub.filter(|&hub| hub != cx.me && format >= Format::FIXES);
+    pub fn new(cx: &Context, hub: Option<NodeId>) -> HubHeartbeat {
+        let hub = hub.filter(|&hub| hub != cx.me);
         HubHeartbeat { hub, due: None, unanswered: 0 }
     }
 

@@ -86,8 +86,6 @@ pub(crate) struct LocalMember {
     /// Transactions that failed while their request was out. Each keeps its place until the hub replies, or
     /// such requests could pile up there without bound.
     orphans: Map<TxnId, (Ask, Place)>,
-    /// Whether the view's format has a message for that.
-    tells_of_orphans: bool,
     /// Transactions that wait in `places` for a second time. They have no run, and hold nothing.
     stepped_back: Map<TxnId, Box<Txn>>,
     suspended: Suspended,

@@ -105,7 +105,7 @@ impl LocalMember {
         match unanswered {
             Some(ask) => {
                 self.orphans.insert(id, (ask, place));
-                if self.tells_of_orphans && self.session.stage() == SessionStage::Serving {
+                if self.session.stage() == SessionStage::Serving {
                     self.session.send(cx, false, ToHub::Abandoned(id));
                 }
             }

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::link::Links;
 use crate::types::messages::ControlMessage;
 use crate::types::view::View;
-use crate::types::{Format, NodeId, Rare, Time};
+use crate::types::{NodeId, Rare, Time};
 
 /// So many nodes are tested, in turn. A cluster in trouble must not open every link that it has.
 const WAYS: usize = 8;
@@ -56,7 +56,7 @@ struct Streak {
 
 /// The nodes by way of which `me` may reach its hub. One that the view needs has none: a stall of its own ends the view.
 pub(super) fn ways(view: &View, me: NodeId, hub: Option<NodeId>) -> Vec<NodeId> {
-    if view.format < Format::FIXES || view.needs(me) {
+    if view.needs(me) {
         return Vec::new();
     }
     let others = view.members.iter().map(|member| member.id).filter(|&id| id != me && Some(id) != hub);

@@ -22,7 +22,7 @@ impl Format {
     /// The oldest that a cluster may use, if this build is to be one of its nodes.
     pub const OLDEST: Format = Format(26);
     /// The newest that this build speaks. A new cluster begins with it.
-    pub const NEWEST: Format = Format(28);
+    pub const NEWEST: Format = Format(29);
 
     /// For a build that speaks formats up to `newest`: why it cannot be part of a cluster in this one.
     pub fn objection(self, newest: Format) -> Option<String> {

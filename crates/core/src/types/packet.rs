@@ -29,7 +29,7 @@ pub(crate) enum RerouteKind {
         number: u64,
         messages: Arc<Batch>,
     },
-    /// From `Format::FIXES` on, nodes that have a [`Signer`](crate::Signer) take no other copy. The messages are encoded.
+    /// Nodes that have a [`Signer`](crate::Signer) take no other copy. The messages are encoded.
     SignedCopy {
         number: u64,
         messages: ByteBuf,

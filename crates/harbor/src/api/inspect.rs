@@ -77,7 +77,7 @@ impl Inspect<'_> {
 
     /// The format that this node sends and stores in. `None` until it has joined.
     pub fn format(self) -> Option<Format> {
-        self.0.view().map(|view| view.format)
+        self.0.view().and(Some(Format::NEWEST))
     }
 
     /// How many transactions this node holds, and has answered.

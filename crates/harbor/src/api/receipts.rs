@@ -1,7 +1,7 @@
 //! Receipts: the stored results of transactions that had an idempotency token.
 //!
 //! The library's lie in a fixed number of hidden objects. Each is a list, which the stamps of its receipts follow. One of
-//! Redis's is a key of its own, whose value ends with its stamp. Older releases read both, and pass over the stamps.
+//! Redis's is a key of its own, whose value ends with its stamp.
 //! [`Retention`] says how long either kind counts.
 //!
 //! A list that overflows *spills* its largest results. Each goes to a hidden object that is named by its token's digest,
@@ -12,7 +12,6 @@ use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::{Key, REDIS_RECEIPTS};
 use crate::error::{Error, Result};
-use harbor_core::Format;
 use harbor_core::client::{Failure, Mode};
 use ring::digest::SHA256_OUTPUT_LEN;
 use serde::{Deserialize, Serialize};
@@ -92,7 +91,6 @@ impl ReceiptList {
             return Ok(result);
         }
         let (kind, result) = body(tx)?;
-        let kind = kind.in_format(tx.format);
         let expires = tx.unix_millis().saturating_add(retention.millis());
         receipts.push((Receipt { digest, expires, kind, result: result.clone() }, retention.stamp(tx)));
         self.write_or_spill(tx, &mut receipts).map(|()| (kind, result))
@@ -114,10 +112,9 @@ impl ReceiptList {
     fn write_or_spill(self, tx: &mut Tx, receipts: &mut [(Receipt, Stamp)]) -> Result<()> {
         loop {
             let outcome = self.write(tx, receipts);
-            let may_spill =
-                matches!(outcome, Err(Error::Failed(Failure::TooLarge))) && tx.format >= Some(Format::FIXES);
+            let overflows = matches!(outcome, Err(Error::Failed(Failure::TooLarge)));
             match receipts.iter_mut().max_by_key(|(receipt, _)| receipt.result.len()) {
-                Some((largest, stamp)) if may_spill && !largest.result.is_empty() => {
+                Some((largest, stamp)) if overflows && !largest.result.is_empty() => {
                     largest.spill(tx, *stamp)?
                 }
                 _ => return outcome,
@@ -185,11 +182,7 @@ pub(crate) fn write_keeping_receipts(
                 None => (kept.kind, kept.result, *stamp) = (Kind::Typed, UNREADABLE.into(), restored),
             }
         }
-        return match list.write_or_spill(tx, &mut receipts) {
-            // It cannot spill, and a restore must be able to finish.
-            Err(Error::Failed(Failure::TooLarge)) if tx.format < Some(Format::FIXES) => Ok(()),
-            outcome => outcome,
-        };
+        return list.write_or_spill(tx, &mut receipts);
     }
     if is_of_one_token(key)
         && let Some((kept_envelope, kept)) = tx.read(key, Mode::Write)?
@@ -232,22 +225,6 @@ mod tests {
     use super::*;
     use crate::Harbor;
     use crate::encoding::typed;
-
-    #[test]
-    fn an_older_format_spills_nothing() {
-        let dir = tempfile::tempdir().unwrap();
-        let harbor = Harbor::open(dir.path()).unwrap();
-        let retention = harbor.node().retention;
-        let store = |token: u8, format| {
-            harbor.atomically(move |tx| {
-                tx.format = Some(format);
-                ReceiptList([0; 4]).once(tx, [token; 32], retention, |_| Ok((Kind::String, vec![0; 600_000])))
-            })
-        };
-        assert!(store(1, Format::OLDEST).is_ok());
-        assert!(matches!(store(2, Format::OLDEST), Err(Error::Failed(Failure::TooLarge))));
-        assert!(store(2, Format::FIXES).is_ok());
-    }
 
     #[test]
     fn a_restore_keeps_the_tokens_that_share_a_list_with_one_of_the_backup() {

@@ -12,7 +12,6 @@ use crate::config::random_bytes;
 use crate::encoding::envelope::{Envelope, unix_millis};
 use crate::encoding::keys::Key;
 use crate::error::Result;
-use harbor_core::Format;
 use harbor_core::client::Mode;
 use harbor_core::views::View;
 use std::sync::Arc;
@@ -158,7 +157,7 @@ impl Sweeper {
 
     /// Even in a full cluster, for which receipts may be to blame.
     fn save_sightings(&mut self) -> Result<()> {
-        let Some(sightings) = self.sightings.as_ref().filter(|_| self.view.format >= Format::FIXES) else {
+        let Some(sightings) = &self.sightings else {
             return Ok(());
         };
         let bytes = postcard::to_stdvec(sightings).ok().filter(|_| !sightings.is_empty());

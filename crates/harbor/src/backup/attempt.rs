@@ -20,7 +20,6 @@ use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::REDIS_SCRIPTS;
 use crate::error::{Error, Result};
 use crate::tree::{garbage, id_of};
-use harbor_core::Format;
 use harbor_core::client::{Failure, Mode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -51,29 +50,17 @@ pub enum Obstacle {
         limit_mb * homes
     )]
     MemoryLimit { needed_mb: u64, limit_mb: u64, homes: u64 },
-    /// Some of the cluster's nodes might not be able to read its values.
-    #[error("the backup is in format {0}, which the cluster does not use yet; upgrade the cluster first")]
-    NewerFormat(Format),
-    /// Some of the cluster's nodes might go on serving clients meanwhile.
-    #[error(
-        "the cluster still uses format {0}, in which it cannot shut its clients out; run `harbor cluster upgrade` \
-         first, or restore into a new cluster"
-    )]
-    OlderFormat(Format),
 }
 
 /// What stands in the way of a backup. With `overwrite`, data that the cluster already holds does not.
 pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, overwrite: bool) -> Result<Option<Obstacle>> {
-    let format = harbor.inspect().format().ok_or(Failure::Unavailable)?;
-    if contents.format > format {
-        return Ok(Some(Obstacle::NewerFormat(contents.format)));
-    }
+    harbor.runtime().view().ok_or(Failure::Unavailable)?;
     let lack = match lack_of_memory(harbor, contents.bytes) {
         // It did fit when it began, and clients are shut out until it ends.
         Some(_) if unfinished(harbor)? == Some(contents.id) => None,
         lack => lack,
     };
-    match cannot_announce(harbor)?.or(lack) {
+    match lack {
         None if !overwrite => match unfinished(harbor)? {
             Some(backup) => Ok((backup != contents.id).then_some(Obstacle::AnotherRestore)),
             None => Ok(holds_keys(harbor)?.then_some(Obstacle::Keys)),
@@ -124,9 +111,6 @@ impl Attempt {
         overwrite: bool,
         order: RestoreOrder,
     ) -> Result<Result<Attempt, Obstacle>> {
-        if let Some(obstacle) = cannot_announce(harbor)? {
-            return Ok(Err(obstacle));
-        }
         let claim = move |tx: &mut Tx| {
             let found = Marker::read(tx)?;
             if found.is_some_and(|other| other.backup != backup && !overwrite) {
@@ -168,7 +152,7 @@ impl Attempt {
     /// It fails once the attempt is over, so that a late repeat cannot undo a client's write.
     pub fn write(self, harbor: &Harbor, mut entries: Vec<Entry>) -> Result<()> {
         let Attempt(salt) = self;
-        // A node of an older release puts it into its backups.
+        // A backup of format 26 or 27 may hold it.
         entries.retain(|entry| entry.as_key() != LAST_ORDER);
         for entry in &mut entries {
             if let Some((part, value)) =
@@ -224,11 +208,6 @@ impl Attempt {
             false => transaction.run(finish),
         }
     }
-}
-
-fn cannot_announce(harbor: &Harbor) -> Result<Option<Obstacle>> {
-    let view = harbor.runtime().view().ok_or(Failure::Unavailable)?;
-    Ok((view.members.len() > 1 && view.format < Format::FIXES).then_some(Obstacle::OlderFormat(view.format)))
 }
 
 /// For after the marker is written. Returns in a view in which no node serves before it has looked for the marker.

@@ -7,7 +7,7 @@ use super::socket::Socket;
 use super::{Event, FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer};
 use crate::config::random_bytes;
 use crate::os::{READABLE, Readiness, WRITABLE};
-use harbor_core::{Format, NodeId, Packet, Time};
+use harbor_core::{Packet, Time};
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
@@ -21,8 +21,6 @@ pub(super) struct Connection {
     /// Known from the start if we dialled, and otherwise from the greeting.
     link: Option<LinkId>,
     greeted: bool,
-    /// The newest that the other end speaks, as its last greeting said.
-    their_format: Option<Format>,
     /// What the other end's hello must answer, unless TLS or the kernel has authenticated it.
     our_challenge: Option<Challenge>,
     their_challenge: Option<Challenge>,
@@ -58,12 +56,6 @@ impl From<io::Error> for Hangup {
 }
 
 impl Net {
-    /// One that is connected, and does not speak that format.
-    pub fn peer_older_than(&self, format: Format) -> Option<NodeId> {
-        let older = self.connections.values().filter(|it| it.greeted && it.their_format < Some(format));
-        older.filter_map(|connection| Some(connection.link?.0)).min()
-    }
-
     /// Serves an event from `epoll`.
     pub fn ready(&mut self, now: Time, token: Token, readiness: Readiness) {
         if token == HANDSHAKES {
@@ -100,7 +92,7 @@ impl Net {
         self.epoll.add(&socket, token, READABLE)?;
         let our_challenge = (!socket.is_authenticated()).then(random_bytes);
         let preamble = match (dialled, our_challenge) {
-            (Some(_), Some(challenge)) => Greeting::Challenge(challenge).encode(self.format),
+            (Some(_), Some(challenge)) => Greeting::Challenge(challenge).encode(),
             (Some(id), None) => self.hello(id, true, None),
             (None, _) => Vec::new(),
         };
@@ -108,7 +100,6 @@ impl Net {
             socket,
             link: dialled,
             greeted: false,
-            their_format: None,
             our_challenge,
             their_challenge: None,
             preamble,
@@ -123,7 +114,7 @@ impl Net {
     fn hello(&mut self, (to, lane): LinkId, sending: bool, challenge: Option<Challenge>) -> Vec<u8> {
         self.last_token += 1;
         let hello = Hello { speaker: self.me, to, lane, stream: sending.then_some(self.last_token) };
-        Greeting::signed(hello, &self.config.secret, challenge).encode(self.format)
+        Greeting::signed(hello, &self.config.secret, challenge).encode()
     }
 
     pub(super) fn write(&mut self, now: Time, token: Token) {
@@ -258,9 +249,7 @@ impl Net {
 
     fn take_greeting(&mut self, now: Time, token: Token, payload: &[u8]) -> Result<(), Hangup> {
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
-        let greeting =
-            Greeting::decode(payload, &self.me, self.format, &self.config.secret, connection.our_challenge);
-        connection.their_format = Greeting::newest_format(payload);
+        let greeting = Greeting::decode(payload, &self.me, &self.config.secret, connection.our_challenge);
         let mut reason = match greeting {
             Ok(Greeting::Challenge(theirs)) if connection.awaits_challenge() => {
                 return self.take_challenge(token, theirs);
@@ -281,7 +270,7 @@ impl Net {
         reason.retain(|letter| letter == ' ' || letter.is_ascii_graphic());
         reason.truncate(400);
         if connection.link.is_none() {
-            let _ = connection.socket.write(&Greeting::Refusal(reason.clone()).encode(self.format));
+            let _ = connection.socket.write(&Greeting::Refusal(reason.clone()).encode());
         }
         Err(Hangup::Because(reason))
     }
@@ -290,7 +279,7 @@ impl Net {
         let connection = self.connections.get(&token).ok_or(Hangup::Quietly)?;
         let answer = match connection.link {
             Some(dialled) => self.hello(dialled, true, Some(theirs)),
-            None => Greeting::Challenge(connection.our_challenge.ok_or(Hangup::Quietly)?).encode(self.format),
+            None => Greeting::Challenge(connection.our_challenge.ok_or(Hangup::Quietly)?).encode(),
         };
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
         connection.their_challenge = Some(theirs);

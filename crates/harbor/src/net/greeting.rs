@@ -9,8 +9,8 @@
 //! called:            challenge                     hello, packets...
 //! ```
 //!
-//! Every greeting begins with the newest format that its sender speaks, and the oldest that it may still use. That much
-//! never changes, so that any two builds can tell whether they have a format in common.
+//! Every greeting begins with the newest and the oldest format that its sender speaks, which are the same. That much
+//! never changes, so that builds of any two formats can say why they will not talk.
 
 use super::frame;
 use crate::config::{ClusterId, Secret};
@@ -64,17 +64,11 @@ impl Greeting {
         Greeting::Hello(hello, signature)
     }
 
-    /// `format` is the cluster's, as far as this node knows.
-    pub fn encode(&self, format: Format) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        frame::encode(&mut bytes, &(MAGIC, Format::NEWEST, format, self), MAX_GREETING)
+        frame::encode(&mut bytes, &(MAGIC, Format::NEWEST, Format::NEWEST, self), MAX_GREETING)
             .expect("greetings are short");
         bytes
-    }
-
-    /// The newest format that its sender speaks.
-    pub fn newest_format(payload: &[u8]) -> Option<Format> {
-        postcard::from_bytes::<([u8; 6], Format)>(payload).ok().map(|(_, newest)| newest)
     }
 
     /// A hello that it returns is from a node of this cluster, and answers our `challenge`. An error says why the
@@ -82,20 +76,18 @@ impl Greeting {
     pub fn decode(
         payload: &[u8],
         me: &Identity,
-        format: Format,
         secret: &Secret,
         challenge: Option<Challenge>,
     ) -> Result<Greeting, String> {
-        let Ok(((MAGIC, newest, oldest), rest)) =
-            postcard::take_from_bytes::<([u8; 6], Format, Format)>(payload)
+        let Ok(((MAGIC, theirs, _), rest)) = postcard::take_from_bytes::<([u8; 6], Format, Format)>(payload)
         else {
             return Err("one end does not speak Harbor's protocol for nodes".into());
         };
-        if newest < format || Format::NEWEST < oldest {
-            let me = me.id;
+        if theirs != Format::NEWEST {
             return Err(format!(
-                "node {me} can use formats {format} to {}, and its peer {oldest} to {newest}; the one with the lower \
-                 numbers needs a newer release",
+                "node {} speaks format {}, and its peer format {theirs}; stop every node, and start all with the newer \
+                 release",
+                me.id,
                 Format::NEWEST
             ));
         }
@@ -148,7 +140,7 @@ mod tests {
             Greeting::Refusal("no".into()),
             Greeting::Challenge([4; 16]),
         ];
-        let seeds = seeds.map(|greeting| greeting.encode(Format::OLDEST));
+        let seeds = seeds.map(|greeting| greeting.encode());
         let inputs = std::env::var("HARBOR_FUZZ_INPUTS").map_or(200_000, |count| count.parse().unwrap());
         let (mut rng, mut accepted) = (fastrand::Rng::with_seed(1), 0);
         for input in 0..inputs {
@@ -164,7 +156,7 @@ mod tests {
             let _ = frame::decode(&bytes, MAX_GREETING);
             // An attacker would get the checksum right.
             if let Ok(Greeting::Hello(heard, _)) =
-                Greeting::decode(&bytes[frame::HEADER..], &identity(1), Format::OLDEST, &secret, challenge)
+                Greeting::decode(&bytes[frame::HEADER..], &identity(1), &secret, challenge)
             {
                 assert_eq!(heard.with(None), hello.with(None));
                 accepted += 1;

@@ -3,6 +3,7 @@
 use super::*;
 use crate::config::{Network, RoundTrips, Secret};
 use crate::os::Events;
+use harbor_core::Format;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -494,40 +495,23 @@ fn no_handshake_is_worked_out_on_the_loop() {
 }
 
 #[test]
-fn a_peer_with_no_format_in_common_is_told_so() {
+fn a_peer_of_another_format_is_told_so() {
     let config = cluster();
     let mut b = End::new(&config, 1);
-    b.net.format = Format::NEWEST;
     for (refused, format) in [(1, Format::NEWEST.0 - 1), (2, Format::NEWEST.0 + 1)] {
         let mut caller = TcpStream::connect(config.nodes[1].peer.as_ref().unwrap()).unwrap();
         let mut greeting = Vec::new();
-        frame::encode(&mut greeting, &(*b"harbor", format, format, "whatever it may say"), 99).unwrap();
+        frame::encode(&mut greeting, &(*b"harbor", format, Format::FIRST, "whatever it may say"), 99)
+            .unwrap();
         caller.write_all(&greeting).unwrap();
         while b.net.callers_refused < refused {
             b.step();
         }
         let mut answer = Vec::new();
         caller.read_to_end(&mut answer).unwrap();
-        assert!(String::from_utf8_lossy(&answer).contains("needs a newer release"));
-    }
-}
-
-#[test]
-fn the_library_forces_no_start_beside_a_peer_of_an_older_release() {
-    for (newest, is_refused) in [(Format::OLDEST, true), (Format::NEWEST, false)] {
-        let ([_, mut config], dir) = (both_kinds(), tempfile::tempdir().unwrap());
-        config.nodes[0].data_dir = dir.path().into();
-        let (speaker, address) = (End::new(&config, 1).net.me, config.nodes[0].peer.clone().unwrap());
-        // Nothing is sent on this lane before there is a view, so its link cannot break.
-        let hello = greeting::Hello { speaker, to: NodeId(0), lane: Lane::Data, stream: Some(1) };
-        let (greeting, mut bytes) = (greeting::Greeting::signed(hello, &config.secret, None), Vec::new());
-        frame::encode(&mut bytes, &(*b"harbor", newest, Format::OLDEST, greeting), 999).unwrap();
-        let harbor = crate::Harbor::start(config, NodeId(0)).unwrap();
-        let mut caller = transport::dial_local(&address).unwrap();
-        caller.set_nonblocking(false).unwrap();
-        caller.write_all(&bytes).unwrap();
-        caller.read_exact(&mut [0]).unwrap();
-        assert_eq!(harbor.admin().force_start().is_err(), is_refused);
+        assert!(
+            String::from_utf8_lossy(&answer).contains(&format!("its peer format {format}; stop every node"))
+        );
     }
 }
 
@@ -540,7 +524,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
     for stream in 1..=200 {
         let hello =
             greeting::Hello { speaker: a.net.me, to: NodeId(1), lane: Lane::Data, stream: Some(stream) };
-        let mut bytes = greeting::Greeting::signed(hello, &config.secret, None).encode(Format::OLDEST);
+        let mut bytes = greeting::Greeting::signed(hello, &config.secret, None).encode();
         frame::encode(&mut bytes, &(None::<u64>, packet(stream)), 99).unwrap();
         let damaged = rng.usize(..bytes.len());
         bytes[damaged] ^= rng.u8(1..);

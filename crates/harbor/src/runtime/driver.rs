@@ -15,6 +15,7 @@ use crate::net::{self, Net};
 use crate::os::{BlockingPool, Clock, CpuLoad, Epoll, Events};
 use futures_channel::oneshot;
 use harbor_core::client::Failure;
+use harbor_core::disk::Op;
 use harbor_core::pacer::Pacer;
 use harbor_core::scan::{Page, ScanFailure, ScanId};
 use harbor_core::{Boot, Client, Effect, Format, Incarnation, Node, NodeId, Packet, Settings, Time, ViewId};
@@ -35,6 +36,8 @@ pub(crate) struct Driver {
     /// Who waits for each page of a scan.
     pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
     config: Arc<Config>,
+    /// What the data directory says of itself.
+    disk_format: Format,
     clock: Clock,
     pub(super) turn_deadline: Duration,
     pub(super) inbox: Arc<Inbox>,
@@ -90,7 +93,7 @@ impl Driver {
         if disk.device_id().is_some() {
             node.shares_device(id, incarnation);
         }
-        let mut resources = Resources {
+        let resources = Resources {
             net: Net::new(
                 config.clone(),
                 config.node(id)?,
@@ -105,10 +108,10 @@ impl Driver {
             disk,
             chore_thread: BlockingPool::new("harbor-free", 1),
         };
-        resources.net.format = format;
         Ok(Driver {
             node,
             config: config.clone(),
+            disk_format: format,
             resources: Ok(resources),
             runs: Runs::default(),
             workers: WorkerPool::default(),
@@ -235,9 +238,9 @@ impl Driver {
         self.charge_running_bodies(now);
         let mut effects = std::mem::take(&mut self.effects);
         self.poll_at = self.node.poll(now, &mut effects);
-        self.note_format();
         self.note_view();
         self.state_log.note(&self.node);
+        self.mark_directory(&effects);
         for effect in effects.drain(..) {
             let Ok(resources) = &mut self.resources else { break };
             match effect {
@@ -259,16 +262,16 @@ impl Driver {
         }
     }
 
-    /// Marks the data directory, before anything in a newer format can reach it.
-    fn note_format(&mut self) {
-        let (Ok(Resources { net, disk, .. }), Some(format)) = (&mut self.resources, self.node.format())
-        else {
-            return;
-        };
-        if net.format < format && format <= Format::NEWEST {
-            net.format = format;
-            match disk.directory.set_format(&self.config, self.node.status().id, format) {
-                Ok(()) => tracing::info!(format = format.0, "the cluster uses a newer format"),
+    /// Shuts older releases out of the data directory, before anything in it is changed. Until then they may have it back.
+    fn mark_directory(&mut self, effects: &[Effect]) {
+        let is_change =
+            |effect: &Effect| matches!(effect, Effect::Disk(.., op) if !matches!(op, Op::Read { .. }));
+        if self.disk_format < Format::NEWEST
+            && effects.iter().any(is_change)
+            && let Ok(resources) = &self.resources
+        {
+            match resources.disk.directory.set_format(&self.config, self.node.status().id, Format::NEWEST) {
+                Ok(()) => self.disk_format = Format::NEWEST,
                 Err(error) => self.stop(Err(error.to_string())),
             }
         }

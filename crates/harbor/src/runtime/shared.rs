@@ -12,7 +12,7 @@ use crate::os::{Clock, Epoll};
 use harbor_core::inspect::Status;
 use harbor_core::settings::Timing;
 use harbor_core::views::{Command, View};
-use harbor_core::{Format, NodeId, Settings, Time};
+use harbor_core::{NodeId, Settings, Time};
 use parking_lot::{Condvar, Mutex};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
@@ -84,10 +84,6 @@ impl Runtime {
 
     pub fn command(&self, command: Command) {
         self.with_driver(|driver, now| driver.node_mut().command(now, command));
-    }
-
-    pub fn peer_older_than(&self, format: Format) -> Option<NodeId> {
-        self.driver.lock().resources.as_ref().ok()?.net.peer_older_than(format)
     }
 
     pub fn view(&self) -> Option<Arc<View>> {

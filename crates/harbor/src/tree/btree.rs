@@ -7,8 +7,7 @@ use super::path::{Path, Shape, Step, Target};
 use super::root::{Holding, Root, overfills_root};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
-use harbor_core::Format;
-use harbor_core::client::{Failure, Mode};
+use harbor_core::client::Mode;
 use std::ops::Range;
 
 /// An inner node tells keys apart by so many bytes. Keys that share more [tie](Tree::break_tie).
@@ -145,7 +144,7 @@ impl Tree {
                 parts.set_part(self.part(number), None)?;
                 parent.splice(at..at + 1, [])
             } else if new.is_overfull(self.usual_bytes(&new)) {
-                let mut pieces = self.split(parts, &new)?;
+                let mut pieces = self.split(&new)?;
                 pieces[0].0 = least;
                 // The outermost piece keeps the number, so that a hint at the edge of a queue stays good.
                 let (heir, mut named) =
@@ -221,7 +220,7 @@ impl Tree {
             return self.make_small(parts, top, if self.is_counted() { 0 } else { TALLIES });
         }
         while top.is_overfull(self.usual_bytes(&top)) {
-            let pieces = self.split(parts, &top)?;
+            let pieces = self.split(&top)?;
             if self.root.is_small() {
                 self.root.set(Holding::Large(parts.fresh_id()));
                 let first =
@@ -256,16 +255,13 @@ impl Tree {
     }
 
     /// Each piece, with the least key that belongs in it.
-    fn split<'a>(&self, parts: &dyn Parts, node: &'a Node) -> Result<Vec<(&'a [u8], Node)>> {
+    fn split<'a>(&self, node: &'a Node) -> Result<Vec<(&'a [u8], Node)>> {
         let (runs, keys) =
             (node.runs(self.usual_bytes(node)), Vec::from_iter(node.iter().map(|(key, _)| key)));
         let mut bounds = vec![node.fences().0];
         for run in &runs[1..] {
             let Some(&[before, least]) = keys.get(run.start - 1..=run.start) else { return Err(malformed()) };
             let common = std::iter::zip(before, least).take_while(|(a, b)| a == b).count();
-            if node.is_leaf() && common >= SEPARATOR_BYTES && !parts.may_store(Format::FIXES) {
-                return Err(Failure::TooLarge.into());
-            }
             bounds
                 .push(least.get(..=common.min(SEPARATOR_BYTES)).filter(|_| node.is_leaf()).unwrap_or(least));
         }

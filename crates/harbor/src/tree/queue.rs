@@ -14,7 +14,6 @@ use super::range::Query;
 use super::root::{Holding, Root};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
-use harbor_core::Format;
 use harbor_core::client::{MAX_OBJECT_BYTES, Mode};
 use std::ops::Range;
 
@@ -237,7 +236,7 @@ impl RawQueue {
         let (path, leaf) = self.0.find(parts, end.place(), Mode::Write)?;
         if leaf.len() == 0 {
             let rest = self.end(parts, end.opposite(), Mode::Write)?;
-            if !self.root().can_hold(&rest) && parts.may_store(Format::FIXES) {
+            if !self.root().can_hold(&rest) {
                 return self.0.store(parts, end as u64, node.clone());
             }
             return self.0.make_small(parts, rest.piece(0..rest.len(), (&[], &[])), 2);

@@ -301,13 +301,14 @@ fn a_split_takes_one_more_trip() {
 #[test]
 fn what_is_too_large_is_refused_and_changes_nothing() {
     let mut world = World::default();
-    world.parts.has_old_format = true;
     let long = |last: u8| [&[1; 200_000][..], &[last]].concat();
     world.with_map(Kind::Map, 0, |map, parts| {
         map.insert(parts, b"a", &[7; (1 << 20) - 300]).unwrap();
         map.insert(parts, &long(1), b"").unwrap();
         parts.begin();
-        assert!(map.insert(parts, b"b", &[7; 1 << 20]).is_err() && map.insert(parts, &long(2), b"").is_err());
+        assert!(
+            map.insert(parts, b"b", &[7; 1 << 20]).is_err() && map.insert(parts, &[2; 1 << 20], b"").is_err()
+        );
         assert_eq!((parts.written.len(), map.len(parts).unwrap()), (0, 2));
     });
 }

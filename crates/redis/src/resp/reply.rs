@@ -109,20 +109,6 @@ impl Reply {
             }
     }
 
-    /// Replaces what a node of format 27 could not read in a receipt, as RESP2 does.
-    pub fn downgrade(&mut self) {
-        match self {
-            Reply::BigNumber(bytes) | Reply::Verbatim(_, bytes) => *self = Reply::Bulk(std::mem::take(bytes)),
-            Reply::RawLine { is_error, bytes } => {
-                *self = Reply::line(*is_error, String::from_utf8_lossy(bytes).as_bytes().into())
-            }
-            Reply::Array(items) | Reply::Map(items) | Reply::Pairs(items) | Reply::Set(items) => {
-                items.iter_mut().for_each(Reply::downgrade)
-            }
-            _ => {}
-        }
-    }
-
     pub fn write(&self, protocol: Protocol, out: &mut impl Write) -> io::Result<()> {
         use Protocol::{Resp2, Resp3};
         let mut aggregate = |kind: char, count: usize, items: &[Reply]| {

@@ -4,9 +4,8 @@
 //! when the token has had its time.
 
 use crate::error::Outcome;
-use crate::keyspace::{Entry, Keyspace, Kind, check_size};
+use crate::keyspace::{Entry, Keyspace, check_size};
 use crate::resp::Reply;
-use harbor::Format;
 use harbor::internal::{REDIS_RECEIPTS, Retention, Stamp};
 
 const MOST_NAME_BYTES: usize = 256;
@@ -51,11 +50,6 @@ impl Token {
 
     pub fn store(&self, keyspace: &mut Keyspace, reply: &Reply) -> Outcome<()> {
         let mut receipt = postcard::to_stdvec(reply).expect("any reply can be serialized");
-        // An older release can read a receipt that has no expiry, but would never forget it.
-        if keyspace.format < Some(Format::FIXES) {
-            let expires = keyspace.now().saturating_add(self.retention.millis());
-            return keyspace.put(&self.key, Entry::new(Kind::String, receipt, Some(expires)));
-        }
         let stamp = keyspace.stamp(self.retention);
         if check_size(self.key.len() + receipt.len()).is_err() {
             keyspace.excuse_key();

@@ -1,8 +1,8 @@
 //! Keys that Redis clients and the Rust library share.
 
-use crate::client::{Client, encode, number};
+use crate::client::number;
 use crate::cluster::{Cluster, eventually};
-use harbor::{Entry, Error, Harbor, NodeId, Object, Snapshot};
+use harbor::{Entry, Error, Harbor, Object, Snapshot};
 
 fn get(harbor: &Harbor, key: &'static str) -> Option<Vec<u8>> {
     harbor.atomically(move |tx| tx.get_raw(key)).unwrap().map(|bytes| bytes.to_vec())
@@ -353,22 +353,4 @@ fn close_a_stream_and_call() {
     // It need not be `/dev/null` yet: the node may have had the number for a moment, to read a file in `/proc`.
     let stream = std::fs::read_link("/proc/self/fd/0").unwrap_or_default();
     assert!(!stream.to_string_lossy().starts_with("socket:"), "a client has the standard input");
-}
-
-#[test]
-fn a_command_that_comes_before_the_first_view_runs_in_the_format_of_that_view() {
-    let (mut config, _dir) = Cluster::configure(2);
-    config.settings.give_up_after_ms = Some(600_000.0);
-    let start = |id| Harbor::start(config.clone(), NodeId(id)).unwrap();
-    let first = start(0);
-    let server = harbor_redis::serve(&first).unwrap();
-    let mut client = Client::connect(server.address());
-    client.ask("HELLO 3");
-    // Format 27 would make a plain string of it.
-    client.send(&encode(&["EVAL", "return {verbatim_string = {format = 'txt', string = 'hi'}}", "0"]));
-    eventually("it is submitted", || first.inspect().transactions().open > 0);
-    assert_eq!(first.inspect().format(), None);
-    let second = start(1);
-    assert_eq!(client.reply(), "=\"txt:hi\"");
-    [first, second].iter().for_each(Harbor::halt);
 }

@@ -125,12 +125,11 @@ mod tests {
 
     #[test]
     fn time_in_which_a_node_commits_without_a_leader_does_not_count() {
-        // In a newer format it would get another leader.
-        let setup = crate::Setup::new(7)
-            .with(|settings| settings.newest_format = harbor_core::Format::SHORT_CHECKPOINTS);
-        let (mut story, mut stranded) = (Story::with(setup), Stranded::new(ms(8000)));
+        let (mut story, mut stranded) = (Story::new(7), Stranded::new(ms(8000)));
         let (member, leader) = (story.plain_members()[0], story.leader().unwrap());
         story.partition(&[leader], &[member]);
+        // The others would find it another leader, if they heard it.
+        story.nodes().into_iter().for_each(|other| story.hold(member, other, harbor_core::Lane::Control));
         let start = story.now();
         while story.now() < start + ms(3000) {
             story.commit(member, txn().add("berth", 1));

@@ -6,7 +6,7 @@
 
 use harbor_core::client::Step;
 use harbor_core::settings::Limits;
-use harbor_core::{Format, Lane, Node, NodeId, Packet, wire};
+use harbor_core::{Lane, Node, NodeId, Packet, wire};
 use rustc_hash::FxHashMap;
 
 /// What a write may cost in an epoch, beyond its value.
@@ -103,8 +103,7 @@ impl Bytes {
         let bytes: usize = node.idle_values().filter(|&bytes| bytes > self.limits.tiny_bytes()).sum();
         // The last value to come, or the last record, may overstep the limit.
         let most = self.limits.table_bytes + self.largest_record.max(node.idle_values().max().unwrap_or(0));
-        let is_bounded = node.view().is_some_and(|view| view.format >= Format::FIXES);
-        assert!(bytes <= most || !is_bounded, "a hub holds too much: {bytes} bytes of {most}, at node {id}");
+        assert!(bytes <= most, "a hub holds too much: {bytes} bytes of {most}, at node {id}");
     }
 
     /// Light transactions are bounded by their number.

@@ -11,7 +11,6 @@ mod scrub;
 mod shared_flushes;
 mod standbys;
 mod traps;
-mod upgrades;
 
 use harbor_core::disk::ALIGN;
 use harbor_core::views::Command;

@@ -96,7 +96,7 @@ impl Samples {
     }
 
     pub fn check_typed(&self, harbor: &Harbor, format: Format) {
-        if format >= Format::FIXES {
+        if format >= Format(28) {
             let bytes = Object::new(self.key("bytes"));
             assert_eq!(harbor.atomically(move |tx| tx.get(&bytes)).unwrap(), Some(vec![0u16, 255]));
         }

@@ -12,8 +12,7 @@ use super::{ObjectTable, QueueEntry};
 use crate::context::Context;
 use crate::types::messages::{ObjectTransfer, Ticket, ToHub};
 use crate::types::planted::Bug;
-use crate::types::view::View;
-use crate::types::{Format, ObjectId, Rare, Value};
+use crate::types::{ObjectId, Rare, Value};
 
 impl ObjectTransfer {
     pub(in crate::hub) fn is_hollow(&self) -> bool {
@@ -21,8 +20,8 @@ impl ObjectTransfer {
     }
 
     /// Drops its value, if that is worth it. Hubs write their own objects past the table, so those stay whole.
-    pub(in crate::hub) fn make_hollow(&mut self, cx: &mut Context, view: &View, object: ObjectId) {
-        let may = view.format >= Format::FIXES && !object.is_internal() && !cx.planted(Bug::KeepEveryValue);
+    pub(in crate::hub) fn make_hollow(&mut self, cx: &mut Context, object: ObjectId) {
+        let may = !object.is_internal() && !cx.planted(Bug::KeepEveryValue);
         if may && self.value.len() > cx.settings.limits.tiny_bytes() {
             cx.reached(Rare::ObjectMadeHollow);
             self.left_out = std::mem::take(&mut self.value).len() as u32;
@@ -52,7 +51,7 @@ impl ObjectTable {
             && let Some(transfer) = self.slots.get_mut(object).and_then(|slot| slot.transfer.as_mut())
         {
             self.value_bytes -= transfer.value.len();
-            transfer.make_hollow(cx, &self.flow_control.view, object);
+            transfer.make_hollow(cx, object);
             self.value_bytes += transfer.value.len();
         }
     }

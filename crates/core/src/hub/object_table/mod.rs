@@ -183,7 +183,7 @@ impl ObjectTable {
 
     pub fn arrive(&mut self, cx: &mut Context, object: ObjectId, turn: u64, mut transfer: ObjectTransfer) {
         if self.is_full(cx) {
-            transfer.make_hollow(cx, &self.flow_control.view, object);
+            transfer.make_hollow(cx, object);
         }
         self.value_bytes += transfer.value.len();
         // Most objects have no copies and are awaited, so there is nothing to gather.

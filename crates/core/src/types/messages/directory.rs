@@ -71,9 +71,9 @@ pub(crate) enum Up {
     ReleaseToken(Ticket),
     /// That member's link is slow no longer, so its requests need not rest.
     Recovered(NodeId),
-    /// Nobody waits for these requests of one cell any more. Those that are parked or rest are withdrawn. From `Format::FIXES` on.
+    /// Nobody waits for these requests of one cell any more. Those that are parked or rest are withdrawn.
     Abandoned(Vec<Ticket>),
-    /// A request for more objects, for a turn that is under way. It is admitted at once, or withdrawn. From `Format::FIXES` on.
+    /// A request for more objects, for a turn that is under way. It is admitted at once, or withdrawn.
     Extension(Box<Request>),
 }
 

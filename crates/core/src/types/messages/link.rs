@@ -11,7 +11,7 @@ pub(crate) struct MessagePart {
     pub bytes: ByteBuf,
 }
 
-/// On its way around a dead link, by way of a third node. From `Format::FIXES` on.
+/// On its way around a dead link, by way of a third node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RelayedPacket {
     pub from: NodeId,

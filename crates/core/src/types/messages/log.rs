@@ -69,7 +69,7 @@ pub(crate) enum ToFanout {
     Counts(Vec<(Epoch, u16)>, CellState),
     /// From an aggregator: the watermark, and the sum of all cells' states.
     Sum(Epoch, CellState),
-    /// From a hub with an epoch under way: one of its links is busy. From a member: as `Reading`, in older formats.
+    /// From a hub with an epoch under way: one of its links is busy.
     Busy,
     /// From a member that is new to the view, or may have missed something.
     Hello(Incarnation),
@@ -85,7 +85,7 @@ pub(crate) enum ToFanout {
     Fetch(Vec<NodeId>, Box<Fetch>),
     /// From a member, for the fetch's decoder.
     Fetched(Box<Fetched>),
-    /// From a member: it is still reading for a fetch. From `Format::FIXES` on.
+    /// From a member: it is still reading for a fetch.
     Reading,
 }
 
@@ -186,7 +186,7 @@ pub(crate) enum ToRoot {
     Ready,
     /// The sender has lately seen the recovery get further.
     Headway,
-    /// This member of the sender's cell is still reading for a fetch. From `Format::FIXES` on.
+    /// This member of the sender's cell is still reading for a fetch.
     Reading(NodeId),
 }
 

@@ -67,9 +67,9 @@ pub(crate) enum ToHub {
     Landed {
         bytes: usize,
     },
-    /// The transaction has ended while its request was out. From `Format::FIXES` on.
+    /// The transaction has ended while its request was out.
     Abandoned(TxnId),
-    /// Like `Move`, but its value, of so many bytes, is left out. From `Format::FIXES` on, as is the next.
+    /// Like `Move`, but its value, of so many bytes, is left out.
     MoveHollow {
         object: ObjectId,
         to: Destination,
@@ -81,7 +81,7 @@ pub(crate) enum ToHub {
         object: ObjectId,
         to: Ticket,
     },
-    /// Add these objects to a turn. They come by `Handoff`, or else its request is `Withdrawn`. From `Format::FIXES` on.
+    /// Add these objects to a turn. They come by `Handoff`, or else its request is `Withdrawn`.
     Extend {
         ask: Ask,
         grant: GrantId,

@@ -29,12 +29,6 @@ const UNFINISHED: &str = "the restore is unfinished, and the cluster refuses cli
 /// Each may be repeated, so any failure is met by trying again.
 #[derive(Serialize, Deserialize)]
 enum RestoreStep {
-    // The first five are those of releases before format 28, which name no attempt.
-    Begin { overwrite: bool, contents: Contents },
-    Expect,
-    Write(Vec<Entry>),
-    Finish,
-    Abort,
     BeginAttempt { overwrite: bool, contents: Contents, order: RestoreOrder },
     WriteIn(Attempt, Vec<Entry>),
     FinishAttempt(Attempt),
@@ -68,9 +62,6 @@ pub async fn restore(
         StepOutcome::Refused(obstacle @ Obstacle::MemoryLimit { .. }) => {
             bail!("nothing was written: {obstacle}. Raise the limit, or add nodes")
         }
-        StepOutcome::Refused(obstacle @ (Obstacle::NewerFormat(_) | Obstacle::OlderFormat(_))) => {
-            bail!("nothing was written: {obstacle}")
-        }
         StepOutcome::Refused(obstacle) => bail!("{obstacle}. Restore into a new cluster, or add --overwrite"),
         StepOutcome::Begun(attempt) => match load(client, file, contents.id, attempt, progress).await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::RestoreEnded)) => Err(error),
@@ -92,7 +83,7 @@ pub async fn abort_restore(client: &Client) -> Result<bool> {
 
 async fn new_order(client: &Client) -> Result<RestoreOrder> {
     let answer = take_anywhere(client, 0, RestoreStep::AskLastOrder).await;
-    match answer.context("this needs a node of this release that serves")? {
+    match answer.context("no node has answered")? {
         StepOutcome::LastOrder(last) => Ok(RestoreOrder::new(Some(last))),
         _ => bail!("the node has answered another question"),
     }
@@ -228,11 +219,6 @@ fn take_here(harbor: &Harbor, id: u64, step: RestoreStep) -> crate::Result<StepO
         RestoreStep::FinishAttempt(attempt) => attempt.finish(harbor, true)?,
         RestoreStep::AbortAttempt(order) if attempt::abort(harbor, order)? => {}
         RestoreStep::AbortAttempt(_) => return Ok(StepOutcome::NothingToAbort),
-        // An older command has begun a restore through an older node.
-        RestoreStep::Expect => harbor.runtime().raise_restore_alert(),
-        RestoreStep::Begin { .. } | RestoreStep::Write(_) | RestoreStep::Finish | RestoreStep::Abort => {
-            return Err(Error::Backup("this node needs the `harbor restore` of its own release".into()));
-        }
     }
     Ok(StepOutcome::Taken)
 }

@@ -71,7 +71,6 @@ impl Diagnosis {
         problems.extend(quoted_troubles(poll, nodes, serving));
         problems.extend(damaged_disks(poll));
         problems.extend(file_mismatches(poll, config, nodes));
-        problems.extend(unfinished_upgrade(poll, nodes));
         problems.extend(fragile_site(nodes, can_lose));
 
         let (health, summary) = match serving {
@@ -148,21 +147,6 @@ fn unfinished_restore() -> Problem {
         what: "The cluster holds only part of a backup, so it refuses every transaction.".to_owned(),
         advice: Some("Unless `harbor restore` is still running, run it again with the same file, or give it up with `harbor restore --abort`.".to_owned()),
     }
-}
-
-fn unfinished_upgrade(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Option<Problem> {
-    let (format, newest) =
-        (poll.view.as_ref()?.format, nodes.iter().filter_map(|node| node.newest_format).max()?);
-    let behind =
-        Vec::from_iter(nodes.iter().filter(|node| node.newest_format != Some(newest)).map(|node| node.id));
-    (format < newest).then(|| Problem {
-        what: format!("An upgrade is under way: the cluster still uses format {format}, so any node can go back."),
-        advice: Some(if behind.is_empty() {
-            format!("Every node speaks format {newest}. Once you trust the new release, run `harbor cluster upgrade`.")
-        } else {
-            format!("Yet to run a release that speaks format {newest}: {}.", words::nodes(behind))
-        }),
-    })
 }
 
 fn damaged_disks(poll: &ClusterPoll) -> Option<Problem> {

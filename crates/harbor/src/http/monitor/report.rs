@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 /// How long a slow transaction counts as recent.
 const LATELY: Duration = Duration::from_secs(60);
 
-/// The release before and the one after must be able to read it, so a new field needs `#[serde(default)]`.
+/// Other builds of the same format must be able to read it, so a new field needs `#[serde(default)]`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub pid: u32,

@@ -25,7 +25,7 @@ impl ClusterPoll {
         let logs = homes.filter_map(|home| Some(&self.reports.get(&home.id)?.status.log));
         ClusterStatus {
             view: self.in_newest_view().next().map_or(0, |report| report.status.views.view.0),
-            format: self.view.as_ref().map(|view| view.format),
+            format: self.view.as_ref().and(Some(Format::NEWEST)),
             diagnosis: Diagnosis::new(self, config, &nodes),
             objects: logs.clone().map(|log| log.objects).sum(),
             object_bytes: logs.map(|log| log.object_bytes).sum(),

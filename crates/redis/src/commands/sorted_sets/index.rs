@@ -6,9 +6,9 @@ use crate::error::Outcome;
 use crate::keyspace::fields::name_of;
 use crate::keyspace::{Keyspace, Kind, check_item_size};
 use crate::resp::Arg;
+use harbor::collections::raw::RawMap;
 pub use harbor::collections::raw::sorted::{BY_NAME, BY_SCORE, by_name, by_score};
-use harbor::collections::raw::{Parts, RawMap};
-use harbor::{Bytes, Format, Mode};
+use harbor::{Bytes, Mode};
 use std::ops::Range;
 
 /// A longer range leaves its names to the collector. Each would take a leaf.
@@ -151,7 +151,7 @@ impl<'a> SortedSet<'a> {
     pub fn remove_ranks(mut self, keyspace: &mut Keyspace, ranks: Range<usize>) -> Outcome<()> {
         // A few large members can be too much too.
         let is_long = ranks.len() > MOST_REMOVED_BY_NAME || keyspace.was_too_large && !ranks.is_empty();
-        if is_long && !self.map.is_small() && keyspace.may_store(Format::FIXES) {
+        if is_long && !self.map.is_small() {
             self.map.drop_members(keyspace, ranks)?;
             (self.has_changed, self.has_stale_names) = (true, true);
             return self.save(keyspace);
