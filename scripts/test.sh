@@ -25,6 +25,9 @@ esac
 
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- --deny warnings
+# The skeleton has a workspace of its own, so that Harbor's profiles do not move the floor.
+cargo fmt --manifest-path experiments/skeleton/Cargo.toml --check
+cargo clippy --manifest-path experiments/skeleton/Cargo.toml --target-dir target --locked -- --deny warnings
 scripts/test-packages.sh
 # The production program: it must work, and hold nothing that is only for tests.
 cargo clippy --package harbor-stm-cli --no-default-features --all-targets --locked -- --deny warnings
