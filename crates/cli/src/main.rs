@@ -51,6 +51,10 @@ enum Command {
     Backup(operate::backup::BackupArgs),
     /// Load a backup into an empty cluster, of any size
     Restore(operate::backup::RestoreArgs),
+    /// In a disaster, first: save the tables in the memory of the nodes that still run
+    SaveTables(operate::salvage::SaveTablesArgs),
+    /// Make a backup from the disks and saved tables of a cluster that cannot start. It only reads them
+    Salvage(operate::salvage::SalvageArgs),
     /// Start a cluster, run a workload file on it, verify every answer, and stop it
     #[cfg(feature = "bench")]
     Bench(benchmark::BenchArgs),
@@ -83,6 +87,8 @@ fn main() -> ExitCode {
         Command::Slow(args) => operate::slow::run(args),
         Command::Backup(args) => operate::backup::save(args),
         Command::Restore(args) => operate::backup::restore(args),
+        Command::SaveTables(args) => operate::salvage::save_tables(args),
+        Command::Salvage(args) => operate::salvage::run(args),
         #[cfg(feature = "bench")]
         Command::Bench(args) => benchmark::run(args),
         #[cfg(feature = "bench")]

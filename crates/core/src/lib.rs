@@ -20,7 +20,7 @@ mod types;
 pub mod views;
 
 pub use client_side::Client;
-pub use log::prepare_coding;
+pub use log::{prepare_coding, salvage};
 pub use node::{Boot, Node};
 pub use types::ids::{Epoch, Incarnation, NodeId, ObjectId, Time, Value, ViewId};
 pub use types::packet::{Lane, MessageKind, Packet};

@@ -3,7 +3,7 @@
 use crate::api::scan::Listing;
 use crate::api::{Harbor, Snapshot};
 use crate::backup::order::RestoreOrder;
-use crate::backup::{Contents, Restore, attempt, restore, save};
+use crate::backup::{Contents, Restore, attempt, restore, save, tables};
 use crate::config::NodeConfig;
 use crate::encoding::envelope::unix_millis;
 use crate::error::Result;
@@ -63,6 +63,13 @@ impl<'a> Admin<'a> {
     /// the disk, and has been read back.
     pub fn save_backup(self, file: impl AsRef<Path>) -> Result<Contents> {
         save::save(self.0, file.as_ref())
+    }
+
+    /// Saves the tables that this node has in memory to a new file, for a [`salvage`](crate::salvage). It needs no other
+    /// node, and changes nothing. When too many disks are gone they are the only copy, so call it on every node that
+    /// still runs, before any is stopped. Most nodes have none: it then returns false, and makes no file.
+    pub fn save_tables(self, file: impl AsRef<Path>) -> Result<bool> {
+        tables::save(self.0, file.as_ref())
     }
 
     /// Loads a backup into the cluster. Every node refuses clients meanwhile.

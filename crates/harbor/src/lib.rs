@@ -56,7 +56,7 @@
 //   embedded           `Harbor::start`
 //   http               the port for metrics, the web page and the `harbor` command
 //   admin, internal    the handles for operators, and for Harbor's other crates
-//   backup             saving and restoring
+//   backup             saving, salvaging and restoring
 //   api                `Harbor`, and submitting transactions
 //   runtime            the event loop and the worker threads, which drive the protocol
 //   collections        typed queues and maps
@@ -92,6 +92,7 @@ mod tree;
 pub use admin::Admin;
 pub use api::inspect::{self, Inspect};
 pub use api::{Entry, Follow, Harbor, Idempotent, Page, Pending, Portable, Procedure, Snapshot, Transaction};
+pub use backup::salvage::salvage;
 pub use body::{Object, Savepoint, Tx};
 pub use collections::{Map, Queue};
 pub use config::{Config, NodeConfig};

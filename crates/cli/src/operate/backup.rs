@@ -80,6 +80,6 @@ fn abort(dir: &Dir) -> Result<()> {
     Ok(())
 }
 
-fn describe(contents: Contents) -> String {
+pub(super) fn describe(contents: Contents) -> String {
     format!("{} ({})", count(contents.keys, "key"), HumanBytes(contents.bytes))
 }

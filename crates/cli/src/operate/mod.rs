@@ -5,6 +5,7 @@ pub mod backup;
 pub mod cluster;
 pub mod found;
 pub mod init;
+pub mod salvage;
 pub mod slow;
 pub mod status;
 pub mod top;

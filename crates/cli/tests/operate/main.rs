@@ -15,6 +15,7 @@ mod observe;
 mod old_directories;
 mod page;
 mod roles;
+mod salvage;
 mod security;
 mod strangers;
 mod support;

@@ -46,8 +46,15 @@ fn add(block: &mut Vec<u8>, object: ObjectId, tag: u64, value: &Value) {
     postcard::to_io(&(tag, value), block).expect("a vector takes any write");
 }
 
-/// Adds the block's contents to the updates of the wanted shards. `by_shard` has a place for every shard.
-pub(super) fn split(mut block: &[u8], by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
+/// Makes the updates of the wanted shards from all blocks of one epoch. `by_shard` has a place for every shard.
+pub(super) fn merge(blocks: Vec<Vec<u8>>, by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
+    blocks.into_iter().try_for_each(|block| split(&block, by_shard))?;
+    by_shard.iter_mut().flatten().for_each(|update| keep_last_writes(&mut update.writes));
+    Some(())
+}
+
+/// Adds the block's contents to those updates.
+fn split(mut block: &[u8], by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
     let mut epoch = Epoch(0);
     while !block.is_empty() {
         let (object, rest) = block.split_first_chunk()?;

@@ -16,11 +16,13 @@ mod code;
 mod coverage;
 mod epochs;
 mod fanout;
+mod fragments;
 mod home;
 mod objects;
 mod reads;
 mod recovery;
 mod replica;
+pub mod salvage;
 mod scan;
 mod scatter;
 mod server;
@@ -40,6 +42,7 @@ use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time, Value};
 use recovery::RecoveryCoordinator;
 use replica::Replicas;
+use salvage::SavedTables;
 use scan::Scans;
 use server::LogServer;
 use standby::Standby;
@@ -304,6 +307,13 @@ impl Log {
         let view = &self.roles.as_ref()?.view;
         let replica = self.replicas.get(shard, view.shards.len())?;
         replica.follows(ViewTag::of(view)).then(|| (replica.next_epoch(), replica.contents()))
+    }
+
+    /// `None` if it has no table that a salvage could use.
+    pub fn save_tables(&self) -> Option<SavedTables> {
+        let recovery_point = self.server.recovery_point()?.clone();
+        let tables = self.replicas.save(&recovery_point.history);
+        (!tables.is_empty()).then_some(SavedTables { recovery_point, tables })
     }
 
     pub fn holdings(&self) -> Holdings {

@@ -3,6 +3,7 @@
 use super::Node;
 use crate::client_side::Client;
 use crate::hub::Hub;
+use crate::log::salvage::SavedTables;
 use crate::types::inspect::{Counters, Holdings, HotObject, Sighting, Status};
 use crate::types::membership::Member;
 use crate::types::planted::Bug;
@@ -76,6 +77,11 @@ impl Node {
     /// A copy of this node's table of a shard in its view, and the first epoch that is not in it.
     pub fn table(&self, shard: usize) -> Option<(Epoch, BTreeMap<ObjectId, Value>)> {
         self.log.table(shard)
+    }
+
+    /// A copy of all its tables, for a [salvage](crate::salvage). It needs no other node, and walks every object.
+    pub fn save_tables(&self) -> Option<SavedTables> {
+        self.log.save_tables()
     }
 
     /// The size of its log, without the segments that are free.

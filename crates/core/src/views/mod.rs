@@ -33,6 +33,7 @@ mod placement;
 mod prober;
 mod requests;
 mod rosters;
+pub(crate) mod saved;
 mod stranded;
 #[cfg(test)]
 mod tests;

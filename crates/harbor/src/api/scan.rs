@@ -68,23 +68,26 @@ pub(crate) enum Listing {
 impl Listing {
     fn entries(self, page: &scan::Page) -> Result<Vec<Entry>> {
         let mut entries = Vec::with_capacity(page.objects.len());
-        for (_, bucket) in &page.objects {
-            for entry in keys::entries(bucket) {
-                let (key @ Key { name, hidden }, envelope, place) = entry?;
-                if key == MARKER && !matches!(self, Listing::Everything) {
-                    return Err(Error::Restoring);
-                }
-                if self.shows(key, envelope) {
-                    let mark = match self {
-                        Listing::Backup { began } => envelope.has_expired(began).then_some(HAD_EXPIRED),
-                        _ => envelope.mark,
-                    };
-                    let envelope = Envelope { mark, ..envelope };
-                    entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
-                }
+        page.objects.iter().try_for_each(|(_, bucket)| self.add_entries(bucket, &mut entries))?;
+        Ok(entries)
+    }
+
+    pub fn add_entries(self, bucket: &[u8], entries: &mut Vec<Entry>) -> Result<()> {
+        for entry in keys::entries(bucket) {
+            let (key @ Key { name, hidden }, envelope, place) = entry?;
+            if key == MARKER && !matches!(self, Listing::Everything) {
+                return Err(Error::Restoring);
+            }
+            if self.shows(key, envelope) {
+                let mark = match self {
+                    Listing::Backup { began } => envelope.has_expired(began).then_some(HAD_EXPIRED),
+                    _ => envelope.mark,
+                };
+                let envelope = Envelope { mark, ..envelope };
+                entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
             }
         }
-        Ok(entries)
+        Ok(())
     }
 
     fn shows(self, key: Key, envelope: Envelope) -> bool {

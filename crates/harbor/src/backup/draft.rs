@@ -47,6 +47,17 @@ impl Draft {
         Ok(Draft { file, rank, path, target })
     }
 
+    /// For what must not take the place of an older file, which may hold more.
+    pub(crate) fn create_new(target: &Path) -> Result<Draft> {
+        if target.symlink_metadata().is_ok() {
+            return Err(Error::Backup(format!(
+                "{} exists, and is not replaced; choose another name",
+                target.display()
+            )));
+        }
+        Draft::create(target)
+    }
+
     /// Adds the next bytes of the backup.
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         self.file.write_all(bytes).map_err(cannot_write(&self.path))
@@ -55,6 +66,10 @@ impl Draft {
     /// Replaces the target, but only once the draft is on the disk, and has been read back complete. It fails if a
     /// draft that began later has replaced the target first.
     pub fn commit(self) -> Result<Contents> {
+        self.commit_if(|path| verify(path))
+    }
+
+    pub(crate) fn commit_if<T>(self, verify: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
         self.file.sync_all().map_err(cannot_write(&self.path))?;
         let contents = verify(&self.path).map_err(|error| self.explain(error))?;
         self.delete_earlier_drafts()

@@ -15,6 +15,8 @@
 //! The files are those of `harbor backup` and `harbor restore`. A program that carries a backup between machines
 //! itself, as those commands do, uses the parts: [`Admin::write_backup`](crate::Admin::write_backup) and a [`Draft`]
 //! to save one, and a [`Reader`] and the steps of a [`Restore`] to load it.
+//!
+//! A cluster that cannot start gives a backup too, by a [`salvage`](crate::salvage).
 
 pub(crate) mod attempt;
 mod draft;
@@ -24,11 +26,15 @@ mod marker;
 pub(crate) mod order;
 mod orphans;
 pub(crate) mod restore;
+pub(crate) mod salvage;
 pub(crate) mod save;
+pub(crate) mod tables;
 
 pub use attempt::Obstacle;
 pub use draft::Draft;
 pub(crate) use file::read_backup;
 pub use file::{Contents, Reader, verify};
+pub use harbor_core::salvage::{Doubt, Findings, Gap, SourcePosition};
 pub use restore::Restore;
+pub use salvage::Salvage;
 pub use save::MAX_ATTEMPTS;

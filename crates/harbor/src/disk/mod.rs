@@ -5,10 +5,12 @@ mod device;
 mod directory;
 mod extents;
 mod file;
+mod remnant;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use directory::Directory;
+pub(crate) use remnant::Remnant;
 
 use crate::os::{BlockingPool, EACH_SIGNAL, Epoll};
 use aio::Aio;

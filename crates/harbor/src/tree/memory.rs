@@ -1,4 +1,4 @@
-//! Parts in a plain table, for tests and fuzzers.
+//! Parts in a plain table, for a salvage, tests and fuzzers.
 
 use super::collect::collect_some;
 use super::garbage;

@@ -18,8 +18,8 @@ mod collect;
 pub(crate) mod garbage;
 mod hints;
 mod map;
-#[cfg(any(test, feature = "simulation"))]
 pub mod memory;
+mod mending;
 mod node;
 mod parts;
 mod path;
@@ -33,6 +33,7 @@ mod tests;
 pub(crate) use collect::collect_some;
 pub use hints::{Hints, Touch};
 pub use map::RawMap;
+pub(crate) use mending::OldParts;
 pub use parts::{PartId, Parts};
 pub use path::End;
 pub use queue::RawQueue;

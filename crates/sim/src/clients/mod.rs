@@ -6,7 +6,7 @@ pub(crate) use job::{Job, Quirks, ballast, check_shadow, id_of, shadow_of};
 
 use crate::{Ended, Outcome, World, ms};
 use harbor_core::client::{Failure, Trace};
-use harbor_core::{NodeId, Time};
+use harbor_core::{NodeId, Time, Value};
 use harbor_workload::{Arrival, Generator, Micros, Record, Seen, Transaction, Verified, Violation, Workload};
 use job::Work;
 use std::collections::BTreeMap;
@@ -99,6 +99,22 @@ impl Clients {
             }
             self.logs[usize::from(ended.node.0)][work.index] = work.record;
         }
+    }
+
+    /// What a census of these objects would see in their values.
+    pub fn read_all(
+        &self,
+        node: NodeId,
+        objects: Range<u32>,
+        at: Micros,
+        mut value_of: impl FnMut(u32) -> Value,
+    ) -> Vec<Seen> {
+        let generator = self.generator(node);
+        let mut run = generator.run(&generator.census(objects, at));
+        while let Some(access) = run.next_access() {
+            run.read(&value_of(access.object));
+        }
+        run.seen().to_vec()
     }
 
     /// Enters in the history that `seen` was the state at some moment between these two.

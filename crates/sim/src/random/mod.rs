@@ -33,6 +33,7 @@ mod memory;
 mod plan;
 mod redis;
 mod redundancy;
+mod salvage;
 mod snapshots;
 mod space;
 mod standstill;

@@ -164,11 +164,8 @@ impl Snapshots {
 impl Walk {
     /// Takes these objects out of what it has found.
     fn read(&mut self, objects: Range<u32>, clients: &Clients) -> Vec<Seen> {
-        let generator = clients.generator(self.node);
-        let mut run = generator.run(&generator.census(objects, self.since));
-        while let Some(access) = run.next_access() {
-            run.read(&self.found.remove(&id_of(access.object)).unwrap_or_default());
-        }
-        run.seen().to_vec()
+        clients.read_all(self.node, objects, self.since, |object| {
+            self.found.remove(&id_of(object)).unwrap_or_default()
+        })
     }
 }

@@ -11,6 +11,7 @@ use super::plan::{self, Severity, Skew};
 use super::redis::Redis;
 use super::redis::large::LARGEST_PART;
 use super::redundancy;
+use super::salvage;
 use super::snapshots::Snapshots;
 use super::space::Space;
 use super::standstill::Standstill;
@@ -21,7 +22,6 @@ use crate::{Outcome, Setup, World, ms};
 use fastrand::Rng;
 use harbor_core::client::Failure;
 use harbor_core::scan::Scan;
-use harbor_core::views::Command;
 use harbor_core::{NodeId, Settings, Time};
 use harbor_workload::Anomaly;
 use std::time::Duration;
@@ -147,11 +147,9 @@ impl Trial {
             self.satisfy_waiters();
             self.count_everything();
         }
+        self.salvage();
         let rare_for_clients = self.redis.as_ref().map(Redis::check);
         let (views, transactions) = (self.world.view().map_or(0, |view| view.id.0), self.check_history());
-        if self.severity == Severity::Beyond {
-            self.force_a_start();
-        }
         Passed {
             nodes: self.settings.members.len(),
             simulated: self.world.now() - Time(0),
@@ -484,19 +482,13 @@ impl Trial {
         }
     }
 
-    /// A forced start may lose anything, but it must give a cluster that works.
-    fn force_a_start(&mut self) {
-        let living = self.chaos.living();
-        let count = if self.rng.bool() { living.len() } else { self.rng.usize(1..=living.len()) };
-        let nodes = self.rng.some(&living, count);
-        nodes.iter().for_each(|&id| self.world.start(id));
-        let (end, interval) = (self.deadline(), self.settings.timing.suspect_after);
-        while !nodes.iter().all(|&id| self.world.serves_newest(id)) {
-            assert!(self.world.now() < end, "stuck after a forced start\n{}", self.world.describe());
-            self.world.run_for(interval);
-            self.world.command(nodes[0], Command::ForceStart);
+    fn salvage(&mut self) {
+        let (living, objects) = (self.chaos.living(), self.traffic.workload.objects);
+        if self.severity == Severity::Beyond {
+            salvage::check_partial(&self.world, &mut self.clients, &living, objects, &mut self.rng);
+        } else {
+            salvage::check_whole(&self.world, &mut self.clients, &living, objects);
         }
-        self.clients.load(&mut self.world, &nodes, 64, |_| {});
     }
 
     fn add_wave(&mut self, span: Duration, most: u64) {

@@ -286,6 +286,14 @@ impl Disk {
 }
 
 impl Files {
+    pub(super) fn list(&self) -> Vec<File> {
+        self.0.keys().copied().collect()
+    }
+
+    pub(super) fn read(&self, file: File) -> Vec<u8> {
+        self.0[&file].read(0, self.0[&file].len() as usize)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.0.values().map(Contents::len).sum()
     }

@@ -18,6 +18,7 @@ mod network;
 mod outcome;
 mod real;
 mod real_body;
+mod salvage;
 mod setup;
 mod threads;
 mod twins;

@@ -6,6 +6,7 @@ mod forced;
 mod log;
 mod rebuilding;
 mod recovery;
+mod salvage;
 mod scans;
 mod scrub;
 mod shared_flushes;

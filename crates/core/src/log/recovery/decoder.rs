@@ -3,8 +3,8 @@
 
 use super::fetcher::window;
 use crate::context::Context;
-use crate::log::code::Row;
-use crate::log::{block, code};
+use crate::log::block;
+use crate::log::fragments::Fragments;
 use crate::types::messages::{Complaint, Fetch, Fetched, ShardUpdate, ToLoader};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, wire};
@@ -19,17 +19,7 @@ pub(in crate::log) struct Decoder {
 
 struct Answers {
     fetch: Fetch,
-    k: usize,
-    /// From the first answer: the blocks of each epoch.
-    epochs: Vec<Vec<Block>>,
-    /// From each answer: the fragments of all coded blocks.
-    rows: Vec<Row>,
-}
-
-#[derive(PartialEq)]
-enum Block {
-    Replicated(Vec<u8>),
-    Coded { len: usize },
+    fragments: Fragments,
 }
 
 impl Decoder {
@@ -40,28 +30,20 @@ impl Decoder {
         if matches!(self.answers.get(&fetch.number), Some(None)) {
             return;
         }
-        let mut bytes = Vec::new();
-        let epochs = batches.iter().map(|batch| unpack(batch, k, &mut bytes));
-        let Some(epochs) = epochs.collect::<Option<Vec<_>>>() else { return };
+        let Some(fragments) = Fragments::of(index, k, batches.iter().map(|batch| &batch[..])) else { return };
         // The root has since given up on these.
         self.answers.retain(|&number, _| fetch.number.saturating_sub(number) as usize <= 4 * window(view));
         let place = self.answers.entry(fetch.number).or_default();
         match place {
-            None => *place = Some(Answers { fetch, k, epochs, rows: vec![Row { index, bytes }] }),
-            Some(answers)
-                if answers.epochs == epochs && answers.rows.iter().all(|row| row.index != index) =>
-            {
-                answers.rows.push(Row { index, bytes })
-            }
-            Some(_) => {}
+            None => *place = Some(Answers { fetch, fragments }),
+            Some(answers) => answers.fragments.add(fragments),
         }
-        self.ready
-            .extend(place.take_if(|answers| answers.rows.len() == answers.k || answers.is_replicated()));
+        self.ready.extend(place.take_if(|answers| answers.fragments.are_enough()));
     }
 
     pub fn tick(&mut self, cx: &mut Context, view: &View) {
         while let Some(answers) = self.ready.pop_front_if(|_| cx.may_copy()) {
-            cx.note_copied(answers.bytes());
+            cx.note_copied(answers.fragments.bytes());
             let first = answers.fetch.epochs.first;
             match answers.decode(view) {
                 Some(by_shard) => by_shard
@@ -96,54 +78,18 @@ fn send_updates(
 }
 
 impl Answers {
-    fn is_replicated(&self) -> bool {
-        self.rows[0].bytes.is_empty()
-    }
-
-    fn bytes(&self) -> usize {
-        let len = |block: &Block| match block {
-            Block::Replicated(bytes) => bytes.len(),
-            Block::Coded { len } => *len,
-        };
-        self.epochs.iter().flatten().map(len).sum()
-    }
-
     /// For each wanted shard, the update of each epoch.
     fn decode(self, view: &View) -> Option<BTreeMap<usize, Vec<ShardUpdate>>> {
-        let len_if_coded = |block: &Block| if let Block::Coded { len } = block { Some(*len) } else { None };
-        let lens: Vec<usize> = self.epochs.iter().flatten().filter_map(len_if_coded).collect();
-        let members = view.previous.as_ref()?.members.len();
-        let decoded =
-            if lens.is_empty() { Vec::new() } else { code::decode(self.rows, &lens, members).ok()? };
-        let (mut decoded, mut updates) = (decoded.into_iter(), BTreeMap::<_, Vec<_>>::new());
-        for blocks in self.epochs {
+        let mut updates = BTreeMap::<_, Vec<_>>::new();
+        for blocks in self.fragments.decode(view.previous.as_ref()?.members.len())? {
             let wanted = |shard| self.fetch.shards.contains(&shard).then(ShardUpdate::default);
             let mut by_shard: Vec<_> = (0..view.shards.len()).map(wanted).collect();
-            for block in blocks {
-                let bytes = if let Block::Replicated(bytes) = block { bytes } else { decoded.next()? };
-                block::split(&bytes, &mut by_shard)?;
-            }
+            block::merge(blocks, &mut by_shard)?;
             for (shard, update) in by_shard.into_iter().enumerate() {
-                let Some(mut update) = update else { continue };
-                block::keep_last_writes(&mut update.writes);
+                let Some(update) = update else { continue };
                 updates.entry(shard).or_default().push(update);
             }
         }
         Some(updates)
     }
-}
-
-/// The blocks in a fragment batch. The fragments of those that are coded go on the end of `row`.
-fn unpack(mut batch: &[u8], k: usize, row: &mut Vec<u8>) -> Option<Vec<Block>> {
-    let mut blocks = Vec::new();
-    while !batch.is_empty() {
-        let (len, fragment) = block::unpack(&mut batch, k)?;
-        if code::is_replicated(len, k) {
-            blocks.push(Block::Replicated(fragment.to_vec()));
-        } else {
-            row.extend_from_slice(fragment);
-            blocks.push(Block::Coded { len });
-        }
-    }
-    Some(blocks)
 }

@@ -11,6 +11,7 @@ use crate::types::client::Objects;
 use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, Write};
 use crate::types::recovery_point::{History, ViewSpan, ViewTag, before};
 use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
 /// By shard and number of shards: while that number changes, a node may hold tables of both kinds.
@@ -44,6 +45,16 @@ pub(super) struct Rebuild {
     /// Once this one has been replayed, the table is complete.
     pub last: Epoch,
     pub deleted: Set<ObjectId>,
+}
+
+/// A copy of a complete table, to be kept in a file.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedTable {
+    pub shard: usize,
+    pub through: Epoch,
+    pub objects: Vec<(ObjectId, Value)>,
+    /// The writes of each epoch that follows `through`. They may have been acknowledged.
+    pub later: Vec<Vec<Write>>,
 }
 
 /// The hub that asked for it, and that hub's number for it.
@@ -121,6 +132,27 @@ impl Replicas {
             shards == history.shards && replica.is_complete() && replica.log_id == history.log_id
         });
         usable.map(|(&(shard, _), replica)| (shard, replica.through)).collect()
+    }
+
+    /// The tables that belong to `history`. They share their values with the originals.
+    pub fn save(&self, history: &History) -> Vec<SavedTable> {
+        let saved = self.0.iter().filter_map(|(&(shard, shards), replica)| {
+            let counts = |epoch| history.view_span_of(epoch).is_some_and(|span| span.tag == replica.source.0);
+            // A table that a new log was written from takes that log's id only with its first epoch.
+            let is_ours = replica.log_id == history.log_id || counts(replica.through.next());
+            let later = replica.pending().take_while(|&(epoch, _)| counts(epoch));
+            (shards == history.shards && replica.is_complete() && is_ours).then(|| SavedTable {
+                shard,
+                through: replica.through,
+                objects: replica
+                    .objects
+                    .iter()
+                    .map(|(object, entry)| (object, entry.value.clone()))
+                    .collect(),
+                later: later.map(|(_, update)| update.writes.clone()).collect(),
+            })
+        });
+        saved.collect()
     }
 
     /// One page of a table, for the holder of one of `shards`.

@@ -73,6 +73,16 @@ struct Head {
 #[derive(Debug)]
 pub(super) struct OtherVersion(pub u32);
 
+impl OtherVersion {
+    pub fn objection(self) -> String {
+        format!(
+            "the data directory has log format {}, and this program reads format {VERSION}; run the release that \
+             wrote it",
+            self.0
+        )
+    }
+}
+
 impl DiskRecord<'_> {
     pub fn entry(&self) -> RecordEntry {
         let keys = self.batches.iter().map(|&(key, _)| key).collect();

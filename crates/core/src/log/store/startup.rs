@@ -24,11 +24,11 @@ pub(super) struct StartupScan {
     pub serials: BTreeMap<u32, u64>,
     /// By segment and serial number, since a listing may be of a segment's earlier use.
     listings: BTreeMap<(u32, u64), Listing>,
-    pub findings: Findings,
+    pub findings: StartupFindings,
 }
 
 #[derive(Default)]
-pub(super) struct Findings {
+pub(super) struct StartupFindings {
     pub listings: Vec<Listing>,
     /// The segments whose listings were taken on trust.
     pub unaudited: BTreeSet<u32>,

@@ -13,7 +13,7 @@ mod wire;
 
 pub(super) use log::LARGEST;
 pub(super) use state::{ClusterEntry, FORCED_GAP};
-pub(super) use store::RaftStore;
+pub(super) use store::{RaftStore, decode};
 pub(super) use voters::VoterChange;
 
 use super::context::ControlContext;

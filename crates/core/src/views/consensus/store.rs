@@ -43,7 +43,7 @@ pub(crate) struct RaftStore {
 
 /// What is known of the fragments on this disk. It is saved as one more byte, which older builds ignore.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum DiskStanding {
+pub(in crate::views) enum DiskStanding {
     #[default]
     Sound = 0,
     /// The disk was found empty, or lacking an epoch, and the node has not caught up since. It is asked last to vote in a
@@ -182,7 +182,10 @@ fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog, standing: Dis
 }
 
 /// `None` if the file is torn or damaged.
-fn decode(me: NodeId, file: &[u8]) -> Result<Option<(u64, u64, RaftLog, DiskStanding)>, String> {
+pub(in crate::views) fn decode(
+    me: NodeId,
+    file: &[u8],
+) -> Result<Option<(u64, u64, RaftLog, DiskStanding)>, String> {
     let Some((version, body)) = unwrap(file) else { return Ok(None) };
     if version != VERSION {
         return Err(format!(

@@ -8,8 +8,8 @@ mod save;
 
 pub(crate) use restore::take_step;
 pub use restore::{abort_restore, restore};
-pub(crate) use save::stream;
-pub use save::{SaveProgress, save};
+pub use save::{SaveProgress, save, save_tables};
+pub(crate) use save::{stream, stream_tables};
 
 use crate::NodeId;
 use crate::http::Client;

@@ -4,10 +4,10 @@
 //! backup starts over with a new snapshot, through any node.
 
 use super::{TIMEOUT, await_serving_node};
-use crate::backup::{Contents, Draft, MAX_ATTEMPTS};
+use crate::backup::{Contents, Draft, MAX_ATTEMPTS, tables};
 use crate::http::Client;
 use crate::{Error, Harbor, NodeId};
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Channel};
 use std::path::Path;
@@ -43,13 +43,37 @@ async fn download(
     progress: &impl Fn(SaveProgress),
 ) -> crate::Result<Contents> {
     let mut draft = Draft::create(file)?;
-    let mut body = from_node(node, client.open(node, "/api/backup", Bytes::new())).await?;
+    receive(client, node, "/api/backup", &mut draft, |bytes| progress(SaveProgress::Received(bytes))).await?;
+    draft.commit()
+}
+
+/// Saves the tables in one node's memory to a new file, and returns its size. If that is 0, there are none, and no file.
+pub async fn save_tables(client: &Client, node: NodeId, file: &Path) -> Result<u64> {
+    let (mut draft, mut size) = (Draft::create_new(file)?, 0);
+    match receive(client, node, "/api/tables", &mut draft, |bytes| size += bytes).await {
+        Err(Error::BackupInterrupted(why)) => bail!(why),
+        received => received?,
+    }
+    if size > 0 {
+        tables::commit(draft, client.config())?;
+    }
+    Ok(size)
+}
+
+async fn receive(
+    client: &Client,
+    node: NodeId,
+    path: &str,
+    draft: &mut Draft,
+    mut progress: impl FnMut(u64),
+) -> crate::Result<()> {
+    let mut body = from_node(node, client.open(node, path, Bytes::new())).await?;
     while let Some(frame) = from_node(node, async { Ok(body.frame().await.transpose()?) }).await? {
         let data = frame.into_data().unwrap_or_default();
         draft.append(&data)?;
-        progress(SaveProgress::Received(data.len() as u64));
+        progress(data.len() as u64);
     }
-    draft.commit()
+    Ok(())
 }
 
 async fn from_node<T>(node: NodeId, answer: impl Future<Output = Result<T>>) -> crate::Result<T> {
@@ -59,10 +83,21 @@ async fn from_node<T>(node: NodeId, answer: impl Future<Output = Result<T>>) -> 
 
 /// The node's end of [`save`]. It goes at the reader's pace, and lets the snapshot go if the reader leaves.
 pub(crate) fn stream(harbor: Harbor) -> Channel<Bytes> {
+    stream_from(move |sink| harbor.admin().write_backup(sink))
+}
+
+/// The node's end of [`save_tables`].
+pub(crate) fn stream_tables(harbor: Harbor) -> Channel<Bytes> {
+    stream_from(move |sink| tables::write(&harbor, sink).map(drop))
+}
+
+type Sink<'a> = &'a mut dyn FnMut(Vec<u8>) -> crate::Result<()>;
+
+fn stream_from(write: impl FnOnce(Sink) -> crate::Result<()> + Send + 'static) -> Channel<Bytes> {
     let (mut sender, body) = Channel::new(2);
     let runtime = tokio::runtime::Handle::current();
     tokio::task::spawn_blocking(move || {
-        harbor.admin().write_backup(|bytes| {
+        write(&mut |bytes| {
             let sent =
                 runtime.block_on(async { timeout(TIMEOUT, sender.send_data(bytes.into())).await.ok()?.ok() });
             sent.ok_or_else(|| Error::BackupInterrupted("the reader has left".into()))

@@ -125,6 +125,7 @@ impl Endpoint {
                 self.report(|harbor| harbor.internal().command(command)).await
             }
             "/api/backup" => Ok(respond(BINARY, backup::stream(self.harbor.clone()).boxed())),
+            "/api/tables" => Ok(respond(BINARY, backup::stream_tables(self.harbor.clone()).boxed())),
             "/api/restore" => Ok(reply(
                 BINARY,
                 with_node(&self.harbor, move |harbor| backup::take_step(harbor, &body)).await??,

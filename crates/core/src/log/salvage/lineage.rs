@@ -1,0 +1,110 @@
+//! Which history a salvage follows.
+//!
+//! Of Raft logs that descend from one another, the one that ends last has all that was committed. But formats 26 to 28
+//! had forced starts, each of which began a line of its own. Between lines, the latest view that opened decides. So a
+//! forced start that has served wins over what it left behind, and one that has failed wins nothing.
+
+use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
+use crate::types::{Incarnation, NodeId, ViewId};
+use crate::views::saved::SavedLog;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A forced start's views began at a new multiple of this.
+const VIEWS_IN_AN_ERA: u64 = 1_000_000;
+
+/// The most advanced log of each founding and era.
+#[derive(Default)]
+pub(super) struct Lineage(BTreeMap<(Option<Incarnation>, u64), SavedLog>);
+
+impl Lineage {
+    pub fn add(&mut self, log: SavedLog) {
+        let line = (log.cluster_id, era(log.last_view));
+        if self.0.get(&line).is_none_or(|best| best.end < log.end) {
+            self.0.insert(line, log);
+        }
+    }
+
+    /// The recovery point to follow, and every node whose disk may know of a later one.
+    pub fn choose<'a>(
+        &'a self,
+        committed: impl Iterator<Item = &'a RecoveryPoint>,
+        listed: &[NodeId],
+    ) -> Option<(RecoveryPoint, BTreeSet<NodeId>)> {
+        let logged = self.0.values().filter_map(|log| Some((log.recovery_point.as_ref()?, Some(log))));
+        let committed = committed.filter(|point| point.fits(point.members.len()));
+        let candidates = committed.map(|point| (point, None)).chain(logged);
+        let (point, log) = candidates.max_by_key(|(point, _)| point.history.tag().view)?;
+        let mut nodes = BTreeSet::from_iter(point.members.iter().map(|member| member.id));
+        nodes.extend(listed.iter().filter(|node| !log.is_some_and(|log| log.seen_off.contains(node))));
+        nodes.extend(log.iter().flat_map(|log| &log.involved));
+        Some((point.clone(), nodes))
+    }
+}
+
+/// Whether one who has seen `view` open, in the log `log_id`, may hold writes that `history` does not descend from.
+pub(super) fn is_apart(history: &History, view: ViewId, log_id: ViewTag) -> bool {
+    let last = history.tag().view;
+    let has_other_log = log_id != history.log_id && view >= history.log_id.view;
+    view > last || has_other_log || view > ViewId(0) && era(view) != era(last)
+}
+
+pub(super) fn was_forced(point: &RecoveryPoint) -> bool {
+    era(point.history.tag().view) > 0
+}
+
+fn era(view: ViewId) -> u64 {
+    view.0 / VIEWS_IN_AN_ERA
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::Epoch;
+    use crate::types::messages::Position;
+
+    const FORCED: u64 = 7 * VIEWS_IN_AN_ERA;
+
+    fn tag(view: u64) -> ViewTag {
+        ViewTag { view: ViewId(view), root: Incarnation(view) }
+    }
+
+    /// Of logs, each given by its group, the last view that it assigned, and the last that opened.
+    fn chosen_view(logs: &[(u64, u64, u64)]) -> u64 {
+        let mut lineage = Lineage::default();
+        for &(group_number, assigned, opened) in logs {
+            let history = History::begun_by(tag(opened), 1, 1);
+            lineage.add(SavedLog {
+                end: Position { group_number, ..Position::default() },
+                cluster_id: None,
+                last_view: ViewId(assigned),
+                recovery_point: Some(RecoveryPoint { members: Vec::new(), first_epoch: Epoch(1), history }),
+                involved: BTreeSet::new(),
+                seen_off: BTreeSet::new(),
+            });
+        }
+        lineage.choose([].into_iter(), &[]).unwrap().0.history.tag().view.0
+    }
+
+    #[test]
+    fn a_recovery_point_that_a_later_log_has_passed_over_is_not_followed() {
+        assert_eq!(chosen_view(&[(1, 4, 4), (2, 5, 3)]), 3);
+    }
+
+    #[test]
+    fn a_forced_start_that_has_served_wins_even_over_a_later_group() {
+        assert_eq!(chosen_view(&[(2, FORCED + 1, FORCED + 1), (9, 12, 12)]), FORCED + 1);
+    }
+
+    #[test]
+    fn a_forced_start_that_has_failed_does_not_hide_the_later_view_of_a_latecomer() {
+        assert_eq!(chosen_view(&[(1_000_001, FORCED + 1, 3), (1, 4, 4)]), 4);
+    }
+
+    #[test]
+    fn a_disk_is_apart_unless_it_is_merely_behind() {
+        let history = History::begun_by(tag(FORCED + 5), 1, 1);
+        let is_apart = |view, log_id| is_apart(&history, ViewId(view), tag(log_id));
+        assert!(!is_apart(0, 0) && !is_apart(FORCED + 4, FORCED + 1) && !is_apart(FORCED + 5, FORCED + 5));
+        assert!(is_apart(12, 1) && is_apart(FORCED + 5, FORCED + 1) && is_apart(FORCED + 6, FORCED + 5));
+    }
+}

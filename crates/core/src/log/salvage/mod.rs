@@ -1,0 +1,123 @@
+//! Getting the data out of a cluster that cannot start: from some of its disks, and from tables that nodes have saved.
+//!
+//! It changes nothing, and no node takes part, so the old cluster keeps its one history.
+//! 1. [`lineage`]: Raft's files say which fragments count.
+//! 2. [`survey`]: each disk is read once, and of each epoch as many fragments are kept as rebuild it.
+//! 3. [`replay`]: each shard is brought from its best table, or from nothing, to the last epoch that all can reach.
+//!
+//! Invariant: if the [`Findings`] have no gap, the objects are one state that the cluster was in, or could have gone on to.
+//! If they have no doubt either, it has every acknowledged write, unless half the disks or more are old and do not show it.
+//! `journal/salvage.md` has the reasons.
+
+mod findings;
+mod lineage;
+mod replay;
+mod survey;
+
+pub use findings::{Doubt, Findings, Gap, SourcePosition};
+
+use super::replica::SavedTable;
+use crate::types::disk::File;
+use crate::types::quorum::largest_minority;
+use crate::types::recovery_point::{Progress, RecoveryPoint};
+use crate::types::{NodeId, ObjectId, Value};
+use crate::views::saved::SavedLog;
+use lineage::Lineage;
+use replay::Merger;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use survey::Survey;
+
+/// What is left of a cluster.
+pub struct Wreck {
+    /// As in its nodes' `Settings`.
+    pub disk_salt: u32,
+    /// The nodes that its cluster file lists.
+    pub listed: Vec<NodeId>,
+    /// Each disk's node, and its files. Several may be copies of one.
+    pub disks: Vec<(NodeId, Vec<File>)>,
+    pub tables: Vec<SavedTables>,
+}
+
+/// All the tables that one node had in memory.
+#[derive(Serialize, Deserialize)]
+pub struct SavedTables {
+    /// A committed one, to whose history they belong.
+    pub(super) recovery_point: RecoveryPoint,
+    pub(super) tables: Vec<SavedTable>,
+}
+
+pub struct Salvaged {
+    pub findings: Findings,
+    /// In order. None is absent, or the protocol's own.
+    pub objects: Vec<(ObjectId, Value)>,
+}
+
+#[derive(Debug)]
+pub enum SalvageError {
+    /// A file on the disk that has this place in the [`Wreck`].
+    Unreadable(usize, String),
+    /// Nothing says which fragments count, or how they were coded.
+    NoHistory,
+}
+
+impl Wreck {
+    /// `read` is given a disk's place in `disks`, and returns one of its files whole. Each is asked for once.
+    pub fn salvage(
+        mut self,
+        mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
+    ) -> Result<Salvaged, SalvageError> {
+        let on = |disk| move |why| SalvageError::Unreadable(disk, why);
+        let mut lineage = Lineage::default();
+        for (disk, (node, files)) in self.disks.iter().enumerate() {
+            for &file in files.iter().filter(|file| matches!(file, File::Views(_))) {
+                let log = read(disk, file).and_then(|bytes| SavedLog::read(*node, &bytes));
+                log.map_err(on(disk))?.into_iter().for_each(|log| lineage.add(log));
+            }
+        }
+        let from_tables = self.tables.iter().map(|saved| &saved.recovery_point);
+        let (point, expected) = lineage.choose(from_tables, &self.listed).ok_or(SalvageError::NoHistory)?;
+
+        let (mut survey, mut disks) = (Survey::new(&point, self.disk_salt), Vec::new());
+        for (disk, (node, files)) in self.disks.iter().enumerate() {
+            let segments = files.iter().filter(|file| matches!(file, File::Segment(_)));
+            disks.push(survey.read_disk(*node, segments.map(|&file| read(disk, file))).map_err(on(disk))?);
+        }
+        let mut replay = Merger::new(&point, survey.progress);
+        let tables = Vec::from_iter(self.tables.drain(..).map(|saved| replay.offer(saved)));
+        let (gaps, last, objects) = replay.run(survey.epochs);
+
+        let mut doubts = self.doubts(&point, expected, &disks, &survey.progress);
+        doubts.extend(disks.iter().chain(&tables).any(|it| it.is_apart).then_some(Doubt::OtherBranch));
+        let findings =
+            Findings { members: point.members.len(), disks, tables, last_epoch: last.0, gaps, doubts };
+        Ok(Salvaged { findings, objects })
+    }
+
+    /// A disk cannot show that it is the newest copy of itself. So, as in a cold start, only all of them prove anything.
+    fn doubts(
+        &self,
+        point: &RecoveryPoint,
+        mut missing: BTreeSet<NodeId>,
+        disks: &[SourcePosition],
+        progress: &Progress,
+    ) -> Vec<Doubt> {
+        let mut up_to_date = BTreeSet::new();
+        for ((node, _), disk) in
+            self.disks.iter().zip(disks).filter(|(_, it)| !it.is_apart && !it.was_emptied)
+        {
+            missing.remove(node);
+            let has_newest = disk.epochs.is_some_and(|(_, last)| last >= progress.durable.0);
+            up_to_date.extend((has_newest || progress.durable < progress.log_start).then_some(*node));
+        }
+        let (members, mut doubts) = (point.members.len(), Vec::new());
+        if !missing.is_empty() {
+            let is_minority = missing.len() <= largest_minority(members) && up_to_date.len() > members / 2;
+            doubts.push(Doubt::MissingDisks { nodes: missing.into_iter().collect(), is_minority });
+        } else if up_to_date.len() <= members / 2 {
+            doubts.push(Doubt::OldDisks);
+        }
+        doubts.extend(lineage::was_forced(point).then_some(Doubt::Forced));
+        doubts
+    }
+}

@@ -1,0 +1,191 @@
+//! From tables and fragments to objects.
+//!
+//! Each table, write and checkpoint's entry says what an object held at some moment, and the latest moment wins. Without a
+//! gap that is what a home would load. With one, an object has the newest value that is left of it.
+
+use super::SavedTables;
+use super::findings::{Gap, SourcePosition};
+use super::lineage::is_apart;
+use crate::log::block;
+use crate::log::fragments::Fragments;
+use crate::log::replica::SavedTable;
+use crate::table::Map;
+use crate::types::messages::{ShardUpdate, Write};
+use crate::types::recovery_point::{Progress, RecoveryPoint, before};
+use crate::types::{Epoch, ObjectId, Value};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Epochs are decoded together up to this size, since each call has its cost.
+const BYTES_AT_ONCE: usize = 8 << 20;
+
+pub(super) struct Merger<'a> {
+    point: &'a RecoveryPoint,
+    progress: Progress,
+    shards: Vec<ShardSources>,
+}
+
+/// What the saved tables have of one shard.
+#[derive(Default)]
+struct ShardSources {
+    /// The newest, and the last epoch in it.
+    table: Option<(Epoch, Vec<(ObjectId, Value)>)>,
+    writes: BTreeMap<Epoch, Vec<Write>>,
+}
+
+/// For each object, the latest epoch at whose start its value is known, and that value.
+#[derive(Default)]
+struct Latest(Map<ObjectId, (Epoch, Value)>);
+
+impl<'a> Merger<'a> {
+    pub fn new(point: &'a RecoveryPoint, progress: Progress) -> Merger<'a> {
+        Merger {
+            point,
+            progress,
+            shards: (0..point.history.shards).map(|_| ShardSources::default()).collect(),
+        }
+    }
+
+    pub fn offer(&mut self, SavedTables { recovery_point, mut tables }: SavedTables) -> SourcePosition {
+        let (ours, theirs) = (&self.point.history, &recovery_point.history);
+        let is_apart = is_apart(ours, theirs.tag().view, theirs.log_id);
+        tables.retain(|table| !is_apart && theirs.log_id == ours.log_id && table.shard < ours.shards);
+        let mut epochs: Option<(u64, u64)> = None;
+        for SavedTable { shard, through, objects, later } in tables {
+            // A later view may have used the same numbers for other epochs.
+            let counts =
+                |epoch| ours.view_span_of(epoch).is_some_and(|span| Some(span) == theirs.view_span_of(epoch));
+            let later = (through.next().0..).map(Epoch).zip(later).take_while(|&(epoch, _)| counts(epoch));
+            let (sources, later) = (&mut self.shards[shard], Vec::from_iter(later));
+            epochs = epochs.max(Some((1, through.0 + later.len() as u64)));
+            sources.writes.extend(later);
+            if sources.table.as_ref().is_none_or(|(best, _)| *best < through) {
+                sources.table = Some((through, objects));
+            }
+            self.progress.durable = self.progress.durable.max(through);
+        }
+        SourcePosition { view: theirs.tag().view.0, epochs, was_emptied: false, is_apart }
+    }
+
+    /// Returns the gaps, the last epoch, and the objects.
+    pub fn run(
+        mut self,
+        mut epochs: BTreeMap<Epoch, Fragments>,
+    ) -> (Vec<Gap>, Epoch, Vec<(ObjectId, Value)>) {
+        epochs.retain(|_, fragments| fragments.are_enough());
+        let mut rebuilt = BTreeSet::from_iter(epochs.keys().copied());
+        let Progress { log_start, durable: mut last, .. } = self.progress;
+        let log_is_whole = (log_start.0..=last.0).all(|epoch| rebuilt.contains(&Epoch(epoch)));
+        // The last epochs count only as far as they are whole. But a shard that is lost holds no other back.
+        let kept =
+            Vec::from_iter(self.shards.iter().filter(|sources| log_is_whole || sources.table.is_some()));
+        let in_tables =
+            |epoch| !kept.is_empty() && kept.iter().all(|sources| sources.writes.contains_key(&epoch));
+        while rebuilt.contains(&last.next()) || in_tables(last.next()) {
+            last = last.next();
+        }
+
+        let (mut latest, mut firsts) = (Latest::default(), Vec::new());
+        for sources in &mut self.shards {
+            let table =
+                sources.table.take().filter(|(through, _)| through.next() >= log_start || !log_is_whole);
+            let (through, objects) = table.unwrap_or((before(log_start), Vec::new()));
+            objects.into_iter().for_each(|(object, value)| latest.note(object, through.next(), value));
+            for (&epoch, writes) in
+                sources.writes.iter_mut().filter(|(it, _)| (through.next()..=last).contains(it))
+            {
+                latest.write(epoch, std::mem::take(writes));
+            }
+            firsts.push(through.next());
+        }
+        let first = firsts.iter().copied().min().unwrap_or(log_start);
+        epochs.retain(|epoch, _| (first..=last).contains(epoch));
+        for (numbers, fragments) in batches(epochs) {
+            let mut decoded = fragments.decode(self.point.members.len()).into_iter().flatten();
+            for epoch in numbers {
+                if decoded.next().and_then(|blocks| latest.replay(epoch, blocks, &firsts)).is_none() {
+                    rebuilt.remove(&epoch);
+                }
+            }
+        }
+        (self.gaps(&firsts, last, &rebuilt), last, latest.into_objects())
+    }
+
+    /// Each shard needs the epochs from its own first on. A gap may be very long, so only its ends are looked at.
+    fn gaps(&self, firsts: &[Epoch], last: Epoch, rebuilt: &BTreeSet<Epoch>) -> Vec<Gap> {
+        let found = self.shards.iter().flat_map(|sources| sources.writes.keys()).chain(rebuilt);
+        let mut turns = BTreeSet::from_iter(found.flat_map(|&epoch| [epoch, epoch.next()]));
+        turns.extend(firsts.iter().chain([&last.next()]));
+        turns.retain(|&epoch| epoch <= last.next());
+        let mut gaps: Vec<Gap> = Vec::new();
+        for (&from, &end) in
+            turns.iter().zip(turns.iter().skip(1)).filter(|(from, _)| !rebuilt.contains(from))
+        {
+            let lacks = |(sources, first): &(&ShardSources, &Epoch)| {
+                **first <= from && !sources.writes.contains_key(&from)
+            };
+            let shards = (self.shards.iter().zip(firsts).filter(lacks).count(), self.shards.len());
+            match gaps.last_mut() {
+                Some(gap) if gap.last + 1 == from.0 && gap.shards == shards => gap.last = before(end).0,
+                _ => {
+                    gaps.extend((shards.0 > 0).then_some(Gap { first: from.0, last: before(end).0, shards }))
+                }
+            }
+        }
+        gaps
+    }
+}
+
+impl Latest {
+    /// A shard takes nothing from before its first epoch: the object's deletion may have been trimmed since.
+    fn replay(&mut self, epoch: Epoch, blocks: Vec<Vec<u8>>, firsts: &[Epoch]) -> Option<()> {
+        let mut by_shard =
+            Vec::from_iter(firsts.iter().map(|&first| (first <= epoch).then(ShardUpdate::default)));
+        block::merge(blocks, &mut by_shard)?;
+        for (update, &first) in by_shard.into_iter().zip(firsts) {
+            let ShardUpdate { writes, checkpoint } = update.unwrap_or_default();
+            for entry in checkpoint.into_iter().filter(|entry| entry.epoch >= first) {
+                self.note(entry.object, entry.epoch, entry.value);
+            }
+            self.write(epoch, writes);
+        }
+        Some(())
+    }
+
+    fn write(&mut self, epoch: Epoch, writes: Vec<Write>) {
+        writes.into_iter().for_each(|write| self.note(write.object, epoch.next(), write.value));
+    }
+
+    fn note(&mut self, object: ObjectId, at_start_of: Epoch, value: Value) {
+        let known = self.0.entry(object).or_default();
+        if known.0 < at_start_of {
+            *known = (at_start_of, value);
+        }
+    }
+
+    fn into_objects(self) -> Vec<(ObjectId, Value)> {
+        let mut objects = Vec::from_iter(self.0.into_iter().map(|(object, (_, value))| (object, value)));
+        objects.retain(|(object, value)| !value.is_empty() && !object.is_internal());
+        objects.sort_unstable_by_key(|&(object, _)| object);
+        objects
+    }
+}
+
+/// Joins epochs that the same members hold.
+fn batches(epochs: BTreeMap<Epoch, Fragments>) -> impl Iterator<Item = (Vec<Epoch>, Fragments)> {
+    let mut epochs = epochs.into_iter();
+    let mut next = epochs.next();
+    std::iter::from_fn(move || {
+        let (first, mut batch) = next.take()?;
+        let (mut numbers, mut bytes) = (vec![first], batch.bytes());
+        for (epoch, fragments) in epochs.by_ref() {
+            bytes += fragments.bytes();
+            let appended = if bytes <= BYTES_AT_ONCE { batch.append(fragments) } else { Err(fragments) };
+            if let Err(fragments) = appended {
+                next = Some((epoch, fragments));
+                break;
+            }
+            numbers.push(epoch);
+        }
+        Some((numbers, batch))
+    })
+}

@@ -1,0 +1,60 @@
+//! Reading the disks. It keeps no more than k fragments of an epoch, so its memory is about that of one whole log.
+
+use super::findings::SourcePosition;
+use super::lineage::is_apart;
+use crate::log::fragments::Fragments;
+use crate::log::store::Remains;
+use crate::types::recovery_point::{Coverage, Progress, RecoveryPoint};
+use crate::types::{Epoch, NodeId};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(super) struct Survey<'a> {
+    point: &'a RecoveryPoint,
+    salt: u32,
+    /// The most that any disk knows of this history.
+    pub progress: Progress,
+    pub epochs: BTreeMap<Epoch, Fragments>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(point: &'a RecoveryPoint, salt: u32) -> Survey<'a> {
+        Survey { point, salt, progress: point.progress(), epochs: BTreeMap::new() }
+    }
+
+    pub fn read_disk(
+        &mut self,
+        node: NodeId,
+        segments: impl Iterator<Item = Result<Vec<u8>, String>>,
+    ) -> Result<SourcePosition, String> {
+        let history = &self.point.history;
+        let index = self.point.members.binary_search_by_key(&node, |member| member.id).ok();
+        let (mut remains, mut held) = (Remains::default(), BTreeSet::new());
+        for segment in segments {
+            for ((tag, epoch), batch) in remains.read(self.salt, &segment?)? {
+                let span = history.view_span_of(epoch).filter(|span| span.tag == tag);
+                let Some((index, span)) = index.zip(span) else { continue };
+                let Some(fragments) = Fragments::of(index, span.k, [batch]) else { continue };
+                held.insert(epoch);
+                match self.epochs.entry(epoch) {
+                    Entry::Vacant(place) => _ = place.insert(fragments),
+                    Entry::Occupied(mut known) => known.get_mut().add(fragments),
+                }
+            }
+        }
+        let (progress, mut log_start) = (remains.progress(), history.log_start);
+        let is_apart = is_apart(history, progress.view, progress.log_id);
+        if !is_apart && progress.log_id == history.log_id {
+            self.progress.merge(progress);
+            log_start = log_start.max(progress.log_start);
+        }
+        let coverage =
+            remains.born().map(|born| history.coverage(log_start, born, |_, epoch| held.contains(&epoch)));
+        Ok(SourcePosition {
+            view: progress.view.0,
+            epochs: held.first().zip(held.last()).map(|(first, last)| (first.0, last.0)),
+            was_emptied: !is_apart && coverage != Some(Coverage::Complete),
+            is_apart,
+        })
+    }
+}

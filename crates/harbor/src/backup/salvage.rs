@@ -1,0 +1,171 @@
+//! Making a backup from what is left of a cluster. `harbor_core::salvage` finds the objects.
+
+use super::draft::Draft;
+use super::file::Contents;
+use super::{save, tables};
+use crate::api::Entry;
+use crate::api::restore_check::MARKER;
+use crate::api::scan::Listing;
+use crate::config::Config;
+use crate::disk::Remnant;
+use crate::encoding::envelope::{Envelope, unix_millis};
+use crate::encoding::keys;
+use crate::error::{Error, Result};
+use crate::tree::memory::MemoryParts;
+use crate::tree::{OldParts, PartId, id_of};
+use harbor_core::salvage::{Findings, SalvageError, Salvaged, Wreck};
+use harbor_core::{Format, NodeId, ObjectId, Value};
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+/// What [`salvage`] has found. Nothing is written until it is [saved](Salvage::save).
+#[non_exhaustive]
+pub struct Salvage {
+    /// How far each source had got, and what is lost or may be.
+    pub findings: Findings,
+    /// The data directories, each with its node, as [`Findings::disks`] has them.
+    pub directories: Vec<(PathBuf, NodeId)>,
+    /// The files of tables, as [`Findings::tables`] has them.
+    pub table_files: Vec<PathBuf>,
+    /// The directories that held nothing.
+    pub empty: Vec<PathBuf>,
+    /// The keys of the large collections whose parts did not fit together. Each is built anew, of the items that were left.
+    pub damaged_collections: Vec<Vec<u8>>,
+    /// The cluster was in the middle of a restore, so this has only part of that backup.
+    pub was_restoring: bool,
+    entries: Vec<Entry>,
+}
+
+/// Reads what is left of a cluster that cannot start, to make a [backup](crate::backup) for a new one.
+///
+/// `config` is the old cluster's. Each source is the data directory of a stopped node, a copy of one, or a file from
+/// [`Admin::save_tables`](crate::Admin::save_tables). They are locked meanwhile, and only read. All the data is held in
+/// memory.
+///
+/// ```
+/// # let dir = tempfile::tempdir().unwrap();
+/// # let (old, file) = (dir.path().join("old"), dir.path().join("salvaged.backup"));
+/// let harbor = harbor::Harbor::open(&old)?;
+/// harbor.atomically(|tx| tx.set_raw("berth/1", "Aurora"))?;
+/// let config = harbor.config().clone();
+/// harbor.shutdown()?;
+///
+/// let salvage = harbor::salvage(&config, [&old])?;
+/// assert!(salvage.is_complete());
+/// salvage.save(&file, false)?;
+///
+/// let new = harbor::Harbor::open(dir.path().join("new"))?;
+/// assert_eq!(new.admin().restore_backup(&file, false)?.keys, 1);
+/// # Ok::<(), harbor::Error>(())
+/// ```
+pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Path>>) -> Result<Salvage> {
+    config.validate()?;
+    let mut wreck = Wreck {
+        disk_salt: config.settings_for(config.nodes[0].id)?.disk_salt,
+        listed: config.nodes.iter().map(|node| node.id).collect(),
+        disks: Vec::new(),
+        tables: Vec::new(),
+    };
+    let (mut remnants, mut directories, mut table_files, mut empty) = (vec![], vec![], vec![], vec![]);
+    let mut seen = BTreeSet::new();
+    for source in sources {
+        let path = source.as_ref().to_owned();
+        if !seen.insert(path.canonicalize().map_err(Error::io(format!("cannot use {}", path.display())))?) {
+            continue;
+        }
+        if !path.is_dir() {
+            wreck.tables.push(tables::read(&path, config)?);
+            table_files.push(path);
+        } else if let Some(remnant) = Remnant::open(&path, config)? {
+            wreck.disks.push((remnant.node, remnant.files.clone()));
+            directories.push((path, remnant.node));
+            remnants.push(remnant);
+        } else {
+            empty.push(path);
+        }
+    }
+    let salvaged = wreck.salvage(|disk, file| remnants[disk].read(file));
+    let Salvaged { findings, objects } = salvaged.map_err(|error| match error {
+        SalvageError::Unreadable(disk, why) => remnants[disk].problem(why),
+        SalvageError::NoHistory => Error::DataDir(
+            "none of these holds the record of a cluster that has served; give other directories, or restore a backup".into(),
+        ),
+    })?;
+    let (mut entries, was_restoring) = entries_of(objects)?;
+    let is_one_state = findings.gaps.is_empty() && !was_restoring;
+    let damaged_collections = if is_one_state { Vec::new() } else { mend_collections(&mut entries)? };
+    Ok(Salvage { findings, directories, table_files, empty, damaged_collections, was_restoring, entries })
+}
+
+impl Salvage {
+    /// Whether it has every acknowledged write. See [`Findings::is_complete`].
+    pub fn is_complete(&self) -> bool {
+        self.findings.is_complete() && !self.was_restoring
+    }
+
+    /// Writes the backup, to a file that does not exist yet. Unless it [is complete](Salvage::is_complete), that takes
+    /// `accept_data_loss`.
+    pub fn save(&self, file: impl AsRef<Path>, accept_data_loss: bool) -> Result<Contents> {
+        if !self.is_complete() && !accept_data_loss {
+            return Err(Error::Backup(
+                "acknowledged writes may be missing, and that loss was not accepted".into(),
+            ));
+        }
+        let file = file.as_ref();
+        let folder = std::path::absolute(file).ok().and_then(|file| file.parent()?.canonicalize().ok());
+        let is_within = |dir: &&PathBuf| {
+            dir.canonicalize().ok().zip(folder.as_ref()).is_some_and(|(dir, it)| it.starts_with(dir))
+        };
+        if let Some(dir) = self.directories.iter().map(|(dir, _)| dir).find(is_within) {
+            return Err(Error::Backup(format!(
+                "nothing is written to {}; save the backup elsewhere",
+                dir.display()
+            )));
+        }
+        let mut draft = Draft::create_new(file)?;
+        let pages = self.entries.iter().map(|entry| Ok([entry.clone()]));
+        save::encode(pages, || Format::NEWEST, |bytes| draft.append(&bytes))?;
+        draft.commit()
+    }
+}
+
+/// As a backup lists them, and whether a restore's marker was among them.
+fn entries_of(objects: Vec<(ObjectId, Value)>) -> Result<(Vec<Entry>, bool)> {
+    let (listing, mut entries, mut was_restoring) =
+        (Listing::Backup { began: unix_millis() }, Vec::new(), false);
+    for (_, mut bucket) in objects {
+        if keys::find(&bucket, MARKER)?.is_some() {
+            (bucket, was_restoring) = (keys::replace(&bucket, MARKER, None)?, true);
+        }
+        listing.add_entries(&bucket, &mut entries)?;
+    }
+    Ok((entries, was_restoring))
+}
+
+/// Builds every large collection anew, and drops all other parts. Returns the keys of those that were damaged.
+fn mend_collections(entries: &mut Vec<Entry>) -> Result<Vec<Vec<u8>>> {
+    let parts = entries.extract_if(.., |entry| PartId::of(entry.as_key()).is_some());
+    let mut old =
+        OldParts::new(parts.filter_map(|part| Some((PartId::of(part.as_key())?, part.value[..].into()))));
+    let (mut new, mut damaged) = (MemoryParts::default(), Vec::new());
+    for mut entry in std::mem::take(entries) {
+        if let Some(id) = id_of(entry.envelope.kind, &entry.value) {
+            let mended = old.mend(&mut new, &entry.key, entry.envelope.kind, id)?;
+            damaged.extend(mended.was_damaged.then(|| entry.key.clone()));
+            let Some(root) = mended.root else { continue };
+            entry.value = root.to_vec();
+            new.begin();
+        }
+        entries.push(entry);
+    }
+    let envelope = Envelope::default();
+    let parts = new.parts.into_iter();
+    entries.extend(parts.map(|(id, part)| Entry {
+        key: id.as_ref().into(),
+        value: part.to_vec(),
+        envelope,
+        hidden: true,
+    }));
+    damaged.sort();
+    Ok(damaged)
+}
