@@ -1,12 +1,17 @@
-# Upgrades: one format number, raised by the operator, with a view
+# Upgrades: a build speaks one format, and reads all that was ever stored
 
-**Decision.** One number, the *format*, covers messages, data directories, Raft's state, stored values and backups. A build speaks a range of formats: its own, and at least the one before.
-Raft records which one the cluster uses, and every node writes in that one, whatever it could do. `harbor cluster upgrade` raises it, once every member is up and speaks the newer one.
-That begins a new view, so no view ever has two formats. Until that command, any node can go back to the old release. Whatever has been stored stays readable for ever.
+**Decision.** One number, the *format*, covers messages, data directories, Raft's state, stored values and backups. A build speaks exactly one. Builds of one format are replaced node by node, under load.
+To change format, the operator stops every node, installs, and starts every node. Whatever has been stored since format 26 stays readable for ever. [`formats/`](../formats/README.md) says how to change a format.
 
 ## The problem
-There were five version numbers: for the wire, the directory, Raft's file, the log's records and backups. Each had to match exactly. The wire's was at 25, so nearly every change had
-been incompatible, and the only way across was a backup and a new cluster. Nothing failed if somebody forgot to raise one. And every build called itself 0.1.0.
+At first there were five version numbers: for the wire, the directory, Raft's file, the log's records and backups. Each had to match exactly. The wire's was at 25, so nearly every change had
+been incompatible, and the only way across was a backup and a new cluster. Nothing failed if somebody forgot to raise one.
+
+So for formats 26 to 28 we built rolling upgrades. A build spoke a range of formats. Raft recorded the one in use, and `harbor cluster upgrade` raised it, with a new view, once every member could follow.
+That worked: in seven runs of five nodes on a busy 32-core EPYC virtual machine, clients of the other nodes waited 3 to 127 ms while one was replaced, and 9 to 37 ms while the format rose.
+
+But every fix that needed a message then had to leave the faulty behaviour in place for the older format. After one round of fixes the source asked for the format in 34 places, in 29 files.
+One known loss of data needed a node of an older release to lead. No message could lose a field or a variant, which ruled out any redesign of the protocol. And nothing had been published, so nobody had used it.
 
 ## Options
 These are choices of rule, so there was little to measure.
@@ -16,55 +21,39 @@ These are choices of rule, so there was little to measure.
 | Each link, at its greeting | Enough for a message between two nodes. But fragments, Raft's entries and objects are passed on and stored, and reach nodes that the writer never greeted |
 | Nobody: encodings that skip unknown fields | A tag on every field of every message. An old node would also silently ignore what it must act on |
 | The cluster, at a Raft entry | Nodes apply it at different times, so each change needs an argument for the moments between |
-| **The cluster, at a view** | Data packets carry their view, and are dropped or held in any other. So the old and the new protocol never meet. It costs one view change |
+| The cluster, at a view, on the operator's word | Formats 26 to 28; commit 7147bca1 has the code. No pause, and a way back until the word is given. Two protocols in one program |
+| **The build** | One protocol. A change of format costs a cold start, and the only way back is a backup |
 
-| When it rises | |
+| When a directory is marked as the new format's | |
 |---|---|
-| By itself, as the last node is upgraded | One step fewer. But the way back closes just as the new release first runs everywhere |
-| **On the operator's word** | As in CockroachDB, Kafka and MongoDB. `harbor status` says so for as long as it is due |
+| As the node opens it | Simplest. But whoever replaces one program out of habit has then lost that node until all are replaced |
+| **Before the node's first write** | It writes nothing until it meets a peer, and old peers hang up. So that mistake can be undone |
 
-| What notices a change | |
+| What notices a change to what is stored | |
 |---|---|
-| Golden bytes for each message | Somebody must write a sample of some 200 variants, and remember to for each new one |
+| Golden bytes for each type | Somebody must write a sample of each variant, and remember to for each new one |
 | Tracing the types with `serde-reflection` | Exact. But it must be given every nested enum, from inside each of three crates, since the types are private |
-| **Reading the source with `syn`** | `crates/tidy` already does. It finds new types unasked. A mere rename trips it too, and is mended by hand |
-| **Two real builds, and a backup of each format** | For what is packed by hand: blocks, fragments, buckets, the parts of collections, the hash of a key |
+| Reading every serialized type with `syn` | Formats 26 to 28: three files, of 1,080 lines. Each change to a message tripped it |
+| **Reading only the stored types, and all that they contain** | A message that shares a stored type cannot change it unnoticed. We copied only the Raft file's types, which had to change. The log's head still shares `Progress` with the wire: a copy would guard nothing that the pin does not |
+| Building the previous commit in the test | Formats 26 to 28. It needed the git history and minutes of compiling, and covered one older build |
+| **Real directories and backups of each format** | For what is packed by hand. They take 4.4 MB, nearly all of it parity, which does not compress |
 
 ## How it works
-- **Greeting.** Each end names the newest format that it speaks, and the oldest that it may still use. With none in common, both say so and hang up.
-- **Raising.** Each answer to a heartbeat names the node's newest format. The leader proposes the order only if all are up and can follow it.
-- **A race is harmless.** A node may be rolled back between its answer and the commit. It can read the entry, leaves the group before it enters any later view, and says why. It then counts as a failed node.
-- **The directory** has the format in `identity.toml`. The driver raises that, durably, before it carries out anything that follows from the entry. An older build reads that file first, and touches nothing.
-- **A backup** names the format of its view. A cluster that still uses an older one refuses it before it writes anything.
-- **A new cluster** begins in the newest format of the node that founds it.
-
-Nothing rewrites old data. A value can lie untouched for years, so readers of *stored* formats are never deleted. Only old writers, and the handlers of old messages, can go.
-
-## How to change a format
-1. In `crates/core/src/types/format.rs`, raise `NEWEST`, unless that was done since the last release. Put that release's commit in `formats/previous-build`.
-2. Make the new shape tell itself from the old: a new variant at the end of an enum, a new `Kind`, a tag that was never written. A struct cannot change, so add one beside it.
-3. Write the new shape only if `view.format` allows it. The control plane asks `state.format`, and the library `Inspect::format`. A feature that needs it must refuse until then.
-4. If it is a new kind of value, add it to `crates/cli/tests/operate/support/samples.rs`.
-5. Run `cargo test -p harbor-tidy` and `cargo test -p harbor-stm-cli --test operate upgrade`. The first run writes the new format's files in `formats/`, and fails to say so. Commit them, and note the format in the changelog.
-
-The files of a released format change only with a rename. Those of an unreleased one may be deleted, and written again.
-To drop an old writer, raise `OLDEST`, to no more than the previous release's `NEWEST`. The HTTP port's JSON is read by the releases on either side, so a new field there needs a default.
-
-## The first change: format 27
-We made one real change after pinning format 26, to see the mechanism carry it. Each entry of a checkpoint named its epoch, though nearly all in a block have the same. Now a repeat is one byte, in a tag that was never written.
-That saves up to 3 bytes of an entry once a cluster has logged a million epochs. It is a small gain, and we did not measure it. We chose it because it is unforgiving: blocks cross the wire and lie on every disk,
-and an old build would not refuse the new tag, but take it for epoch 0 and drop the object.
-
-The change is ten lines in `log/block.rs`. With its test of the format removed, the two-builds test failed as it should: rolled back, the old build had lost a value.
+- **The greeting** begins as it always has, with a range of formats, which is one wide. Either end hangs up on another, and an old build does so in its own words.
+- **A command** on the HTTP port names its format, and so does the node's challenge. Both ends check, because an old node would not: the step of a restore that asks a question has the number by which an old node finishes one.
+- **The directory** has the format in `identity.toml`. An older build reads that file first, and touches nothing.
+- **The first start** on old files is an ordinary cold start. Its recovery logs the whole state afresh, as for a change of members. Old segments go only after that recovery point, so a crash merely repeats it.
+- **Values are not converted.** One can lie untouched for years, so the readers of old receipts, markers and strings stay.
 
 ## What is tested
-The two-builds test starts five nodes of the previous build, with a bank's transfers on all of them. It replaces them one by one, and no other node may refuse anything. It rolls one back, and then cold-starts the old build on
-the new one's disks, and the new on the old one's. It raises the format, checks that the old build is refused with its directory unchanged, and cold-starts again. The books and a value of every kind are checked throughout.
+Ten clusters were written by the real programs of formats 26, 27 and 28, and killed under load: of one node and of seven, after a forced start, after changes of members, and after two rolling upgrades.
+Each is opened on real processes. Every acknowledged value is read, by Redis and by the library, before and after another cold start.
+Three of them are also put on disks that forget what was not flushed. The power is cut after 10 ms, and then a fifth later at each start, until one has served: 12 to 24 cuts each. After every cut, a directory is either unchanged or marked.
 
-In seven runs, on a busy 32-core EPYC virtual machine, the longest wait on another node was 3 to 127 ms while a node was replaced (over 30 in only two of 42), and 9 to 37 ms while the format rose.
-That is five clients and little data; `--nocapture` prints it. We have not upgraded a large cluster.
-
-Not covered: a change of *meaning* with no change of shape shows only if that test happens to exercise it. The simulator runs one build, which plays the older by using its format. There the format rises under load while the leader dies, a home and its standby are wiped, or the power fails.
+Not covered: old programs do not run in the tests, so that they refuse a marked directory and a new peer was checked only by hand. No old directory is large, or holds an unfinished restore.
 
 ## What we got wrong
-- A node that met a format that it did not speak stopped its process. The test that garbles messages then stopped healthy nodes with one bad byte in a snapshot. Now such a log is refused like any other unsound one.
+- We meant to pin five nodes with k over 1. Five always get k = 1, so the erasure-coded clusters have seven.
+- A hub used to repeat the news of a fencing, for members of format 27, which did not ping it. We tried to keep the test of that for format 29, with cuts of 0 to 60 s, reset links, and the member's control lane held. The member found out by itself each time, so the reminders went.
+- In format 27 a checkpoint's entry could leave out its epoch, by a tag that was never written. An old build would not have refused that tag, but taken it for epoch 0 and dropped the object. So a new tag needs a new format, even where nothing fails to parse.
+- A node that met a format that it did not speak stopped its process. The test that garbles messages then stopped healthy nodes with one bad byte in a snapshot.

@@ -15,8 +15,7 @@ use std::sync::LazyLock;
 
 /// The version and the commit, from `build.rs`.
 const BUILD: &str = env!("HARBOR_BUILD");
-static VERSION: LazyLock<String> =
-    LazyLock::new(|| format!("{BUILD} (formats {} to {})", Format::OLDEST, Format::NEWEST));
+static VERSION: LazyLock<String> = LazyLock::new(|| format!("{BUILD} (format {})", Format::NEWEST));
 
 /// A distributed transactional memory: transactions stay put, and objects travel.
 #[derive(Parser)]

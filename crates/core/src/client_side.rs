@@ -128,7 +128,7 @@ impl Client {
 
     /// Drops all that belongs to the older view. Returns the packets that came early, to be received again.
     pub(crate) fn enter(&mut self, posting: Posting, generation: Generation) -> Vec<(NodeId, Packet)> {
-        let early = self.links.enter(&mut self.cx.for_links(), posting.view, posting.format, generation);
+        let early = self.links.enter(&mut self.cx.for_links(), posting.view, generation);
         self.member.enter(&mut self.cx, posting);
         early
     }

@@ -301,9 +301,7 @@ impl Hub {
         let head_count = self.head_count.tick(cx, &mut self.epochs, &self.sessions);
         let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
-        let reminders = self.sessions.remind_fenced(cx);
         self.next_check
-            .min(reminders)
             .min(admissions)
             .min(supplies)
             .min(self.turns.next_extension_due())

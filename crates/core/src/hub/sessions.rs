@@ -9,7 +9,6 @@ use crate::link::LinkSpeed;
 use crate::table::{Map, Set};
 use crate::types::client::TxnId;
 use crate::types::messages::{AcceptedRecords, Ticket, ToMember};
-use crate::types::planted::Bug;
 use crate::types::settings::Timing;
 use crate::types::{Incarnation, MemberIndex, NodeId, ObjectId, Time};
 use std::time::Duration;
@@ -18,15 +17,12 @@ use std::time::Duration;
 /// turn. That is forgotten after this many turn deadlines without a fencing.
 const FORGIVE_AFTER: u32 = 100;
 const MAX_DOUBLINGS: u32 = 5;
-/// A fenced member is told so again after this many turn deadlines.
-const REMIND_AFTER: u32 = 5;
 
 pub(super) struct SessionTable {
     /// Sorted by id.
     members: Vec<MemberSession>,
     /// `None` until the homes have been heard in this view. Members meanwhile go by what they were last told.
     memory_full: Option<bool>,
-    next_reminder: Time,
 }
 
 #[derive(Default)]
@@ -87,7 +83,6 @@ impl SessionTable {
                 .map(|&id| MemberSession { id, link: cx.outbox.health.speed(id), ..MemberSession::default() })
                 .collect(),
             memory_full: cx.settings.memory_limit.is_none().then_some(false),
-            next_reminder: Time::NEVER,
         }
     }
 
@@ -148,30 +143,12 @@ impl SessionTable {
         if !std::mem::take(&mut self.at_mut(member_index).attached) {
             return None;
         }
-        self.next_reminder = self.next_reminder.min(cx.now + cx.settings.timing.turn_deadline * REMIND_AFTER);
         let member = self.at_mut(member_index);
         cx.counters.fencings += 1;
         cx.send(member.id, ToMember::Fenced);
         member.session += 1;
         let turns = member.debts.turns;
         Some(std::mem::replace(&mut member.debts, Debts { turns, ..Debts::default() }))
-    }
-
-    /// The news of a fencing is easily lost, and a member whose transactions are all asleep sends nothing that would show
-    /// it. Returns when it next needs a call.
-    #[inline]
-    pub fn remind_fenced(&mut self, cx: &mut Context) -> Time {
-        if self.next_reminder <= cx.now {
-            self.next_reminder = Time::NEVER;
-            let is_mute = cx.planted(Bug::TellFencedOnce);
-            for member in
-                self.members.iter().filter(|member| !member.attached && member.session > 0 && !is_mute)
-            {
-                cx.send(member.id, ToMember::Fenced);
-                self.next_reminder = cx.now + cx.settings.timing.turn_deadline * REMIND_AFTER;
-            }
-        }
-        self.next_reminder
     }
 
     pub fn tell_durable(&mut self, cx: &mut Context, member_index: MemberIndex, records: AcceptedRecords) {

@@ -37,7 +37,7 @@ use crate::types::messages::{ControlMessage, Message, MessagePart, RelayedPacket
 use crate::types::packet::{Body, Lane, Packet, Reroute, RerouteKind};
 use crate::types::planted::Bug;
 use crate::types::view::View;
-use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
+use crate::types::{Incarnation, NodeId, Time, ViewId};
 use pace::Pace;
 use probes::Probes;
 use proofs::{Statement, Subject};
@@ -82,10 +82,9 @@ impl Links {
         &mut self,
         cx: &mut LinkContext,
         view: ViewId,
-        format: Format,
         generation: Generation,
     ) -> Vec<(NodeId, Packet)> {
-        cx.outbox.enter(view, format, generation);
+        cx.outbox.enter(view, generation);
         std::mem::replace(self, Links { is_in_view: true, ..Links::default() }).early
     }
 
@@ -216,7 +215,7 @@ impl Links {
                 self.reroutes.answer(cx, timeout, from, via, number);
                 return None;
             }
-            RerouteKind::Copy { number, messages } if is_next(number) && !cx.outbox.signs_copies => {
+            RerouteKind::Copy { number, messages } if is_next(number) && cx.outbox.signer.is_none() => {
                 (number, messages)
             }
             RerouteKind::SignedCopy { number, messages, proof } if is_next(number) => {

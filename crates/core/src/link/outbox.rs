@@ -22,7 +22,7 @@ use crate::types::packet::{Body, Packet};
 use crate::types::planted::Bug;
 use crate::types::settings::{HEADER_BYTES, Settings, Timing};
 use crate::types::signer::Signer;
-use crate::types::{Effect, Format, Incarnation, NodeId, Time, ViewId, wire};
+use crate::types::{Effect, Incarnation, NodeId, Time, ViewId, wire};
 use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,8 +62,6 @@ pub(crate) struct Outbox {
     pub routes: Routes,
     pub detours: Detours,
     pub signer: Option<Box<dyn Signer>>,
-    /// Whether copies are signed in this view.
-    pub(super) signs_copies: bool,
 }
 
 impl Outbox {
@@ -89,17 +87,15 @@ impl Outbox {
             routes: Routes::default(),
             detours: Detours::default(),
             signer: None,
-            signs_copies: false,
         }
     }
 
     /// Drops all that belongs to the older view.
-    pub(super) fn enter(&mut self, view: ViewId, format: Format, generation: Generation) {
+    pub(super) fn enter(&mut self, view: ViewId, generation: Generation) {
         (self.view, self.generation, self.pace) = (view, generation, Pace::default());
         self.generations.clear();
         self.health.enter_view();
         self.detours.enter_view();
-        self.signs_copies = self.signer.is_some() && format >= Format::FIXES;
         (self.outgoing, self.waiting, self.used, self.to_self, self.expected, self.begun) =
             Default::default();
     }

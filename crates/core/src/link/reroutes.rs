@@ -173,7 +173,7 @@ fn pick_a_way(cx: &mut LinkContext, view: &View, peer: NodeId, silent: &[NodeId]
 }
 
 fn send_copy(cx: &mut LinkContext, via: NodeId, to: NodeId, number: u64, messages: &Arc<Batch>) {
-    if !cx.outbox.signs_copies {
+    if cx.outbox.signer.is_none() {
         return send(cx, via, to, RerouteKind::Copy { number, messages: messages.clone() });
     }
     let mut bytes = Vec::new();

@@ -6,7 +6,7 @@
 
 use super::code::fragment_len;
 use crate::types::messages::{CheckpointEntry, ShardUpdate, Write};
-use crate::types::{Epoch, Format, ObjectId, Value};
+use crate::types::{Epoch, ObjectId, Value};
 use std::cmp::Reverse;
 
 /// The tag of a checkpoint's entry that has the epoch of the one before it. No entry belongs to epoch 0.
@@ -31,11 +31,11 @@ pub(super) fn add_writes(block: &mut Vec<u8>, writes: &[Write]) {
     }
 }
 
-pub(super) fn add_checkpoint(block: &mut Vec<u8>, entries: &[CheckpointEntry], format: Format) {
+pub(super) fn add_checkpoint(block: &mut Vec<u8>, entries: &[CheckpointEntry]) {
     block.reserve(entries.iter().map(|entry| weight(&entry.value) + 4).sum());
     let mut last = None;
     for entry in entries {
-        let is_repeat = last.replace(entry.epoch) == Some(entry.epoch) && format >= Format::SHORT_CHECKPOINTS;
+        let is_repeat = last.replace(entry.epoch) == Some(entry.epoch);
         add(block, entry.object, if is_repeat { SAME_EPOCH } else { entry.epoch.0 << 1 | 1 }, &entry.value);
     }
 }
@@ -99,20 +99,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_format_has_its_bytes_and_each_shard_gets_its_entries_epochs() {
+    fn each_shard_gets_its_entries_epochs_whether_or_not_a_repeat_is_left_out() {
         let entries = [(1, 300), (u64::MAX, 300), (u64::MAX - 1, 301)].map(|(object, epoch)| {
             CheckpointEntry { object: ObjectId(object), epoch: Epoch(epoch), value: b"v"[..].into() }
         });
-        for (format, second_tag) in [(Format::FIRST, &[0xd9, 4][..]), (Format::SHORT_CHECKPOINTS, &[1])] {
-            let mut block = Vec::new();
-            add_checkpoint(&mut block, &entries, format);
-            let tags = [&[0xd9, 4], second_tag, &[0xdb, 4]];
-            let parts = entries
-                .iter()
-                .zip(tags)
-                .map(|(entry, tag)| [&entry.object.0.to_le_bytes(), tag, b"\x01v"].concat());
-            assert_eq!(block, Vec::from_iter(parts).concat());
+        let with_second_tag = |tag: &[u8]| {
+            let parts = entries.iter().zip([&[0xd9, 4], tag, &[0xdb, 4]]);
+            Vec::from_iter(
+                parts.flat_map(|(entry, tag)| [&entry.object.0.to_le_bytes(), tag, b"\x01v"].concat()),
+            )
+        };
+        let mut written = Vec::new();
+        add_checkpoint(&mut written, &entries);
+        assert_eq!(written, with_second_tag(&[1]));
 
+        // Format 26 repeated it.
+        for block in [written, with_second_tag(&[0xd9, 4])] {
             for entry in &entries {
                 let (mut by_shard, shard) = (vec![None; 64], entry.object.shard(64));
                 by_shard[shard] = Some(ShardUpdate::default());

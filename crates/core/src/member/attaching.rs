@@ -14,7 +14,7 @@ use crate::types::client::{Mode, Want};
 use crate::types::messages::{AcceptedRecords, Allowance, Ask, Grant, OWN_BUSINESS, ToHub, TurnRequest};
 use crate::types::planted::Bug;
 use crate::types::view::View;
-use crate::types::{Format, NodeId, ObjectId};
+use crate::types::{NodeId, ObjectId};
 
 use super::stalls;
 use crate::types::ViewId;
@@ -22,7 +22,6 @@ use crate::types::ViewId;
 /// All that a member needs to know of a view.
 pub(crate) struct Posting {
     pub view: ViewId,
-    pub format: Format,
     /// `None` if the view has no place for it.
     pub hub: Option<NodeId>,
     /// Nodes by way of which it may reach that hub, should the link stall.
@@ -32,7 +31,7 @@ pub(crate) struct Posting {
 impl Posting {
     pub fn of(view: &View, member: NodeId) -> Posting {
         let hub = view.cell_of(member).map(|cell| view.cells[cell].hub);
-        Posting { view: view.id, format: view.format, hub, ways: stalls::ways(view, member, hub) }
+        Posting { view: view.id, hub, ways: stalls::ways(view, member, hub) }
     }
 }
 

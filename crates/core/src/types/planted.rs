@@ -48,7 +48,6 @@ pub enum Bug {
     LoseWatchedCopy,
     WakeOnlyOne,
     SleepThroughLostSession,
-    TellFencedOnce,
     /// A woken transaction that writes nothing is acknowledged with no record.
     AnswerWaiterEarly,
     // Snapshots

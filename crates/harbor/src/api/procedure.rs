@@ -139,7 +139,7 @@ impl Harbor {
                 Some(digest) => ReceiptList::of(&digest).once(tx, digest, retention, run)?,
                 None => run(tx)?,
             };
-            Ok(pack(&(kind.in_format(tx.format), &bytes[..])))
+            Ok(pack(&(kind, &bytes[..])))
         };
         // Only a transaction of its own tells a node that the cluster is not half restored.
         let (check, node) = (self.node().restore_check.clone(), Arc::downgrade(self.node()));
@@ -219,9 +219,6 @@ impl Transaction<'_> {
         }
         let (kind, bytes) = typed::encode(args)
             .map_err(|problem| procedure.error(format!("its arguments cannot be sent: {problem}")))?;
-        // Asking for the view takes the node's lock.
-        let view = (kind == Kind::Bytes).then(|| self.node.runtime.view()).flatten();
-        let kind = kind.in_format(view.map(|view| view.format));
         let args = pack(&Arguments { token, kind, bytes: &bytes });
         self.call = Some(ProcedureCall { procedure: id, args: args.clone() });
         Ok(move |tx: &mut Tx| (registered.code)(tx, &args))

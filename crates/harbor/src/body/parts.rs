@@ -9,7 +9,6 @@ use crate::encoding::envelope::Envelope;
 use crate::encoding::keys::{self, Key};
 use crate::error::Result;
 use crate::tree::{PartId, Parts, garbage, id_of};
-use harbor_core::Format;
 use harbor_core::client::Mode;
 use std::collections::BTreeSet;
 
@@ -40,10 +39,6 @@ impl Parts for Tx {
     fn peek_part(&mut self, id: PartId, mode: Mode) -> Result<Option<Bytes>> {
         self.guess_parts(&[(id, mode)])?;
         self.peek(id.key())
-    }
-
-    fn may_store(&self, format: Format) -> bool {
-        self.format >= Some(format)
     }
 
     fn has_part_at_hand(&self, id: PartId) -> bool {

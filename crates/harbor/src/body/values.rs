@@ -50,7 +50,7 @@ impl Tx {
     pub fn set<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
         let key = Key::plain(object);
         let (kind, bytes) = typed::encode(value).map_err(|problem| key.encoding_error(problem))?;
-        self.write(key, Some((Envelope::of(kind.in_format(self.format)), &bytes)))
+        self.write(key, Some((Envelope::of(kind), &bytes)))
     }
 
     /// Returns whether it existed.

@@ -53,9 +53,9 @@ impl CollectionHandle {
         tx.delete_raw(&self.key).map(drop)
     }
 
-    pub fn encode(&self, tx: &Tx, element: &impl Element) -> Result<Vec<u8>> {
+    pub fn encode(&self, element: &impl Element) -> Result<Vec<u8>> {
         let Item { kind, bytes } = element.to_item().map_err(|problem| self.error(problem))?;
-        Ok(Item::stored(kind.in_format(tx.format), &bytes))
+        Ok(Item::stored(kind, &bytes))
     }
 
     pub fn decode<T: Element>(&self, stored: &[u8]) -> Result<T> {

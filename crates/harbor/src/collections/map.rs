@@ -67,7 +67,7 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
 
     /// Adds or replaces an entry. Returns whether the key is new.
     pub fn insert(&self, tx: &mut Tx, key: &K, value: &V) -> Result<bool> {
-        let (key, value) = (self.encode_key(key)?, self.handle.encode(tx, value)?);
+        let (key, value) = (self.encode_key(key)?, self.handle.encode(value)?);
         let mut map = self.open_to_write(tx, &key)?;
         let is_new = map.insert(tx, &key, &value)?.is_none();
         self.handle.save(tx, map.root()).map(|()| is_new)

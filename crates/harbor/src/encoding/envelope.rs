@@ -2,7 +2,6 @@
 //!
 //! The envelope has a place of its own in the bucket (see `keys`), so no bytes of a value can pass for one.
 
-use harbor_core::Format;
 use serde::{Deserialize, Serialize};
 use std::time::SystemTime;
 
@@ -62,11 +61,6 @@ impl Kind {
     /// Whether the value is its bytes and no more.
     pub fn is_string(self) -> bool {
         matches!(self, Kind::String | Kind::Integer | Kind::Bytes)
-    }
-
-    /// What stands for it in a cluster that uses this format. `None` if that is not known.
-    pub(crate) fn in_format(self, format: Option<Format>) -> Kind {
-        if self == Kind::Bytes && format < Some(Format::FIXES) { Kind::String } else { self }
     }
 
     /// Whether the value is the root of a [collection](crate::collections).

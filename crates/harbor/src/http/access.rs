@@ -6,16 +6,18 @@
 //! signed with the secret, over the whole request and a challenge that the node uses once.
 
 use crate::config::random_bytes;
-use crate::{Config, NodeId};
+use crate::{Config, Format, NodeId};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hyper::Request;
 use hyper::header::{AUTHORIZATION, HOST};
+use hyper::{HeaderMap, Request};
 use std::net::IpAddr;
 use subtle::ConstantTimeEq;
 
 pub(crate) const CHALLENGE_PATH: &str = "/api/challenge";
 /// Hooks need no signature, and so no round trip: a paused node must find its orders when it wakes.
 pub(crate) const HOOKS_PATH: &str = "/api/test/";
+/// Names the sender's format, on a change and on its challenge. A release that sends none speaks 28 or less.
+pub(crate) const FORMAT_HEADER: &str = "harbor-format";
 const PURPOSE: &str = "operator's request";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +33,16 @@ pub(crate) enum Access {
 /// One for each node, so that whoever takes over a dead node's port learns nothing that opens another.
 pub(crate) fn token_for(config: &Config, node: NodeId) -> String {
     hex::encode(config.secret.derive(&format!("admin channel of node {node}")))
+}
+
+/// The body of a change means something only within one format.
+pub(crate) fn check_format(headers: &HeaderMap) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        headers.get(FORMAT_HEADER).is_some_and(|format| *format == Format::NEWEST.to_string()),
+        "only one of the command and the node speaks format {}; use the `harbor` command of the node's release",
+        Format::NEWEST
+    );
+    Ok(())
 }
 
 pub(crate) fn new_challenge() -> String {

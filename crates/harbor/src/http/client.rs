@@ -1,15 +1,17 @@
 //! The asking end of the admin channel.
 
-use crate::http::access::{CHALLENGE_PATH, HOOKS_PATH, signature_for, token_for};
+use crate::http::access::{
+    CHALLENGE_PATH, FORMAT_HEADER, HOOKS_PATH, check_format, signature_for, token_for,
+};
 use crate::os::Resolver;
-use crate::{Config, NodeId};
+use crate::{Config, Format, NodeId};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::SendRequest;
-use hyper::{Method, Request, header};
+use hyper::{Method, Request, Response, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -96,11 +98,13 @@ impl Client {
         if !path.starts_with(HOOKS_PATH) {
             let mut ask = self.request(node, Method::GET, CHALLENGE_PATH, Bytes::new())?;
             ask.headers_mut().remove(header::CONNECTION);
-            let challenge = read_all(send(&mut connection, ask).await?).await?;
+            let challenge = send(&mut connection, ask).await?;
+            check_format(challenge.headers())?;
+            let challenge = read_all(challenge.into_body()).await?;
             let signature = signature_for(&self.config, node, str::from_utf8(&challenge)?, path, &body);
             request.headers_mut().insert(header::AUTHORIZATION, signature.try_into()?);
         }
-        send(&mut connection, request).await
+        Ok(send(&mut connection, request).await?.into_body())
     }
 
     /// A GET is safe to repeat, so if a kept connection turns out dead, a new one is tried.
@@ -116,7 +120,7 @@ impl Client {
 
     async fn get_over(&self, mut connection: HttpConnection, node: NodeId, path: &str) -> Result<Bytes> {
         let request = self.request(node, Method::GET, path, Bytes::new())?;
-        let body = read_all(send(&mut connection, request).await?).await?;
+        let body = read_all(send(&mut connection, request).await?.into_body()).await?;
         if let Some(idle) = &self.idle {
             idle.lock().insert(node, connection);
         }
@@ -150,6 +154,7 @@ impl Client {
             .uri(path)
             .header(header::HOST, self.address_of(node)?)
             .header(header::CONNECTION, if self.idle.is_some() { "keep-alive" } else { "close" })
+            .header(FORMAT_HEADER, Format::NEWEST.0)
             .header(header::AUTHORIZATION, format!("Bearer {}", token_for(&self.config, node)));
         Ok(request.body(Full::new(body))?)
     }
@@ -165,13 +170,13 @@ async fn start_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static
     Ok(connection)
 }
 
-async fn send(connection: &mut HttpConnection, request: Request<Full<Bytes>>) -> Result<Incoming> {
+async fn send(connection: &mut HttpConnection, request: Request<Full<Bytes>>) -> Result<Response<Incoming>> {
     connection.ready().await?;
     let response = connection.send_request(request).await?;
     if !response.status().is_success() {
         bail!("{}", String::from_utf8_lossy(&read_all(response.into_body()).await?).trim_end());
     }
-    Ok(response.into_body())
+    Ok(response)
 }
 
 async fn read_all(body: Incoming) -> Result<Bytes> {

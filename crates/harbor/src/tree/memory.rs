@@ -5,7 +5,6 @@ use super::garbage;
 use super::parts::{PartId, Parts};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
-use harbor_core::Format;
 use harbor_core::client::{Failure, MAX_OBJECT_BYTES, Mode};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,8 +23,6 @@ pub struct MemoryParts {
     pub puts_off_splits: bool,
     /// See [`Parts::is_full`].
     pub is_full: bool,
-    /// Whether it [may store](Parts::may_store) nothing new.
-    pub has_old_format: bool,
     drawn: u64,
 }
 
@@ -63,10 +60,6 @@ impl Parts for MemoryParts {
         self.read.extend(wanted.iter().map(|(id, _)| *id));
         self.trips += usize::from(self.read.len() > before);
         Ok(())
-    }
-
-    fn may_store(&self, _format: Format) -> bool {
-        !self.has_old_format
     }
 
     fn puts_off_splits(&self) -> bool {

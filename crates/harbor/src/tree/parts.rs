@@ -3,7 +3,6 @@
 use crate::encoding::bytes::Bytes;
 use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
-use harbor_core::Format;
 use harbor_core::client::Mode;
 
 /// The number of a tree's top node.
@@ -36,11 +35,6 @@ pub trait Parts {
     /// Guesses at one, and shows it if it has come. No answer may rest on this: [`Parts::part`] must follow.
     fn peek_part(&mut self, id: PartId, mode: Mode) -> Result<Option<Bytes>> {
         self.part(id, mode)
-    }
-
-    /// Whether every node is known to understand what came with this format.
-    fn may_store(&self, _format: Format) -> bool {
-        false
     }
 
     /// Whether a small collection should stay in its root for now, though it is overfull, so as to need no trip.

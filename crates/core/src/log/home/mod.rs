@@ -112,11 +112,11 @@ impl Home {
             let update = log.tail.pop_front().unwrap_or_else(|| {
                 let bytes =
                     if is_last { usize::MAX } else { rewrite_bytes(cx, view, replica.objects.bytes()) };
-                block::add_checkpoint(&mut block, &log.checkpointer.rewrite(replica, bytes), view.format);
+                block::add_checkpoint(&mut block, &log.checkpointer.rewrite(replica, bytes));
                 ShardUpdate::default()
             });
             block::add_writes(&mut block, &update.writes);
-            block::add_checkpoint(&mut block, &update.checkpoint, view.format);
+            block::add_checkpoint(&mut block, &update.checkpoint);
             log.push(cx, view, replica, update);
         }
         self.log_block(cx, view, replicas, block);
@@ -166,7 +166,7 @@ impl Home {
                 let (replica, written) =
                     (replicas.own(log.shard, view.shards.len()), std::mem::take(&mut log.written));
                 let entries = log.checkpointer.advance(cx, view, &self.trim, replica, written);
-                block::add_checkpoint(&mut block, &entries, view.format);
+                block::add_checkpoint(&mut block, &entries);
                 log.unmerged.push_back(entries);
             }
             self.log_block(cx, view, replicas, block);

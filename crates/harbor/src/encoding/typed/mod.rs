@@ -31,7 +31,6 @@ use variants::{Probes, variant};
 /// An error says what is wrong, for a person to read.
 type Checked<T> = std::result::Result<T, String>;
 
-/// The kind is that of the newest format: see [`Kind::in_format`].
 pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kind, Vec<u8>)> {
     // This comes first, for it stops at a depth that would overflow the stack.
     let plain = fingerprint(value, &Probes::default())?;

@@ -153,11 +153,60 @@ fn to_evict(open: &[OpenConnection]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::http::access::{CHALLENGE_PATH, signature_for, token_for};
+    use crate::http::Client;
+    use crate::http::access::{CHALLENGE_PATH, FORMAT_HEADER, signature_for, token_for};
+    use crate::{Config, Format, NodeConfig, NodeId};
     use std::io::{Read, Write};
 
     #[test]
     fn a_request_that_the_node_reads_long_after_its_challenge_is_refused() {
+        let answer =
+            command(&format!("{FORMAT_HEADER}: {}", Format::NEWEST), TIMEOUT + Duration::from_millis(100));
+        assert!(answer.contains("too long on its way"), "{answer}");
+    }
+
+    #[test]
+    fn only_a_command_of_the_nodes_format_is_obeyed() {
+        let in_format = |number| command(&format!("{FORMAT_HEADER}: {number}"), Duration::ZERO);
+        assert!(in_format(Format::NEWEST.0).starts_with("HTTP/1.1 200"));
+        for answer in [in_format(Format::NEWEST.0 + 1), command("Accept: */*", Duration::ZERO)] {
+            assert!(answer.contains("use the `harbor` command of the node's release"), "{answer}");
+        }
+    }
+
+    /// Such a node would misread it.
+    #[test]
+    fn no_command_is_sent_to_a_node_that_names_no_format() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let metrics = Some(listener.local_addr().unwrap().to_string());
+        let config = Config::new(vec![NodeConfig { metrics, ..NodeConfig::new(NodeId(0), "") }]);
+        let old_node = std::thread::spawn(move || {
+            let mut stream = listener.accept().unwrap().0;
+            skip_head(&stream);
+            stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab").unwrap();
+            std::io::read_to_string(stream).unwrap()
+        });
+        let client = Client::new(config).unwrap();
+        let posted = crate::http::runtime().unwrap().block_on(client.post(
+            NodeId(0),
+            "/api/restore",
+            "".into(),
+            TIMEOUT,
+        ));
+        assert!(posted.unwrap_err().to_string().contains("use the `harbor` command of the node's release"));
+        assert_eq!(old_node.join().unwrap(), "");
+    }
+
+    fn skip_head(stream: &std::net::TcpStream) {
+        let mut head = Vec::new();
+        while !head.ends_with(b"\r\n\r\n") {
+            assert_eq!(stream.take(1).read_to_end(&mut head).unwrap(), 1);
+        }
+    }
+
+    /// A new node's answer to a signed command that has this `header` too, and whose body comes so late.
+    fn command(header: &str, delay: Duration) -> String {
+        let header = header.to_owned();
         let dir = tempfile::tempdir().unwrap();
         let harbor = Harbor::open(dir.path()).unwrap();
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -166,23 +215,21 @@ mod tests {
         let operator = move || {
             let token = token_for(&config, node);
             write!(stream, "GET {CHALLENGE_PATH} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
-            let (mut head, mut challenge) = (Vec::new(), [0; 32]);
-            while !head.ends_with(b"\r\n\r\n") {
-                assert_eq!((&stream).take(1).read_to_end(&mut head).unwrap(), 1);
-            }
+            skip_head(&stream);
+            let mut challenge = [0; 32];
             stream.read_exact(&mut challenge).unwrap();
-            let (path, body) = ("/api/command", b"\"ForceStart\"");
+            let (path, body) = ("/api/command", b"\"StepDown\"");
             let signature = signature_for(&config, node, str::from_utf8(&challenge).unwrap(), path, body);
             let head = format!("Authorization: {signature}\r\nContent-Length: {}", body.len());
-            write!(stream, "POST {path} HTTP/1.1\r\n{head}\r\nConnection: close\r\n\r\n").unwrap();
-            std::thread::sleep(TIMEOUT + Duration::from_millis(100));
+            write!(stream, "POST {path} HTTP/1.1\r\n{head}\r\n{header}\r\nConnection: close\r\n\r\n")
+                .unwrap();
+            std::thread::sleep(delay);
             stream.write_all(body).unwrap();
             std::io::read_to_string(stream).unwrap()
         };
-        let answer = crate::http::runtime().unwrap().block_on(async {
+        crate::http::runtime().unwrap().block_on(async {
             tokio::spawn(Endpoint::new(harbor, None).unwrap().serve(listener));
             tokio::task::spawn_blocking(operator).await.unwrap()
-        });
-        assert!(answer.contains("too long on its way"), "{answer}");
+        })
     }
 }

@@ -1,12 +1,14 @@
 //! Everything that the HTTP port serves, and to whom.
 
 use super::{AuthState, Endpoint, TIMEOUT, page};
-use crate::Harbor;
-use crate::http::access::{Access, CHALLENGE_PATH, HOOKS_PATH, digest_of, new_challenge};
+use crate::http::access::{
+    Access, CHALLENGE_PATH, FORMAT_HEADER, HOOKS_PATH, check_format, digest_of, new_challenge,
+};
 use crate::http::monitor::{NodeReport, Slow};
 use crate::http::runtime::with_node;
 use crate::http::{backup, metrics, words};
 use crate::internal::{Command, ObjectId};
+use crate::{Format, Harbor};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use http_body_util::combinators::BoxBody;
@@ -37,7 +39,9 @@ impl Endpoint {
             (&Method::GET, CHALLENGE_PATH, _) => {
                 let mut auth = auth.lock();
                 auth.challenged_at = Instant::now();
-                Ok(reply(TEXT, auth.challenge.insert(new_challenge()).clone()))
+                let mut response = reply(TEXT, auth.challenge.insert(new_challenge()).clone());
+                response.headers_mut().insert(FORMAT_HEADER, Format::NEWEST.0.into());
+                Ok(response)
             }
             (&Method::GET, path, _) => self.look(path, request.uri().query().unwrap_or("")).await,
             (&Method::POST, _, Access::Operator(digest)) => self.act(request, digest, challenged_at).await,
@@ -115,6 +119,7 @@ impl Endpoint {
         let (head, body) = request.into_parts();
         let body = read(body).await?;
         ensure!(digest_of(&body) == signed_digest, "the request was changed on its way");
+        check_format(&head.headers)?;
         // This node may have been paused, and the operator have done something else since.
         let is_fresh = challenged_at.elapsed() < TIMEOUT + TIME_PER_BYTE * body.len() as u32;
         ensure!(is_fresh, "the request was too long on its way");
