@@ -259,3 +259,5 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | Its two runs in format 27 went, with the hub's reminders and their planted bug. A new run holds the member's control lane, so that no new view can help | The run in the newest format has the same cut. Awaits a second reader |
 | `time_in_which_a_node_commits_without_a_leader_does_not_count`, `what_is_too_large_is_refused_and_changes_nothing` | The first used format 27 to keep a member leaderless, and holds its control lane instead. The second had a key that only format 27 refused, and has one of 1 MiB | The same assertions. Awaits a second reader |
 | `no_turn_is_extended_in_an_older_format`, `an_older_format_spills_nothing`, `a_member_on_a_disk_from_before_the_upgrade_finds_the_leader`, `a_command_that_comes_before_the_first_view_runs_in_the_format_of_that_view`, `the_library_forces_no_start_beside_a_peer_of_an_older_release` | They went with what they tested | Other tests show that turns are extended, and that receipts spill |
+| The tests of `encoding/typed`, with the expected failures of bugs 25, 172, 174, 217, 239, 240 and 247 | They tested guesses that have gone. Each kind of loss is a row of `tests/changes.rs`, read alone and in four settings, and must be refused with a named reason. What was read by an alias, a `from` or a dropped field must be refused, and read with `or_unchecked`. Counts of readings gave way to `tests/sizes.rs`. The generator and its seeds stay, with a second, naive copy of the rule as a judge | Not yet judged by a second reader |
+| `two_keys_of_a_map_do_not_become_one`, and the test of floats as integers in a tagged type, in `tests/library/values.rs` | A key that `#[serde(other)]` renames, and a float that becomes an integer in serde's buffer, were read. Both are refused by design until declared. The refusals that they asserted stay | Not yet judged by a second reader |

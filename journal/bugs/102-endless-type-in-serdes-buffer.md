@@ -9,7 +9,7 @@ So it did if text was read as the untagged `enum Term { Number(u32), Bracketed(B
 
 **Cause.** For tagged, untagged and flattened types, serde first copies the data into a buffer, and then reads from that. Its reader has no limit on options, newtypes and untagged variants.
 
-**Tried.** The sibling is fixed. A variant that fails makes an error of the reader's type, and ours unwinds the stack once a reading has used 2 MiB of it (`encoding/typed/runaway.rs`). `get` then gives `Encoding`.
+**Tried.** The sibling is fixed. A variant that fails makes an error of the reader's type, and ours unwinds the stack once a reading has used 2 MiB of it (`encoding/typed/misfit.rs`). `get` then gives `Encoding`.
 
 That cannot reach `Endless`. Serde's reader is generic in nothing of ours but the error, and this type makes none: any data but null is `Some` of the same data. Nor does it allocate on its way down.
 So none of Harbor's code runs between the end of the copying and the overflow. Only what comes before and after is left. Neither was built:
@@ -25,7 +25,7 @@ Nor can a write be refused. The fatal data is any number or text, and the type t
 The fix belongs in serde, as a limit like that of [bug 53](53-recursive-type.md).
 
 **Test.** In `crates/harbor/tests/library/values.rs`, `an_untagged_enum_that_holds_itself_is_refused_what_no_variant_takes` ends its process without the fix.
-`so_is_one_that_reads_from_serdes_own_buffer` is expected to fail. It reads in a child process.
+`a_type_that_wraps_only_itself_is_refused_in_serdes_own_buffer` is expected to fail. It reads in a child process.
 
 **Review.** The open part was read, and its test run. No way was found either. Another read the argument, and **it holds:** serde calls nothing of ours on the way down.
 Probing with null would not even help, since `Endless` and `struct W(Option<u32>)` answer null alike, and any other data is fatal.

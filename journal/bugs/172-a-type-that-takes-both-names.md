@@ -1,6 +1,6 @@
 # 172. A type that takes both an old name and its new one can change what is under them
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fix of [bug 162](162-a-change-under-an-alias.md).
 
@@ -71,4 +71,4 @@ A type's own code is given data that nobody stored, which is [bug 240](240-an-up
 A conversion that does just what serde would, such as making a set of a list with duplicates, is refused. So is one that leaves them out of a `Vec`, on purpose or by chance ([bug 174](174-sound-renamings-are-refused.md)).
 So is a retired list that would become its neighbour's default in that way.
 
-**Known issue.** In Rust, if a type upgrades old values with `#[serde(from)]`, and its old version gives a field another type than was stored, serde may drop a duplicate there or round a number. That can go unnoticed if the upgrade then computes with the field, or moves it into or out of another struct. It takes a tagged, untagged or flattened type round the field, or a set as in bug 247. With `panic = "abort"`, it is then enough that the upgrade makes a `Vec` of the set. Keep the field's old type in the old version, and convert it in your own code.
+**Fix.** All the above is of a mechanism that has gone, with its tests. [Two rules](../typed-values.md) took its place. A stored field that the type would not write again is refused, whatever its own code made of it. The old type of a declared upgrade must keep all that is stored. See `no_change_hides_under_a_new_name_or_in_an_upgrade` in `encoding/typed/tests/changes.rs`, and `an_old_type_must_keep_all_that_is_stored_too`.

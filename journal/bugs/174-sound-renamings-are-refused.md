@@ -1,6 +1,6 @@
 # 174. Some sound renamings are refused, or slow
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fixes of bugs [161](161-an-added-field-makes-a-value-unreadable.md) and [162](162-a-change-under-an-alias.md).
 
@@ -50,4 +50,4 @@ A third tester attacked 1b16d9c4, and found the changed value and the refusals b
 
 **Cost.** It searches for longer before it gives up. Of those 300, 22 took over 2 s on a loaded machine, and the worst 20 s. One had taken over 2 s before.
 
-**Known issue.** In Rust, after fields are renamed or dropped, a typed `get` can refuse a sound value with `Encoding`, or take seconds. That takes a set whose items have no id and are much alike, or a large value with many nested changes. An upgrade by `#[serde(from)]` may be refused too, if it makes a smaller set or map of a list, or leaves out its duplicates, even by chance, as when `[5, 5, 7]` becomes `(min, max)`. So may a struct with a flattened field, if it drops a field that a flattened `None` or an earlier variant of an untagged enum has, or if a flattened `Some` no longer writes any field. So may an upgrade whose old version has a flattened `Option`, if it would give the same value without the old fields: they hold its default, or it ignores them beside the new ones. Such an upgrade can also get an untagged enum elsewhere in the value refused, if a variant has dropped one field and gained another. So may a float that its own code writes with fewer decimals, if its field is no longer written, or a tagged, untagged or flattened type has dropped a field with the same number. Nothing is lost, and the old type still reads the value: convert it with that, and write it again.
+**Fix.** All the above is of a mechanism that has gone, with its tests. [Two rules](../typed-values.md) took its place. Nothing is guessed, so no renaming is refused by chance: each is refused until it is declared, with an error that says how, and is then read in linear time. See `a_field_is_dropped_or_renamed_only_if_that_is_declared` in `encoding/typed/tests/changes.rs`, and `tests/sizes.rs` beside it. The random types' test reads every sound value with `or_unchecked`, this bug's seeds included.

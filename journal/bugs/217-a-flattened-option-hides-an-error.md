@@ -1,6 +1,6 @@
 # 217. A flattened `Option` that no longer fits reads as `None`
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fix of [bug 172](172-a-type-that-takes-both-names.md). It is older than that fix.
 
@@ -55,4 +55,4 @@ That takes three more readings, and up to a few for each such field if some are 
 A variant of an untagged enum that fails is not told from a flattened `Option`, so some sound values are refused ([bug 174](174-sound-renamings-are-refused.md)).
 So is a flattened `Some` that reads some stored field and writes none at all, if that field is not blank and an error was swallowed elsewhere. It looks just like `None`.
 
-**Known issue.** In Rust, a `#[serde(flatten)]` `Option` reads as `None`, with no error, if it fails before it looks at any stored field. Its struct has gained a field with no default, and its others are flattened or were absent (or, rarely, blank). Or its stored variant was removed, or that variant or all its fields have new names and no `alias`. It may do so too if it fails at a field that another flattened part also reads, before it looks at its own. If only the old version of a `#[serde(from)]` has the `Option`, any failure may do within a tagged, untagged or flattened type, or where the upgrade writes no new field. The next `set` loses its fields. Give new fields a default and new names an `alias`, and keep old variants and the types of old versions.
+**Fix.** All the above is of a mechanism that has gone, with its tests. [Two rules](../typed-values.md) took its place. A `None` would not write the stored fields again, so it is refused, wherever serde swallowed the error. See `a_flattened_option_is_not_emptied_by_an_error` in `encoding/typed/tests/changes.rs`.

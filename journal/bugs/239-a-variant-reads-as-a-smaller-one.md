@@ -1,6 +1,6 @@
 # 239. A variant of an untagged enum that no longer fits reads as a smaller one
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A developer, by looking for siblings of [bug 217](217-a-flattened-option-hides-an-error.md). It is older than that mend.
 
@@ -28,4 +28,4 @@ The promise allows a refusal, so this is a trade-off: a dropped field stays read
 
 **Cost.** None.
 
-**Known issue.** In Rust, if a variant of an untagged enum no longer fits what it stored, as when it gains a field with no default, and a later variant takes some of those fields, the value reads as the later one with no error. The next `set` loses the other fields. Give new fields a default, and the enum a tag or `deny_unknown_fields`.
+**Fix.** All the above is of a mechanism that has gone, with its tests. [Two rules](../typed-values.md) took its place. The smaller variant would drop a stored field, so it is refused. So is its twin, the field that was dropped on purpose, until that is declared. See `a_variant_does_not_read_as_a_smaller_one` in `encoding/typed/tests/changes.rs`.

@@ -1,6 +1,6 @@
 # 240. A typed `get` gives a type's own code data that nobody stored
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fix of [bug 172](172-a-type-that-takes-both-names.md), which caused it.
 
@@ -24,4 +24,4 @@ The fix of bug 172 stays. Without it an answer is silently wrong. This bug chang
 
 **Cost.** None.
 
-**Known issue.** In Rust, a `get` of a value that an older type stored may run the type's own reading code, such as a `#[serde(from)]`, on data that no version stores: an old field beside its new one, or one field's value in another. A panic there is printed and caught, but ends a process that is built with `panic = "abort"`. Use `try_from`, and return an error. Only in other builds, an upgrade may also be given its list with more duplicates, or with no items.
+**Fix.** All the above is of a mechanism that has gone, with its tests. [Two rules](../typed-values.md) took its place. No data is edited, and each type reads the stored bytes alone. See `a_type_is_given_only_what_is_stored_and_only_once` in `encoding/typed/tests.rs`.

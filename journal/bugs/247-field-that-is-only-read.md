@@ -1,6 +1,6 @@
 # 247. A field that is read and no longer written can be changed with no error
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the clients, at 32882645.
 
@@ -26,4 +26,4 @@ A third tester attacked the check of sets, and found it sound. That tester also 
 **Cost.** A number that does not fit a float is refused even if the type's own code would have converted it, unless that code writes the same number again.
 Every reading keeps count of its place in the data, and notes each set. That was not measured.
 
-**Known issue.** In Rust, a `#[serde(skip_serializing)]` field whose type has changed may lose a duplicate, or have its number rounded, with no error, if it is within a tagged, untagged or flattened type. Elsewhere it may lose an item if it is now a set that takes two different stored items for the same, reads a byte string, or is no `BTreeSet` or `HashSet`. And its number may be rounded if a new field has the same number as its default. Keep the old type for a field that is only read.
+**Fix.** All the above is of a mechanism that has gone, with its tests. [Two rules](../typed-values.md) took its place. A stored field that is not written again is refused, changed or not. See `no_change_hides_in_a_field_that_is_only_read` in `encoding/typed/tests/changes.rs`.

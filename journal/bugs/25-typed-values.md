@@ -1,6 +1,6 @@
 # 25. Some Rust values read back changed, and a committed token is called unapplied
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the libraries, at 86b2857.
 
@@ -59,4 +59,4 @@ Python reads it as a list, and no longer as `bytes`. `Kind::Bytes` needs format 
 `set` goes once more over a string, an integer, or a value that holds a tagged or untagged enum or a `serde_json::Value`, and once for each kind of newtype that holds one. Not measured. There is one more dependency, `typeid`.
 Within a tagged type, each float that must become an integer takes up to two more readings of the value. After 64 MiB of those, `get` fails with `Encoding`.
 
-**Known issue.** An untagged enum with two variants of the same shape reads back as the first, with no error, if it is directly in an `Option`, a `Box` or a transparent wrapper, or within a tagged, untagged or flattened type. Give such an enum a tag.
+**Fix.** All the above is of a mechanism that has gone, with its tests. [Two rules](../typed-values.md) took its place. `set` compares by `==`, which every stored type must have. The twin is refused in an `Option`, a `Box`, a tagged and a flattened type, and beside a NaN. `a_variant_that_would_read_back_as_another_is_refused_within_a_value` in `tests/library/values.rs` has the case that was expected to fail.

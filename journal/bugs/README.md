@@ -33,7 +33,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [22](22-library-scan-misses-a-key.md) | The library's `scan` leaves out a key that exists throughout | fixed |
 | [23](23-python-map-order.md) | A Python `Map` sorts all ints before all floats | fixed |
 | [24](24-python-follow-timeout.md) | Python's `Follow.next(timeout=)` says "no change" of a key that has changed | fixed |
-| [25](25-typed-values.md) | Some Rust values read back changed, and a committed token is called unapplied | open |
+| [25](25-typed-values.md) | Some Rust values read back changed, and a committed token is called unapplied | fixed |
 | [26](26-answers-differ-from-redis.md) | `ZREMRANGEBYLEX` deletes members outside its range, and other answers differ from Redis's | fixed |
 | [27](27-script-charged-for-waiting.md) | A script fails because it waited for a large collection | fixed |
 | [28](28-time-limits-count-load.md) | Short scripts and bodies fail their time limits under load | fixed |
@@ -200,9 +200,9 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
-| [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | open |
+| [172](172-a-type-that-takes-both-names.md) | A type that takes both an old name and its new one can change what is under them | fixed |
 | [173](173-a-set-of-arrays-is-too-slow-to-read.md) | A large set of arrays is too slow to read | fixed |
-| [174](174-sound-renamings-are-refused.md) | Some sound renamings are refused, or slow | open |
+| [174](174-sound-renamings-are-refused.md) | Some sound renamings are refused, or slow | fixed |
 | [175](175-slow-run-is-called-stuck.md) | The simulator calls a run stuck while it gets on slowly | fixed |
 | [176](176-stuck-thread-is-called-a-standstill.md) | The simulator blames the majority for a node that has no thread left | fixed |
 | [177](177-member-misses-a-trim.md) | A member that restarts during a trim keeps its long log until the next write | fixed |
@@ -245,7 +245,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [214](214-sick-leader-keeps-every-role.md) | A leader whose data links fail keeps every role, and stops the cluster for good | fixed |
 | [215](215-sick-hub-ends-no-view.md) | A hub whose data links fail ends no view, or is not blamed for it | fixed |
 | [216](216-slow-disks-block-a-cold-start.md) | A cold start never ends if every disk takes over 2.4 s for a write | fixed |
-| [217](217-a-flattened-option-hides-an-error.md) | A flattened `Option` that no longer fits reads as `None` | open |
+| [217](217-a-flattened-option-hides-an-error.md) | A flattened `Option` that no longer fits reads as `None` | fixed |
 | [218](218-detours-on-a-narrow-line.md) | On a line that is only narrow, a member takes detours, and refuses more | fixed |
 | [219](219-three-detours-then-refusals.md) | After three detours a member refuses for a minute, even if each has worked | fixed |
 | [220](220-several-bad-ways.md) | A member refuses while it tries several ways that lose large packets | open |
@@ -267,15 +267,15 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
 | [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | open |
 | [238](238-forged-place-in-a-listing.md) | A forged place in a listing overflows | fixed |
-| [239](239-a-variant-reads-as-a-smaller-one.md) | A variant of an untagged enum that no longer fits reads as a smaller one | open |
-| [240](240-an-upgrade-is-given-invented-data.md) | A typed `get` gives a type's own code data that nobody stored | open |
+| [239](239-a-variant-reads-as-a-smaller-one.md) | A variant of an untagged enum that no longer fits reads as a smaller one | fixed |
+| [240](240-an-upgrade-is-given-invented-data.md) | A typed `get` gives a type's own code data that nobody stored | fixed |
 | [241](241-sick-hub-of-an-old-view.md) | A sick hub keeps its roles for one more view if the cluster has been running for a while | fixed |
 | [242](242-hung-disk-blocks-a-cold-start.md) | Beside a hung disk, a restart stops the cluster, and `write-off` does nothing | fixed |
 | [243](243-fault-that-reaches-nobody.md) | `cluster fault` reports success for a node that it cannot reach | fixed |
 | [244](244-watchers-queue-to-be-refused.md) | On a node that is cut off, the `WATCH` loops of read-only users are refused one at a time | fixed |
 | [245](245-pooled-watch-loops-are-forgotten.md) | A node forgets the failure of a `WATCH` loop whose client has a pool | fixed |
 | [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | open |
-| [247](247-field-that-is-only-read.md) | A field that is read and no longer written can be changed with no error | open |
+| [247](247-field-that-is-only-read.md) | A field that is read and no longer written can be changed with no error | fixed |
 | [248](248-hung-disk-during-a-removal.md) | One disk that hangs during a `remove` stops a sound majority | fixed |
 | [249](249-change-of-membership-keeps-failing.md) | A change of membership that cannot be stored stops a sound majority | fixed |
 | [250](250-tries-at-a-change-of-membership.md) | Tries at a change of membership fail requests while the new members' data links are dead | open |

@@ -99,7 +99,7 @@ fn serve(harbor: &Harbor, mut client: &TcpStream) -> Result<()> {
     Ok(())
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Request {
     reads: Vec<String>,
     appends: Vec<String>,
@@ -113,14 +113,14 @@ struct Request {
     token: Option<String>,
 }
 
-#[derive(Serialize, Deserialize, PartialEq)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Declares {
     Nothing,
     Reads,
     All,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Outcome {
     lists: Vec<String>,
     /// The id of a process.
@@ -128,7 +128,7 @@ struct Outcome {
 }
 
 /// A list, as the library last left it. Redis clients may have added to it since.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct LastSeen {
     list: String,
 }

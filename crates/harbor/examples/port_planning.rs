@@ -17,13 +17,13 @@ const BERTHS: std::ops::Range<u32> = 7..9;
 const CONTAINERS_A_SHIP: u32 = 10;
 
 /// What lies at a berth. A free berth is a missing object.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Ship {
     name: String,
     aboard: u32,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Container {
     ship: String,
     number: u32,

@@ -98,6 +98,7 @@ pub use collections::{Map, Queue};
 pub use config::{Config, NodeConfig};
 pub use encoding::bytes::Bytes;
 pub use encoding::envelope::{Envelope, Kind};
+pub use encoding::typed::{OtherFields, Storable, Upgraded};
 pub use error::{Error, Result};
 pub use harbor_core::client::{
     FREE_CONFIRMATIONS, Failure, MAX_BUSY_BODIES, MAX_MOVED_BYTES, MAX_OBJECT_BYTES, MAX_OBJECTS, MAX_PARTS,

@@ -1,28 +1,27 @@
 //! An input is a mangled bucket: a key, its envelope and its value. A body reads it as each of several types.
-//! Whatever it gets, and can store again, must read back the same.
+//! Whatever it gets must be stored again with nothing lost, and read back the same.
 
 use super::Counts;
 use crate::mangle::mangle;
 use fastrand::Rng;
 use harbor::internal::simulation::{Hasher, Progress, Run, RunHandle, Stack};
-use harbor::{Envelope, Error, Kind, Object, Result, Tx};
+use harbor::{Envelope, Error, Kind, Object, Result, Storable, Tx};
 use harbor_core::client::Step;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::json;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt::Debug;
 
 const INPUTS: usize = 2000;
 const KEY: &str = "k";
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type")]
 enum Payload {
     Empty,
     Crate { weight: f32, seals: BTreeSet<u16>, inside: Option<Box<Payload>> },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Place {
     Sea,
     Berth(u8, i128),
@@ -62,25 +61,54 @@ fn read_as_each_type(tx: &mut Tx) -> Result<bool> {
         reads_as::<u128>,
         reads_as::<String>,
         reads_as::<Vec<u8>>,
-        reads_as::<serde_json::Value>,
+        reads_as::<Json>,
         reads_as::<Option<Payload>>,
         reads_as::<Place>,
     ];
     Ok(readers.iter().filter(|reads| reads(tx)).count() > 0 || is_raw)
 }
 
-fn reads_as<T: Serialize + DeserializeOwned + Debug>(tx: &mut Tx) -> bool {
+fn reads_as<T: Storable>(tx: &mut Tx) -> bool {
     let object = Object::<T>::new(KEY);
-    let Ok(Some(value)) = tx.get(&object) else { return false };
-    if tx.set(&object, &value).is_ok() {
-        let again = tx.get(&object).expect("what was stored can be read");
-        assert_eq!(format!("{again:?}"), format!("{:?}", Some(value)));
+    let unchecked = tx.get(&object.clone().or_unchecked());
+    let Ok(Some(value)) = tx.get(&object) else { return unchecked.is_ok_and(|value| value.is_some()) };
+    let before = leaves(tx);
+    tx.set(&object, &value).expect("what was read can be stored");
+    if let (Some(before), Some(after)) = (before, leaves(tx)) {
+        assert!(
+            before.iter().all(|(leaf, count)| after.get(leaf) >= Some(count)),
+            "{before:?} became {after:?}"
+        );
     }
+    let again = tx.get(&object).expect("what was stored can be read");
+    assert_eq!(format!("{again:?}"), format!("{:?}", Some(value)));
     tx.rollback();
     true
 }
 
-fn set<T: Serialize + DeserializeOwned>(tx: &mut Tx, value: T) -> Result<()> {
+/// How often each leaf of the stored CBOR occurs under each path of names, if JSON can hold it.
+fn leaves(tx: &mut Tx) -> Option<BTreeMap<String, usize>> {
+    fn count(data: &Json, path: &str, counts: &mut BTreeMap<String, usize>) {
+        match data {
+            Json::Array(items) => items.iter().for_each(|item| count(item, path, counts)),
+            Json::Object(fields) => {
+                fields.iter().for_each(|(name, it)| count(it, &format!("{path}.{name}"), counts))
+            }
+            // Numbers go by value, and adding 0 makes the two zeros one.
+            leaf => {
+                let leaf =
+                    leaf.as_f64().map_or_else(|| leaf.to_string(), |number| (number + 0.0).to_string());
+                *counts.entry(format!("{path} = {leaf}")).or_default() += 1;
+            }
+        }
+    }
+    tx.get_stored(KEY).ok()?.filter(|(envelope, _)| envelope.kind == Kind::Typed)?;
+    let mut counts = BTreeMap::new();
+    count(&tx.get(&Object::new(KEY)).ok()??, "", &mut counts);
+    Some(counts)
+}
+
+fn set<T: Storable>(tx: &mut Tx, value: T) -> Result<()> {
     tx.set(&Object::new(KEY), &value)
 }
 

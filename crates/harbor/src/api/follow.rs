@@ -38,7 +38,7 @@ use std::time::Duration;
 pub struct Follow<T> {
     node: Arc<LocalNode>,
     key: Arc<[u8]>,
-    read: fn(&mut Tx, &[u8]) -> Result<Option<T>>,
+    read: Arc<Getter<T>>,
     /// `None` before the first.
     last: Option<Stored>,
     /// What `last` was at the latest [`Follow::settle`].
@@ -47,6 +47,7 @@ pub struct Follow<T> {
     has_ended: bool,
 }
 
+type Getter<T> = dyn Fn(&mut Tx, &[u8]) -> Result<Option<T>> + Send + Sync;
 type Stored = Option<(Kind, Bytes)>;
 /// A value that does not fit its type is a change too.
 type Change<T> = (Stored, Result<Option<T>>);
@@ -54,17 +55,18 @@ type Change<T> = (Stored, Result<Option<T>>);
 impl Harbor {
     /// Follows an object's changes.
     pub fn follow<T: Serialize + DeserializeOwned + Send + 'static>(&self, object: &Object<T>) -> Follow<T> {
-        Follow::new(self, object.key(), |tx, key| tx.get(&Object::new(key)))
+        let followed = object.clone();
+        Follow::new(self, object.key(), Arc::new(move |tx, _| tx.get(&followed)))
     }
 
     /// Follows what [`Tx::get_raw`] would find.
     pub fn follow_raw(&self, key: impl AsRef<[u8]>) -> Follow<Bytes> {
-        Follow::new(self, key.as_ref(), |tx, key| tx.get_raw(key))
+        Follow::new(self, key.as_ref(), Arc::new(|tx, key| tx.get_raw(key)))
     }
 }
 
 impl<T: Send + 'static> Follow<T> {
-    fn new(harbor: &Harbor, key: &[u8], read: fn(&mut Tx, &[u8]) -> Result<Option<T>>) -> Follow<T> {
+    fn new(harbor: &Harbor, key: &[u8], read: Arc<Getter<T>>) -> Follow<T> {
         let node = harbor.node().clone();
         Follow { node, key: key.into(), read, last: None, settled: None, pending: None, has_ended: false }
     }
@@ -116,7 +118,7 @@ impl<T: Send + 'static> Follow<T> {
     }
 
     fn ask(&self, timeout: Option<Duration>) -> Pending<Change<T>> {
-        let (key, read, last) = (self.key.clone(), self.read, self.last.clone());
+        let (key, read, last) = (self.key.clone(), self.read.clone(), self.last.clone());
         let transaction = Transaction::new(&self.node).reads([&key]);
         timeout.into_iter().fold(transaction, Transaction::timeout).run_async(move |tx| {
             let stored = tx.live_value(Key::plain(&key))?;

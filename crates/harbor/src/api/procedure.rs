@@ -9,12 +9,11 @@ use super::transaction::Transaction;
 use crate::body::{Tx, nesting};
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::Key;
-use crate::encoding::typed;
+use crate::encoding::typed::{self, Storable};
 use crate::error::{Error, Result};
 use crate::runtime::Registered;
 use harbor_core::Value;
 use harbor_core::client::{ProcedureCall, ProcedureId, Trace};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::any::TypeId;
 use std::marker::PhantomData;
@@ -58,7 +57,9 @@ use std::sync::Arc;
 ///
 /// # What to mind
 /// - One name must mean one thing on all nodes. Use a new name for new behaviour. Arguments and results are encoded as an
-///   [`Object`](crate::Object)'s value is, so their types may change in the same ways.
+///   [`Object`](crate::Object)'s value is, so their types may change in the ways that need nothing declared.
+///   While two programs run, a field that one adds to the result needs a new name too, or [`OtherFields`](crate::OtherFields) in
+///   the older: a caller that would drop it gets [`Error::UnreadableResult`].
 /// - The body sees the clock, and whatever it captured, of the node that runs it.
 /// - It runs in the hub's process. A panic or an endless loop does no harm there, but whatever ends a process, such as
 ///   overflowing the stack, ends that one, and then the caller's. A majority outlasts both. No call is offered to a second
@@ -81,9 +82,9 @@ struct Arguments<'a> {
 }
 
 /// What can be a procedure's arguments, or its result.
-pub trait Portable: Serialize + DeserializeOwned + Send + 'static {}
+pub trait Portable: Storable + Send + 'static {}
 
-impl<T: Serialize + DeserializeOwned + Send + 'static> Portable for T {}
+impl<T: Storable + Send + 'static> Portable for T {}
 
 impl<A, R> Procedure<A, R> {
     /// Making one registers nothing.

@@ -8,10 +8,9 @@ use super::receipts::ReceiptList;
 use super::transaction::Transaction;
 use crate::body::{Tx, nesting};
 use crate::encoding::keys::Key;
-use crate::encoding::typed;
+use crate::encoding::typed::{self, Storable};
 use crate::error::{Error, Result};
 use harbor_core::client::{Mode, Trace};
-use serde::{Serialize, de::DeserializeOwned};
 
 /// A transaction that takes effect at most once, however often it is sent and to whichever nodes.
 ///
@@ -21,7 +20,8 @@ use serde::{Serialize, de::DeserializeOwned};
 /// remembered for `token_retention_s` (ten minutes by default) at least, whatever the wall clocks say, and often
 /// for longer: other nodes forget one only after a slow walk over all keys has freed it.
 ///
-/// The result is stored as an [`Object`](crate::Object) is. One that could not be read back fails the transaction.
+/// The result is stored as an [`Object`](crate::Object) is. One that would not read back equal fails the transaction, and a
+/// repeat whose type would lose part of it gets [`Error::UnreadableResult`].
 ///
 /// ```
 /// # let dir = tempfile::tempdir().unwrap();
@@ -63,7 +63,7 @@ impl<'a> Idempotent<'a> {
     /// See [`Transaction::run`].
     pub fn run<T>(self, body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static) -> Result<T>
     where
-        T: Serialize + DeserializeOwned + Send + 'static,
+        T: Storable + Send + 'static,
     {
         nesting::may_block()?;
         self.run_async(body).wait()
@@ -72,7 +72,7 @@ impl<'a> Idempotent<'a> {
     /// See [`Transaction::run_async`].
     pub fn run_async<T>(self, body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static) -> Pending<T>
     where
-        T: Serialize + DeserializeOwned + Send + 'static,
+        T: Storable + Send + 'static,
     {
         let body = self.once(body);
         self.transaction.run_async(body)
@@ -84,7 +84,7 @@ impl<'a> Idempotent<'a> {
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
         done: impl FnOnce(Result<T>, Trace) + Send + 'static,
     ) where
-        T: Serialize + DeserializeOwned + Send + 'static,
+        T: Storable + Send + 'static,
     {
         let body = self.once(body);
         self.transaction.submit(body, done);
@@ -93,7 +93,7 @@ impl<'a> Idempotent<'a> {
     /// The body with its receipt.
     fn once<T, B>(&self, body: B) -> impl Fn(&mut Tx) -> Result<T> + Send + Sync + use<T, B>
     where
-        T: Serialize + DeserializeOwned + Send + 'static,
+        T: Storable + Send + 'static,
         B: Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     {
         let (digest, retention) = (self.digest, self.transaction.node.retention);

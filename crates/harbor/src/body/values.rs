@@ -9,7 +9,7 @@ use super::tx::{Intent, Tx};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::{self, Key};
-use crate::encoding::typed;
+use crate::encoding::typed::{self, Storable};
 use crate::error::Result;
 use crate::tree::is_large;
 use harbor_core::client::Mode;
@@ -18,13 +18,13 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 
 impl Tx {
-    /// `None` if the object does not exist.
+    /// `None` if the object does not exist. Fails if writing the value back would [lose](Object#changing-the-type) any of it.
     ///
     /// If it was not declared, it is fetched in one trip: for writing if this very call is usually followed by a
     /// write, and otherwise as a copy.
     #[track_caller]
     pub fn get<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>) -> Result<Option<T>> {
-        self.typed(Key::plain(object), Intent::Guessed(Habit::of_caller(self.body_type)))
+        self.typed(object, Intent::Guessed(Habit::of_caller(self.body_type)))
     }
 
     /// [`Tx::get`] for an interpreter, whose calls all come from one line. `call` tells them apart.
@@ -34,7 +34,7 @@ impl Tx {
         call: i64,
         object: &Object<T>,
     ) -> Result<Option<T>> {
-        self.typed(Key::plain(object), Intent::Guessed(Habit::of(call)))
+        self.typed(object, Intent::Guessed(Habit::of(call)))
     }
 
     /// Like [`Tx::get`], for an object that the body will go on to write. Where it was not declared, this
@@ -43,11 +43,11 @@ impl Tx {
         &mut self,
         object: &Object<T>,
     ) -> Result<Option<T>> {
-        self.typed(Key::plain(object), Intent::Known(Mode::Write))
+        self.typed(object, Intent::Known(Mode::Write))
     }
 
-    /// Fails if the value could not be read back. Like every write, it ends any expiry that Redis gave the key.
-    pub fn set<T: Serialize + DeserializeOwned>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
+    /// Fails unless [`Tx::get`] would return an equal value. Like every write, it ends any expiry that Redis gave the key.
+    pub fn set<T: Storable>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
         let key = Key::plain(object);
         let (kind, bytes) = typed::encode(value).map_err(|problem| key.encoding_error(problem))?;
         self.write(key, Some((Envelope::of(kind), &bytes)))
@@ -114,9 +114,14 @@ impl Tx {
         self.value(key, Intent::Known(Mode::Read))
     }
 
-    fn typed<T: Serialize + DeserializeOwned>(&mut self, key: Key, intent: Intent) -> Result<Option<T>> {
+    fn typed<T: Serialize + DeserializeOwned>(
+        &mut self,
+        object: &Object<T>,
+        intent: Intent,
+    ) -> Result<Option<T>> {
+        let key = Key::plain(object);
         let Some((kind, bytes)) = self.value(key, intent)? else { return Ok(None) };
-        typed::decode(kind, &bytes).map(Some).map_err(|problem| key.encoding_error(problem))
+        object.upgrades.decode(kind, &bytes).map(Some).map_err(|problem| key.encoding_error(problem))
     }
 
     fn string(&mut self, key: Key, intent: Intent) -> Result<Option<Bytes>> {

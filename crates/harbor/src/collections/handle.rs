@@ -4,6 +4,7 @@ use super::item::{Element, Item};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::Key;
+use crate::encoding::typed::Upgrades;
 use crate::error::{Error, Result};
 use crate::tree::{Hints, Root, Touch};
 use harbor_core::client::Mode;
@@ -58,9 +59,9 @@ impl CollectionHandle {
         Ok(Item::stored(kind, &bytes))
     }
 
-    pub fn decode<T: Element>(&self, stored: &[u8]) -> Result<T> {
+    pub fn decode<T: Element>(&self, stored: &[u8], upgrades: &Upgrades<T>) -> Result<T> {
         let (kind, bytes) = Item::parse(stored).ok_or_else(|| self.error("an item has no kind"))?;
-        T::from_item(kind, bytes).map_err(|problem| self.error(problem))
+        T::from_item(kind, bytes, upgrades).map_err(|problem| self.error(problem))
     }
 
     pub fn error(&self, problem: impl ToString) -> Error {

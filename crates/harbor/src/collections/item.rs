@@ -1,15 +1,14 @@
 //! The values in collections.
 
 use crate::encoding::envelope::Kind;
-use crate::encoding::typed;
-use serde::{Serialize, de::DeserializeOwned};
+use crate::encoding::typed::{self, Storable, Upgrades};
 
 /// What a queue or a map can hold: whatever an [`Object`](crate::Object) can, and in the same form; or an [`Item`].
 pub trait Element: Sized {
     #[doc(hidden)]
     fn to_item(&self) -> Result<Item, String>;
     #[doc(hidden)]
-    fn from_item(kind: Kind, bytes: &[u8]) -> Result<Self, String>;
+    fn from_item(kind: Kind, bytes: &[u8], upgrades: &Upgrades<Self>) -> Result<Self, String>;
 }
 
 /// A value of any type, as it is stored.
@@ -43,17 +42,17 @@ impl Element for Item {
         Ok(self.clone())
     }
 
-    fn from_item(kind: Kind, bytes: &[u8]) -> Result<Item, String> {
+    fn from_item(kind: Kind, bytes: &[u8], _: &Upgrades<Item>) -> Result<Item, String> {
         Ok(Item { kind, bytes: bytes.into() })
     }
 }
 
-impl<T: Serialize + DeserializeOwned> Element for T {
+impl<T: Storable> Element for T {
     fn to_item(&self) -> Result<Item, String> {
         typed::encode(self).map(|(kind, bytes)| Item { kind, bytes })
     }
 
-    fn from_item(kind: Kind, bytes: &[u8]) -> Result<T, String> {
-        typed::decode(kind, bytes)
+    fn from_item(kind: Kind, bytes: &[u8], upgrades: &Upgrades<T>) -> Result<T, String> {
+        upgrades.decode(kind, bytes)
     }
 }

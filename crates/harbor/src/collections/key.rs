@@ -21,6 +21,7 @@ const DEEPEST: usize = 32;
 /// ```
 /// use harbor::collections::{AnyKey, OrderedKey};
 ///
+/// #[derive(PartialEq)]
 /// struct Slot { day: u32, berth: String }
 ///
 /// impl OrderedKey for Slot {
@@ -32,10 +33,10 @@ const DEEPEST: usize = 32;
 ///     }
 /// }
 /// ```
-pub trait OrderedKey: Sized {
+pub trait OrderedKey: Sized + PartialEq {
     /// Keys that are equal must give the same.
     fn to_key(&self) -> AnyKey;
-    /// `None` if it does not fit this type.
+    /// `None` if it does not fit this type. A map refuses a key for which this and `to_key` do not undo each other.
     fn from_key(key: AnyKey) -> Option<Self>;
 }
 

@@ -6,9 +6,11 @@ use super::key::{AnyKey, OrderedKey};
 use crate::body::Tx;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
+use crate::encoding::typed::{Storable, Upgraded, Upgrades};
 use crate::error::Result;
 use crate::tree::{Direction, RawMap, Touch};
 use harbor_core::client::Mode;
+use serde::{Serialize, de::DeserializeOwned};
 use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
@@ -36,13 +38,18 @@ const AFTER_ALL: &[u8] = &[u8::MAX];
 /// ```
 pub struct Map<K, V> {
     handle: CollectionHandle,
-    of: PhantomData<fn(K) -> V>,
+    upgrades: Upgrades<V>,
+    of: PhantomData<fn(K)>,
 }
 
 impl<K: OrderedKey, V: Element> Map<K, V> {
     /// Names the map under `key`. A missing key is an empty map.
     pub fn new(key: impl AsRef<[u8]>) -> Map<K, V> {
-        Map { handle: CollectionHandle::new(key.as_ref(), Kind::Map), of: PhantomData }
+        Map {
+            handle: CollectionHandle::new(key.as_ref(), Kind::Map),
+            upgrades: Upgrades::NONE,
+            of: PhantomData,
+        }
     }
 
     /// For declaring keys of several types in one list.
@@ -52,12 +59,12 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
 
     /// `None` if there is no such entry.
     pub fn get(&self, tx: &mut Tx, key: &K) -> Result<Option<V>> {
-        self.stored(tx, key, Mode::Read)?.map(|value| self.handle.decode(&value)).transpose()
+        self.stored(tx, key, Mode::Read)?.map(|value| self.handle.decode(&value, &self.upgrades)).transpose()
     }
 
     /// Like [`Map::get`], for an entry that the body will go on to write. That saves a trip.
     pub fn get_for_update(&self, tx: &mut Tx, key: &K) -> Result<Option<V>> {
-        self.stored(tx, key, Mode::Write)?.map(|value| self.handle.decode(&value)).transpose()
+        self.stored(tx, key, Mode::Write)?.map(|value| self.handle.decode(&value, &self.upgrades)).transpose()
     }
 
     /// Whether there is such an entry.
@@ -65,9 +72,13 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
         Ok(self.stored(tx, key, Mode::Read)?.is_some())
     }
 
-    /// Adds or replaces an entry. Returns whether the key is new.
+    /// Adds or replaces an entry. Returns whether the key is new. Fails unless both would read back equal.
     pub fn insert(&self, tx: &mut Tx, key: &K, value: &V) -> Result<bool> {
-        let (key, value) = (self.encode_key(key)?, self.handle.encode(value)?);
+        let stored = self.encode_key(key)?;
+        if self.decode_key(&stored).ok().as_ref() != Some(key) {
+            return Err(self.handle.error("a key would read back as another: make `from_key` undo `to_key`"));
+        }
+        let (key, value) = (stored, self.handle.encode(value)?);
         let mut map = self.open_to_write(tx, &key)?;
         let is_new = map.insert(tx, &key, &value)?.is_none();
         self.handle.save(tx, map.root()).map(|()| is_new)
@@ -79,7 +90,7 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
         let mut map = self.open_to_write(tx, &key)?;
         // A value that does not fit the type stays where it is.
         let Some(value) = map.get_in_mode(tx, &key, Mode::Write)? else { return Ok(None) };
-        let value = self.handle.decode(&value)?;
+        let value = self.handle.decode(&value, &self.upgrades)?;
         map.remove(tx, &key)?;
         self.handle.save(tx, map.root()).map(|()| Some(value))
     }
@@ -181,11 +192,40 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
             .ok_or_else(|| self.handle.error("a key holds a NaN, or is nested too deeply"))
     }
 
+    /// Refuses a key that would not name this entry again.
+    fn decode_key(&self, stored: &[u8]) -> Result<K> {
+        let key = AnyKey::parse(stored).and_then(K::from_key);
+        key.filter(|key| key.to_key().to_stored().as_deref() == Some(stored)).ok_or_else(|| {
+            let (name, key) =
+                (std::any::type_name::<K>(), AnyKey::parse(stored).map(|key| format!("{key:?}")));
+            let key = key.unwrap_or_default();
+            self.handle.error(format!(
+                "`{name}` cannot keep the key {key:.200}. Read it as an `AnyKey`, and move it"
+            ))
+        })
+    }
+
     fn decode(&self, (key, value): &(Bytes, Bytes)) -> Result<(K, V)> {
-        let key = AnyKey::parse(key)
-            .and_then(K::from_key)
-            .ok_or_else(|| self.handle.error("a key has another type"))?;
-        Ok((key, self.handle.decode(value)?))
+        Ok((self.decode_key(key)?, self.handle.decode(value, &self.upgrades)?))
+    }
+}
+
+impl<K, V: Storable> Map<K, V> {
+    /// As [`Object::upgrade_from`](crate::Object::upgrade_from), for each value.
+    #[must_use]
+    pub fn upgrade_from<Old: Serialize + DeserializeOwned>(
+        mut self,
+        upgrade: impl Fn(Old) -> Upgraded<V> + Send + Sync + 'static,
+    ) -> Self {
+        self.upgrades.add(upgrade);
+        self
+    }
+
+    /// As [`Object::or_unchecked`](crate::Object::or_unchecked), for each value.
+    #[must_use]
+    pub fn or_unchecked(mut self) -> Self {
+        self.upgrades.allow_unchecked();
+        self
     }
 }
 
@@ -197,7 +237,7 @@ impl<K, V> AsRef<[u8]> for Map<K, V> {
 
 impl<K, V> Clone for Map<K, V> {
     fn clone(&self) -> Map<K, V> {
-        Map { handle: self.handle.clone(), of: PhantomData }
+        Map { handle: self.handle.clone(), upgrades: self.upgrades.clone(), of: PhantomData }
     }
 }
 

@@ -4,11 +4,12 @@ use super::handle::CollectionHandle;
 use super::item::Element;
 use crate::body::Tx;
 use crate::encoding::envelope::Kind;
+use crate::encoding::typed::{Storable, Upgraded, Upgrades};
 use crate::error::Result;
 use crate::tree::{End, RawQueue, Touch};
 use harbor_core::client::Mode;
+use serde::{Serialize, de::DeserializeOwned};
 use std::fmt;
-use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
 
 /// A double-ended queue under a key. To Redis clients it is a list. See [the module](super) for what it costs.
@@ -29,13 +30,13 @@ use std::ops::{Bound, RangeBounds};
 /// ```
 pub struct Queue<T> {
     handle: CollectionHandle,
-    of: PhantomData<fn() -> T>,
+    upgrades: Upgrades<T>,
 }
 
 impl<T: Element> Queue<T> {
     /// Names the queue under `key`. A missing key is an empty queue.
     pub fn new(key: impl AsRef<[u8]>) -> Queue<T> {
-        Queue { handle: CollectionHandle::new(key.as_ref(), Kind::List), of: PhantomData }
+        Queue { handle: CollectionHandle::new(key.as_ref(), Kind::List), upgrades: Upgrades::NONE }
     }
 
     /// For declaring keys of several types in one list.
@@ -103,7 +104,7 @@ impl<T: Element> Queue<T> {
             Bound::Unbounded => usize::MAX,
         };
         let queue = self.open(tx, Mode::Read, Touch::End(End::Front, Mode::Read))?;
-        queue.range(tx, start..end)?.iter().map(|item| self.handle.decode(item)).collect()
+        queue.range(tx, start..end)?.iter().map(|item| self.handle.decode(item, &self.upgrades)).collect()
     }
 
     /// This conflicts with pushes and pops at both ends.
@@ -132,18 +133,37 @@ impl<T: Element> Queue<T> {
         let mut queue = self.open(tx, Mode::Write, Touch::End(end, Mode::Write))?;
         // An item that does not fit the type stays where it is.
         let Some(item) = queue.peek(tx, end, Mode::Write)? else { return Ok(None) };
-        let item = self.handle.decode(&item)?;
+        let item = self.handle.decode(&item, &self.upgrades)?;
         queue.pop(tx, end, 1)?;
         self.handle.save(tx, queue.root()).map(|()| Some(item))
     }
 
     fn peek(&self, tx: &mut Tx, end: End) -> Result<Option<T>> {
         let item = self.open(tx, Mode::Read, Touch::End(end, Mode::Read))?.peek(tx, end, Mode::Read)?;
-        item.map(|item| self.handle.decode(&item)).transpose()
+        item.map(|item| self.handle.decode(&item, &self.upgrades)).transpose()
     }
 
     fn open(&self, tx: &mut Tx, mode: Mode, touch: Touch) -> Result<RawQueue> {
         self.handle.open(tx, mode, &[touch]).map(RawQueue::new)
+    }
+}
+
+impl<T: Storable> Queue<T> {
+    /// As [`Object::upgrade_from`](crate::Object::upgrade_from), for each item.
+    #[must_use]
+    pub fn upgrade_from<Old: Serialize + DeserializeOwned>(
+        mut self,
+        upgrade: impl Fn(Old) -> Upgraded<T> + Send + Sync + 'static,
+    ) -> Self {
+        self.upgrades.add(upgrade);
+        self
+    }
+
+    /// As [`Object::or_unchecked`](crate::Object::or_unchecked), for each item.
+    #[must_use]
+    pub fn or_unchecked(mut self) -> Self {
+        self.upgrades.allow_unchecked();
+        self
     }
 }
 
@@ -155,7 +175,7 @@ impl<T> AsRef<[u8]> for Queue<T> {
 
 impl<T> Clone for Queue<T> {
     fn clone(&self) -> Queue<T> {
-        Queue { handle: self.handle.clone(), of: PhantomData }
+        Queue { handle: self.handle.clone(), upgrades: self.upgrades.clone() }
     }
 }
 

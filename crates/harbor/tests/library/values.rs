@@ -1,7 +1,8 @@
 //! A value reads back as it was written, or the access is refused.
 
 use crate::one_node;
-use harbor::{Error, Object, Queue, Result, Tx};
+use harbor::collections::{AnyKey, OrderedKey};
+use harbor::{Error, Map, Object, OtherFields, Procedure, Queue, Result, Storable, Tx};
 use harbor_known_bugs::expect_failure;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -11,7 +12,7 @@ use std::process::Command;
 
 fn round_trip<Old, New>(value: Old) -> Result<New>
 where
-    Old: Serialize + DeserializeOwned + Send + Sync + 'static,
+    Old: Storable + Send + Sync + 'static,
     New: Serialize + DeserializeOwned + Send + 'static,
 {
     let cluster = one_node();
@@ -31,7 +32,7 @@ enum Booking {
     Debit(u32),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Endless(Option<Box<Endless>>);
 
 #[test]
@@ -56,7 +57,7 @@ fn a_variant_that_would_read_back_as_another_is_refused() {
 }
 
 #[test]
-fn so_is_such_a_variant_within_a_value() {
+fn a_variant_that_would_read_back_as_another_is_refused_within_a_value() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     enum Entry {
         Plain(Booking),
@@ -66,7 +67,7 @@ fn so_is_such_a_variant_within_a_value() {
     struct Newtype<T>(T);
     fn check<T>(around: fn(Booking) -> T)
     where
-        T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug + Send + Sync + 'static,
+        T: Storable + Send + Sync + 'static,
     {
         assert_refused(round_trip::<_, T>(around(Booking::Debit(5))));
         assert_eq!(round_trip::<_, T>(around(Booking::Credit(5))).unwrap(), around(Booking::Credit(5)));
@@ -78,13 +79,8 @@ fn so_is_such_a_variant_within_a_value() {
     check(|booking| Some(Box::new(Entry::Dated { day: 1, booking })));
     check(Newtype);
     check(|booking| vec![Some(Box::new(Newtype(Newtype(booking))))]);
-}
-
-#[test]
-fn and_one_that_serde_does_not_hand_over_by_itself() {
-    expect_failure(25, "Ok(Some(Credit(5)))", || {
-        assert_refused(round_trip::<_, Option<Booking>>(Some(Booking::Debit(5))));
-    });
+    check(Some);
+    check(Box::new);
 }
 
 #[test]
@@ -151,7 +147,7 @@ fn two_keys_of_a_map_do_not_become_one() {
     }
     let tons = |names: [&str; 2]| vec![BTreeMap::from(names.map(|name| (name.to_owned(), 5)))];
     assert_refused(round_trip::<_, Vec<BTreeMap<Cargo, u32>>>(tons(["Oil", "Ore"])));
-    assert_eq!(round_trip::<_, Vec<BTreeMap<Cargo, u32>>>(tons(["Coal", "Ore"])).unwrap()[0].len(), 2);
+    assert_eq!(round_trip::<_, Vec<BTreeMap<Cargo, u32>>>(tons(["Coal", "Other"])).unwrap()[0].len(), 2);
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -173,13 +169,13 @@ enum Space {
 }
 
 #[test]
-fn nor_do_they_where_another_variant_has_a_field_of_that_name() {
+fn two_keys_do_not_become_one_where_another_variant_has_a_field_of_that_name() {
     let stored = serde_json::json!([{"type": "Hold", "Oil": 5, "Ore": 5}, {"type": "Tank", "Oil": 9}]);
     assert_refused(round_trip::<_, Vec<Space>>(stored));
 }
 
 #[test]
-fn nor_at_the_end_of_a_long_list_beside_a_long_text() {
+fn two_keys_do_not_become_one_at_the_end_of_a_long_list_beside_a_long_text() {
     let mut spaces = vec![serde_json::json!({"type": "Tank", "Oil": 9}); 100];
     spaces.push(serde_json::json!({"type": "Hold", "Oil": 5, "Ore": 5}));
     let read = round_trip::<_, (String, Vec<Space>)>(("x".repeat(100_000), spaces));
@@ -187,7 +183,7 @@ fn nor_at_the_end_of_a_long_list_beside_a_long_text() {
 }
 
 #[test]
-fn a_float_reads_as_an_integer_within_a_tagged_type_and_only_where_it_must() {
+fn a_float_is_refused_as_an_integer_within_a_tagged_type() {
     #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Amount {
@@ -202,8 +198,8 @@ fn a_float_reads_as_an_integer_within_a_tagged_type_and_only_where_it_must() {
     fn loads<N: Clone>(holds: N) -> Vec<Load<N>> {
         vec![Load::Bulk { amount: Amount::Tons { size: 3.0 }, holds, note: 3.0.into() }; 20]
     }
-    assert_eq!(round_trip::<_, Vec<Load<u8>>>(loads(3.0)).unwrap(), loads(3));
-    for misfit in [3.5, 300.0, -3.0] {
+    assert_eq!(round_trip::<_, Vec<Load<f64>>>(loads(3)).unwrap(), loads(3.0));
+    for misfit in [3.0, 3.5, 300.0, -3.0] {
         assert_refused(round_trip::<_, Vec<Load<u8>>>(loads(misfit)));
     }
 }
@@ -229,7 +225,7 @@ fn a_type_that_wraps_only_itself_is_refused_another_types_value() {
 }
 
 #[test]
-fn so_is_one_that_reads_from_serdes_own_buffer() {
+fn a_type_that_wraps_only_itself_is_refused_in_serdes_own_buffer() {
     // The child cannot remove its own files.
     let (mut child, dir) = (Command::new(std::env::current_exe().unwrap()), tempfile::tempdir().unwrap());
     child.env("TMPDIR", dir.path());
@@ -289,7 +285,136 @@ fn ordinary_values_that_choose_their_own_shape_are_stored() {
     };
     let all = (call.clone(), call.berths, call.events, call.rest, berths, cargo);
     assert_eq!(all.clone(), same(all));
-    fn same<T: Serialize + DeserializeOwned + Send + Sync + 'static>(value: T) -> T {
+    fn same<T: Storable + Send + Sync + 'static>(value: T) -> T {
         round_trip(value).unwrap()
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct OldJob {
+    secs: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Job {
+    #[serde(default)]
+    millis: u64,
+}
+
+#[test]
+fn objects_queues_maps_and_followers_refuse_a_loss_until_it_is_declared() {
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    node.atomically(|tx| {
+        tx.set(&Object::new("job"), &OldJob { secs: 3 })?;
+        Queue::new("queue").push_back(tx, &OldJob { secs: 3 })?;
+        Map::new("map").insert(tx, &1, &OldJob { secs: 3 })
+    })
+    .unwrap();
+    let read = |job: Object<Job>, queue: Queue<Job>, map: Map<u8, Job>| {
+        let followed = node.follow(&job).next().unwrap();
+        let mut all = node
+            .atomically(move |tx| {
+                let mut all = vec![tx.get(&job), queue.get(tx, 0), queue.pop_front(tx), map.get(tx, &1)];
+                all.extend([map.first(tx).map(|entry| entry.map(|(_, job)| job)), map.remove(tx, &1)]);
+                tx.rollback();
+                Ok(all)
+            })
+            .unwrap();
+        all.push(followed);
+        all.into_iter().map(|job| job.map(|job| job.unwrap().millis))
+    };
+    let (job, queue, map) = (Object::new("job"), Queue::new("queue"), Map::new("map"));
+    for refusal in read(job.clone(), queue.clone(), map.clone()) {
+        let problem = refusal.unwrap_err().to_string();
+        assert!(
+            problem.contains("drop the stored `value.secs`") && problem.contains("upgrade_from"),
+            "{problem}"
+        );
+    }
+    let (job, queue, map) = (job.or_unchecked(), queue.or_unchecked(), map.or_unchecked());
+    assert!(read(job.clone(), queue.clone(), map.clone()).all(|millis| millis.unwrap() == 0));
+    let upgrade = |old: OldJob| Ok(Job { millis: old.secs * 1000 });
+    let mut upgraded =
+        read(job.upgrade_from(upgrade), queue.upgrade_from(upgrade), map.upgrade_from(upgrade));
+    assert!(upgraded.all(|millis| millis.unwrap() == 3000));
+}
+
+#[test]
+fn an_older_program_never_erases_a_field_and_can_run_beside_the_newer() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Oldest {
+        calls: u32,
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Older {
+        calls: u32,
+        #[serde(flatten)]
+        other: OtherFields,
+    }
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Newer {
+        calls: u32,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pilots: Vec<u32>,
+    }
+    fn update<T: Storable>(change: impl Fn(&mut T)) -> impl Fn(&mut Tx) -> Result<()> {
+        move |tx| {
+            let mut ship = tx.get_for_update(&Object::new("ship"))?.unwrap();
+            change(&mut ship);
+            tx.set(&Object::new("ship"), &ship)
+        }
+    }
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    node.atomically(|tx| tx.set(&Object::new("ship"), &Oldest { calls: 0 })).unwrap();
+    // A field that is not written yet is in nobody's way.
+    node.atomically(update(|ship: &mut Newer| ship.calls += 1)).unwrap();
+    node.atomically(update(|ship: &mut Older| ship.calls += 1)).unwrap();
+    node.atomically(update(|ship: &mut Oldest| ship.calls += 1)).unwrap();
+    for pilot in 0..3 {
+        node.atomically(update(move |ship: &mut Newer| ship.pilots.push(pilot))).unwrap();
+        node.atomically(update(|ship: &mut Older| ship.calls += 1)).unwrap();
+        assert_refused(node.atomically(update(|ship: &mut Oldest| ship.calls += 1)));
+    }
+    let ship = node.atomically(|tx| tx.get(&Object::new("ship"))).unwrap();
+    assert_eq!(ship, Some(Newer { calls: 6, pilots: vec![0, 1, 2] }));
+}
+
+#[test]
+fn arguments_and_results_arrive_whole_or_not_at_all() {
+    const ECHO: Procedure<Option<Booking>, Option<Booking>> = Procedure::new("echo");
+    const DEBIT: Procedure<u32, Option<Booking>> = Procedure::new("debit");
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    node.register(ECHO, |_, booking| Ok(booking)).unwrap();
+    node.register(DEBIT, |_, sum| Ok(Some(Booking::Debit(sum)))).unwrap();
+    assert_eq!(node.transaction().call(ECHO, &Some(Booking::Credit(5))).unwrap(), Some(Booking::Credit(5)));
+    assert!(matches!(node.transaction().call(ECHO, &Some(Booking::Debit(5))), Err(Error::Procedure { .. })));
+    assert!(matches!(node.transaction().call(DEBIT, &5), Err(Error::Procedure { .. })));
+    assert_refused(node.transaction().token("a").run(|_| Ok(Some(Booking::Debit(5)))));
+    node.transaction().token("a").run(|_| Ok(OldJob { secs: 3 })).unwrap();
+    let repeat = node.transaction().token("a").run(|_| Ok(Job { millis: 0 }));
+    assert!(matches!(repeat, Err(Error::UnreadableResult { .. })), "{repeat:?}");
+}
+
+#[test]
+fn the_key_of_a_map_is_changed_neither_way() {
+    #[derive(Debug, PartialEq)]
+    struct Folded<const ON_WRITE: bool>(String);
+    impl<const ON_WRITE: bool> OrderedKey for Folded<ON_WRITE> {
+        fn to_key(&self) -> AnyKey {
+            AnyKey::Text(if ON_WRITE { self.0.to_lowercase() } else { self.0.clone() })
+        }
+        fn from_key(key: AnyKey) -> Option<Self> {
+            String::from_key(key).map(|name| Folded(if ON_WRITE { name } else { name.to_lowercase() }))
+        }
+    }
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    assert_refused(node.atomically(|tx| Map::new("map").insert(tx, &Folded::<true>("Ark".into()), &1)));
+    node.atomically(|tx| Map::new("map").insert(tx, &Folded::<true>("ark".into()), &1)).unwrap();
+    node.atomically(|tx| Map::new("map").insert(tx, &"Ark".to_owned(), &2)).unwrap();
+    assert_refused(node.atomically(|tx| Map::<Folded<false>, u8>::new("map").pop_first(tx)));
+    assert!(node.atomically(|tx| Map::<Folded<false>, u8>::new("map").last(tx)).is_ok());
 }

@@ -1,100 +1,105 @@
 //! Rust values as bytes, and back.
 //!
-//! A string, an integer or a byte string is stored as Redis stores it ([`string`]). Anything else is CBOR.
-//! Neither CBOR nor serde keeps every value intact, so each direction is checked by going the other way:
-//! - [`encode`] reads its bytes back, and refuses a value that returns with another [`fingerprint()`];
-//! - [`decode`] writes its value out again, and refuses one that was changed to fit the type ([`coercion`]).
+//! A string, an integer or a byte string is stored as Redis stores it ([`string`]). Anything else is [CBOR](cbor).
+//! Neither keeps every value intact, so each direction is checked by going the other way:
+//! - [`decode`] succeeds only if writing its value back would [keep](keeping) all that is stored;
+//! - [`encode`] succeeds only if `decode` would then return an [equal](equality) value.
+//!
+//! Any other change of type is [declared](upgrades). A type is never given data that is not stored, or about to be.
 
-mod coercion;
-mod doubts;
-mod duplicates;
-mod fingerprint;
-mod floats;
-mod outline;
-mod pairing;
+mod cbor;
+mod equality;
+mod keeping;
+mod misfit;
 mod reader;
-mod reordering;
-mod rereading;
-mod runaway;
 mod string;
 #[cfg(test)]
 mod tests;
-mod variants;
+mod upgrades;
+mod writer;
 
 use crate::encoding::envelope::Kind;
-use fingerprint::fingerprint;
-use outline::Outline;
-use reader::{Manner, Notes};
 use serde::{Serialize, de::DeserializeOwned};
-use variants::{Probes, variant};
+use std::fmt::Debug;
+
+pub use keeping::Fit;
+pub use upgrades::{OtherFields, Upgraded, Upgrades};
+
+/// What an [`Object`](crate::Object) can hold: any type that derives `Serialize`, `Deserialize`, `PartialEq` and `Debug`.
+///
+/// A value is stored only if it would read back equal. One that is not equal even to itself, as with a NaN, must
+/// instead read back with the same `Debug` form.
+pub trait Storable: Serialize + DeserializeOwned + PartialEq + Debug {}
+
+impl<T: Serialize + DeserializeOwned + PartialEq + Debug> Storable for T {}
 
 /// An error says what is wrong, for a person to read.
 type Checked<T> = std::result::Result<T, String>;
 
-pub(crate) fn encode<T: Serialize + DeserializeOwned>(value: &T) -> Checked<(Kind, Vec<u8>)> {
+pub(crate) fn encode<T: Storable>(value: &T) -> Checked<(Kind, Vec<u8>)> {
     // This comes first, for it stops at a depth that would overflow the stack.
-    let plain = fingerprint(value, &Probes::default())?;
-    let cbor = to_cbor(value)?;
-    let string = string::from_cbor(&cbor, value);
-    let (from_cbor, probes) = match reader::read::<T>(&cbor, Manner::AsStored) {
-        Ok((back, notes)) => (Ok(back), notes.into_probes::<T>(&cbor)),
-        Err(problem) => (Err(problem), Probes::default()),
+    let written = writer::write(value)?;
+    let is_equal = |back: Checked<(T, Fit)>| {
+        let (back, fit) = back.map_err(|problem| format!("it could not be read back: {problem}"))?;
+        equality::check(value, &back)?;
+        // Or else a declared upgrade could take it for an older value.
+        (fit == Fit::Exact).then_some(()).ok_or_else(|| "it would read back with more fields".to_owned())
     };
-    let expected = if probes.is_empty() { plain } else { fingerprint(value, &probes)? };
-    let is_same = |back: T| Ok(fingerprint(&back, &probes)? == expected && variant(&back) == variant(value));
-    if let Some((kind, bytes)) = string
-        && string::read(kind, &bytes).and_then(is_same) == Ok(true)
-    {
-        return Ok((kind, bytes));
-    }
-    match from_cbor.and_then(is_same) {
-        Ok(true) => Ok((Kind::Typed, cbor)),
-        Ok(false) => Err("it would read back as another value, as `Some(None)` does as `None`".to_owned()),
-        Err(problem) => Err(format!("it could not be read back: {problem}")),
+    match string::of(&written) {
+        Some((kind, bytes)) if is_equal(string::decode(kind, &bytes)).is_ok() => Ok((kind, bytes)),
+        _ => is_equal(from_cbor(&written.cbor)).map(|()| (Kind::Typed, written.cbor)),
     }
 }
 
 pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
-    let outline = |cbor: &[u8]| Outline::of(&read::<T>(cbor).ok()?.0).ok();
+    decode_with_fit(kind, bytes).map(|(value, _)| value)
+}
+
+/// Whether writing `again` would keep all of `stored`. An error is a phrase: "would drop the stored `value.row`".
+pub fn keeps(stored: &impl Serialize, again: &impl Serialize) -> Checked<Fit> {
+    let write_failed = |problem| format!("could not be written: {problem}");
+    let stored = writer::write(stored).map_err(write_failed)?;
+    keeping::keeps(&stored.cbor, &writer::write(again).map_err(write_failed)?)
+        .map_err(|loss| loss.to_string())
+}
+
+fn decode_with_fit<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<(T, Fit)> {
+    in_each_form(kind, bytes, string::decode, from_cbor)
+}
+
+/// Whatever serde makes of it.
+fn decode_unchecked<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
+    in_each_form(kind, bytes, string::read, reader::read)
+}
+
+fn in_each_form<T>(
+    kind: Kind,
+    bytes: &[u8],
+    as_string: impl Fn(Kind, &[u8]) -> Checked<T>,
+    as_cbor: impl Fn(&[u8]) -> Checked<T>,
+) -> Checked<T> {
     match kind {
-        Kind::Typed => {
-            let (value, errors) = runaway::with_errors(|| read(bytes));
-            let (value, notes) = value?;
-            coercion::check(bytes, &value, errors.count() > 0, &notes, outline)?;
-            coercion::check_rounded(bytes, &value, &notes)?;
-            Ok(value)
-        }
-        Kind::Integer => {
-            let value = string::read(kind, bytes)?;
-            // It may have become its digits as text, or a float.
-            if string::from_cbor(&to_cbor(&value)?, &value).is_none_or(|(_, again)| again != bytes) {
-                let stored = to_cbor(&string::read::<ciborium::Value>(kind, bytes)?)?;
-                coercion::check(&stored, &value, false, &Notes::default(), outline)
-                    .map_err(|_| "it is an integer, which the type would turn into something else")?;
-            }
-            Ok(value)
-        }
-        Kind::String => string::read_whole(bytes),
+        Kind::Typed => as_cbor(bytes),
+        Kind::String | Kind::Integer => as_string(kind, bytes),
         // It was a list, so it is also one of any other numbers.
-        Kind::Bytes => string::read_whole(bytes)
-            .or_else(|problem| decode(Kind::Typed, &to_cbor(&bytes)?).map_err(|_| problem)),
+        Kind::Bytes => as_string(kind, bytes)
+            .or_else(|problem| as_cbor(&writer::write(&bytes)?.cbor).map_err(|_| problem)),
         _ => Err(format!("it is of the kind {kind:?}, which no Rust type can read")),
     }
 }
 
-fn read<T: DeserializeOwned>(cbor: &[u8]) -> Checked<(T, Notes)> {
-    reader::read(cbor, Manner::AsStored).or_else(|problem| floats::read_as_integers(cbor).ok_or(problem)?)
+fn from_cbor<T: Serialize + DeserializeOwned>(stored: &[u8]) -> Checked<(T, Fit)> {
+    if_kept(reader::read(stored)?, |again| keeping::keeps(stored, again))
 }
 
-fn to_cbor(value: &impl Serialize) -> Checked<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(128);
-    match ciborium::into_writer(value, &mut bytes) {
-        Ok(()) => Ok(bytes),
-        Err(ciborium::ser::Error::Value(problem)) => Err(problem),
-        Err(ciborium::ser::Error::Io(error)) => Err(error.to_string()),
-    }
-}
-
-fn from_cbor<T: DeserializeOwned>(bytes: &[u8]) -> Checked<T> {
-    reader::read(bytes, Manner::AsStored).map(|(value, _)| value)
+/// Writes a value that has been read, and returns it if `keeps` finds nothing lost.
+fn if_kept<T: Serialize>(
+    value: T,
+    keeps: impl FnOnce(&writer::Written) -> Result<Fit, keeping::Loss>,
+) -> Checked<(T, Fit)> {
+    let name = std::any::type_name::<T>;
+    let again =
+        writer::write(&value).map_err(|why| format!("`{}` could not be written back: {why}", name()))?;
+    let fit = keeps(&again).map_err(|loss| format!("`{}` {loss}", name()))?;
+    Ok((value, fit))
 }

@@ -1,66 +1,51 @@
 //! Strings, integers and byte strings, as Redis stores them: bare bytes, and decimal digits for an integer.
 
-use super::outline::{Form, Outline};
-use super::runaway::{self, Watched};
+use super::cbor::{Head, MAX_DEPTH, TOO_DEEP};
+use super::keeping::{self, Fit, Loss};
+use super::misfit::{self, Misfit};
+use super::writer::{self, Written};
+use super::{Checked, if_kept, reader};
 use crate::encoding::envelope::Kind;
 use serde::de::value::SeqDeserializer;
 use serde::de::{self, DeserializeOwned, Error as _, IntoDeserializer, Visitor};
 use serde::{Serialize, forward_to_deserialize_any};
-use std::cell::Cell;
 use std::str::FromStr;
 
-type Misfit = Watched<de::value::Error>;
+/// The value as a string, if it is written like one. Only reading it back can tell whether it is one.
+///
+/// A tuple, an array or a set of bytes is none: as a string, `(52, 50)` would be the integer 42 too.
+pub fn of(written: &Written) -> Option<(Kind, Vec<u8>)> {
+    match Head::take(&mut &written.cbor[..])? {
+        Head::Text(bytes) | Head::Bytes(bytes) => Some((Kind::String, bytes.into())),
+        _ if written.is_list_of_bytes => Some((Kind::Bytes, reader::read(&written.cbor).ok()?)),
+        other => Some((Kind::Integer, digits(other)?.into())),
+    }
+}
 
-/// The value as a string, if its CBOR looks like one. Only reading it back can tell whether it is one.
-pub fn from_cbor<T: Serialize + DeserializeOwned>(cbor: &[u8], value: &T) -> Option<(Kind, Vec<u8>)> {
-    let integer = |digits: String| (Kind::Integer, digits.into_bytes());
-    let string = |bytes: Vec<u8>| (Kind::String, bytes);
-    // The first byte gives the type: RFC 8949, appendix B.
-    match cbor.first()? {
-        0x00..0x20 | 0xc2 => super::from_cbor::<u128>(cbor).ok().map(|n| integer(n.to_string())),
-        0x20..0x40 | 0xc3 => super::from_cbor::<i128>(cbor).ok().map(|n| integer(n.to_string())),
-        0x60..0x80 => super::from_cbor::<String>(cbor).ok().map(|text| string(text.into_bytes())),
-        0x40..0x60 => super::from_cbor(cbor).ok().map(string),
-        // An empty list, of something other than bytes.
-        0x80 if read::<T>(Kind::String, &[0]).is_err() => None,
-        0x80..0xa0 => {
-            super::from_cbor(cbor).ok().filter(|_| may_be_a_string(value)).map(|list| (Kind::Bytes, list))
-        }
+/// The string is kept if the type would write the same bytes, in whichever form.
+pub fn decode<T: Serialize + DeserializeOwned>(kind: Kind, stored: &[u8]) -> Checked<(T, Fit)> {
+    let value = read(kind, stored)?;
+    if [typeid::of::<Vec<u8>>(), typeid::of::<String>()].contains(&typeid::of::<T>()) {
+        return Ok((value, Fit::Exact));
+    }
+    if_kept(value, |again| match Head::take(&mut &again.cbor[..]).map(Head::by_value) {
+        Some(Head::Text(bytes) | Head::Bytes(bytes)) if bytes == stored => Ok(Fit::Exact),
+        Some(Head::List(_)) => keeping::keeps(&writer::write(&stored).map_err(|_| Loss::CHANGE)?.cbor, again),
+        Some(other) if digits(other).is_some_and(|digits| digits.as_bytes() == stored) => Ok(Fit::Exact),
+        _ => Err(Loss::CHANGE),
+    })
+}
+
+pub fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
+    misfit::watch(|| T::deserialize(StringReader { kind, bytes, wrappers: 0 }))
+}
+
+fn digits(integer: Head) -> Option<String> {
+    match integer {
+        Head::Positive(number) => Some(number.to_string()),
+        Head::Negative(number) => Some((!i128::try_from(number).ok()?).to_string()),
         _ => None,
     }
-}
-
-/// Whether a list of small numbers is no tuple, array or set. As a string, `(52, 50)` would be the integer 42 too.
-fn may_be_a_string<T: Serialize>(list: &T) -> bool {
-    is_vec_of_bytes::<T>()
-        || Outline::of(list).is_ok_and(|list| matches!(list.forms[..], [Form::List | Form::Collection]))
-}
-
-/// It needs no looking into.
-fn is_vec_of_bytes<T>() -> bool {
-    typeid::of::<T>() == typeid::of::<Vec<u8>>()
-}
-
-pub fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> super::Checked<T> {
-    read_noting(kind, bytes, &Cell::default())
-}
-
-/// Refuses a type that would drop some of the bytes, as a set does.
-pub fn read_whole<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> super::Checked<T> {
-    let as_list = Cell::default();
-    let value = read_noting(Kind::String, bytes, &as_list)?;
-    if as_list.get()
-        && !is_vec_of_bytes::<T>()
-        && super::from_cbor::<Vec<u8>>(&super::to_cbor(&value)?).is_ok_and(|kept| kept.len() < bytes.len())
-    {
-        return Err("it would be changed to fit the type".into());
-    }
-    Ok(value)
-}
-
-fn read_noting<T: DeserializeOwned>(kind: Kind, bytes: &[u8], as_list: &Cell<bool>) -> super::Checked<T> {
-    let reader = StringReader { kind, bytes, wrappers: 0, as_list };
-    runaway::watch(|| T::deserialize(reader))?.map_err(|error| error.to_string())
 }
 
 /// Gives the bytes as text, as a number or one by one, whichever the type asks for.
@@ -69,8 +54,6 @@ struct StringReader<'a> {
     bytes: &'a [u8],
     /// Options and newtypes so far. A type that wraps only itself would go on asking for ever.
     wrappers: usize,
-    /// Whether the type has asked for the bytes one by one.
-    as_list: &'a Cell<bool>,
 }
 
 impl<'a> StringReader<'a> {
@@ -85,9 +68,9 @@ impl<'a> StringReader<'a> {
     }
 
     fn unwrapped(self) -> Result<Self, Misfit> {
-        match self.wrappers < super::fingerprint::MAX_DEPTH {
+        match self.wrappers < MAX_DEPTH {
             true => Ok(StringReader { wrappers: self.wrappers + 1, ..self }),
-            false => Err(Misfit::custom(super::fingerprint::TOO_DEEP)),
+            false => Err(Misfit::custom(TOO_DEEP)),
         }
     }
 }
@@ -145,7 +128,6 @@ impl<'de> de::Deserializer<'de> for StringReader<'_> {
 
     /// Serde takes a `Vec<u8>` for a list like any other. One that was a `u8` must not be given its digits.
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Misfit> {
-        self.as_list.set(true);
         match self.kind {
             Kind::Integer => self.deserialize_any(visitor),
             _ => SeqDeserializer::new(self.bytes.iter().copied().map(Byte)).deserialize_any(visitor),

@@ -3,18 +3,17 @@
 //! The data and the value that it should become are made together, so it is known whether anything would be lost.
 
 use super::*;
-use ciborium::Value;
 use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::num::Saturating;
 use std::rc::Rc;
 
-macro_rules! ordered {
+macro_rules! sorted {
     ($($type:item)*) => {stored! {$(#[derive(Eq, PartialOrd, Ord)] $type)*}};
 }
 
 // All have the same few names, so that one type's field is another's alias, or key, or is skipped.
-ordered! {
+sorted! {
     struct Plain { a: First, b: Option<Second> }
     struct Renamed { #[serde(alias = "x")] a: First, #[serde(alias = "y")] b: Second }
     struct Crossed { #[serde(alias = "y")] a: Option<First>, #[serde(alias = "x")] b: Option<Second> }
@@ -119,7 +118,7 @@ macro_rules! sorts {
 
         const SORTS: &[Sort] = &[$(Sort::$sort),*];
 
-        ordered! { #[serde(untagged)] enum Any { $($sort($type)),* } }
+        sorted! { #[serde(untagged)] enum Any { $($sort($type)),* } }
 
         impl<'de, const INDEX: usize> Deserialize<'de> for Child<INDEX> {
             fn deserialize<D: serde::Deserializer<'de>>(reader: D) -> Result<Self, D::Error> {
@@ -420,8 +419,52 @@ impl Maker {
     }
 }
 
-/// Whether something would be lost, and what `decode` has done wrong.
-fn trial(seed: u64, has_rare_sorts: bool) -> (bool, Option<String>) {
+/// The rule, with no care for speed. It takes every list for a set, so it may allow a little more.
+fn is_kept(old: &Value, new: &Value) -> bool {
+    /// Finds a partner for `old`, and asks others to move if it must.
+    fn pair(old: usize, fits: &[Vec<bool>], owners: &mut [Option<usize>], seen: &mut [bool]) -> bool {
+        (0..owners.len()).any(|new| {
+            let is_untried = fits[old][new] && !std::mem::replace(&mut seen[new], true);
+            let is_free = is_untried && owners[new].is_none_or(|owner| pair(owner, fits, owners, seen));
+            if is_free {
+                owners[new] = Some(old);
+            }
+            is_free
+        })
+    }
+    fn all_pair<T>(old: &[T], new: &[T], fits: impl Fn(&T, &T) -> bool) -> bool {
+        let fits = Vec::from_iter(old.iter().map(|old| new.iter().map(|new| fits(old, new)).collect()));
+        let mut owners = vec![None; new.len()];
+        (0..old.len()).all(|old| pair(old, &fits, &mut owners, &mut vec![false; new.len()]))
+    }
+    match (old, new) {
+        (Value::Array(old), Value::Array(new)) => all_pair(old, new, is_kept),
+        (Value::Map(old), Value::Map(new)) => {
+            all_pair(old, new, |old, new| is_kept(&old.0, &new.0) && is_kept(&old.1, &new.1))
+        }
+        (Value::Integer(old), Value::Float(new)) => i128::from(*old) as f64 == *new,
+        _ => old == new,
+    }
+}
+
+/// As an older type would have stored it: with its fields in another order, and with none that is named "b" and null.
+fn make_older(data: &mut Value, random: &mut fastrand::Rng) {
+    match data {
+        Value::Array(items) => items.iter_mut().for_each(|item| make_older(item, random)),
+        Value::Map(entries) => {
+            entries.retain(|(key, value)| !(value.is_null() && key.as_text() == Some("b")));
+            random.shuffle(entries);
+            entries
+                .iter_mut()
+                .flat_map(|(key, value)| [key, value])
+                .for_each(|part| make_older(part, random));
+        }
+        _ => {}
+    }
+}
+
+/// Whether something would be lost, and whether the data was read with nothing declared.
+fn trial(seed: u64, has_rare_sorts: bool) -> (bool, bool) {
     let (depth, most_items) = [(2, 4), (3, 3), (4, 3), (2, 30), (3, 8)][seed as usize % 5];
     let random = fastrand::Rng::with_seed(seed);
     let mut maker =
@@ -429,72 +472,40 @@ fn trial(seed: u64, has_rare_sorts: bool) -> (bool, Option<String>) {
     let root = Rc::new(Type { sort: Sort::List, children: vec![maker.new_type(depth)] });
     let (data, value) = maker.child::<0>(&root);
     PARENT.set(Some(root));
-    let fault = match (decode::<First>(Kind::Typed, &to_cbor(&data).unwrap()), maker.is_lossy) {
-        (Ok(_), true) => Some("something was lost".to_owned()),
-        (Ok(read), false) => (read != value).then(|| "it was read wrongly".to_owned()),
-        (Err(problem), false) => Some(problem),
-        (Err(_), true) => None,
-    };
-    assert_eq!(change(&value), Ok(value), "seed {seed}, with no change of type");
-    (maker.is_lossy, fault)
+    let (stored, mut again) = (to_cbor(&data), Value::serialized(&value).unwrap());
+    let read = decode::<First>(Kind::Typed, &stored);
+    if let Ok(read) = &read {
+        assert!(!maker.is_lossy && is_kept(&data, &again), "seed {seed}: something was lost");
+        assert_eq!(read, &value, "seed {seed}");
+    }
+    if !maker.is_lossy {
+        assert_eq!(decode_unchecked(Kind::Typed, &stored).as_ref(), Ok(&value), "seed {seed}, unchecked");
+    }
+    assert_eq!(writer::write(&value).unwrap().cbor, to_cbor(&value), "seed {seed}");
+    assert_eq!(change(&value).as_ref(), Ok(&value), "seed {seed}, with no change of type");
+    make_older(&mut again, &mut maker.random);
+    assert_eq!(decode(Kind::Typed, &to_cbor(&again)), Ok(value), "seed {seed}, with a field added");
+    (maker.is_lossy, read.is_ok())
 }
 
 /// `SEED=20000 VALUES=100000` tries others.
 #[test]
-fn a_random_type_reads_its_older_data_unless_it_would_lose_some() {
+fn a_random_type_loses_nothing_of_its_older_data() {
     trials(false);
 }
 
 #[test]
-fn also_if_it_clamps_retires_or_converts_a_field() {
+fn a_random_type_that_clamps_retires_or_converts_a_field_loses_nothing() {
     trials(true);
 }
 
 fn trials(has_rare_sorts: bool) {
     let number = |name, usual| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
     let (first, values) = (number("SEED", 0), number("VALUES", 20_000));
-    let (mut lossy, mut faults) = (0, Vec::new());
-    for seed in first..first + values {
-        let (is_lossy, fault) = trial(seed, has_rare_sorts);
-        faults.extend(fault.map(|fault| format!("seed {seed}: {fault}")));
-        lossy += u64::from(is_lossy);
-    }
-    assert!(faults.is_empty(), "{} faults:\n{}", faults.len(), faults.join("\n"));
-    assert!(lossy >= values / 20, "only {lossy} values would lose anything");
-}
-
-/// One item drops a string at the very path where another gains it by an alias.
-#[test]
-fn items_of_a_set_that_are_much_alike_find_their_partners() {
-    let (is_lossy, fault) = trial(1_521_519, false);
-    assert!(!is_lossy);
-    harbor_known_bugs::expect_failure(174, "would be changed", || assert_eq!(fault, None));
-}
-
-/// Supplied from the wrong partner, two items become one. And a dropped number hides the rounded one.
-#[test]
-fn upgraded_items_of_a_set_that_are_much_alike_lose_nothing() {
-    let (is_lossy, fault) = trial(412_684, true);
-    assert!(is_lossy);
-    assert_eq!(fault, None);
-}
-
-/// Some of them pass for renamed by themselves. The others must not be left with the wrong partners.
-#[test]
-fn nor_do_upgrades_within_such_items() {
-    let of = |sort, children: &[Rc<Type>]| Rc::new(Type { sort, children: children.to_vec() });
-    let nested = [Sort::Upgraded, Sort::Upgraded, Sort::Set, Sort::List];
-    let root = nested.into_iter().fold(of(Sort::Weight, &[]), |child, sort| of(sort, &[child]));
-    let (exact, inexact) = (16_777_216, 16_777_217);
-    let items = json!([
-        {"secs": 2, "x": {"secs": 2, "x": 0, "z": null}, "z": {"secs": 0, "x": exact}},
-        {"secs": 2, "x": {"secs": 0, "x": exact}, "z": {"secs": 2, "x": inexact, "z": inexact}},
-        {"secs": 1, "x": {"secs": 1, "x": 1, "z": exact}, "z": {"secs": 2, "x": 1, "z": 0}},
-        {"secs": 1, "x": {"secs": 1, "x": exact, "z": 1}, "z": {"secs": 2, "x": inexact, "z": null}},
-        {"secs": 2, "x": {"secs": 1, "x": exact, "z": 1}, "z": null},
-        {"secs": 1, "x": {"secs": 0, "x": inexact, "z": null}, "z": {"secs": 0, "x": 0, "z": 0}},
-        {"secs": 0, "x": {"secs": 1, "x": 1, "z": inexact}},
-    ]);
-    PARENT.set(Some(root));
-    assert_eq!(decode::<First>(Kind::Typed, &to_cbor(&items).unwrap()).ok(), None);
+    // These have sets whose items are much alike.
+    let seeds = (first..first + values).chain([412_684, 1_521_519, 5_023_948, 5_033_611, 5_076_519]);
+    let trials = Vec::from_iter(seeds.map(|seed| trial(seed, has_rare_sorts)));
+    let (lossy, read) = (trials.iter().filter(|it| it.0).count(), trials.iter().filter(|it| it.1).count());
+    println!("of {} values, {lossy} would lose something, and {read} were read", trials.len());
+    assert!(lossy.min(read) >= trials.len() / 20, "only {lossy} would lose anything, and {read} were read");
 }
