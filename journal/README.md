@@ -134,7 +134,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Stability](stability.md) | Drawn workloads that must not collapse |
 | [Pacing](pacing.md), [processor time](processor-time.md) | Waking less, and batching more as a machine fills |
 | [The process profile](process-profile.md), [cache misses](cache-misses.md) | Allocators, priorities and tables |
-| [Running bodies](running-bodies.md) | A stack for each run, and few threads |
+| [Running bodies](running-bodies.md) | Bodies run on the loop's thread, and a paused Rust body keeps one |
 
 | Measurements | |
 |---|---|

@@ -261,3 +261,5 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `no_turn_is_extended_in_an_older_format`, `an_older_format_spills_nothing`, `a_member_on_a_disk_from_before_the_upgrade_finds_the_leader`, `a_command_that_comes_before_the_first_view_runs_in_the_format_of_that_view`, `the_library_forces_no_start_beside_a_peer_of_an_older_release` | They went with what they tested | Other tests show that turns are extended, and that receipts spill |
 | The tests of `encoding/typed`, with the expected failures of bugs 25, 172, 174, 217, 239, 240 and 247 | They tested guesses that have gone. Each kind of loss is a row of `tests/changes.rs`, read alone and in four settings, and must be refused with a named reason. What was read by an alias, a `from` or a dropped field must be refused, and read with `or_unchecked`. Counts of readings gave way to `tests/sizes.rs`. The generator and its seeds stay, with a second, naive copy of the rule as a judge | Not yet judged by a second reader |
 | `two_keys_of_a_map_do_not_become_one`, and the test of floats as integers in a tagged type, in `tests/library/values.rs` | A key that `#[serde(other)]` renames, and a float that becomes an integer in serde's buffer, were read. Both are refused by design until declared. The refusals that they asserted stay | Not yet judged by a second reader |
+| `bodies_that_wait_for_a_future_hold_no_thread` (bug 47) | That promise is withdrawn for Rust's bodies. It is now `bodies_that_wait_for_a_future_hold_no_seat_and_those_that_share_hold_no_thread` | The same steps and assertions for both kinds of body, and it counts the threads too. No second reader yet |
+| `a_body_whose_thread_is_taken_for_ever_starts_over_on_another` (bug 47) | No callback can take a paused Rust body's thread, so its body now shares its thread, as Redis's do | The same steps and assertions. No second reader yet |

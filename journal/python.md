@@ -12,7 +12,7 @@ which two bodies that take turns would corrupt.
 ## Options
 | Option | Verdict |
 |---|---|
-| Run the body on its caller's thread, or on a pool of Python's | The simplest to reason about. But a hot key waits for two wake-ups in each commit, which alone left 10,000 a second. And each waiting body holds a thread, which [failed for Rust](running-bodies.md#a-body-that-waits-holds-no-thread) |
+| Run the body on its caller's thread, or on a pool of Python's | The simplest to reason about. But a hot key waits for two wake-ups in each commit, which alone left 10,000 a second. And each waiting body holds a thread, which [failed for Rust](running-bodies.md#a-body-that-waits-need-hold-no-thread) |
 | Leave the body with an exception at each discovery, and run it again | Not built. A chain of n objects takes n runs, and we promise 8 retries |
 | Run Python on the run's own stack, with a thread state for each run | Not built. `PyGILState_Ensure`, which extensions such as NumPy call, assumes one state a thread. From 3.14, recursion is limited by the address of the thread's stack |
 | `async def` bodies | Not built. Every helper and every `get` would need an `await`, and a body could wait for anything while it held its objects |

@@ -1,7 +1,7 @@
 # Running bodies
 
 **Decision.** The thread that runs a node's loop runs bodies too, under an alarm. Each run has a stack of its own, and is suspended
-while it waits, so it holds no thread. Threads are only for bodies that run long or block, and a node has 32 for those. A body is
+while it waits. A paused Rust body keeps its thread, while Redis's and Python's share theirs. At most 32 bodies are at work at once. A body is
 charged only while it computes or blocks.
 
 ## The problem
@@ -25,7 +25,7 @@ time for each, the first wake-up included, in three runs on a busy 32-core Xeon 
 A hand-off costs 9 to 32 µs, and a polling watchdog as much; it also never lets an idle node sleep. The alarm costs 2.
 
 ## What we built
-`crates/harbor/src/runtime/{workers,threads}.rs`. One worker, the poller, runs the event loop. It unlocks the node's state and runs jobs itself, for
+`crates/harbor/src/runtime/threads.rs` and `workers/`. One worker, the poller, runs the event loop. It unlocks the node's state and runs jobs itself, for
 a millisecond at most before it looks at its sockets again. A `timerfd` is set to 2 ms before the first job, and cancelled
 after the last. A watchdog thread sleeps on that timer. If it rings, the watchdog takes the loop, and passes it to another worker
 when there is a job. It runs no body itself, so the loop goes on even when every worker is taken.
@@ -39,7 +39,9 @@ when there is a job. It runs no body itself, so the loop goes on even when every
 In a profile of members at 250 transactions a second, setting and cancelling the alarm took 1.7% of their time, and
 sleeping and waking in `epoll` 27%.
 
-## A body that waits holds no thread
+## A body that waits need hold no thread
+This was the rule for all bodies until [the next section](#a-paused-rust-body-keeps-its-thread). It still is for Redis's and Python's.
+
 At first a body that discovered an object blocked its thread, of which there were 512. With 3,000 of the README's first example at once, the
 waiters took them all. The run that had the turn queued behind them, was charged for that, and 82% failed with `TimeLimit`, in 103 s.
 
@@ -63,11 +65,65 @@ Chains of 3 to 8 discoveries between sites 36 ms apart, on 9 real processes for 
 The older code is 07b6fc3, so other changes of that time, to overload above all, are in the difference too.
 
 A stack is 4 MiB of addresses with a guard page, and a worker keeps 16 more spares than it has in use. Each takes two of the 65,530 mappings that Linux
-allows a process, so a process makes 24,000 at most, and further runs wait to start. With 32,000 bodies waiting for one future on four nodes in one process, 23,969 had a stack,
+allows a process, so a process makes 24,000 at most (a thread counts as two), and further runs wait to start. With 32,000 bodies waiting for one future on four nodes in one process, 23,969 had a stack,
 the process had 218 MB and 97 MB of page tables, and all committed.
 
+## A paused Rust body keeps its thread
+Bodies that take turns on one thread let safe Rust [reach freed memory](bugs/47-scoped-thread-local-dangles.md). That file shows that nothing less than a thread for each will do.
+
+**The rule.** While a Rust body is paused, its worker takes no other run and no callback. Such a body starts only on a worker that has no paused run.
+The worker may go on polling, since to the body that is a function which it has called. So a lone undeclared transaction changes no thread, and a declared one never pauses.
+
+**Who still shares.** `internal::share_thread`, which is `unsafe`, is for Redis and Python. A Redis command sets no thread-local. A script takes a Lua state out of its thread's list, and holds no borrow of that list meanwhile.
+Python's frames are in a greenlet, and Rust pauses only between two entries into Python. An extension module that calls back into a body from inside a scope of its own is unsound with any greenlet.
+Where one process has both kinds, a Rust run goes to another worker while the poller has paused runs, which costs it a wake-up.
+
+**Seats.** Still only 32 workers are awake, and a run that can go on waits for a seat. Without that, 3,000 bodies could keep the holder of the token under its 64th of the time.
+
+**When there is no thread,** at 4,096 in a process or because the system refuses one, those that have the threads may all be waiting for the objects of a run that has none.
+
+| Option | Verdict |
+|---|---|
+| Let that run stand aside after its 200 ms, as for a busy thread | A younger run takes the thread that comes free, while the old one asks again. It can starve, and holds the key for up to 5 s each time |
+| Take the thread of the youngest paused run | That costs retries, and two runs could take it from each other until both have the token |
+| Keep a transaction's thread until it ends | One that has stepped back would wait, with its thread, for a share that threadless ones hold |
+| **Set it aside at once. The oldest claims the next free worker, which waits while it fetches its objects again** | Chosen. It costs a trip, and no retry |
+
+Only the last was built. The simulator models it (`world/threads/kept.rs`) in half of its random runs, most of them with 1 to 36 threads.
+
+**What it costs.** `experiments/running-bodies/waiters.rs`: 3,000 bodies on one node, three runs each. These are test builds, on a 32-core machine that other work kept at a load of about 60.
+
+| 3,000 bodies that | Shared threads (7147bca1) | A thread each | Most threads | Memory, shared and each |
+|---|--:|--:|--:|--:|
+| Add to one key, undeclared | 0.20 to 0.22 s | 1.2 to 2.9 s | 2,341 | 36 and 62 to 94 MB |
+| Add to a key each, undeclared | 0.12 to 0.23 s | 0.50 to 0.59 s | 153 | 20 and 25 MB |
+| Wait for one future | 0.12 to 0.22 s | 0.69 to 1.4 s | 3,001 | 31 and 91 MB |
+| Add to one key, declared | 0.12 to 0.21 s | 0.13 to 0.17 s | 3 | 20 and 21 MB |
+
+Wake-ups are dear on so busy a machine. At a load of about 40, an earlier draft took 0.51 to 0.70 s for the first row.
+
+**Wrong guesses.**
+- *Let each run start on the poller, and pass the loop on when it pauses.* Runs then start one wake-up after another: 3,000 on keys of their own took 0.59 to 0.66 s, against 0.26 to 0.32 s when the poller hands them out.
+  So while any worker is kept, a run that has declared nothing, or has paused before, goes to a spare worker.
+- *Let a worker poll after its run, to save waking the poller.* At 1,000 chains a second that took 171 MB a node against 116, in one run side by side. Only a shared run's worker still does.
+  The first version of that lost the poller's wake-up, which three of the library's tests showed by hanging.
+
+**`chase`** on 9 processes (`harbor bench workloads/chase.toml --nodes 9 --objects 20000 --duration 6 --warmup 2 --seed 1`), with the two builds side by side on that machine, one run each:
+
+| Chains a second | | Chains committed | p50 | p99 | Processor time a commit | Memory a node |
+|--:|---|--:|--:|--:|--:|--:|
+| 1,000 | Shared | all | 102 ms | 731 ms | 1,024 µs | 82 MB |
+| | A thread each | all | 104 ms | 867 ms | 1,221 µs | 176 MB |
+| 4,000, which is overload | Shared | 97% | 7.7 s | never | 430 µs | 227 MB |
+| | A thread each | 19% | never | never | 1,150 µs | 1,965 MB |
+| The same, with `MIMALLOC_ALLOW_THP=0` | Shared | 65% | 9.6 s | never | 418 µs | 116 MB |
+| | A thread each | 11% | never | never | 654 µs | 541 MB |
+
+So overload by undeclared bodies is far worse than it was. The gigabytes are the benchmark's own: mimalloc gives each thread a page for every size, and on a role holder those are huge pages.
+Clearing them took 56% of all processor time. A program on the C library's allocator pays about 20 KB a thread, as in the first table. Bodies that are `async` would be sound and keep no thread; they are not built.
+
 ## A run cannot change threads
-Its stack may refer to thread-locals, so moving it would be unsound. A long body therefore holds up all that were suspended on its thread.
+Its stack may refer to thread-locals, so moving it would be unsound. A long body therefore holds up all that share its thread.
 
 - A worker that has lost the lead finishes its own runs, and starts no others unless threads are short. So most runs are held up once at most. [Python](python.md#the-gil) is the exception.
 - A run that has waited 100 ms for its thread starts over on another, if it has not been retried yet. Otherwise thirty bodies that each discover a key and then work
@@ -111,9 +167,8 @@ The priority token outlasts a turn. From then on its holder keeps it only while 
 One that falls 5 s behind that pace gives the token up, and its run goes on. If it has no retry left, it gets `TimeLimit`. A node's own bodies cannot slow it so far, even on one core.
 
 ## What it costs the user
-A body must hold no lock across a call on its `Tx`, and the compiler cannot say so. Another body on that thread may want the lock, and then both are stuck for good.
-
-Nor may it keep a scoped thread-local set across such a call, and there [memory safety is at stake](bugs/47-scoped-thread-local-dangles.md).
+A Python body must hold no lock across a call on its `Tx`. Another body on that thread may want the lock, and then both are stuck for good. A Rust body that does so
+risks only a time limit, if the body that wants the lock has the object that it waits for.
 
 Bodies are `Fn + Sync`, not `FnMut`. When a slow run's turn is revoked, its thread cannot be stopped. If the next run had
 to wait for it, it would spend its own deadline waiting, and a body of four seconds could fail a limit of five. So runs

@@ -1,6 +1,6 @@
 # 47. Safe Rust reaches freed memory through a scoped thread-local
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the libraries, at 86b2857.
 
@@ -8,12 +8,12 @@
 
 **Cause.** Bodies take turns on one thread, so scopes that span a call on `Tx` need not end in the reverse order of their beginnings. Such crates rest on that order.
 
-**Tried.** A thread for each suspended run was built: [`thread-each.patch`](../../experiments/running-bodies/thread-each.patch), on 176991f. It mends this bug's test. It was not kept, for it breaks what `Tx::block_on` and the rustdoc of `Tx` promise: that a body holds no thread while it waits.
+**Tried at first.** A thread for each suspended run was built: [`thread-each.patch`](../../experiments/running-bodies/thread-each.patch), on 176991f. It mends this bug's test. It was not kept then, for it broke what `Tx::block_on` and the rustdoc of `Tx` promised: that a body holds no thread while it waits.
 With 3,000 bodies waiting for one future on one node, in a test build on a loaded 32-core machine:
 
 | | Have begun | After | Threads | Memory | Mappings |
 |---|--:|--:|--:|--:|--:|
-| Stacks, as now; two runs | 3,000 | 0.07 and 0.09 s | 8 | 34 MB | 6,082 |
+| Stacks on shared threads; two runs | 3,000 | 0.07 and 0.09 s | 8 | 34 MB | 6,082 |
 | A thread each; two runs | 3,000 | 0.7 and 0.9 s | 3,008 | 88 MB | 18,576 |
 | The same, but 512 at most | 512 | 20 s | 517 | 33 MB | 3,642 |
 
@@ -27,13 +27,11 @@ Where the future needs them, the first meet their time limit, and so load alone 
 - **Give each run its own thread-locals.** Only a thread can have a set of its own. Copying them out and in would run destructors twice, and pull memory from under the allocator and other threads that point into them.
 
 Nor can Harbor give threads only to the runs that are in a scope. A scope may lie on the heap, behind a thread-local that never changes.
-So the choice is between this bug and a thread for each waiting body. The rustdoc of `Tx` says that memory safety is at stake.
+So the choice is between this bug and a thread for each waiting body.
 
-**Test.** `the_scopes_of_a_thread_local_nest_across_a_discovery` in `crates/harbor/tests/library/threads.rs`, expected to fail. It keeps a number where `scoped-tls` keeps a pointer.
+**Fix.** A paused Rust body [keeps its thread](../running-bodies.md#a-paused-rust-body-keeps-its-thread), which takes no other run and no callback. That promise of `Tx::block_on` is withdrawn.
+Each thread asserts the rule against the runs that it really has (`check_job`).
 
-**Review.** Read. **The argument holds, as a choice and not as an impossibility.** While a waiting body holds no thread, no order of resuming is both sound and live, and no fifth way was found.
-But a thread for each does mend the bug, at the measured cost, and by giving up that promise of `Tx::block_on`. Threads for discoveries alone would keep the promise, and leave the bug to scopes round `block_on`. That was not tried.
+**Test.** `the_scopes_of_a_thread_local_nest_across_a_discovery` and `neither_a_callback_nor_a_body_that_shares_threads_enters_a_paused_body_s_scope` in `crates/harbor/tests/library/threads.rs`. They keep a number where `scoped-tls` keeps a pointer.
 
-**Cost.** None known.
-
-**Known issue.** Memory safety is at stake if a Rust body calls its `Tx` inside the scope of a scoped thread-local, such as one of `scoped-tls`. End such a scope before each call on `Tx`.
+**Cost.** Nothing for a body that declares its keys. Thousands of undeclared bodies at once take three to ten times as long, and two or three times the memory. An overload of them drains several times more slowly.

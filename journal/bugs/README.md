@@ -59,7 +59,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [44](44-table-growth-outruns-time-limit.md) | A script's table outruns the time limit by minutes | fixed |
 | [45](45-runs-keep-their-values.md) | Suspended bodies keep all that they read, without bound | fixed |
 | [46](46-handoffs-pass-the-window.md) | Handoffs pass by the window: 8 MB of data takes 2.8 GB | fixed |
-| [47](47-scoped-thread-local-dangles.md) | Safe Rust reaches freed memory through a scoped thread-local | open |
+| [47](47-scoped-thread-local-dangles.md) | Safe Rust reaches freed memory through a scoped thread-local | fixed |
 | [48](48-replies-are-not-charged.md) | Replies that need no transaction, and half-read ones, are not charged | fixed |
 | [49](49-refused-read-is-gathered.md) | A read that is too large is gathered at the hub before it is refused | fixed |
 | [50](50-forked-child.md) | A forked Python child hangs, or keeps the data directory locked | fixed |

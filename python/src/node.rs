@@ -101,7 +101,9 @@ impl Node {
             return Err(to_exception(function.py(), Error::Nested));
         }
         free_dropped(function.py());
-        let mut transaction = self.0.get()?.transaction().reads(reads).writes(writes);
+        let transaction = self.0.get()?.transaction().reads(reads).writes(writes);
+        // SAFETY: `body::run` calls its `Tx` only between two entries into Python, whose frames are in a greenlet.
+        let mut transaction = unsafe { harbor::internal::share_thread(transaction) };
         if let Some(within) = deadline {
             transaction = transaction.deadline(Instant::now() + duration(within)?);
         }

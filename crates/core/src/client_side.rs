@@ -67,6 +67,12 @@ impl Client {
         self.member.body_is_held_up(&mut self.cx, run, span);
     }
 
+    /// No thread can start this run before others have ended, and those may be waiting for its objects.
+    pub fn body_has_no_thread(&mut self, now: Time, run: RunId) {
+        self.cx.advance(now);
+        self.member.body_has_no_thread(&mut self.cx, run);
+    }
+
     /// Charges a running body `span`, in place of the time that has passed since it began, or was last charged.
     pub fn charge_body(&mut self, now: Time, run: RunId, span: Duration) {
         self.cx.advance(now);

@@ -2,7 +2,7 @@
 //! benchmark, the simulator and the Redis layer. Any of it may change in any release.
 
 use crate::api::scan::Listing;
-use crate::api::{Harbor, Page, Snapshot};
+use crate::api::{Harbor, Page, Snapshot, Transaction};
 use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
 use crate::runtime::Input;
@@ -52,6 +52,16 @@ pub mod simulation {
 const RESTORE_CHECK_TIMEOUT: Duration = Duration::from_millis(300);
 /// A search for names holds the node up for about this long, and then leaves it alone for as long.
 const SEARCH_SLICE: Duration = Duration::from_millis(1);
+
+/// Lets other jobs use the body's thread while it is paused, so that it keeps none.
+///
+/// # Safety
+/// Scopes on that thread then need not nest. So at each call on its [`Tx`](crate::Tx), the body must be inside no scope
+/// of a thread-local, and hold no re-entrant lock.
+pub unsafe fn share_thread(mut transaction: Transaction<'_>) -> Transaction<'_> {
+    transaction.shares_thread = true;
+    transaction
+}
 
 /// From `Harbor::internal`.
 #[derive(Clone, Copy)]

@@ -29,11 +29,10 @@
 //!   `Fn`, and should affect the world only through its [`Tx`] and what it returns.
 //! - An `Err` or a panic aborts that transaction alone, with no writes. Like any result, it is returned only
 //!   once all that the body read is durable.
-//! - Bodies run on the node's own threads. One that waits for an object is suspended, and others run on its thread
-//!   meanwhile. So, as across an `.await`, **a body must hold no lock across a call on its [`Tx`]**. Nor may it keep a
-//!   scoped thread-local set: [memory safety is at stake](Tx).
-//! - One that blocks or runs long holds up the node for two milliseconds at most, but takes one of its
-//!   [`MAX_BUSY_BODIES`] threads until it returns or is given up, and bodies that were suspended there wait or start over. Past the
+//! - Bodies run on the node's own threads. One that waits for an object that it has not declared keeps its thread. A process has
+//!   [`MAX_KEPT_THREADS`] for that, and further bodies wait to start.
+//! - One that blocks or runs long holds up the node for two milliseconds at most. But only [`MAX_BUSY_BODIES`] are at work at
+//!   once, and the others wait or start over. Past the
 //!   time limit (five seconds by default) its transaction fails with [`Failure::TimeLimit`]. Waiting for an object,
 //!   a thread or a core does not count.
 //! - A body whose condition does not hold yet calls [`Tx::retry`], and runs again once something that it read is different.
@@ -108,4 +107,4 @@ pub use harbor_core::settings::Scheduler;
 pub use harbor_core::{Format, NodeId};
 pub use net::listen;
 pub use os::QueuedStderr;
-pub use runtime::Cancel;
+pub use runtime::{Cancel, MAX_KEPT_THREADS};

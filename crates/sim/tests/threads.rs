@@ -4,6 +4,7 @@ use harbor_core::NodeId;
 use harbor_core::client::{Failure, MAX_RETRIES};
 use harbor_core::{MessageKind, Rare};
 use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
+use std::time::Duration;
 
 const STARTS_OVER: Rare = Rare::BodyHeldUpOnThreadStartsOver;
 
@@ -220,4 +221,39 @@ fn a_declared_body_keeps_nothing_on_a_paused_node_or_past_its_time_limit() {
         let rival = story.commit(other, txn().add("berth", 1));
         assert!(rival.ended_at - rival.submitted_at < most);
     }
+}
+
+/// Its bodies keep their threads while they are paused.
+fn with_kept_threads(most: usize) -> (Story, NodeId, NodeId) {
+    let story = Story::with(Setup { kept_threads: Some(most), ..Setup::new(3) });
+    let (hub, member) = story.hub_and_member();
+    (story, member, hub)
+}
+
+#[test]
+fn a_run_that_finds_every_thread_kept_holds_up_nobody_and_is_not_retried() {
+    let (mut story, member, other) = with_kept_threads(4);
+    story.submit(other, txn().add("berth", 1).work(ms(20)));
+    story.run_for(ms(5));
+    let body = |number: u32| if number.is_multiple_of(2) { txn().discover() } else { txn() }.add("berth", 1);
+    let bodies: Vec<_> = (0..40).map(|number| story.submit(member, body(number))).collect();
+    for ticket in bodies {
+        let ended = story.expect_commit(ticket);
+        assert!(ended.ended_at - ended.submitted_at < ms(200) && ended.runs == 1, "{:?}", ended.trace);
+    }
+    assert!(story.reached(Rare::BodyWithNoThreadGivesUpObjects) > 0);
+    story.expect("berth", 41);
+}
+
+#[test]
+fn a_stream_of_bodies_that_keep_every_thread_starves_no_declared_body() {
+    let (mut story, member, _) = with_kept_threads(4);
+    let chain = |number: u32| txn().discover().add(&number.to_string(), 1).add("berth", 1);
+    (0..20).for_each(|number| _ = story.submit(member, chain(number)));
+    let victim = story.submit(member, txn().add("berth", 1));
+    for number in 20..2000 {
+        story.submit(member, chain(number));
+        story.run_for(Duration::from_micros(100));
+    }
+    assert_eq!(story.outcome(victim), Some(Outcome::Committed));
 }

@@ -68,6 +68,12 @@ impl LocalMember {
         }
     }
 
+    pub fn body_has_no_thread(&mut self, cx: &mut Context, id: RunId) {
+        if self.run(id).is_some_and(|run| matches!(run.state, RunState::Queued)) {
+            self.stand_aside(cx, id.txn);
+        }
+    }
+
     /// For a run that has just been given its objects. Threads take the oldest first, so that one keeps what it has.
     /// But the driver may let some wait for longer, so one that a thread has come to does not stand aside again.
     pub(super) fn stand_aside_if_far_from_a_thread(&mut self, cx: &mut Context, id: TxnId) {

@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 /// gets them all in one trip, and is not run again however many others want them: it has them for its whole time limit.
 ///
 /// Still, no body can count on running only once. It may be run again if a node pauses or fails, if it
-/// [confirms](Tx::confirm) or [waits](Tx::block_on) and then finds its thread taken, or if 64 MiB of its node's writes
+/// [confirms](Tx::confirm) or [waits](Tx::block_on) and then finds its node too busy to go on, or if 64 MiB of its node's writes
 /// are waiting for the log. The parts of a large [collection](crate::collections) cannot be declared.
 ///
 /// ```
@@ -58,6 +58,7 @@ pub struct Transaction<'a> {
     /// Only the library's own transactions may enter a half-restored cluster, or pass the memory limit.
     is_exempt: bool,
     is_rationed: bool,
+    pub(crate) shares_thread: bool,
     /// What another node would need to run its body.
     pub(super) call: Option<ProcedureCall>,
     /// The digest of its idempotency token.
@@ -80,6 +81,7 @@ impl<'a> Transaction<'a> {
             is_withdrawable: false,
             is_exempt: false,
             is_rationed: false,
+            shares_thread: false,
             call: None,
             token: None,
         }
@@ -277,6 +279,7 @@ impl<'a> Transaction<'a> {
             is_withdrawable: self.is_withdrawable,
             ignores_memory_limit: self.is_exempt,
             is_rationed: self.is_rationed,
+            shares_thread: self.shares_thread,
             body: Arc::new(move |tx| {
                 tx.at_one_moment(&was_outdated, |tx| {
                     // It may have waited for long, and a restore may have begun since it was submitted.
@@ -319,6 +322,7 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
     let receipt = Want { object: node.runtime.hasher.id(list.key()), mode: Mode::Write };
     let (body, done, deadline, cancels) =
         (first.body.clone(), first.done, first.deadline, first.cancels.clone());
+    let shares_thread = first.shares_thread;
     let look_again = move |outcome: Outcome, trace| {
         if !matches!(outcome, Err(Error::Failed(Failure::TooLarge))) {
             return done(outcome, trace);
@@ -336,6 +340,7 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
             is_withdrawable: false,
             ignores_memory_limit: false,
             is_rationed: false,
+            shares_thread,
             body: Arc::new(move |tx| {
                 if list.has(tx, digest, retention)? { body(tx) } else { Err(Failure::TooLarge.into()) }
             }),

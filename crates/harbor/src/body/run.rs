@@ -1,4 +1,4 @@
-//! One run of a body, on a stack of its own, so that it holds no thread while it waits.
+//! One run of a body, on a stack of its own, so that its thread can poll while it is paused, or run others if it shares.
 //!
 //! A run is not `Send`, for its stack may refer to the thread's local variables.
 

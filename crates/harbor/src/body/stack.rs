@@ -6,42 +6,56 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 const BYTES: usize = 4 << 20;
-/// A stack takes two of the 65,530 mappings that Linux allows a process by default. A process that has used
-/// them all can allocate nothing, so we leave it a quarter.
-const MOST_IN_A_PROCESS: usize = 24_000;
+/// Linux allows a process 65,530 by default. One that has used them all can allocate nothing, so we leave it a quarter.
+const MOST_MAPPINGS: usize = 48_000;
 
-static COUNT: AtomicUsize = AtomicUsize::new(0);
+static MAPPINGS: AtomicUsize = AtomicUsize::new(0);
 
-pub struct Stack(DefaultStack);
+pub struct Stack {
+    memory: DefaultStack,
+    _mappings: Mappings,
+}
+
+/// A part of the process's allowance for the stacks of runs and of threads, until it is dropped.
+pub(crate) struct Mappings(usize);
+
+impl Mappings {
+    pub fn take(count: usize) -> io::Result<Mappings> {
+        let (before, taken) = (MAPPINGS.fetch_add(count, Ordering::Relaxed), Mappings(count));
+        match before + count <= MOST_MAPPINGS {
+            true => Ok(taken),
+            false => Err(io::Error::other(format!("this process's stacks take {MOST_MAPPINGS} mappings"))),
+        }
+    }
+}
+
+impl Drop for Mappings {
+    fn drop(&mut self) {
+        MAPPINGS.fetch_sub(self.0, Ordering::Relaxed);
+    }
+}
 
 impl Stack {
     pub fn new() -> io::Result<Stack> {
-        if COUNT.load(Ordering::Relaxed) >= MOST_IN_A_PROCESS {
-            return Err(io::Error::other(format!("this process has {MOST_IN_A_PROCESS} runs under way")));
-        }
-        let memory = DefaultStack::new(BYTES)?;
-        COUNT.fetch_add(1, Ordering::Relaxed);
+        let (_mappings, memory) = (Mappings::take(2)?, DefaultStack::new(BYTES)?);
         let bottom = stack::Stack::base(&memory).get() - BYTES;
         // SAFETY: the range is ours, and the advice changes none of its bytes. If it is refused, the first
         // touch may take a huge page.
         _ = unsafe { madvise(bottom as *mut _, BYTES, Advice::LinuxNoHugepage) };
-        Ok(Stack(memory))
+        Ok(Stack { memory, _mappings })
     }
 }
 
-impl Drop for Stack {
-    fn drop(&mut self) {
-        COUNT.fetch_sub(1, Ordering::Relaxed);
-    }
-}
+// SAFETY: it owns its memory, and a run that uses it is not `Send`.
+unsafe impl Send for Stack {}
 
 // SAFETY: it is a `DefaultStack`.
 unsafe impl stack::Stack for Stack {
     fn base(&self) -> StackPointer {
-        self.0.base()
+        self.memory.base()
     }
 
     fn limit(&self) -> StackPointer {
-        self.0.limit()
+        self.memory.limit()
     }
 }

@@ -33,3 +33,4 @@ pub(crate) use procedures::Registered;
 pub(crate) use shared::Runtime;
 pub(crate) use submission::{Outcome, Submission};
 pub(crate) use threads::start;
+pub use workers::MAX_KEPT_THREADS;

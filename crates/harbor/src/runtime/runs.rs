@@ -2,7 +2,7 @@
 
 use super::cancel::Subscription;
 use super::submission::{Body, Outcome, Submission};
-use super::workers::{WorkerId, WorkerPool};
+use super::workers::{Demand, WorkerId, WorkerPool};
 use crate::body::handle::RunHandle;
 use harbor_core::Time;
 use harbor_core::client::{Objects, RunId, TxnId};
@@ -25,11 +25,15 @@ pub(super) struct Open {
     pub outcome: Option<Outcome>,
     pub waiter: Option<Box<WaitState>>,
     pub withdrawal: Option<Subscription>,
+    /// It has declared no key, or one of its runs has paused.
+    pub will_pause: bool,
 }
 
 impl Open {
     pub fn new(submission: Submission, since: Time) -> Box<Open> {
-        Box::new(Open { submission, since, running: None, outcome: None, waiter: None, withdrawal: None })
+        let will_pause = submission.names.iter().next().is_none();
+        let (running, outcome, waiter, withdrawal) = Default::default();
+        Box::new(Open { submission, since, running, outcome, waiter, withdrawal, will_pause })
     }
 
     pub fn is_cancelled(&self) -> bool {
@@ -47,6 +51,7 @@ pub(super) struct WaitState {
 pub(super) struct Running {
     pub id: RunId,
     pub handle: Arc<RunHandle>,
+    pub demand: Demand,
     /// The worker that has its stack. `None` until it starts.
     pub worker: Option<WorkerId>,
     pub account: Account,
@@ -90,10 +95,6 @@ impl Runs {
     /// Whether the run has neither ended nor been abandoned.
     pub(super) fn is_wanted(&mut self, run: RunId) -> bool {
         self.running(run).is_some()
-    }
-
-    pub(super) fn is_rationed(&self, run: RunId) -> bool {
-        self.open.get(&run.txn).is_some_and(|open| open.submission.is_rationed)
     }
 
     pub(super) fn running(&mut self, run: RunId) -> Option<&mut Running> {

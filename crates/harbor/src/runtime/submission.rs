@@ -34,6 +34,8 @@ pub(crate) struct Submission {
     pub ignores_memory_limit: bool,
     /// Its runs start only while few enough of their kind have threads.
     pub is_rationed: bool,
+    /// Other jobs may use the thread of a run that is paused.
+    pub shares_thread: bool,
     pub body: Body,
     pub done: Box<dyn FnOnce(Outcome, Trace) + Send>,
 }
@@ -55,6 +57,7 @@ impl Submission {
             is_withdrawable: false,
             ignores_memory_limit: false,
             is_rationed: false,
+            shares_thread: false,
             body,
             done: Box::new(|_, _| {}),
         }

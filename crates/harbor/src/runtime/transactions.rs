@@ -5,7 +5,7 @@ use super::inbox::Input;
 use super::runs::{Account, Open, Running, Task};
 use super::submission::{Returned, Submission};
 use super::waiting::subscribe;
-use super::workers::WorkerId;
+use super::workers::{Demand, WorkerId};
 use crate::body::alert::Alert;
 use crate::body::handle::{Pause, RunHandle};
 use crate::body::run::Progress;
@@ -71,6 +71,7 @@ impl Driver {
             }
             Call::Done(txn, result, trace) => {
                 let open = self.runs.open.remove(&txn).expect("a transaction ends once");
+                self.workers.drop_claim(txn);
                 let took = if open.waiter.is_some() { trace.total() } else { now - open.since };
                 self.stats.record(now, took, trace, result.err(), &open.submission.names);
                 let result = result.map_err(|failure| match (failure, &open.waiter) {
@@ -89,10 +90,14 @@ impl Driver {
         let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
         let inbox = self.inbox.clone();
         let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
-        handle.set_has_token(thread == Thread::Own);
+        let Submission { shares_thread: shares, is_rationed, .. } = open.submission;
+        let will_keep = !shares && !id.is_hosted() && open.will_pause;
+        let demand = Demand { shares, will_keep, is_rationed, has_token: thread == Thread::Own };
+        handle.set_has_token(demand.has_token);
         let run = Running {
             id,
             handle,
+            demand,
             worker: None,
             account: Account::default(),
             objects,
@@ -100,13 +105,14 @@ impl Driver {
             woken: false,
         };
         assert!(open.running.replace(run).is_none(), "a run starts before the last is abandoned");
-        self.workers.start(id, thread, open.submission.is_rationed);
+        self.workers.start(id, demand);
     }
 
     fn drop_hosted(&mut self, run: RunId) {
         if let Some(running) = self.runs.running(run) {
             running.abandon(&mut self.workers);
             self.runs.open.remove(&run.txn);
+            self.workers.drop_claim(run.txn);
         }
     }
 
@@ -132,6 +138,7 @@ impl Driver {
         self.guarded(|driver| driver.node_mut().body_begins(now, run)).filter(|&goes_on| goes_on)?;
         let Open { submission, running: Some(running), .. } = self.runs.open_with(run)? else { return None };
         running.account.charged_at = now;
+        self.workers.drop_claim(run.txn);
         let starts = running.worker.replace(worker).is_none();
         let start = starts.then(|| (submission.body.clone(), running.handle.clone()));
         Some(Task { start, objects: std::mem::take(&mut running.objects) })
@@ -143,6 +150,7 @@ impl Driver {
         if run.is_hosted() {
             return self.end_hosted(now, run, progress);
         }
+        open.will_pause |= matches!(progress, Progress::Paused(_));
         let running = open.running.as_mut().expect("it has this run");
         let excused = match &progress {
             _ if open.submission.ignores_memory_limit => isize::MAX,

@@ -1,7 +1,8 @@
 //! Bodies and callbacks that block, overrun, or pull the node from under themselves.
 
 use crate::{Cluster, TIMEOUT, add, eventually, one_node, read};
-use harbor::{Error, Failure, Harbor, MAX_BUSY_BODIES, MAX_RETRIES, Object, Pending, Tx};
+use harbor::internal::share_thread;
+use harbor::{Error, Failure, Harbor, MAX_BUSY_BODIES, MAX_RETRIES, Object, Pending, Transaction, Tx};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock, mpsc};
 use std::task::{Poll, Waker};
@@ -102,19 +103,58 @@ impl Door {
     }
 }
 
+/// A transaction whose body keeps no thread while it is paused, like those of Redis and Python.
+fn sharing(harbor: &Harbor) -> Transaction<'_> {
+    // SAFETY: no body of this file sets a thread-local.
+    unsafe { share_thread(harbor.transaction()) }
+}
+
 #[test]
-fn bodies_that_wait_for_a_future_hold_no_thread() {
-    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
-    let (harbor, door) = (&cluster.nodes[0], Arc::new(Door::default()));
+fn bodies_that_wait_for_a_future_hold_no_seat_and_those_that_share_hold_no_thread() {
+    for shares in [true, false] {
+        let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+        let (harbor, door) = (&cluster.nodes[0], Arc::new(Door::default()));
+        let enter = |_| {
+            let (door, transaction) =
+                (door.clone(), if shares { sharing(harbor) } else { harbor.transaction() });
+            transaction.run_async(move |tx| tx.block_on(door.wait()).and_then(|()| add(tx, "n", 1)))
+        };
+        let pending: Vec<_> = (0..1000).map(enter).collect();
+        eventually(|| door.waiters() == 1000);
+        let threads = harbor.inspect().usage().threads;
+        assert!(if shares { threads <= MAX_BUSY_BODIES + 1 } else { threads > 1000 }, "{threads} threads");
+        door.open();
+        pending.into_iter().for_each(|pending| _ = pending.wait().unwrap());
+        assert_eq!(read(harbor, "n"), Some(1000));
+        eventually(|| harbor.inspect().usage().threads <= 2);
+    }
+}
+
+#[test]
+fn paused_bodies_go_on_only_as_seats_come_free() {
+    let cluster = Cluster::start(1, |config, _| {
+        (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(60_000.0), Some(60_000.0));
+    });
+    let (harbor, door, gate) = (&cluster.nodes[0], Arc::new(Door::default()), Arc::new(RwLock::new(())));
+    let (closed, blocked) = (gate.write().unwrap(), Arc::new(AtomicUsize::new(0)));
     let enter = |_| {
-        let door = door.clone();
-        harbor.transaction().run_async(move |tx| tx.block_on(door.wait()).and_then(|()| add(tx, "n", 1)))
+        let (door, gate, blocked) = (door.clone(), gate.clone(), blocked.clone());
+        harbor.transaction().run_async(move |tx| {
+            tx.block_on(door.wait())?;
+            Ok((blocked.fetch_add(1, SeqCst), gate.read().is_ok()))
+        })
     };
-    let pending: Vec<_> = (0..1000).map(enter).collect();
-    eventually(|| door.waiters() == 1000);
+    let pending: Vec<_> = (0..200).map(enter).collect();
+    eventually(|| door.waiters() == 200);
     door.open();
+    eventually(|| blocked.load(SeqCst) >= MAX_BUSY_BODIES);
+    let (fired, timer) = mpsc::channel();
+    harbor.internal().at(Instant::now(), Duration::ZERO, move || fired.send(()).unwrap());
+    timer.recv_timeout(TIMEOUT).unwrap();
+    // The poller may have had one of its own.
+    assert!(blocked.load(SeqCst) <= MAX_BUSY_BODIES + 1);
+    drop(closed);
     pending.into_iter().for_each(|pending| _ = pending.wait().unwrap());
-    assert_eq!(read(harbor, "n"), Some(1000));
 }
 
 #[test]
@@ -142,7 +182,7 @@ fn a_body_whose_thread_is_taken_for_ever_starts_over_on_another() {
     loop {
         let (in_body, noted, before) = (door.clone(), threads.clone(), threads.lock().unwrap().len());
         *door.0.lock().unwrap() = Default::default();
-        let victim = harbor.transaction().run_async(move |tx| {
+        let victim = sharing(harbor).run_async(move |tx| {
             noted.lock().unwrap().push(std::thread::current().id());
             tx.block_on(in_body.wait())
         });

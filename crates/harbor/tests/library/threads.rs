@@ -1,6 +1,7 @@
 //! More slow bodies than the node has cores or threads for.
 
 use crate::{Cluster, TIMEOUT, add, eventually};
+use harbor::internal::share_thread;
 use harbor::{Error, Failure, Harbor, MAX_BUSY_BODIES, MAX_RETRIES, Pending, Tx};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
@@ -316,21 +317,42 @@ fn bodies_that_were_given_up_leave_the_pool_and_a_node_that_has_too_many_says_so
     eventually(|| passes("/health") && passes("/ready"));
 }
 
+thread_local!(static SCOPE: Cell<Option<usize>> = const { Cell::new(None) });
+
 /// A crate such as `scoped-tls` keeps a pointer where this keeps a number.
+fn discover_in_scope(tx: &mut Tx, number: usize) -> harbor::Result<bool> {
+    let outer = SCOPE.replace(Some(number));
+    let found = tx.get_raw(number.to_string());
+    let inner = SCOPE.replace(outer);
+    assert_eq!((outer, inner), (None, Some(number)), "a body found itself in another body's scope");
+    found.map(|_| true)
+}
+
 #[test]
 fn the_scopes_of_a_thread_local_nest_across_a_discovery() {
-    thread_local!(static SCOPE: Cell<Option<usize>> = const { Cell::new(None) });
-    harbor_known_bugs::expect_failure(47, "another body's scope", || {
-        let cluster = Cluster::start(1, |_, _| {});
-        let submit = |number: usize| {
-            cluster.nodes[0].transaction().run_async(move |tx| {
-                let outer = SCOPE.replace(Some(number));
-                tx.get_raw(number.to_string())?;
-                Ok(SCOPE.replace(outer) == Some(number))
-            })
+    let cluster = Cluster::start(1, |_, _| {});
+    let submit = |number| cluster.nodes[0].transaction().run_async(move |tx| discover_in_scope(tx, number));
+    for pending in Vec::from_iter((0..100).map(submit)) {
+        assert!(pending.wait().unwrap());
+    }
+}
+
+#[test]
+fn neither_a_callback_nor_a_body_that_shares_threads_enters_a_paused_body_s_scope() {
+    let cluster = Cluster::start(3, |_, _| {});
+    let (node, (answer, answers)) = (&cluster.nodes[2], mpsc::channel());
+    for number in 0..3000 {
+        let answer = answer.clone();
+        let done = move |result: harbor::Result<bool>, _| answer.send((result, SCOPE.get())).unwrap();
+        let look = move |tx: &mut Tx| {
+            let before = SCOPE.get();
+            tx.get_raw(number.to_string()).map(|_| (before, SCOPE.get()) == (None, None))
         };
-        for pending in Vec::from_iter((0..100).map(submit)) {
-            assert!(pending.wait().unwrap(), "a body found itself in another body's scope");
+        match number % 3 {
+            // SAFETY: it sets no scope.
+            0 => unsafe { share_thread(node.transaction()) }.submit(look, done),
+            _ => node.transaction().submit(move |tx| discover_in_scope(tx, number), done),
         }
-    });
+    }
+    answers.iter().take(3000).for_each(|answer| assert!(matches!(answer, (Ok(true), None)), "{answer:?}"));
 }

@@ -191,7 +191,9 @@ impl Host for Harbor {
         body: Body,
         done: Done,
     ) {
-        let transaction = keys.fold(self.transaction(), |transaction, object| match object {
+        // SAFETY: a command calls its `Tx` inside no scope of a thread-local, and a script has a Lua state to itself.
+        let transaction = unsafe { harbor::internal::share_thread(self.transaction()) };
+        let transaction = keys.fold(transaction, |transaction, object| match object {
             (Declared::Key(key), mode) => {
                 let transaction = if is_reserved(key) { transaction.excuse_key() } else { transaction };
                 let transaction = if holds_script(key) { transaction.rationed() } else { transaction };

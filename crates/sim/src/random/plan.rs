@@ -118,6 +118,8 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     settings.reservations = !seed.is_multiple_of(5);
     setup.shared_devices = crate::object_id(seed.rotate_left(16)).0.is_multiple_of(4);
     setup.threads = [1, 2, 3, 4].get((seed % 7) as usize).copied().unwrap_or(setup.threads);
+    let kept_threads = [setup.threads, setup.threads + 4, harbor::MAX_KEPT_THREADS];
+    setup.kept_threads = kept_threads.get(crate::object_id(seed.rotate_left(24)).0 as usize % 6).copied();
     if seed % 13 < 2 {
         let mut rng = Rng::with_seed(seed);
         let ids = setup.settings.members.iter().map(|member| member.id);

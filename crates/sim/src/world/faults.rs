@@ -3,13 +3,12 @@
 use super::keys::NodeKey;
 use super::legacy::Legacy;
 use super::network::Ends;
-use super::threads::Threads;
+use super::threads;
 use super::{Body, CutId, DiskTrouble, EventLoop, Files, Input, Outcome, Process, World, look};
 use harbor_core::MessageKind;
 use harbor_core::client::Trace;
 use harbor_core::disk::File;
 use harbor_core::pacer::Pacer;
-use harbor_core::planted::Bug;
 use harbor_core::views::Member;
 use harbor_core::{Boot, Format, Incarnation, Lane, Node, NodeId, Packet, Time};
 use rustc_hash::FxHashMap;
@@ -51,7 +50,7 @@ impl<B: Body> World<B> {
         self.note(id, format_args!("!! starts"));
         let (now, clock, mut settings) = (self.now, self.clock(id), self.setup.settings.clone());
         let (incarnation, seed) = (Incarnation(self.rng.u64(..)), self.rng.u64(..));
-        let threads = Threads::new(self.setup.threads, self.setup.settings.has_planted(Bug::WaitOnThreads));
+        let threads = threads::for_setup(&self.setup);
         let event_loop = EventLoop::new(Pacer::new(&settings.timing, self.setup.fixed_intervals));
         settings.prefers_roles = self.setup.prefer_roles.contains(&id);
         let key = self.setup.key_of.map(|key_of| NodeKey(key_of(id)));

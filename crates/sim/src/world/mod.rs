@@ -114,7 +114,7 @@ struct Process<B> {
     txns: FxHashMap<TxnId, Open<B>>,
     /// Other nodes' calls.
     hosted: FxHashMap<RunId, Open<B>>,
-    threads: Threads,
+    threads: Box<dyn Threads>,
     event_loop: EventLoop<B>,
     pages: FxHashMap<ScanId, Result<Page, ScanFailure>>,
     /// While it is paused, what it will find when it resumes.
@@ -450,6 +450,11 @@ impl<B: Body> World<B> {
         while let Some(task) = self.process_mut(id).and_then(|process| process.threads.next_task(now)) {
             self.take_up(id, task);
         }
+        while let Some(run) = self.process_mut(id).and_then(|process| process.threads.set_one_aside()) {
+            let clock = self.clock(id);
+            self.process_mut(id).expect("the node is up").node.client_mut().body_has_no_thread(clock, run);
+            self.poll_soon(id);
+        }
     }
 
     fn carry_out(&mut self, id: NodeId, effect: Effect) {
@@ -497,6 +502,7 @@ impl<B: Body> World<B> {
             Call::Host(run, call, objects) => return self.host(id, run, &call, objects),
             Call::Abandon(run) if run.is_hosted() => {
                 hosted.remove(&run);
+                threads.drop_claim(run.txn);
                 return threads.forget(run);
             }
             Call::Run(run, ..) | Call::Resume(run, _) | Call::Abandon(run) => run.txn,
@@ -521,6 +527,7 @@ impl<B: Body> World<B> {
             Call::Returned(_, result) => open.get_mut().take_result(&result),
             Call::Done(_, result, trace) => {
                 let open = open.remove();
+                threads.drop_claim(txn);
                 self.end(id, open, result.map_or_else(Outcome::Failed, |()| Outcome::Committed), trace);
             }
         }
@@ -534,6 +541,7 @@ impl<B: Body> World<B> {
             threads.release(run);
             return self.poll_soon(id);
         }
+        threads.drop_claim(run.txn);
         let played = match txns.get_mut(&run.txn) {
             None => self.play_hosted(id, Task { run, objects, starts }),
             Some(open) if open.real.is_some() => return self.take_up_real(id, Task { run, objects, starts }),

@@ -30,6 +30,8 @@ pub struct Setup {
     pub loop_time: Duration,
     /// How many bodies may work at once on a node.
     pub threads: usize,
+    /// If paused bodies keep their threads, as Rust's do: how many threads a node may have for bodies.
+    pub kept_threads: Option<usize>,
     /// Sends every packet through its wire format, and checks after every step that no object is writable
     /// twice and no bound on bytes is broken. Too slow for millions of objects.
     pub thorough: bool,
@@ -58,6 +60,7 @@ impl Setup {
             fixed_intervals: false,
             loop_time: Duration::from_micros(10),
             threads: MAX_BUSY_BODIES,
+            kept_threads: None,
             thorough: true,
             trace: std::env::var_os("HARBOR_TRACE").is_some(),
         }
