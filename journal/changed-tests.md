@@ -263,3 +263,6 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `two_keys_of_a_map_do_not_become_one`, and the test of floats as integers in a tagged type, in `tests/library/values.rs` | A key that `#[serde(other)]` renames, and a float that becomes an integer in serde's buffer, were read. Both are refused by design until declared. The refusals that they asserted stay | Not yet judged by a second reader |
 | `bodies_that_wait_for_a_future_hold_no_thread` (bug 47) | That promise is withdrawn for Rust's bodies. It is now `bodies_that_wait_for_a_future_hold_no_seat_and_those_that_share_hold_no_thread` | The same steps and assertions for both kinds of body, and it counts the threads too. No second reader yet |
 | `a_body_whose_thread_is_taken_for_ever_starts_over_on_another` (bug 47) | No callback can take a paused Rust body's thread, so its body now shares its thread, as Redis's do | The same steps and assertions. No second reader yet |
+| Python's `test_a_read_is_refused_exactly_if_it_would_lose_something` (bug 308) | A dropped field counts as a loss, where every record used to have one that was let pass. It lost the word "exactly": a set whose items gain fields may be refused, as is an `array_like` struct that grows | Stricter about losses, and less strict about those two loud refusals, which the changelog lists. Not yet judged by a second reader |
+| Python's `test_a_type_may_add_to_what_it_reads`, `test_what_a_class_makes_of_its_fields_is_not_judged_and_hides_nothing`, and the dropped field in `test_a_value_is_not_changed_to_fit_the_type_that_reads_it` (bug 308) | They demanded reads that the rule refuses. `test_what_a_class_makes_of_its_fields_is_judged_too` and `test_upgrades.py` take their place | What a class changes is refused too. A sorted list and a growing `NamedTuple` are still read. Not yet judged by a second reader |
+| One case of Python's `test_the_numbers_in_a_maps_keys_have_one_order` (bug 309) | It demanded that a handle with no type be refused stored floats. That handle must now give the same entries, in the same order, as the typed one | The other seven refusals stay. Not yet judged by a second reader |

@@ -80,7 +80,40 @@ The watchdog never needs the GIL. So a node that Python keeps busy still sends h
 The native half turns plain data into a `ciborium::Value`, which the library then stores [like any other](typed-values.md). So there is one encoder, and not two to keep alike.
 `msgspec` converts and checks dataclasses. What is stored is what it read back, so `11` in a `float` field is stored as `11.0`, which a Rust `f64` needs. It is refused unless it is still the same value. Pickle was never an option: Rust cannot read it, and reading it runs code.
 
+**Reads go by the library's rule.** The package used to walk the declared type beside the data, to find rounded numbers and dropped items, and let fields come and go. So [an older program erased a newer one's fields](bugs/308-python-erases-a-newer-field.md).
+Now it turns what it has read into plain data again, and asks the native `keeps` whether all that is stored is there. The stored side is copied first, since a `__post_init__` may change the data that it is given.
+
+| Question | Choice |
+|---|---|
+| What is "equal" for a `set`? | Not `==` alone. That refuses a NaN and any dataclass with `eq=False`, and passes one that leaves a field out. So records go by their fields, and a subclass of a collection must also [equal its plain form](bugs/310-python-subclass-reads-back-unequal.md) |
+| Compare in Rust, for speed? | Not built. It would call a class's `==` from a PyO3 frame within a greenlet, which an exiting interpreter may unwind. For the same reason the native half takes only the built-in classes |
+| A catch-all field, like Rust's `OtherFields`? | Not built. `msgspec` has none, and routing unknown fields to a nested record is the walk of types that has just gone. A field that defaults to `UNSET` carries a newer one, at the price of one more release |
+| A tuple with no type, which reads back as a list? | Still stored. Every body that returns a pair under a token would break, and nobody would gain |
+
+**A wrong guess.** We took it that writing back a dataclass shows the fields that it has gained. `msgspec` (0.19 to 0.23) leaves a constant default on the class, and does not write it.
+So an old value fitted the new type "exactly", and its upgrade never ran. A handle with upgrades now copies those defaults to the instance. One without does not need to know, and saves the walk.
+
+**What it costs.** `python/benchmarks/values.py`, in microseconds of the body's thread, the best of three runs taken in turn. Dev builds, CPython 3.11, on a 32-core virtual machine at a load of about 50.
+"After" includes the library's own new rule, which every value also passes.
+
+| | `set`: before | after | `get`: before | after |
+|---|--:|--:|--:|--:|
+| An `int` | 2.0 | 1.8 | 1.9 | 1.8 |
+| A dataclass of six fields | 13.2 | 8.9 | 9.5 | 6.5 |
+| The same, read with a field added | | | 9.3 | 8.4 |
+| A list of 1,000 of them | 9,306 | 5,380 | 6,408 | 3,154 |
+| That list, read with a field added | | | 6,401 | 4,919 |
+| That list as dicts, with no type | 3,524 | 1,937 | 2,879 | 1,114 |
+| A list of 10,000 floats | 4,519 | 1,726 | 1,930 | 1,224 |
+| A dict of 1,000 ints | 1,158 | 735 | 487 | 419 |
+| A set of 1,000 strings | 738 | 766 | 269 | 346 |
+
+Our first version was slower than before for the small dataclass (a `set` in 14.7 against 12.5) and for the set (867 against 705), in one run each. The largest part of a record's `set` was the comparison in Python, at 2.3 µs of 10.
+It now asks first whether a class is a record, and compares scalar fields, items and keys in one `==`. `contextlib.suppress` cost another 0.6 µs a call on that path.
+A set still pays: its items come back in another order, so `keeps` has to pair them, and `set` reads a second time.
+
 ## How we know
 `scripts/test-python.sh` tests the installed wheel. Members under load are killed, paused, emptied and all killed at once, and every answer is replayed in order against a model.
-Rust and Python exchange each kind of value, and run the port example together. By hand, the tests passed on 3.10 to 3.13, and 400 interpreters that exited under load all did so cleanly.
+Once, by hand, wheels from before the rule and of 86b2857 each stored 20,000 values of random types, and all read back equal by their own types.
+Rust and Python exchange each kind of value, run as each other's older program, and run the port example together. By hand, the tests passed on 3.10 to 3.13, and 400 interpreters that exited under load all did so cleanly.
 3.14, and builds without a GIL, have not been tried.

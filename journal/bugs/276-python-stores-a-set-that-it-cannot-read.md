@@ -8,7 +8,7 @@
 
 **Cause.** `Codec.encode` tried the way back on plain data that still had tuples. The store gives them back as lists, which cannot be in a set.
 
-**Fix.** The trial reads what the store would give (`python/harbor/_values.py`). So the value is refused, unless its type names the tuples, as `set[tuple[int, int]]` does.
+**Fix.** The trial reads what the store would give (`python/harbor/_codec.py`). So the value is refused, unless its type names the tuples, as `set[tuple[int, int]]` does.
 
 **Test.** Two cases of `test_a_value_that_would_not_read_back_is_not_stored` in `python/tests/test_values.py` fail without the fix. The tester's script passes.
 

@@ -14,6 +14,6 @@ A Rust program chooses its own subscriber, and the library's documentation tells
 
 `tracing-appender` 0.2.6 did not fit. With a full queue its guard prints to stdout at exit, which under systemd is the same stalled stream. It also drops the newest lines, and flushes only once, so not for a panic.
 
-**Test.** `a_node_whose_log_nobody_reads_serves_and_stops` and `a_log_that_is_read_late_has_the_first_words_and_the_last`, in `crates/cli/tests/operate/health.rs`.
+**Test.** `a_node_whose_log_nobody_reads_serves_and_stops` and `a_log_that_is_read_late_has_the_first_words_and_the_last`, in `crates/cli/tests/operate/health.rs`, and `test_a_node_whose_log_nobody_reads_commits_and_exits` in Python. Each hangs without the fix.
 
 **Cost.** One more thread in each process that logs. A `kill -9` loses the lines that were not yet written.

@@ -4,12 +4,14 @@ A small collection is one object, and an empty one is a missing key. A large one
 and logs only what it touches. Keep the handle: it remembers where things were, which saves trips.
 """
 
+import operator
 from typing import Any, Generic, TypeVar, overload
 
 from . import _native
-from ._keys import KeyCodec
+from ._codec import Codec, Upgrades
+from ._keys import KeyCodec, order
 from ._tx import Tx
-from ._values import Codec, Named
+from ._values import Named
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -39,19 +41,41 @@ class _Collection(Named):
 class Queue(_Collection, Generic[T]):
     """A double-ended queue under a key, with items of a type that an `Object` could have. To Redis it is a list.
 
+    `upgrade_from` and `or_unchecked` are as for an `Object`.
     Once it holds more than a few kilobytes, its two ends do not conflict. Looking at an empty one gives `None`.
     """
 
     __slots__ = ("_items",)
 
     @overload
-    def __init__(self, key: str | bytes, type: type[T]) -> None: ...
+    def __init__(
+        self,
+        key: str | bytes,
+        type: type[T],
+        *,
+        upgrade_from: Upgrades[T] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> None: ...
     @overload
-    def __init__(self: "Queue[Any]", key: str | bytes, type: object = ...) -> None: ...
-    def __init__(self, key: str | bytes, type: object = Any) -> None:
+    def __init__(
+        self: "Queue[Any]",
+        key: str | bytes,
+        type: object = ...,
+        *,
+        upgrade_from: Upgrades[Any] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> None: ...
+    def __init__(
+        self,
+        key: str | bytes,
+        type: object = Any,
+        *,
+        upgrade_from: Upgrades[Any] | None = None,
+        or_unchecked: bool = False,
+    ) -> None:
         super().__init__(key)
         self._handle = _native.QueueHandle(self.key)
-        self._items: Codec[T] = Codec(self.key, type)
+        self._items: Codec[T] = Codec(self.key, type, upgrade_from, or_unchecked)
 
     def push_back(self, tx: Tx, item: T) -> None:
         self._ask(tx, "push_back", self._items.encode(item))
@@ -91,6 +115,7 @@ class Queue(_Collection, Generic[T]):
 class Map(_Collection, Generic[K, T]):
     """An ordered map under a key. Its keys are of `int`, `float`, `bool`, `str`, `bytes`, or tuples of those.
 
+    Its values are of a type that an `Object` could have, and `upgrade_from` and `or_unchecked` are for them.
     Numbers are of one kind, so that they have one order: floats where the type says `float`, and otherwise ints.
     A range has no phantoms: it conflicts with whoever adds a key to it. In a large map, distant keys do not conflict.
     """
@@ -98,16 +123,38 @@ class Map(_Collection, Generic[K, T]):
     __slots__ = ("_keys", "_values")
 
     @overload
-    def __init__(self, key: str | bytes, keys: type[K], values: type[T]) -> None: ...
+    def __init__(
+        self,
+        key: str | bytes,
+        keys: type[K],
+        values: type[T],
+        *,
+        upgrade_from: Upgrades[T] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> None: ...
     @overload
     def __init__(
-        self: "Map[Any, Any]", key: str | bytes, keys: object = ..., values: object = ...
+        self: "Map[Any, Any]",
+        key: str | bytes,
+        keys: object = ...,
+        values: object = ...,
+        *,
+        upgrade_from: Upgrades[Any] | None = ...,
+        or_unchecked: bool = ...,
     ) -> None: ...
-    def __init__(self, key: str | bytes, keys: object = Any, values: object = Any) -> None:
+    def __init__(
+        self,
+        key: str | bytes,
+        keys: object = Any,
+        values: object = Any,
+        *,
+        upgrade_from: Upgrades[Any] | None = None,
+        or_unchecked: bool = False,
+    ) -> None:
         super().__init__(key)
         self._handle = _native.MapHandle(self.key)
         self._keys: KeyCodec[K] = KeyCodec(self.key, keys)
-        self._values: Codec[T] = Codec(self.key, values)
+        self._values: Codec[T] = Codec(self.key, values, upgrade_from, or_unchecked)
 
     @overload
     def get(self, tx: Tx, key: K, *, for_update: bool = False) -> T | None: ...
@@ -119,21 +166,22 @@ class Map(_Collection, Generic[K, T]):
         """`for_update` saves a trip if the body will go on to write the entry."""
         # That gain was not measured for maps. It is off because readers of one entry would then
         # queue. See journal/discovery.md, "Reading and then writing".
-        found = self._ask(tx, "get_for_update" if for_update else "get", self._keys.encode(key))
+        found = self._look_up(tx, "get_for_update" if for_update else "get", key)
         return self._values.decode(found[0]) if found else default
 
     def contains(self, tx: Tx, key: K) -> bool:
-        return bool(self._ask(tx, "contains", self._keys.encode(key)))
+        return bool(self._look_up(tx, "contains", key))
 
     def insert(self, tx: Tx, key: K, value: T) -> bool:
         """Adds or replaces an entry. Returns whether the key is new."""
-        return bool(self._ask(tx, "insert", self._keys.encode(key), self._values.encode(value)))
+        plain = self._keys.encode(key)
+        self._keys.refuse(self._keys.strays(plain))
+        return bool(self._ask(tx, "insert", plain, self._values.encode(value)))
 
     def remove(self, tx: Tx, key: K) -> T | None:
         """Returns the value that it had."""
-        stored = self._keys.encode(key)
         found = tx._all_or_nothing(
-            lambda: [self._values.decode(it) for it in self._ask(tx, "remove", stored)]
+            lambda: [self._values.decode(it) for it in self._look_up(tx, "remove", key)]
         )
         return next(iter(found), None)
 
@@ -154,7 +202,7 @@ class Map(_Collection, Generic[K, T]):
         if start is not None and after is not None:
             raise TypeError("a range takes `start` or `after`, not both")
         bounds = [None if key is None else self._keys.encode(key) for key in (start, after, end)]
-        return self._entries(self._ask(tx, "range_rev" if reverse else "range", *bounds, limit))
+        return self._entries(self._range(tx, bounds, limit, reverse))
 
     def first(self, tx: Tx) -> tuple[K, T] | None:
         return next(iter(self.range(tx, limit=1)), None)
@@ -171,6 +219,39 @@ class Map(_Collection, Generic[K, T]):
     def _entries(self, found: list[Any]) -> list[tuple[K, T]]:
         return [(self._keys.decode(key), self._values.decode(value)) for key, value in found]
 
+    def _look_up(self, tx: Tx, request: str, key: K) -> Any:
+        plain = self._keys.encode(key)
+        found = self._ask(tx, request, plain)
+        if not found:
+            # The map may have the same number as an int.
+            self._keys.refuse([stray for stray in self._keys.strays(plain) if stray.is_integer()])
+        return found
+
+    def _range(self, tx: Tx, bounds: list[Any], limit: int | None, reverse: bool) -> list[Any]:
+        found: list[Any] = self._ask(tx, "range_rev" if reverse else "range", *bounds, limit)
+        strays = self._keys.strays(*bounds)
+        if not strays and not self._keys.strays(*(key for key, _ in found)):
+            return found
+        # The stored order is not that of the numbers, so only the whole map can say what is in the range.
+        whole = self._ask(tx, "range", None, None, None, None)
+        if not self._keys.strays(*(key for key, _ in whole)):
+            self._keys.refuse(strays)
+        found = sorted(whole, key=lambda entry: order(entry[0]), reverse=reverse)
+        for bound, admits in zip(bounds, [operator.ge, operator.gt, operator.lt]):
+            if bound is not None:
+                found = [entry for entry in found if admits(order(entry[0]), order(bound))]
+        return found[:limit]
+
     def _pop(self, tx: Tx, end: str) -> tuple[K, T] | None:
         """An entry that cannot be read stays where it was."""
-        return next(iter(tx._all_or_nothing(lambda: self._entries(self._ask(tx, f"pop_{end}")))), None)
+
+        def pop() -> list[tuple[K, T]]:
+            found = self._ask(tx, f"pop_{end}")
+            if found and self._keys.strays(found[0][0]):
+                # It may not be the one at that end, by the order of the numbers.
+                self._ask(tx, "insert", *found[0])
+                found = self._range(tx, [None] * 3, 1, reverse=end == "last")
+                self._ask(tx, "remove", found[0][0])
+            return self._entries(found)
+
+        return next(iter(tx._all_or_nothing(pop)), None)

@@ -7,10 +7,11 @@ from collections.abc import Callable, Iterable
 from typing import Any, TypeVar, overload
 
 from . import _native, _process
+from ._codec import Codec
 from ._errors import Unavailable
 from ._results import SIGNAL_CHECK_SECONDS, Follow, Pending
 from ._tx import Body, Tx
-from ._values import Codec, Key, Object, as_object, key_bytes, key_list
+from ._values import Key, Object, as_object, key_bytes, key_list
 
 T = TypeVar("T")
 

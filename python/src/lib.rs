@@ -15,6 +15,7 @@ mod held;
 mod interpreter;
 mod node;
 mod requests;
+mod stored;
 mod values;
 
 #[pyo3::pymodule(name = "_native", gil_used = true)]
@@ -29,6 +30,8 @@ mod native {
     use crate::interpreter::{is_collecting, is_in_body, note_collection, prepare_for_exit};
     #[pymodule_export]
     use crate::node::{Node, log_to_stderr};
+    #[pymodule_export]
+    use crate::stored::Stored;
 
     #[pymodule_init]
     fn init(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {

@@ -1,10 +1,11 @@
 //! Python's plain data as serde values, and back. The library stores them as it does any Rust value.
 
+use crate::stored::Stored;
 use ciborium::Value;
 use pyo3::IntoPyObjectExt;
-use pyo3::exceptions::{PyOverflowError, PyValueError};
+use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyByteArray, PyBytes, PyDict, PyFloat, PyList, PySet, PyString, PyTuple};
+use pyo3::types::{PyBool, PyByteArray, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use std::time::Duration;
 
 pyo3::import_exception!(harbor._errors, EncodingError);
@@ -15,65 +16,44 @@ const MAX_DEPTH: usize = 100;
 const BIG_POSITIVE: u64 = 2;
 const BIG_NEGATIVE: u64 = 3;
 
+/// Takes a [`Stored`], or data of the built-in classes themselves, so it runs no Python. Anything else is a `TypeError`.
 pub fn from_python(object: &Bound<PyAny>) -> PyResult<Value> {
-    nested(object, 0)
+    match object.cast_exact::<Stored>() {
+        Ok(stored) => Ok(stored.get().0.clone()),
+        Err(_) => nested(object, 0),
+    }
 }
 
 fn nested(object: &Bound<PyAny>, depth: usize) -> PyResult<Value> {
     let inner = |item: Bound<PyAny>| nested(&item, depth + 1);
     Ok(if depth > MAX_DEPTH {
         return Err(EncodingError::new_err("the value is nested too deeply"));
+    } else if let Ok(text) = object.cast_exact::<PyString>() {
+        Value::Text(text.to_str().map_err(|error| EncodingError::new_err(error.to_string()))?.into())
+    } else if object.is_exact_instance_of::<PyInt>() {
+        let value = object.extract::<i64>().map(Value::from);
+        let value = value.or_else(|_| object.extract::<u128>().map(Value::from));
+        let value = value.or_else(|_| object.extract::<i128>().map(Value::from));
+        value.map_err(|_| EncodingError::new_err("an integer must fit in 128 bits"))?
+    } else if let Ok(float) = object.cast_exact::<PyFloat>() {
+        Value::Float(float.value())
     } else if object.is_none() {
         Value::Null
-    } else if let Ok(truth) = object.cast::<PyBool>() {
+    } else if let Ok(truth) = object.cast_exact::<PyBool>() {
         Value::Bool(truth.is_true())
-    } else if let Ok(text) = object.cast::<PyString>() {
-        Value::Text(text.to_str().map_err(|error| EncodingError::new_err(error.to_string()))?.into())
-    } else if let Ok(float) = object.cast::<PyFloat>() {
-        Value::Float(float.value())
-    } else if let Ok(bytes) = object.cast::<PyBytes>() {
+    } else if let Ok(entries) = object.cast_exact::<PyDict>() {
+        let entry = |(key, item)| Ok((inner(key)?, inner(item)?));
+        Value::Map(entries.iter().map(entry).collect::<PyResult<_>>()?)
+    } else if let Ok(items) = object.cast_exact::<PyList>() {
+        Value::Array(items.iter().map(inner).collect::<PyResult<_>>()?)
+    } else if let Ok(fields) = object.cast_exact::<PyTuple>() {
+        Value::Array(fields.iter().map(inner).collect::<PyResult<_>>()?)
+    } else if let Ok(bytes) = object.cast_exact::<PyBytes>() {
         Value::Bytes(bytes.as_bytes().into())
-    } else if let Ok(bytes) = object.cast::<PyByteArray>() {
+    } else if let Ok(bytes) = object.cast_exact::<PyByteArray>() {
         Value::Bytes(bytes.to_vec())
-    } else if object.is_instance_of::<PyList>() || object.is_instance_of::<PyTuple>() {
-        Value::Array(object.try_iter()?.map(|item| inner(item?)).collect::<PyResult<_>>()?)
-    } else if object.is_instance_of::<PyDict>() {
-        // Not by `PyDict::iter`, which would lose the order of an `OrderedDict`.
-        let entry = |key: Bound<PyAny>| Ok((inner(key.clone())?, inner(object.get_item(key)?)?));
-        let entries = object.try_iter()?.map(|key| entry(key?)).collect::<PyResult<Vec<_>>>()?;
-        check_keys(object.py(), &entries)?;
-        Value::Map(entries)
     } else {
-        integer(object)?
-    })
-}
-
-/// Refuses keys that could not be read back: those that hold a dictionary, and two that would be one.
-fn check_keys(py: Python, entries: &[(Value, Value)]) -> PyResult<()> {
-    let keys = PySet::empty(py)?;
-    for (key, _) in entries {
-        keys.add(
-            convert(py, key, true).map_err(|_| EncodingError::new_err("a dict cannot be another's key"))?,
-        )?;
-    }
-    match keys.len() == entries.len() {
-        true => Ok(()),
-        false => Err(EncodingError::new_err("two keys of a dict would read back as one")),
-    }
-}
-
-/// Anything with `__index__` will do, such as one of NumPy's.
-fn integer(object: &Bound<PyAny>) -> PyResult<Value> {
-    let value = object.extract::<i64>().map(Value::from);
-    let value = value.or_else(|_| object.extract::<u128>().map(Value::from));
-    value.or_else(|_| object.extract::<i128>().map(Value::from)).or_else(|error| {
-        Err(EncodingError::new_err(match error.is_instance_of::<PyOverflowError>(object.py()) {
-            true => "an integer must fit in 128 bits".into(),
-            false => format!(
-                "a {} is not plain data; name its type, as in Object(key, type)",
-                object.get_type().name()?
-            ),
-        }))
+        return Err(PyTypeError::new_err(format!("a {} is not plain data", object.get_type().name()?)));
     })
 }
 

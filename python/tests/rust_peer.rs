@@ -1,5 +1,7 @@
-//! The Rust half of `test_values.py`. In the data directory that it is given, it checks the values that Python has
-//! stored, and stores the same under other keys.
+//! The Rust half of two tests, in the data directory that it is given.
+//!
+//! For `test_values.py` it checks the values that Python has stored, and stores the same under other keys. With `seats`,
+//! for `test_upgrades.py`, it is in turn an older program and a newer one.
 
 use harbor::{Harbor, Map, Object, Queue, Result, Tx};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -33,8 +35,40 @@ where
     Queue::new(ours + ":queue").push_back(tx, &value)
 }
 
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct NarrowSeat {
+    row: u32,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct OlderSeat {
+    row: u32,
+    #[serde(flatten)]
+    other: harbor::OtherFields,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct NewerSeat {
+    row: u32,
+    meal: Option<String>,
+}
+
+fn move_seats(tx: &mut Tx) -> Result<()> {
+    assert!(tx.get(&Object::<NarrowSeat>::new("by newer python")).is_err());
+    let older = Object::<OlderSeat>::new("by newer python");
+    let seat = tx.get(&older)?.expect("Python has stored it");
+    tx.set(&older, &OlderSeat { row: seat.row + 1, ..seat })?;
+    let newer = Object::<NewerSeat>::new("by older python");
+    let seat = tx.get(&newer)?.expect("Python has stored it");
+    tx.set(&newer, &NewerSeat { meal: Some("fish".into()), ..seat })
+}
+
 fn main() -> Result<()> {
-    Harbor::open(std::env::args().nth(1).expect("a data directory"))?.atomically(|tx| {
+    let harbor = Harbor::open(std::env::args().nth(1).expect("a data directory"))?;
+    if std::env::args().nth(2).as_deref() == Some("seats") {
+        return harbor.atomically(move_seats);
+    }
+    harbor.atomically(|tx| {
         let calls = vec![(14, "Bergen".into())];
         exchange(
             tx,

@@ -110,6 +110,7 @@ def test_the_numbers_in_a_maps_keys_have_one_order(node: Harbor) -> None:
         for hour in 18, 14.5, 14, 9.5, 9:
             slots.insert(tx, (1, hour), "free")
         assert [key[1] for key, _ in slots.range(tx, (1, 9), (1, 15))] == [9, 9.5, 14, 14.5]
+        assert Map("slots").range(tx) == slots.range(tx)
         Map("ints").insert(tx, 14, "free")
         misuses: list[Any] = [
             lambda: Map("ints").insert(tx, 9.5, "free"),
@@ -117,13 +118,42 @@ def test_the_numbers_in_a_maps_keys_have_one_order(node: Harbor) -> None:
             lambda: Map("ints").contains(tx, 14.0),
             lambda: Map("ints", int | float).range(tx, 9.5),
             lambda: Map("ints", float).range(tx),
-            lambda: Map("slots").range(tx),
             lambda: Map("slots", tuple[int, Any]).insert(tx, (1, 0.5), "free"),
             lambda: slots.insert(tx, (1, 2**53 + 1), "free"),
         ]
         for misuse in misuses:
             with pytest.raises(EncodingError):
                 misuse()
+
+    node.atomically(body)
+
+
+@pytest.mark.parametrize("keys", [Any, tuple, int | float])
+@pytest.mark.parametrize("hours", [[9.5, 14.0, 14.5], [9, 9.5, 14, 14.5, 18]])
+def test_a_handle_that_writes_ints_reads_stored_floats_in_order(
+    node: Harbor, keys: Any, hours: list[Any]
+) -> None:
+    """The first release stored whichever kind of number it was given, as these two handles do."""
+    key: Any = (lambda hour: ("north", hour)) if keys is tuple else (lambda hour: hour)
+    slots, entries = Map("slots", keys), [(key(hour), str(hour)) for hour in hours]
+
+    def body(tx: Tx) -> None:
+        for hour in hours:
+            kind: Any = type(hour)
+            Map("slots", tuple[str, kind] if keys is tuple else kind).insert(tx, key(hour), str(hour))
+        assert repr(slots.range(tx)) == repr(entries) and slots.range(tx, reverse=True) == entries[::-1]
+        assert [entry[0] for entry in slots.range(tx, key(9.5), key(14.5))] == [key(9.5), key(14)]
+        assert [entry[0] for entry in slots.range(tx, after=key(9.5), limit=1)] == [key(14)]
+        assert [entry[0] for entry in slots.range(tx, key(14))][:2] == [key(14), key(14.5)]
+        assert (slots.first(tx), slots.last(tx)) == (entries[0], entries[-1])
+        assert (slots.get(tx, key(9.5)), slots.get(tx, key(7.5))) == ("9.5", None) and slots.contains(
+            tx, key(14.5)
+        )
+        with pytest.raises(EncodingError, match="floats where the type is `float`"):
+            slots.insert(tx, key(7.5), "free")
+        assert (slots.pop_last(tx), slots.pop_first(tx)) == (entries[-1], entries[0])
+        assert [slots.remove(tx, at) for at, _ in entries[1:-1]] == [text for _, text in entries[1:-1]]
+        assert slots.is_empty(tx)
 
     node.atomically(body)
 

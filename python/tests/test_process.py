@@ -312,3 +312,17 @@ def test_a_thread_of_the_node_has_the_gil_while_greenlet_forgets_it(
     assert calls <= {"held"} and process.returncode == 0
     if not calls:
         pytest.skip("this interpreter is linked statically, so the call cannot be seen")
+
+
+def test_a_node_whose_log_nobody_reads_commits_and_exits(script: Spawn) -> None:
+    source = """
+        unread, pipe = os.pipe()
+        os.set_blocking(pipe, False)
+        os.write(pipe, b"x" * (1 << 20))
+        os.set_blocking(pipe, True)
+        os.dup2(pipe, 2)
+        log_to_stderr("debug")
+        print(Harbor.open("data").atomically(lambda tx: tx.set("berth", "Aurora") or "committed"))
+    """
+    process = script(source)
+    assert process.wait(60) == 0 and read_line(process) == "committed"

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
         assert_type(node.submit(slots.first), Pending[tuple[tuple[int, str], list[int]] | None])
         assert_type(await node.submit(names.len), int)
         assert_type(next(node.follow(count)), int | None)
+        assert_type(Object("count", int, upgrade_from={str: len}), Object[int])
         tx.set(count, "one")  # type: ignore[misc]
         names.push_back(tx, 1)  # type: ignore[arg-type]
         slots.insert(tx, 1, [])  # type: ignore[arg-type]

@@ -2,7 +2,7 @@
 
 import enum
 import subprocess
-from collections import OrderedDict
+from collections import Counter, OrderedDict, defaultdict
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone, tzinfo
 from decimal import Decimal
@@ -114,6 +114,37 @@ class Frozen(dict[str, int]):
         return 0
 
 
+class Route(list[str]):
+    """It is more than its items."""
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Route) and super().__eq__(other)
+
+
+class Tally(Counter[str]):
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Tally) and super().__eq__(other)
+
+
+class CallSign(str):
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, CallSign) and super().__eq__(other)
+
+    __hash__ = str.__hash__
+
+
+class FirstOfMany(dict[str, Any]):
+    """As the forms of web frameworks are."""
+
+    def __getitem__(self, key: str) -> Any:
+        return super().__getitem__(key)[0]
+
+
+class Slot(NamedTuple):
+    quay: int
+    hour: int
+
+
 class One:
     def __index__(self) -> int:
         return 1
@@ -136,6 +167,13 @@ class One:
         (REORDERED, dict[str, int]),
         ({Frozen(berth=7): 45}, Any),
         ({1: "a", One(): "b"}, Any),
+        (One(), Any),
+        (Slot(1, 9), Any),
+        *((Route(["Bergen"]), type) for type in [Any, list[str]]),
+        *(({"calls": Tally(Bergen=2)}, type) for type in [Any, dict[str, dict[str, int]]]),
+        *((CallSign("LAXY"), type) for type in [Any, str]),
+        ({CallSign("LAXY"): 1}, Any),
+        (FirstOfMany(tugs=["Odin", "Tor"]), Any),
     ],
 )
 def test_a_value_that_would_not_read_back_is_not_stored(node: Harbor, value: object, type: object) -> None:
@@ -166,9 +204,38 @@ def test_a_value_is_not_changed_to_fit_the_type_that_reads_it(node: Harbor) -> N
     for value, type in cases:
         with pytest.raises(EncodingError):
             round_trip(node, value, read_as=type)
-    old = {"name": "Aurora", "draught": 11, "cargo": "Dry", "tugs": big}
+    old = {"name": "Aurora", "draught": 11, "cargo": "Dry"}
     assert round_trip(node, [old], read_as=list[Ship]) == [Ship("Aurora", 11.0, Cargo.DRY)]
     assert round_trip(node, [3, 1, 2], read_as=set[float]) == {1.0, 2.0, 3.0}
+
+
+def test_a_subclass_that_equals_its_plain_form_is_stored(node: Harbor) -> None:
+    class Quay(enum.IntEnum):
+        NORTH = 1
+
+    class Flag(str, enum.Enum):
+        NORWAY = "NO"
+
+    for value in [Counter(a=2), defaultdict(int, a=2), OrderedDict(b=1, a=2), {Flag.NORWAY: Quay.NORTH}]:
+        for type in Any, dict[str, int]:
+            assert round_trip(node, value, type, type) == value
+
+
+def test_a_nan_is_stored_wherever_a_float_may_be(node: Harbor) -> None:
+    nan = float("nan")
+    cases: list[tuple[object, object]] = [
+        (nan, float),
+        (nan, float | None),
+        ([nan, 1.0], list[float]),
+        ({"a": (nan, 1)}, dict[str, tuple[float, int]]),
+        ({nan}, set[float]),
+        ({nan: 1}, dict[float, int]),
+        (Ship("Aurora", nan, Cargo.DRY), Ship),
+    ]
+    for value, type in cases:
+        assert repr(round_trip(node, value, type, type)) == repr(value)
+    for type in Any, dict[str, float]:
+        assert repr(round_trip(node, OrderedDict(a=nan), type, type)) == "{'a': nan}"
 
 
 def test_a_time_in_the_hour_that_its_zone_repeats_is_stored(node: Harbor) -> None:
@@ -183,47 +250,31 @@ def test_a_time_in_the_hour_that_its_zone_repeats_is_stored(node: Harbor) -> Non
         assert str(round_trip(node, time, datetime, datetime)) == f"2027-10-31 02:30:00{offset}"
 
 
-def test_a_type_may_add_to_what_it_reads(node: Harbor) -> None:
-    class Berth(NamedTuple):
-        quay: int
-        depth: float = 12.5
-
-    @dataclass
-    class Manifest:
-        file: Any
-
-        def __post_init__(self) -> None:
-            self.file = Path(self.file)
-
-    @dataclass
-    class Tides:
-        heights: list[float]
-
-        def __post_init__(self) -> None:
-            self.heights.sort()
-
-    assert round_trip(node, {"heights": [2, 0.5]}, read_as=Tides) == Tides([0.5, 2])
-    assert round_trip(node, [[1], [2, 9]], read_as=list[Berth]) == [Berth(1), Berth(2, 9)]
-    assert round_trip(node, {"file": "aurora"}, read_as=Manifest) == Manifest(Path("aurora"))
-
-
-def test_what_a_class_makes_of_its_fields_is_not_judged_and_hides_nothing(node: Harbor) -> None:
+def test_what_a_class_makes_of_its_fields_is_judged_too(node: Harbor) -> None:
     @dataclass
     class Voyage:
-        legs: list[list[int]]
-        flags: set[str]
+        legs: list[int]
         tons: dict[str, float]
+        notes: Any = None
 
         def __post_init__(self) -> None:
-            self.legs = sorted(filter(None, self.legs))
-            self.flags.add("NO")
+            self.legs.sort()
             self.tons = {name: int(tons) for name, tons in self.tons.items() if tons}
+            if self.notes:
+                self.notes.pop()
 
-    stored = {"legs": [[2, 3], [], [1]], "flags": ["SE"], "tons": {"ore": 0, "coal": 5}}
-    assert round_trip(node, stored, read_as=Voyage) == Voyage([[1], [2, 3]], {"SE"}, {"coal": 5})
-    for flags, tons in [(["SE", "SE"], 1), ([], 2**53 + 1)]:
-        with pytest.raises(EncodingError):
-            round_trip(node, {"legs": [], "flags": flags, "tons": {"ore": tons}}, read_as=Voyage)
+    assert round_trip(node, {"legs": [2, 1], "tons": {"coal": 5}}, read_as=Voyage) == Voyage(
+        [1, 2], {"coal": 5}
+    )
+    losses: list[Any] = [
+        {"tons": {"ore": 0}},
+        {"tons": {"ore": 1.5}},
+        {"tons": {"ore": 2**53 + 1}},
+        {"notes": ["late"]},
+    ]
+    for loss in losses:
+        with pytest.raises(EncodingError, match="would (drop|change) .*the stored"):
+            round_trip(node, {"legs": [], "tons": {}, **loss}, read_as=Voyage)
 
 
 def test_a_set_drops_no_duplicate_beside_a_tuple_that_grows(node: Harbor) -> None:
@@ -231,8 +282,9 @@ def test_a_set_drops_no_duplicate_beside_a_tuple_that_grows(node: Harbor) -> Non
         quay: str
         kind: str = "dry"
 
-    with pytest.raises(EncodingError):
-        round_trip(node, [["a", "a"], ["b"]], read_as=tuple[set[str], Berth])
+    for stored in [["a", "a"], ["b"]], [["dry", "dry"], ["dry"]]:
+        with pytest.raises(EncodingError):
+            round_trip(node, stored, read_as=tuple[set[str], Berth])
 
 
 def test_a_token_that_has_committed_is_not_called_unapplied(node: Harbor) -> None:

@@ -1,0 +1,226 @@
+"""Values of a type as stored data, and back, under the same rule as in Rust.
+
+- A read succeeds only if writing the value back would keep all that is stored. The native half judges that.
+- A write succeeds only if a read would return an equal value.
+- Any other change of type is declared.
+
+The native half knows only plain data. `msgspec` turns dataclasses, enums and the like into that, and back.
+"""
+
+import dataclasses
+import operator
+import re
+import reprlib
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from ._compare import SCALARS, field_getter, is_same
+from ._errors import EncodingError
+from ._native import Stored
+
+T = TypeVar("T")
+
+# Older types, each with a function from it to the present one.
+Upgrades = Mapping[Any, Callable[[Any], T]]
+
+_BINARY = (bytes, bytearray)
+# As for Redis's INCR, a number has one spelling.
+_DIGITS = re.compile("0|-?[1-9][0-9]{0,38}")
+
+
+class Misfit(Exception):
+    """Says why. It is not an `EncodingError`, which a class's own code or an upgrade may raise, and which is final."""
+
+
+class Codec(Generic[T]):
+    """Turns values of one type into what the native half stores, and back. With `Any`, they must be plain already."""
+
+    __slots__ = ("_what", "_type", "_upgrades", "_or_unchecked")
+
+    def __init__(
+        self, what: object, type: Any, upgrade_from: Upgrades[T] | None = None, or_unchecked: bool = False
+    ) -> None:
+        self._what, self._type, self._or_unchecked = what, type, or_unchecked
+        self._upgrades = {} if upgrade_from is None else _checked(upgrade_from, type)
+
+    def encode(self, value: T) -> Any:
+        try:
+            return self._write(value)
+        except Misfit as problem:
+            raise self._error(problem) from None
+
+    def decode(self, plain: Any) -> T:
+        value: T
+        try:
+            value = plain if self._type is Any else self._read_any_version(plain)
+        except Misfit as problem:
+            raise self._error(problem) from None
+        return value
+
+    def _read_any_version(self, plain: Any) -> Any:
+        """By the first type that fits exactly, or else the first that adds fields. So a default cannot hide an upgrade."""
+        if type(plain) is self._type and self._type in SCALARS:
+            return plain
+        stored = Stored(plain)
+        adding: list[tuple[Any, Callable[[Any], T] | None]] = []
+        problems: list[Misfit] = []
+        for version, upgrade in (self._type, None), *self._upgrades.items():
+            try:
+                # A class's own code may have changed the data that it was given.
+                value, adds = self._read(stored, stored.plain() if adding or problems else plain, version)
+            except Misfit as problem:
+                problems.append(problem)
+                continue
+            if not adds:
+                return self._upgraded(value, upgrade)
+            adding.append((value, upgrade))
+        if adding:
+            return self._upgraded(*adding[0])
+        if self._or_unchecked:
+            with suppress(Misfit):
+                return convert(stored.plain(), self._type)
+        raise problems[0]
+
+    def _upgraded(self, value: Any, upgrade: Callable[[Any], T] | None) -> Any:
+        if upgrade is not None:
+            value = upgrade(value)
+            try:
+                self._write(value)
+            except Misfit as problem:
+                raise Misfit(f"its upgrade returned {reprlib.repr(value)}: {problem}") from None
+        return value
+
+    def _read(self, stored: Stored, plain: Any, kind: Any) -> tuple[Any, bool]:
+        """The value, and whether it has fields that are not stored."""
+        # Redis knows only strings, so these three are one to it.
+        if kind is int and isinstance(plain, str) and _DIGITS.fullmatch(plain):
+            return int(plain), False
+        if kind in (str, bytes) and type(plain) in (str, int):
+            return str(plain) if kind is str else str(plain).encode(), False
+        value = self._convert(plain, kind)
+        try:
+            return value, stored.is_added_to_by(to_plain(value))
+        except (EncodingError, TypeError) as loss:
+            raise Misfit(f"{loss}; declare the stored type with `upgrade_from`") from None
+
+    def _write(self, value: Any) -> Any:
+        kind = self._type
+        if kind is bytes and type(value) in _BINARY:
+            # Text is stored as its bare bytes, as is a Redis string or a `Vec<u8>`.
+            try:
+                return value.decode()
+            except UnicodeDecodeError:
+                return value
+        if type(value) in SCALARS and (kind is Any or kind is type(value)):
+            return value
+        if kind is Any:
+            # Data of the built-in classes reads back equal. Any other has to show that it does.
+            with suppress(TypeError, EncodingError):
+                return Stored(value)
+        stored = store(value if kind is Any else to_plain(value))
+        back = unchanged(value, self._convert(fetch(stored), kind))
+        if kind is bytes:
+            return self._write(back)
+        # What is stored is what was read back. So an `int` in the place of a `float` becomes one, as Rust needs.
+        again = store(to_plain(back))
+        if again != stored:
+            back, adds = self._read(again, fetch(again), kind)
+            unchanged(value, back)
+            if adds:
+                raise Misfit("it would gain fields each time that it is read")
+        return again
+
+    def _convert(self, plain: Any, kind: Any) -> Any:
+        value = convert(plain, kind)
+        # Only the choice between versions needs this, and it costs a walk of the value.
+        if self._upgrades:
+            _own_defaults(value)
+        return value
+
+    def _error(self, problem: object) -> EncodingError:
+        what = self._what.decode(errors="replace") if isinstance(self._what, bytes) else self._what
+        return EncodingError(f"{what!r} does not fit its type: {problem}")
+
+
+def _checked(upgrades: Upgrades[T], type: Any) -> Upgrades[T]:
+    if not isinstance(upgrades, Mapping) or not all(map(callable, upgrades.values())):
+        raise TypeError("`upgrade_from` maps each older type to a function, as in {SeatV1: to_seat}")
+    if (type is Any and upgrades) or any(old == type for old in upgrades):
+        raise TypeError("that upgrade would never run: the present type reads all that it does")
+    return dict(upgrades)
+
+
+def _own_defaults(value: Any) -> None:
+    """`msgspec` leaves a dataclass's constant defaults on its class, and does not write them. So the value would pass
+    for one of an older type."""
+    kind: Any = type(value)
+    parts: Iterable[Any] = ()
+    if (fields := field_getter(kind)) is not None:
+        parts = fields(value)
+        if dataclasses.is_dataclass(value) and hasattr(value, "__dict__"):
+            for field, part in zip(dataclasses.fields(value), parts):
+                if part is field.default:
+                    vars(value).setdefault(field.name, part)
+    elif isinstance(value, (list, tuple, set, frozenset, dict)):
+        parts = value.values() if isinstance(value, dict) else value
+    for part in parts:
+        if type(part) not in SCALARS:
+            _own_defaults(part)
+
+
+def unchanged(value: T, back: T) -> T:
+    if not is_same(value, back):
+        raise Misfit(f"{reprlib.repr(value)} would read back as {reprlib.repr(back)}")
+    return back
+
+
+def convert(plain: Any, kind: Any) -> Any:
+    try:
+        return msgspec.convert(plain, kind, builtin_types=_BINARY)
+    except (msgspec.MsgspecError, TypeError) as problem:
+        raise Misfit(problem) from None
+
+
+def to_plain(value: Any) -> Any:
+    try:
+        return msgspec.to_builtins(value, builtin_types=_BINARY)
+    except (msgspec.MsgspecError, TypeError, RecursionError) as problem:
+        raise Misfit(problem) from None
+
+
+def store(plain: Any) -> Stored:
+    try:
+        try:
+            return Stored(plain)
+        except TypeError:
+            return Stored(_of_builtin_classes(plain))
+    except (EncodingError, TypeError, RecursionError) as problem:
+        raise Misfit(problem) from None
+
+
+def fetch(stored: Stored) -> Any:
+    try:
+        return stored.plain()
+    except EncodingError as problem:
+        raise Misfit(problem) from None
+
+
+def _of_builtin_classes(value: Any) -> Any:
+    if type(value) in SCALARS:
+        return value
+    if isinstance(value, (list, tuple)):
+        return tuple(map(_of_builtin_classes, value))
+    if isinstance(value, dict):
+        return {_of_builtin_classes(key): _of_builtin_classes(value[key]) for key in value}
+    if isinstance(value, str):
+        return str.__str__(value)
+    if isinstance(value, float):
+        return float(value)
+    if isinstance(value, _BINARY):
+        return bytes(value)
+    if hasattr(value, "__index__"):
+        return operator.index(value)
+    raise Misfit(f"a {type(value).__name__} is not plain data; name its type, as in Object(key, type)")
