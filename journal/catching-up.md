@@ -30,7 +30,7 @@ A node that lacks an epoch catches up when a checkpoint has made that epoch need
   By then each has been given the most advanced Raft log of [all members](cold-start.md). An old disk and a sound one may hold the very same bytes, so no rule can treat them differently.
   But an empty disk *can* be told, and so can one that was found lacking before the cut: it bears a mark until its node has caught up. Of those, only as many vote as a majority needs (`quorum::early_votes`).
   If the others were a majority and yet have elected nobody, as dead links may cause, the next cold start spares no vote. In format 27 only a blank disk abstains, and only if nobody is missing.
-  The leave ends when the view is live. A forced start has it too.
+  The leave ends when the view is live.
 - **A leader that has been removed** hands over to a member that stays, and no view opens until it has. It asks who has caught up, and waits for such a node while one is up. If all are behind, or the sound ones have each been asked twice in vain, one that is behind stands. The others still abstain.
 - **What it stores counts,** both Raft's entries and new fragments. It does hold them, and storing a checkpoint is how it catches up. If they did not count, nobody could catch up after a cold start, or beside a bare majority.
 

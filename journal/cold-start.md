@@ -1,7 +1,7 @@
 # A cold start without every member
 
 **Decision.** A cluster with an even number of members starts by itself without any one of them. No rule can spare more, or any in an odd cluster, and keep the first promise.
-Beyond that the operator *writes off* the missing members, which counts their disks among the f that may be lost. That keeps the promise, as a forced start does not.
+Beyond that the operator *writes off* the missing members, which counts their disks among the f that may be lost. That keeps the promise, as a forced start did not.
 The rules are functions in `crates/core/src/types/quorum.rs`, and `crates/core/tests/model` checks those same functions.
 
 ## The problem
@@ -38,7 +38,6 @@ Harbor serves with a bare majority, so that is one if N is even, and none if it 
 - **One rule for starts and recoveries:** the missing, and at most f of those who cannot vouch for their disks, are together no more than ⌊N/2⌋. Recovery had two rules, and the cold start a third.
 - **Members record a group's number before it exists,** as acceptors do a ballot. Otherwise two failed starts can leave the coordinator alone with group 3, the rest found group 2 without it,
   and its empty log later outranks all that they have committed (trap 53). For the same reason nobody is admitted by a group until it has committed something.
-  A forced start may not hear of the newest group, so from format 28 on its number skips a million ([bug 257](bugs/257-old-disk-outranks-a-forced-start.md)).
 - **The second member coordinates** if the first is missing. Two random runs in 6,000 got stuck on our first version: a second with an old disk did not know its place, and two
   nodes that the operator had both told retried their roll calls in step for ever. Now the second hears from everybody, and a retry has a random delay.
 - **The last member gets 4 s.** One that is left out misses epochs, and a checkpoint must then be hurried for it.

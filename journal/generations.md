@@ -70,4 +70,3 @@ when no surviving disk has the epoch, nobody knows that there was one.
 - The simulator has only one of the two on the network at a time. `crates/cli/tests/operate/twins.rs` runs both at once, on real processes.
 - Two processes that *share* a data directory are kept apart by its lock alone.
 - If more than f ids each run twice, on copied disks, the copies can form a cluster of their own. That is like putting back more than f disks together.
-- After a forced start, a process whose admission was lost with the log may stop as if it had been replaced. Starting it again is safe.

@@ -1,7 +1,7 @@
 # Recovery
 
 **Decision.** Every view opens with a recovery, which decides what counts of the views before. It keeps every epoch that k members report, logs the uncertain ones again in the new view,
-and only then has Raft commit the *recovery point*. A change of membership and a forced start use the same mechanism. The code is in `crates/core/src/log/recovery`, and the stories in `crates/sim/tests/log`.
+and only then has Raft commit the *recovery point*. A change of membership and the first start in a new format use the same mechanism. The code is in `crates/core/src/log/recovery`, and the stories in `crates/sim/tests/log`.
 
 ## The problem
 When a view ends, some epochs are durable and acknowledged, some are on a few disks, and nobody knows just where the line is. Any minority of the disks may be lost or old.
@@ -20,7 +20,7 @@ We must keep all that may have been acknowledged, and what we drop must never co
 Our first design had the tail coded again in place, with each block's encodings stored and counted apart; a separate step to
 move all data to a new membership; and no word on what a forced start leaves behind. We found that all three are
 "log it again in the new view". A recovery point lists which view each span of epochs belongs to, so an epoch has one encoding
-that counts. When the membership changes, or a forced start may have lost something, the homes log their whole tables
+that counts. When the membership changes, or the log is of an older format (or once, when a forced start may have lost something), the homes log their whole tables
 too, and the history starts afresh. A view that never goes live has written only under its own tag, which no recovery point names.
 
 The price is that a change of membership stops commits while the whole state is written once.
@@ -55,8 +55,7 @@ A hub cannot withdraw such an acknowledgement in any case, since other hubs may 
 ## When too many disks are gone
 An empty disk is marked with the point at which it was found empty, before it may report. If more than f such marks are
 newer than the log's start, or a needed epoch has fewer than k fragments, the root refuses and says so. A rewound disk bears no
-mark, so beyond the promise this is a best effort. A forced start skips the epochs that cannot be rebuilt. Each is lost
-whole, but later transactions may have read from it.
+mark, so beyond the promise this is a best effort. Only a salvage goes past epochs that cannot be rebuilt.
 A node's first disk has lost nothing, so its mark is the log's very beginning. Raft's log [tells which disk is the first](bugs/147-emptied-twice-started-node.md).
 
 ## Measurements

@@ -47,9 +47,7 @@ and an election needs no sync until the winner's first entry.
 One asking would not do in 5. Node X answers and restarts; L and M readmit it; L and X commit an entry; L is wiped; L and
 M answer. One disk was lost, all three have answered, and no answer has the entry.
 
-A forced start skips the waiting and the counting, and so voids all of this. It jumps the view's id to a higher million, drawn at random ([bug 257](bugs/257-old-disk-outranks-a-forced-start.md)).
-If a majority is absent, those present become the whole cluster.
-But it gives up only on the dead. The census, the leader and the recovery each wait for every member that has been heard, until it has been silent for 12 s (`views/leader/survivors.rs`).
+Nothing skips the waiting or the counting. Whatever may lose an acknowledged write makes a new cluster, by a salvage. Formats 26 to 28 could force a start, and [their logs](old-raft-files.md) are kept apart.
 
 ## Wrong guesses
 - **"The change is done once the joint configuration is left."** The leader knows that a message before anybody else does.

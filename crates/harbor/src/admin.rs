@@ -7,8 +7,8 @@ use crate::backup::{Contents, Restore, attempt, restore, save, tables};
 use crate::config::NodeConfig;
 use crate::encoding::envelope::unix_millis;
 use crate::error::Result;
+use harbor_core::NodeId;
 use harbor_core::views::Command;
-use harbor_core::{Format, NodeId};
 use std::path::Path;
 
 /// An operator's actions, from [`Harbor::admin`]. Any node may take them for the whole cluster.
@@ -41,22 +41,6 @@ impl<'a> Admin<'a> {
     /// minority that may be. It does nothing to a cluster that serves. Call it on a node that is to stay.
     pub fn write_off(self, nodes: &[NodeId]) {
         self.0.runtime().command(Command::WriteOff(nodes.to_vec()));
-    }
-
-    /// Starts the cluster with the members that are here, though others are missing. It waits for each that this node
-    /// has heard in the last 12 s or hears meanwhile, and for each that has joined a leader. To do without one that
-    /// has fallen silent since, [write it off](Admin::write_off) and call this again.
-    /// **Acknowledged writes may be lost.**
-    pub fn force_start(self) -> Result<()> {
-        self.0.runtime().command(Command::ForceStart);
-        Ok(())
-    }
-
-    /// Asks the cluster to use the [newest format](Format::NEWEST) that this build speaks. It does so only if every
-    /// member is up and speaks it too. **No node can go back to an older release afterwards.**
-    /// [`Inspect::format`](crate::Inspect::format) shows the effect.
-    pub fn upgrade(self) {
-        self.0.runtime().command(Command::Upgrade(Format::NEWEST));
     }
 
     /// Takes a [backup](crate::backup) of the running cluster. `file` is replaced only by one that is complete, on

@@ -1,7 +1,7 @@
 //! All that can go wrong.
 
 use harbor_core::client::Failure;
-use harbor_core::views::{OUTGROWN, REPLACED, UNDONE};
+use harbor_core::views::{OUTGROWN, REPLACED};
 
 /// A result whose error is Harbor's.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -104,10 +104,9 @@ impl Error {
     }
 
     /// Whether the node stopped because another process has run under its id. Start it again only if that one is gone.
-    /// Also if the cluster has gone on apart from it, while it ran on an old disk or in a forced start that was
-    /// undone. Empty that disk first.
+    /// Also if the cluster has gone on apart from it, while it ran on an old disk. Empty that disk first.
     pub fn is_replaced(&self) -> bool {
-        matches!(self, Error::Stopped(reason) if [REPLACED, OUTGROWN, UNDONE].contains(&reason.as_str()))
+        matches!(self, Error::Stopped(reason) if [REPLACED, OUTGROWN].contains(&reason.as_str()))
     }
 
     /// For `map_err`.

@@ -1,6 +1,5 @@
 //! Bugs that random runs found, retold as stories: a seed's fate changes with every change to the protocol.
 
-use harbor_core::MessageKind;
 use harbor_core::NodeId;
 use harbor_core::client::Failure;
 use harbor_core::views::Command;
@@ -156,24 +155,6 @@ fn a_body_is_not_charged_for_the_time_that_its_node_takes_to_start_it() {
         }
         story.expect_commit(booking);
     }
-}
-
-#[test]
-fn a_forced_start_asks_everybody_even_after_waiting_for_a_log_that_never_came() {
-    let mut story = Story::new(5);
-    let [dying, forcing, survivor] = [1, 2, 3].map(NodeId);
-    story.commit(survivor, txn().add("berth", 1));
-    story.nodes().into_iter().for_each(|node| story.kill(node));
-    [0, 2, 4].into_iter().for_each(|node| story.wipe(NodeId(node)));
-    [dying, forcing].into_iter().for_each(|node| story.start(node));
-    story.hold_from(dying, forcing, MessageKind::FetchedRaftLog);
-    story.command(forcing, Command::ForceStart);
-    story.run_until("the log is on its way", |story| story.is_holding(dying, forcing));
-    story.kill(dying);
-    story.start(survivor);
-    story.run_for(ms(13_000));
-    story.command(forcing, Command::ForceStart);
-    story.run_until("the last disk is part of the cluster", |story| story.serves_newest(survivor));
 }
 
 /// One home is full, and its news of that comes late in the new view.

@@ -86,52 +86,6 @@ fn a_cold_start_assigns_no_view_while_most_nodes_read_their_logs() {
     assert_eq!((story.view().id.0, story.view().cells.len()), (before.0 + 1, 3));
 }
 
-/// Only node 2 has the data, and it is still reading its log.
-fn forced_while_the_survivor_loads() -> Story {
-    let mut story = with_long_logs(1);
-    story.commit(NodeId(0), txn().set("berth", 7));
-    story.nodes().into_iter().for_each(|node| story.cut_power(node));
-    (0..2).for_each(|node| story.wipe(NodeId(node)));
-    story.set_disk_trouble(NodeId(2), Some(DiskTrouble::Slow(ms(30))));
-    story.nodes().into_iter().for_each(|node| story.start(node));
-    story.run_for(ms(2000));
-    story.command(NodeId(0), Command::ForceStart);
-    story
-}
-
-#[test]
-fn a_forced_start_waits_for_a_survivor_that_still_reads_its_log() {
-    forced_while_the_survivor_loads().expect("berth", 7);
-}
-
-#[test]
-fn a_forced_start_waits_for_a_survivor_that_stalls_or_restarts_while_it_reads() {
-    for restarts in [false, true] {
-        let mut story = forced_while_the_survivor_loads();
-        story.run_until("there is a leader", |story| story.leader().is_some());
-        story.run_for(ms(1000));
-        assert!(story.node(NodeId(2)).unwrap().status().log.loading);
-        if restarts {
-            story.kill(NodeId(2));
-        }
-        story.isolate(&[NodeId(2)]);
-        story.run_for(ms(5000));
-        story.heal();
-        story.start(NodeId(2));
-        story.expect("berth", 7);
-    }
-}
-
-#[test]
-fn a_forced_start_goes_on_without_a_survivor_that_has_died_while_it_read() {
-    let mut story = forced_while_the_survivor_loads();
-    story.run_until("there is a leader", |story| story.leader().is_some());
-    story.run_for(ms(1000));
-    story.kill(NodeId(2));
-    story.command(NodeId(0), Command::WriteOff(vec![NodeId(2)]));
-    story.run_until("it serves", |story| story.is_serving(NodeId(0)));
-}
-
 #[test]
 fn a_standby_whose_disk_hangs_does_not_keep_the_role_that_it_inherits() {
     let mut story = Story::new(5);
@@ -253,10 +207,10 @@ fn a_disk_may_hang_at_any_step_of_an_admission() {
 }
 
 #[test]
-fn a_majority_beside_a_hung_disk_advises_a_write_off_and_no_forced_start() {
+fn a_majority_beside_a_hung_disk_advises_a_write_off_and_no_salvage() {
     let (story, _, restarted) = hung_during_a_restart(3, ms(0));
     let advice = story.node(restarted).unwrap().status().views.trouble.unwrap();
-    assert!(advice.contains("write it off") && !advice.contains("orce a start"), "{advice}");
+    assert!(advice.contains("write it off") && !advice.contains("salvage"), "{advice}");
 }
 
 #[test]

@@ -5,7 +5,6 @@ mod coordinator;
 mod joiners;
 mod membership;
 pub mod ports;
-mod upgrade;
 
 pub use membership::Absentees;
 

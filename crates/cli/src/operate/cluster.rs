@@ -1,4 +1,4 @@
-//! `harbor cluster ...`: changes of membership and of format, and the launcher's commands where it is built in.
+//! `harbor cluster ...`: changes of membership, and the launcher's commands where it is built in.
 
 use super::{Cluster, Dir, open};
 use anyhow::Result;
@@ -37,11 +37,6 @@ enum Action {
         #[arg(long, required = !cfg!(feature = "bench"))]
         host: Option<String>,
     },
-    /// End an upgrade: use the newest format that all nodes speak. No node can go back to an older release afterwards
-    Upgrade {
-        #[command(flatten)]
-        dir: Dir,
-    },
     /// Start a cluster that waits for a minority of its members, by counting their disks as lost
     WriteOff {
         #[command(flatten)]
@@ -49,16 +44,6 @@ enum Action {
         /// One id, or several with commas
         #[arg(long, required = true, value_delimiter = ',')]
         node: Vec<u16>,
-    },
-    /// Start a cluster that has lost more than a minority. This can lose data
-    ForceStart {
-        #[command(flatten)]
-        dir: Dir,
-        /// Without this, the command only says what it would risk
-        // It gains a cluster that serves again, which is nothing to measure. It is off because acknowledged writes may
-        // go. Give it only when the missing disks are gone for good. See journal/recovery.md.
-        #[arg(long)]
-        accept_data_loss: bool,
     },
 }
 
@@ -105,29 +90,16 @@ pub fn run(args: ClusterArgs) -> Result<()> {
             });
             remove(cluster, &[old.id])
         }),
-        Action::Upgrade { dir } => {
-            println!("The cluster uses format {}.", open(&dir)?.upgrade()?);
-            Ok(())
-        }
         Action::WriteOff { dir, node } => {
-            let absentees = open(&dir)?.write_off(&Vec::from_iter(node.into_iter().map(NodeId)))?;
-            let advice = "Erase any disk that still keeps out of a forced start, or took part in one that was undone. \
-                          Start the missing nodes again, on any other disk, or remove them";
-            announce_start(absentees, advice);
-            Ok(())
-        }
-        Action::ForceStart { dir, accept_data_loss } => {
-            let absentees = open(&dir)?.force_start(accept_data_loss)?;
-            announce_start(absentees, "Wipe the missing nodes before you start them again, or remove them");
-            Ok(())
+            open(&dir)?.write_off(&Vec::from_iter(node.into_iter().map(NodeId))).map(announce_start)
         }
     }
 }
 
-fn announce_start(Absentees { members, removed }: Absentees, advice: &str) {
+fn announce_start(Absentees { members, removed }: Absentees) {
     println!("The cluster serves.");
     if !members.is_empty() {
-        println!("{advice}: {}.", words::nodes(members));
+        println!("Start the missing nodes again, on any disk, or remove them: {}.", words::nodes(members));
     }
     if !removed.is_empty() {
         println!(

@@ -205,7 +205,6 @@ fn a_half_restored_cluster_serves_nobody_until_the_restore_is_run_again() {
     target.run("cluster up");
     expect_closed();
     target.refuses(&format!("backup {}", target.scratch("half")), "part of a backup");
-    target.refuses("cluster force-start --accept-data-loss", "waits only for a restore");
     target.refuses(&format!("restore {other}"), "part of another backup");
 
     target.run(&format!("restore {file}"));

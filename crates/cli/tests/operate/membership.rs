@@ -62,17 +62,15 @@ fn a_dead_node_is_replaced_in_its_own_rack() {
 #[test]
 fn a_cold_start_without_a_member_waits_for_the_operators_informed_word() {
     let cluster = Cluster::up("--nodes 3");
-    cluster.refuses("cluster force-start --accept-data-loss", "nothing to force");
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
     cluster.run("cluster down");
     cluster.run("cluster start --node 0");
     cluster.run("cluster start --node 1");
 
-    cluster.refuses("cluster force-start", "without node 2. It sets aside Harbor's promises");
     assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap_err().code(), Some("TRYAGAIN"));
-    assert!(cluster.run("status").contains("force-start"));
+    assert!(cluster.run("status").contains("harbor cluster write-off"));
 
-    cluster.run("cluster force-start --accept-data-loss");
+    cluster.run("cluster write-off --node 2");
     assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
 }
 
@@ -108,18 +106,16 @@ fn evicted_nodes_are_not_counted_in_a_cold_start() {
 
 #[test]
 fn an_order_to_start_is_not_left_with_a_node_that_is_no_member() {
-    for order in ["write-off --node 0", "force-start --accept-data-loss"] {
-        let cluster = Cluster::up("--nodes 4");
-        cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
-        // Its disk and the file still call it a member.
-        cluster.run("cluster fault kill nodes:3-4");
-        harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap().end_membership(&[NodeId(3)]).unwrap();
-        cluster.run("cluster down");
-        (1..4).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    let cluster = Cluster::up("--nodes 4");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    // Its disk and the file still call it a member.
+    cluster.run("cluster fault kill nodes:3-4");
+    harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap().end_membership(&[NodeId(3)]).unwrap();
+    cluster.run("cluster down");
+    (1..4).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
 
-        cluster.run(&format!("cluster {order}"));
-        assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
-    }
+    cluster.run("cluster write-off --node 0");
+    assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
 }
 
 #[test]
@@ -197,18 +193,6 @@ fn up_does_not_count_a_node_that_has_not_heard_of_its_removal() {
 }
 
 #[test]
-fn a_forced_start_says_whom_it_has_removed() {
-    let cluster = Cluster::up("--nodes 3");
-    cluster.run("cluster down");
-    cluster.run("cluster start --node 0");
-    let said = cluster.run("cluster force-start --accept-data-loss");
-    assert!(said.contains("has removed nodes 1") && !said.contains("start them again"), "{said}");
-    cluster.run("cluster remove --node 1,2");
-    cluster.run("cluster add --nodes 2");
-    assert_eq!(ids(&cluster), [0, 3, 4]);
-}
-
-#[test]
 fn adds_that_overlap_do_not_fail_each_other() {
     let cluster = Cluster::up("--nodes 3");
     let add = |flags| cluster.command(&format!("cluster add{flags}")).output().unwrap();
@@ -276,73 +260,6 @@ fn a_view_from_before_the_cluster_grew_is_not_believed() {
 }
 
 #[test]
-fn a_start_is_not_forced_by_a_node_that_is_cut_off() {
-    for (lone, others) in [(8, 1..8), (1, 2..9)] {
-        let cluster = Cluster::up("--nodes 9");
-        cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
-        cluster.run(&format!("cluster fault isolate nodes:{lone}-{}", lone + 1));
-        eventually(|| cluster.redis::<()>(2, "SET berth:1 Borealis"));
-        cluster.run("cluster fault kill nodes:0-1");
-        cluster.run(&format!("cluster fault kill nodes:{}-{}", others.start, others.end));
-        others.for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
-        wait_until_leaderless(&cluster, &Vec::from_iter(1..9));
-
-        cluster.refuses("cluster force-start --accept-data-loss", &format!("but not node {lone}."));
-        cluster.run(&format!("cluster fault kill nodes:{lone}-{}", lone + 1));
-        let said = cluster.run("cluster force-start --accept-data-loss");
-        assert!(!said.contains("removed"), "{said}");
-        assert_eq!(eventually(|| cluster.redis::<String>(2, "GET berth:1")), "Borealis");
-    }
-}
-
-#[test]
-fn a_start_is_not_forced_by_a_minority_that_misses_a_node_that_answers() {
-    let cluster = Cluster::up("--nodes 3");
-    cluster.run("cluster fault isolate nodes:2-3");
-    cluster.run("cluster fault kill nodes:0-1");
-    wait_until_leaderless(&cluster, &[1, 2]);
-    cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
-}
-
-#[test]
-fn nor_by_a_majority_of_empty_disks() {
-    let cluster = Cluster::up("--nodes 3");
-    cluster.redis::<()>(2, "SET berth:1 Aurora").unwrap();
-    cluster.run("cluster fault isolate nodes:2-3");
-    cluster.run("cluster fault wipe nodes:0-2");
-    (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
-    wait_until_leaderless(&cluster, &[0, 1, 2]);
-    cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
-}
-
-/// A node is behind if it has lost Raft's files. Unlike one that is catching up, it stays so for as long as the test needs.
-#[test]
-fn nor_by_a_majority_of_disks_that_have_fragments_and_are_behind() {
-    let cluster = Cluster::up("--nodes 3");
-    cluster.redis::<()>(2, "SET berth:1 Aurora").unwrap();
-    cluster.run("cluster fault isolate nodes:2-3");
-    cluster.run("cluster fault kill nodes:0-2");
-    for node in 0..2 {
-        let dir = cluster.dir().join(format!("node-{node}"));
-        (0..2).for_each(|copy| _ = std::fs::remove_file(dir.join(format!("views-{copy}"))));
-        cluster.run(&format!("cluster start --node {node}"));
-    }
-    wait_until_leaderless(&cluster, &[0, 1, 2]);
-    cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
-}
-
-#[test]
-fn nor_by_a_majority_of_disks_that_were_put_back() {
-    let cluster = Cluster::up("--nodes 3");
-    cluster.redis::<()>(2, "SET berth:1 Aurora").unwrap();
-    cluster.run("cluster fault isolate nodes:2-3");
-    cluster.run("cluster fault rewind nodes:0-2");
-    (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
-    wait_until_leaderless(&cluster, &[0, 1, 2]);
-    cluster.refuses("cluster force-start --accept-data-loss", "nothing was forced");
-}
-
-#[test]
 fn a_write_off_goes_to_a_node_that_hears_the_others() {
     let cluster = Cluster::up("--nodes 9");
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
@@ -362,53 +279,8 @@ fn a_node_that_was_removed_while_it_was_cut_off_has_no_say_in_a_start() {
     cluster.run("cluster fault isolate nodes:3-4");
     harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap().end_membership(&[NodeId(3)]).unwrap();
     cluster.run("cluster fault kill nodes:0-3");
-    cluster.run("cluster start --node 2");
-    wait_until_leaderless(&cluster, &[2, 3]);
-    let said = cluster.run("cluster force-start --accept-data-loss");
-    assert!(said.contains("has removed nodes 0"), "{said}");
-}
-
-#[test]
-fn a_node_that_is_cut_off_once_it_has_its_order_forces_no_start_alone() {
-    let cluster = Cluster::up("--nodes 5");
-    cluster.run("cluster fault kill nodes:0-3");
-    wait_until_leaderless(&cluster, &[3, 4]);
-    std::thread::scope(|scope| {
-        let force = scope.spawn(|| cluster.command("cluster force-start --accept-data-loss").output());
-        while !force.is_finished() && !(3..5).any(|node| cluster.log(node).contains("ForceStart")) {
-            std::thread::sleep(std::time::Duration::from_millis(5));
-        }
-        cluster.run("cluster fault isolate nodes:4-5");
-        std::thread::sleep(std::time::Duration::from_secs(10));
-        cluster.run("cluster fault heal");
-        let output = force.join().unwrap().unwrap();
-        let said = String::from_utf8_lossy(&output.stdout);
-        assert!(
-            said.contains("has removed nodes 0 to 2."),
-            "{said}{}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-    });
-}
-
-#[test]
-fn a_node_that_dies_once_it_has_its_order_is_still_counted_on() {
-    let cluster = Cluster::up("--nodes 5");
-    cluster.run("cluster fault kill nodes:0-3");
-    wait_until_leaderless(&cluster, &[3, 4]);
-    std::thread::scope(|scope| {
-        let force = scope.spawn(|| cluster.command("cluster force-start --accept-data-loss").output());
-        let node = loop {
-            match (3..5).find(|&node| force.is_finished() || cluster.log(node).contains("ForceStart")) {
-                Some(node) => break node,
-                None => std::thread::sleep(std::time::Duration::from_millis(5)),
-            }
-        };
-        cluster.run(&format!("cluster fault kill nodes:{node}-{}", node + 1));
-        std::thread::sleep(std::time::Duration::from_secs(20));
-        cluster.run(&format!("cluster start --node {node}"));
-        let output = force.join().unwrap().unwrap();
-        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-        assert!(said.contains("has removed nodes 0 to 2."), "{said}");
-    });
+    (1..3).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    wait_until_leaderless(&cluster, &[1, 2, 3]);
+    cluster.run("cluster write-off --node 0");
+    assert_eq!(eventually(|| cluster.redis::<String>(1, "GET berth:1")), "Aurora");
 }

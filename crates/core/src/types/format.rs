@@ -14,10 +14,6 @@ pub struct Format(pub u32);
 impl Format {
     /// What was stored in this format or any later one stays readable for ever. Lower numbers were never released.
     pub const FIRST: Format = Format(26);
-    /// A checkpoint's entry in a block may leave out its epoch.
-    pub const SHORT_CHECKPOINTS: Format = Format(27);
-    /// The messages and values that the fixes in `journal/bugs/` added.
-    pub const FIXES: Format = Format(28);
 
     /// The oldest that a cluster may use, if this build is to be one of its nodes.
     pub const OLDEST: Format = Format(26);

@@ -1,7 +1,6 @@
 //! What a node tells an observer about itself. Nothing here affects the protocol.
 
 use super::client::Mode;
-use super::format::Format;
 use super::ids::{Epoch, NodeId, ObjectId, ViewId};
 use super::rare::Rare;
 use serde::{Deserialize, Serialize};
@@ -165,44 +164,26 @@ pub struct LogStatus {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ViewStatus {
     pub view: ViewId,
-    /// The cluster's, once this node has heard of it.
-    pub format: Option<Format>,
     pub live: bool,
     pub admitted: bool,
     pub leader: Option<NodeId>,
     /// Members that are not heard from, or whose disks hang. Only the leader knows.
     pub down: Vec<NodeId>,
-    /// Those that have said that they count toward the majority. Only the leader knows, from `Format::FIXES` on.
-    #[serde(default)]
+    /// Those that have said that they count toward the majority. Only the leader knows.
     pub sound: Vec<NodeId>,
     /// A write to this node's disk has been out for seconds.
-    #[serde(default)]
     pub disk_hangs: bool,
     /// It is about to stop.
-    #[serde(default)]
     pub retiring: bool,
     /// Nodes that have been added, and are no members yet.
-    #[serde(default)]
     pub joining: Vec<NodeId>,
     /// Nodes that have been removed. Their ids are never used again.
-    #[serde(default)]
     pub removed: Vec<NodeId>,
-    /// Members that the next recovery may do without.
-    #[serde(default)]
-    pub written_off: Vec<NodeId>,
-    /// Members that are to be removed.
-    #[serde(default)]
-    pub leaving: Vec<NodeId>,
-    /// It keeps out of a start that may pass over writes of its own, from the other side of a forced start.
-    #[serde(default)]
-    pub is_ahead_of_forced_start: bool,
     /// It has no leader, and could not coordinate a cold start: it is no member in the best log that it knows, or
     /// keeps out for its disk's sake. An order to start is lost on it.
-    #[serde(default)]
     pub cannot_coordinate: bool,
-    /// Whom it would have in a cold start. A write-off of nobody makes it ask around. Older releases do not say.
-    #[serde(default)]
-    pub census: Option<Vec<NodeId>>,
+    /// Whom it would have in a cold start. A write-off of nobody makes it ask around.
+    pub census: Vec<NodeId>,
     /// In plain words, why this node has no live view, and what to do about it.
     pub trouble: Option<String>,
 }

@@ -1,6 +1,5 @@
 //! The members of a cluster, and the commands that change them.
 
-use super::format::Format;
 use super::ids::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -17,16 +16,8 @@ pub enum Command {
     /// Count these members' disks as lost, so that a cluster that waits for them can start. Each then is one of
     /// the minority that may fail, exactly as if it had been started on an empty disk.
     WriteOff(Vec<NodeId>),
-    /// Start with whoever is here, though members are missing. Acknowledged writes may be lost.
-    /// A member that has joined the group is waited for until it is written off.
-    ForceStart,
     /// This node is about to stop: give its roles and its leadership to others.
     StepDown,
-    /// Use this format from the next view on. It waits until every member is up, and speaks it.
-    Upgrade(Format),
-    /// [`Command::ForceStart`], but not without these members, and it writes off the rest.
-    /// To the leader and in the log, from `Format::FIXES` on, it only takes back the write-offs of these.
-    ForceStartWith(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Which fragments count: the log as a series of view spans, one for each view that went live.
 
+use super::format::Format;
 use super::ids::{Epoch, Incarnation, LARGEST_COUNT, NodeId, ViewId};
 use super::membership::Member;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,8 @@ pub struct RecoveryPoint {
 pub struct History {
     /// The view that last wrote the whole state afresh. Tables and progress of another log id mean nothing.
     pub(crate) log_id: ViewTag,
+    /// That of the log. If it is an older one, the next recovery writes the whole state afresh.
+    pub(crate) format: Format,
     pub(crate) shards: usize,
     /// Replaying the log from this epoch rebuilds every shard.
     pub(crate) log_start: Epoch,
@@ -36,7 +39,7 @@ pub(crate) struct ViewSpan {
     pub k: usize,
 }
 
-/// Names a view on disk. The id alone would not do: a forced start can use the same id twice.
+/// Names a view on disk. With its root's process, it names no view of another history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ViewTag {
     pub view: ViewId,
@@ -114,6 +117,7 @@ impl History {
         let view_span = ViewSpan { tag, first: Epoch(1), k };
         History {
             log_id: view_span.tag,
+            format: Format::NEWEST,
             shards,
             log_start: view_span.first,
             view_spans: vec![view_span],

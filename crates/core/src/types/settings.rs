@@ -1,6 +1,5 @@
 //! What a node is told at its start. None of the durations affects safety.
 
-use super::format::Format;
 use super::ids::NodeId;
 use super::membership::Member;
 use super::planted::Bug;
@@ -20,8 +19,6 @@ pub struct Settings {
     /// Whether this node should be given roles before those that do not say so. Off by default: the cluster
     /// file's `prefer_roles` says why, and `journal/preferred-nodes.md`.
     pub prefers_roles: bool,
-    /// [`Format::NEWEST`], except in a test that plays another build.
-    pub newest_format: Format,
     /// For the log's checksums. It must stay the same for as long as the disk does, and be unknown to
     /// clients.
     pub disk_salt: u32,
@@ -69,7 +66,6 @@ impl Settings {
             joiners: Vec::new(),
             founder: true,
             prefers_roles: false,
-            newest_format: Format::NEWEST,
             disk_salt: 0,
             scheduler: Scheduler::Ring,
             cell_size: None,

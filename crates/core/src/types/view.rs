@@ -1,6 +1,5 @@
 //! A view: who the members are, and who plays which role.
 
-use super::format::Format;
 use super::ids::{Incarnation, NodeId, ObjectId, ViewId};
 use super::membership::Member;
 use super::quorum;
@@ -13,8 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub id: ViewId,
-    /// What its nodes send and store in.
-    pub format: Format,
     /// Sorted by id. The new membership, if this view changes it; `previous` then has the old.
     pub members: Vec<Member>,
     /// In tree order: site by site, rack by rack. Every member is in exactly one, up or not.
@@ -31,10 +28,7 @@ pub struct View {
     /// The recovery point of the last view that went live. `None` only in a cluster that has never served.
     pub previous: Option<RecoveryPoint>,
     /// Members whose disks this view's recovery counts as lost, on the operator's word, unless they report.
-    /// In a forced view: those of them that the leader takes for dead. Its recovery waits for all others.
     pub written_off: BTreeSet<NodeId>,
-    /// The operator has said to recover from whoever is here, whatever that may lose.
-    pub forced: bool,
     pub reason: Reason,
 }
 
@@ -50,16 +44,14 @@ pub enum Reason {
     /// Role holders lost touch with each other, or the log stood still.
     Complaints,
     Membership,
-    /// The operator wrote members off, or forced a start.
-    Forced,
+    /// The operator wrote members off.
+    WriteOff,
     /// After a time without failures: for a larger k, a cell that is back, or homes spread more evenly.
     Improvement,
     /// A role holder's links, processor or disk were much slower than its peers'.
     HolderSlow,
     /// Whatever ended the last view, this one is assigned around links that were found dead.
     DeadLinks,
-    /// The cluster has agreed on a newer format.
-    Upgrade,
     /// A restore has begun, and no node may serve until it knows.
     Restore,
 }
@@ -157,9 +149,8 @@ impl Reason {
             Reason::TooFewForK => Rare::AssignedToLowerK,
             Reason::Complaints => Rare::AssignedOnComplaints,
             Reason::Membership => Rare::AssignedToChangeMembership,
-            Reason::Upgrade => Rare::AssignedToUpgrade,
             Reason::Restore => Rare::AssignedForRestore,
-            Reason::Forced => Rare::AssignedByForce,
+            Reason::WriteOff => Rare::AssignedForWriteOff,
             Reason::Improvement => Rare::AssignedToImprove,
             Reason::DeadLinks => Rare::AssignedAroundDeadLinks,
         }
@@ -183,7 +174,6 @@ pub(crate) struct Placement {
     pub holders: BTreeMap<NodeId, Incarnation>,
     pub k: usize,
     pub written_off: BTreeSet<NodeId>,
-    pub forced: bool,
     pub reason: Reason,
     /// The homes are spread so unevenly that it is worth view changes to move them.
     pub lopsided: bool,

@@ -11,11 +11,8 @@
 //! Every committed entry was on a majority of disks, one of which is here and neither lost nor put back, so the
 //! most advanced log has them all. The new group starts from it. For the same reason its number is greater than
 //! that of any earlier group, even one that only a missing member has joined.
-//!
-//! A forced start asks for no quorum. But it waits for every member that it has heard, unless that had long been silent
-//! when the order came. It may not hear of the newest group, so from format 28 on its number skips ahead.
 
-use super::consensus::FORCED_GAP;
+use super::consensus::FIRST_GROUP;
 use super::context::ControlContext;
 use super::crash_loops::CrashLoops;
 use super::rosters::{Rosters, checksum};
@@ -23,7 +20,7 @@ use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ColdMessage, ControlMessage, Position, Presence, RaftLog, VoterId};
 use crate::types::quorum::{early_votes, has_heard_enough, largest_minority};
-use crate::types::{Format, NodeId, Time};
+use crate::types::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,19 +32,15 @@ const DOUBLINGS: u32 = 3;
 #[derive(Default)]
 pub(super) struct BootstrapCoordinator {
     present: BTreeMap<NodeId, (Presence, Time)>,
-    /// When each node last said anything. Unlike `present`, it outlasts an attempt.
-    last_heard: BTreeMap<NodeId, Time>,
     rosters: Rosters,
     best: Option<Best>,
     attempt: Option<Attempt>,
-    /// Attempts that have run out of time for want of a confirmation, which waits for a disk. Forced ones count for want
-    /// of a pledge too, since they cannot do without a slow member.
+    /// Attempts that have run out of time for want of a confirmation, which waits for a disk.
     overdue: u32,
     crash_loops: CrashLoops,
     orders: Orders,
-    /// Since when enough have been here, and since when the operator has wanted a forced start.
+    /// Since when enough have been here.
     complete_since: Option<Time>,
-    forced_since: Option<Time>,
     news: bool,
     next_decision: Time,
     next_census: Time,
@@ -58,24 +51,8 @@ pub(super) struct BootstrapCoordinator {
 /// What the operator has told this node.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Orders {
-    /// To force a start, once these members are here; and when.
-    pub force_with: Option<(Vec<NodeId>, Time)>,
     pub census: bool,
     pub written_off: Vec<NodeId>,
-}
-
-impl Orders {
-    fn named(&self) -> &[NodeId] {
-        self.force_with.as_ref().map_or(&[], |(named, _)| named)
-    }
-}
-
-/// Why this node coordinates.
-#[derive(PartialEq)]
-enum Mandate {
-    /// It is the first, stands in for that, or has the operator's orders.
-    Rightful,
-    InTurn,
 }
 
 /// The most advanced log so far, with every entry applied, as a new leader would commit them.
@@ -99,22 +76,18 @@ struct Attempt {
     /// Those with a vote were a majority, and have elected nobody. Links may be dead, so no vote is spare.
     follows_failed_election: bool,
     confirmed: BTreeSet<NodeId>,
-    forced: bool,
     written_off: Vec<NodeId>,
 }
 
 impl Attempt {
     fn group_number(&self, best: &Best) -> u64 {
         let promised = self.pledges.values().map(|presence| presence.promised);
-        let last = promised.fold(best.log.group_number, u64::max);
-        // The gap is added, so that two forced starts rank as the groups that they came from. An older release would
-        // not refuse the log of one that was undone, so that must not outrank its own.
-        last.saturating_add(if self.forced && best.has_fixes() { FORCED_GAP } else { 1 })
+        promised.fold(best.log.group_number, u64::max).saturating_add(1).max(FIRST_GROUP)
     }
 
     /// The members that are known to be behind, less as many as a majority needs.
     fn spare_voters(&self, best: &Best) -> Vec<&Presence> {
-        if self.follows_failed_election || best.log.format() < Some(Format::FIXES) {
+        if self.follows_failed_election {
             return Vec::new();
         }
         let members = best.log.state.members();
@@ -142,25 +115,17 @@ impl Best {
         Best { log, electorates, needed: logged.clone(), logged }
     }
 
-    /// Whether the members understand the messages of that format, whatever their own disks say.
-    fn has_fixes(&self) -> bool {
-        self.log.format() >= Some(Format::FIXES)
-    }
-
     /// Those who are `here`, whose cluster files list other nodes than the log, and who have yet to say which.
     fn owed_rosters(&self, me: NodeId, here: &BTreeMap<NodeId, Presence>, rosters: &Rosters) -> Vec<NodeId> {
-        let can_ask = self.has_fixes();
         let expected = checksum(self.logged.iter().copied());
-        let owes = |presence: &&Presence| can_ask && presence.roster != expected && !rosters.has(presence);
+        let owes = |presence: &&Presence| presence.roster != expected && !rosters.has(presence);
         here.values().filter(owes).map(|presence| presence.member.id).filter(|&node| node != me).collect()
     }
 
     /// Whether that node has a log of this cluster, and this log has never heard of it. They have then forked.
     fn is_unaware_of(&self, presence: &Presence) -> bool {
         let state = &self.log.state;
-        state.cluster_id.is_some()
-            && presence.cluster_id == state.cluster_id
-            && !state.has_heard_of(presence.member.id)
+        state.lineage.is_shared_with(&presence.lineage) && !state.has_heard_of(presence.member.id)
     }
 
     /// Whether neither the log nor any cluster file hints at other members. After a change, a missing member may
@@ -205,16 +170,13 @@ impl BootstrapCoordinator {
     }
 
     pub fn receive(&mut self, cx: &mut ControlContext, from: NodeId, message: ColdMessage) {
-        self.last_heard.insert(from, cx.now);
         match message {
             ColdMessage::Present(presence) => {
                 self.crash_loops.note(cx, &presence);
                 self.news |= self.present.insert(from, (presence, cx.now)).is_none();
                 if let Some(verdict) = self.verdict.clone() {
                     send(cx, from, ColdMessage::Verdict(verdict));
-                    if self.best.as_ref().is_some_and(Best::has_fixes) {
-                        send(cx, from, ColdMessage::AskForStranded);
-                    }
+                    send(cx, from, ColdMessage::AskForStranded);
                 }
             }
             ColdMessage::Fetched(log) if log.is_valid() => self.consider(&log),
@@ -250,7 +212,7 @@ impl BootstrapCoordinator {
             if cx.now < attempt.deadline {
                 return attempt.deadline;
             }
-            self.overdue += u32::from(attempt.forced || attempt.pledges.len() == attempt.called.len());
+            self.overdue += u32::from(attempt.pledges.len() == attempt.called.len());
             self.abandon(cx);
         }
         self.orders = orders;
@@ -262,12 +224,7 @@ impl BootstrapCoordinator {
         self.present.retain(|_, (_, heard)| cx.now - *heard < 4 * cx.timeouts.timeout);
         self.present.insert(cx.node.me, (me(cx), cx.now));
         self.rosters.retain(|node| Some(&self.present.get(&node)?.0));
-        // Nobody is asked during a fetch. Were that time counted, a forced start could leave the best disk
-        // out.
-        let fetching = self.fetch_better_log(cx);
-        let is_forcing = self.orders.force_with.is_some() && !fetching;
-        self.forced_since = is_forcing.then(|| self.forced_since.unwrap_or(cx.now));
-        if !fetching {
+        if !self.fetch_better_log(cx) {
             self.decide(cx, leaderless);
         }
         self.next_decision
@@ -287,25 +244,23 @@ impl BootstrapCoordinator {
         true
     }
 
-    fn mandate(&self, cx: &ControlContext, leaderless: Duration) -> Option<Mandate> {
-        let members = self.best.as_ref()?.log.state.members();
-        let rank = members.iter().position(|member| member.id == cx.node.me)?;
+    /// Whether this node is the first, stands in for that, has the operator's orders, or has its turn.
+    fn has_mandate(&self, cx: &ControlContext, leaderless: Duration) -> bool {
+        let members = self.best.as_ref().map_or(&[][..], |best| best.log.state.members());
+        let Some(rank) = members.iter().position(|member| member.id == cx.node.me) else { return false };
         let is_missing = |node| !self.present.contains_key(&node) || self.crash_loops.has(cx, node);
         let is_first = rank <= 1 && members[..rank].iter().all(|member| is_missing(member.id));
         // A dead link may hide a member from the first. One at a time, since a census goes to everybody.
         let turn = leaderless.as_micros() / (2 * cx.timeouts.calm).as_micros().max(1);
         let has_turn = rank > 0 && turn % members.len() as u128 == rank as u128;
-        match is_first || self.orders != Orders::default() {
-            true => Some(Mandate::Rightful),
-            false => has_turn.then_some(Mandate::InTurn),
-        }
+        is_first || has_turn || self.orders != Orders::default()
     }
 
     fn decide(&mut self, cx: &mut ControlContext, leaderless: Duration) {
-        let Some(mandate) = self.mandate(cx, leaderless) else {
+        if !self.has_mandate(cx, leaderless) {
             (self.verdict, self.complete_since) = (None, None);
             return;
-        };
+        }
         let Some(best) = &mut self.best else { return };
         let presence_of = |node| Some(&self.present.get(&node)?.0);
         best.needed = &best.logged | &self.rosters.hinted(cx, &best.log.state, presence_of);
@@ -313,71 +268,46 @@ impl BootstrapCoordinator {
         let ask_around = is_worth_asking_around(cx, leaderless)
             || self.orders != Orders::default()
             || self.present.len() > 1;
-        let written_off = state.written_off.iter().chain(&self.orders.written_off).copied();
-        let written_off = Vec::from_iter(written_off.filter(|node| !self.orders.named().contains(node)));
+        let written_off = Vec::from_iter(state.written_off.iter().chain(&self.orders.written_off).copied());
         let here = best.needed.iter().filter_map(|node| Some((*node, self.present.get(node)?.0.clone())));
         let mut here: BTreeMap<NodeId, Presence> = here.collect();
         // A node in a crash loop may never confirm. So it counts as missing, if it can be spared with no loss.
         let mut steady = here.clone();
         steady.retain(|&node, _| node == cx.node.me || !self.crash_loops.has(cx, node));
-        let may_spare = steady.len() < here.len() && self.orders.force_with.is_none();
-        if may_spare && objection(best, &steady, &written_off, false).is_none() {
+        if steady.len() < here.len() && objection(best, &steady, &written_off).is_none() {
             here = steady;
         }
         if ask_around && cx.now >= self.next_census {
             self.next_census = cx.now + cx.timeouts.timeout;
             // A slow node stays present only if it is asked before its last answer is old.
-            let is_forcing = self.orders.force_with.is_some();
             let is_recent = |(_, heard): &(Presence, Time)| cx.now - *heard < 2 * cx.timeouts.timeout;
-            let fresh = |node: &NodeId| {
-                *node == cx.node.me || !is_forcing && self.present.get(node).is_some_and(is_recent)
-            };
+            let fresh = |node: &NodeId| *node == cx.node.me || self.present.get(node).is_some_and(is_recent);
             let (me, unheard) = (cx.me(), best.needed.iter().filter(|node| !fresh(node)).collect::<Vec<_>>());
             unheard.into_iter().for_each(|&node| send(cx, node, ColdMessage::Census(me.clone())));
         }
-        let is_awaited = |node: &NodeId| {
-            // An earlier forced start, which has opened no view, has heard those that took part in it.
-            let heard_then = self.forced_since.filter(|_| state.forced && state.has_taken_part(*node));
-            let is_recent = |heard: Time, at: Time| at - heard < cx.timeouts.longest_absence;
-            self.orders.force_with.as_ref().is_some_and(|(named, ordered)| {
-                named.contains(node)
-                    || self.last_heard.get(node).is_some_and(|&heard| is_recent(heard, *ordered))
-                    || heard_then.is_some_and(|heard| is_recent(heard, cx.now))
-            })
-        };
-        // The leader's failure detector gives a slow node as long.
-        let census_time = 4 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat;
-        let forced = self.forced_since.is_some_and(|since| cx.now - since >= census_time)
-            && best.needed.iter().all(|node| here.contains_key(node) || !is_awaited(node));
-        let stranger = self.present.values().find(|(presence, _)| !forced && best.is_unaware_of(presence));
+        let stranger = self.present.values().find(|(presence, _)| best.is_unaware_of(presence));
         self.verdict = stranger
             .map(|(stranger, _)| forked(best, stranger))
-            .or_else(|| objection(best, &here, &written_off, forced));
+            .or_else(|| objection(best, &here, &written_off));
         self.complete_since = self.verdict.is_none().then(|| self.complete_since.unwrap_or(cx.now));
         let Some(since) = self.complete_since else { return };
         let owed = best.owed_rosters(cx.node.me, &here, &self.rosters);
-        if !forced && !owed.is_empty() {
+        if !owed.is_empty() {
             if cx.now >= self.next_fetch {
                 self.next_fetch = cx.now + cx.timeouts.fast_heartbeat;
                 owed.into_iter().for_each(|node| send(cx, node, ColdMessage::AskRoster));
             }
             return;
         }
-        // The first may be waiting because of its file, which this node has no way to read.
-        let files_differ = here.values().any(|presence| presence.roster != here[&cx.node.me].roster);
-        if mandate == Mandate::InTurn && files_differ && !best.has_fixes() {
-            return;
-        }
         // If enough voter ids seem to be alive, an ordinary election gets its chance first. So does the last
         // member, which would otherwise miss epochs and have to catch up.
-        let may_come = |id: &NodeId| state.forced || !written_off.contains(id);
-        let awaits_one = !forced && best.needed.iter().any(|id| !here.contains_key(id) && may_come(id));
+        let awaits_one = best.needed.iter().any(|id| !here.contains_key(id) && !written_off.contains(id));
         let alive = |voter_id: VoterId| {
             here.get(&voter_id.node()).is_some_and(|presence| presence.voter_id == voter_id)
         };
         let could_elect = state.voter_config.has_majority(alive);
         if !(awaits_one || could_elect) || cx.now - since >= cx.timeouts.calm {
-            self.call_the_roll(cx, here.into_keys().collect(), written_off, forced, could_elect);
+            self.call_the_roll(cx, here.into_keys().collect(), written_off, could_elect);
         }
     }
 
@@ -386,7 +316,6 @@ impl BootstrapCoordinator {
         cx: &mut ControlContext,
         called: BTreeSet<NodeId>,
         written_off: Vec<NodeId>,
-        forced: bool,
         follows_failed_election: bool,
     ) {
         let (nonce, coordinator) = (cx.node.rng.u64(..), cx.me());
@@ -398,7 +327,7 @@ impl BootstrapCoordinator {
         // Two coordinators spoil each other's roll calls, and must not try again in step.
         let jitter = cx.timeouts.timeout * u32::from(nonce as u8) / 256;
         let time = 3 * cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat + jitter;
-        let deadline = cx.now + if forced { doubled(time, self.overdue) } else { time };
+        let deadline = cx.now + time;
         let (pledges, behind, confirmed) = Default::default();
         self.attempt = Some(Attempt {
             nonce,
@@ -408,7 +337,6 @@ impl BootstrapCoordinator {
             behind,
             follows_failed_election,
             confirmed,
-            forced,
             written_off,
         });
     }
@@ -419,7 +347,6 @@ impl BootstrapCoordinator {
             best: self.best.take(),
             overdue: self.overdue,
             crash_loops: std::mem::take(&mut self.crash_loops),
-            last_heard: std::mem::take(&mut self.last_heard),
             ..BootstrapCoordinator::default()
         };
     }
@@ -438,17 +365,16 @@ impl BootstrapCoordinator {
         let owes = !best.owed_rosters(cx.node.me, &attempt.pledges, &self.rosters).is_empty();
         let hinted = self.rosters.hinted(cx, &best.log.state, |node| attempt.pledges.get(&node));
         if outdone
-            || !attempt.forced && (owes || !hinted.is_subset(&best.needed))
-            || objection(best, &attempt.pledges, &attempt.written_off, attempt.forced).is_some()
+            || owes
+            || !hinted.is_subset(&best.needed)
+            || objection(best, &attempt.pledges, &attempt.written_off).is_some()
         {
             return self.abandon(cx);
         }
         for spare in attempt.spare_voters(best) {
             send(cx, spare.member.id, ColdMessage::Abstain(spare.voter_id));
         }
-        if !attempt.forced {
-            attempt.deadline = cx.now + doubled(attempt.deadline - cx.now, self.overdue);
-        }
+        attempt.deadline = cx.now + (attempt.deadline - cx.now) * (1 << self.overdue.min(DOUBLINGS));
         let (group_number, enrol) = (attempt.group_number(best), best.log.group_number == 0);
         for (&node, presence) in &attempt.pledges {
             send(cx, node, ColdMessage::Confirm { voter_id: presence.voter_id, group_number, enrol });
@@ -466,21 +392,21 @@ impl BootstrapCoordinator {
         }
         let (written_off, others): (Vec<NodeId>, Vec<NodeId>) =
             best.needed.difference(&attempt.called).partition(|node| attempt.written_off.contains(node));
-        cx.node.reached(match (attempt.forced, others.is_empty(), written_off.is_empty()) {
-            (true, ..) => Rare::ForcedColdStart,
-            (_, false, _) => Rare::ColdStartWithoutOne,
-            (_, _, false) => Rare::ColdStartWithoutWrittenOff,
+        cx.node.reached(match (others.is_empty(), written_off.is_empty()) {
+            (false, _) => Rare::ColdStartWithoutOne,
+            (_, false) => Rare::ColdStartWithoutWrittenOff,
             _ => Rare::ColdStart,
         });
         let mut state = best.log.state.clone();
-        // An older release refuses no log. Its only guard is that a later start has higher view ids.
-        let random = if best.has_fixes() { attempt.nonce as u16 } else { 0 };
-        state.refound(voter_id_of, attempt.forced, random);
+        assert!(
+            !state.lineage.is_unfinished()
+                && attempt.pledges.values().all(|p| !state.lineage.is_foreign_to(&p.lineage)),
+            "a group is founded on two histories"
+        );
+        state.refound(voter_id_of);
         state.write_off(&attempt.written_off);
-        // Those that are here, or that the operator counts on, are not lost, whatever was said of them before.
-        let counted_on = attempt.called.iter().chain(self.orders.named()).copied();
-        let was_in_doubt = |node: &NodeId| state.forced || state.written_off.contains(node);
-        state.count_on(&Vec::from_iter(counted_on.filter(was_in_doubt)));
+        // Those that are here are not lost, whatever was said of them before.
+        state.count_on(&Vec::from_iter(&attempt.called & &state.written_off));
         for (&node, presence) in
             attempt.pledges.iter().filter(|(_, p)| state.voter_config.contains(p.voter_id))
         {
@@ -496,10 +422,6 @@ impl BootstrapCoordinator {
     }
 }
 
-fn doubled(span: Duration, times: u32) -> Duration {
-    span * (1 << times.min(DOUBLINGS))
-}
-
 /// Whether no leader is likely to call any more.
 pub(super) fn is_worth_asking_around(cx: &ControlContext, leaderless: Duration) -> bool {
     leaderless >= cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat
@@ -508,33 +430,31 @@ pub(super) fn is_worth_asking_around(cx: &ControlContext, leaderless: Duration) 
 fn forked(best: &Best, stranger: &Presence) -> String {
     format!(
         "refusing to serve: the log of {} has never heard of node {}, so old disks have run apart from the \
-         cluster; empty them, and give every node the newest cluster file. But if a forced start has left that \
-         node out, stop it, and empty only its disk",
+         cluster; empty them, and give every node the newest cluster file",
         list(&Vec::from_iter(best.logged.iter().copied())),
         stranger.member.id
     )
 }
 
 /// Why the cluster must not start with those who are `here`, in words for the operator.
-fn objection(
-    best: &Best,
-    here: &BTreeMap<NodeId, Presence>,
-    written_off: &[NodeId],
-    forced: bool,
-) -> Option<String> {
-    let foreign = |presence: &Presence| {
-        presence.cluster_id.is_some() && presence.cluster_id != best.log.state.cluster_id
-    };
-    let foreigners: Vec<NodeId> = here.iter().filter(|(_, p)| foreign(p)).map(|(&node, _)| node).collect();
+fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, written_off: &[NodeId]) -> Option<String> {
+    let lineage = &best.log.state.lineage;
+    if lineage.is_unfinished() {
+        return Some(
+            "refusing to serve: an older release was in the middle of a forced start on these disks; stop every \
+             node, and make a backup of the disks with `harbor salvage`, to restore into a new cluster"
+                .into(),
+        );
+    }
+    let foreigners = here.iter().filter(|(_, presence)| presence.lineage.is_foreign_to(lineage));
+    let foreigners = Vec::from_iter(foreigners.map(|(&node, _)| node));
     if !foreigners.is_empty() {
         let nodes = list(&foreigners);
         return Some(format!(
-            "the members' disks come from two different clusters ({nodes} against the rest); \
-             put the right disks back, or empty those of the cluster that you do not want"
+            "the members' disks come from two different clusters, or from two sides of an older release's forced \
+             start ({nodes} against the rest); stop every node. `harbor salvage` makes a backup of either side. Or, if \
+             the side that you do not want is a minority, move its data directories aside, and start all"
         ));
-    }
-    if forced {
-        return None;
     }
     let founded = best.log.group_number > 0 || here.values().any(|presence| presence.knows_of_a_cluster);
     let missing: Vec<NodeId> = best.needed.iter().copied().filter(|node| !here.contains_key(node)).collect();
@@ -553,13 +473,12 @@ fn objection(
         } else if unlogged {
             format!(
                 "the cluster may have grown since these disks were written; start {nodes}. If they never \
-                 joined and are gone for good, write them off, or failing that force a start"
+                 joined and are gone for good, write them off, or failing that see `harbor salvage`"
             )
         } else if 2 * restarted >= best.log.state.members().len() {
             format!(
                 "too many nodes have restarted to trust a majority, so the cluster waits for more; start \
-                 {nodes}. If a minority is gone for good, write it off; if more, force a start, which may lose \
-                 acknowledged writes"
+                 {nodes}. If a minority is gone for good, write it off; if more, see `harbor salvage`"
             )
         } else if 2 * here.len() > members {
             // The missing may have written with one who has restarted since, on a disk that has forgotten it. That one
@@ -570,7 +489,7 @@ fn objection(
             )
         } else {
             format!(
-                "no majority is within reach; mend the network, or start {nodes}. Force a start only if they \
+                "no majority is within reach; mend the network, or start {nodes}. Turn to `harbor salvage` only if they \
                  are gone for good: they may be serving beyond a partition"
             )
         });
@@ -592,7 +511,7 @@ fn objection(
         (2 * blank.len() >= nodes.len()).then(|| {
             format!(
                 "refusing to serve: {} of {} disks are empty, damaged or written off ({}), so acknowledged \
-                 writes may be gone; put the disks back, restore a backup, or force a start with what is left",
+                 writes may be gone; put the disks back, restore a backup, or save what is left with `harbor salvage`",
                 blank.len(),
                 nodes.len(),
                 list(&blank)

@@ -86,8 +86,6 @@ pub(super) struct Timeouts {
     pub longest_write: Duration,
     /// One that takes this long is slow.
     pub slow_write: Duration,
-    /// How long a forced start waits for a node that has taken part, and is silent now. It may have stalled, or be restarting.
-    pub longest_absence: Duration,
     /// A node that lags by this much is not waited for.
     pub lag: Duration,
     /// Everybody waits for a role holder, so it may lag by only this much.
@@ -113,7 +111,6 @@ impl Timeouts {
             longest_stall: unit * 4 + timing.widest_rtt,
             longest_write: unit * 6,
             slow_write: unit * 3,
-            longest_absence: unit * 30,
             lag: unit / 4 + 2 * timing.widest_rtt,
             holder_lag: unit / 20 + timing.widest_rtt,
             lag_period: unit / 2,

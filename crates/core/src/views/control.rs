@@ -1,6 +1,6 @@
 //! The control plane of one node, once its log is loaded: routes each message to the piece that owns it.
 
-use super::bootstrap::{BootstrapCoordinator, Orders, is_worth_asking_around, list};
+use super::bootstrap::{BootstrapCoordinator, Orders, is_worth_asking_around};
 use super::condition::SelfCheck;
 use super::consensus::RaftStore;
 use super::context::ControlContext;
@@ -19,7 +19,7 @@ use crate::types::messages::{
     RaftMessage, Roster, VoterId,
 };
 use crate::types::packet::Lane;
-use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
+use crate::types::{Incarnation, NodeId, Time, ViewId};
 use std::sync::Arc;
 
 const LONGEST_VERDICT: usize = 1024;
@@ -210,9 +210,7 @@ impl Control {
                 cx.send(from, ControlMessage::Reply { nonce, is_caught_up })
             }
             ControlMessage::Reply { nonce: lookout::NONCE, is_caught_up } => {
-                if let Some((_, leader)) = &mut self.leader {
-                    leader.hear_reply(from, sender, is_caught_up);
-                } else if is_caught_up {
+                if is_caught_up && self.leader.is_none() {
                     self.follower.lookout.note_sign(cx.now);
                 }
             }
@@ -251,14 +249,12 @@ impl Control {
             return;
         }
         match self.leader(cx.node.me, cx.now) {
-            Some(leader) if self.joining.log().format() >= Some(Format::FIXES) => {
-                cx.send(leader, ControlMessage::IsStranded(from))
-            }
+            Some(leader) => cx.send(leader, ControlMessage::IsStranded(from)),
             None if is_ping => {
                 let has_waited = self.follower.leaderless_for(cx.now) >= cx.timeouts.calm / 2;
                 self.stranded.hear_other(cx, from, has_waited);
             }
-            _ => {}
+            None => {}
         }
     }
 
@@ -338,9 +334,6 @@ impl Control {
         if from == to {
             // It has coordinated a cold start, and so has links to everybody.
             self.follower.campaign_now(cx.now);
-            if self.state().forced {
-                self.requests.note_forced_founding();
-            }
         }
     }
 
@@ -515,14 +508,11 @@ impl Control {
 
     fn look_for_a_cold_start(&mut self, cx: &mut ControlContext, store: &RaftStore) -> Time {
         let leaderless = self.follower.leaderless_for(cx.now);
-        let orders = Orders {
-            force_with: self.requests.wants_force(),
-            census: self.requests.wants_census(),
-            written_off: self.requests.wants_written_off(),
-        };
+        let orders =
+            Orders { census: self.requests.wants_census(), written_off: self.requests.wants_written_off() };
         // A node with a voter id first gives an election its chance.
         let electing = self.joining.has_joined() && leaderless < 3 * cx.timeouts.timeout;
-        if electing && orders.force_with.is_none() && self.coordinator.is_none() {
+        if electing && self.coordinator.is_none() {
             return cx.now + cx.timeouts.timeout;
         }
         let (joining, coordinator) = (&self.joining, self.coordinator.get_or_insert_default());
@@ -547,21 +537,8 @@ impl Control {
 
     /// In plain words, what keeps this node from a leader that has admitted it.
     pub fn trouble(&self, me: NodeId, now: Time) -> Option<String> {
-        if let Some(why) = &self.joining.wrong_format {
-            return Some(format!("the cluster uses {why}"));
-        }
-        if self.joining.is_ahead_of_forced_start {
-            return Some(super::joining::AHEAD.into());
-        }
         if let Some(refusal) = self.joining.refusal {
             return Some(refusal.into());
-        }
-        if let Some((_, leader)) = self.leader.as_ref().filter(|(_, leader)| !leader.awaited.is_empty()) {
-            return Some(format!(
-                "the forced start waits for {}, which may have the newest data; bring back those that you can, \
-                 and write off the rest, or force a start again",
-                list(&leader.awaited)
-            ));
         }
         if let Some(leader) = self.leader(me, now) {
             let waiting = || format!("waiting for the leader, node {leader}, to admit this node");

@@ -41,7 +41,7 @@ mod tests;
 pub use crate::types::membership::{Command, Generation, Member};
 pub use crate::types::view::{Cell, Reason, Shard, View};
 pub(crate) use condition::LogCondition;
-pub use joining::{OUTGROWN, REPLACED, UNDONE};
+pub use joining::{OUTGROWN, REPLACED};
 
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
@@ -49,7 +49,7 @@ use crate::types::inspect::ViewStatus;
 use crate::types::messages::{Complaint, ControlMessage, Order, RaftLog};
 use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
-use crate::types::{Effect, Format, Incarnation, NodeId, Time, ViewId};
+use crate::types::{Effect, Incarnation, NodeId, Time, ViewId};
 use consensus::RaftStore;
 use context::{Clock, ControlContext};
 use control::Control;
@@ -63,7 +63,6 @@ pub(crate) struct Views {
     control: Control,
     /// What the rest of the node has been told.
     view: ViewId,
-    root: Option<Incarnation>,
     live: bool,
     is_ending: bool,
     events: VecDeque<ViewEvent>,
@@ -84,7 +83,7 @@ impl Views {
         let (store, mut clock) = (RaftStore::open(node_cx, files), Clock::default());
         let has_fragments = files.iter().any(|(file, _)| matches!(file, File::Segment(_)));
         let knows_of_a_cluster = has_fragments || !node_cx.settings.founder;
-        let genesis = RaftLog::genesis(&node_cx.settings.members, node_cx.settings.newest_format);
+        let genesis = RaftLog::genesis(&node_cx.settings.members);
         let mut cx = ControlContext::new(node_cx, &mut clock, genesis.state.members().len());
         Views {
             me: cx.node.me,
@@ -92,7 +91,6 @@ impl Views {
             clock,
             store,
             view: ViewId(0),
-            root: None,
             live: false,
             is_ending: false,
             events: VecDeque::new(),
@@ -171,11 +169,9 @@ impl Views {
         std::mem::take(&mut self.control.missed_by)
     }
 
-    /// Older formats have no hints.
     fn hint_to_leader(&mut self, node_cx: &mut Context, hint: ControlMessage) {
         self.act(node_cx, |control, cx, _| {
-            let leader = control.leader(cx.node.me, cx.now);
-            if let Some(leader) = leader.filter(|_| control.joining.log().format() >= Some(Format::FIXES)) {
+            if let Some(leader) = control.leader(cx.node.me, cx.now) {
                 cx.send(leader, hint);
             }
         });
@@ -213,7 +209,7 @@ impl Views {
                     let wake = control.tick(cx, store);
                     (wake, cx.to_self.is_empty() && wake > cx.now)
                 });
-                if !self.publish(node_cx) && settled {
+                if !self.publish() && settled {
                     break wake;
                 }
             };
@@ -223,7 +219,7 @@ impl Views {
     }
 
     /// Turns changes of state into events. Returns whether there may have been any.
-    fn publish(&mut self, node_cx: &mut Context) -> bool {
+    fn publish(&mut self) -> bool {
         if !std::mem::take(&mut self.control.changed) {
             return false;
         }
@@ -233,10 +229,6 @@ impl Views {
         else {
             return true;
         };
-        // It would enter no view, and yet be counted on.
-        if state.has_undone(self.view, self.root) {
-            node_cx.effects.push(Effect::Stop(UNDONE.into()));
-        }
         // A joiner has nothing to do with the views before its first.
         let concerned =
             state.is_member(self.me) || state.view_members().iter().any(|member| member.id == self.me);
@@ -245,7 +237,7 @@ impl Views {
             let previous = view.previous.iter().flat_map(|recovery_point| &recovery_point.members);
             let leaving = previous.filter(|member| Member::find(&view.members, member.id).is_none());
             leaving.for_each(|member| self.control.remember(member));
-            (self.view, self.root, self.live) = (newest, view.holders.get(&view.root).copied(), false);
+            (self.view, self.live) = (newest, false);
             self.control.requests.enter(newest);
             self.events.push_back(ViewEvent::Entered(Arc::new(view)));
         }
@@ -258,11 +250,6 @@ impl Views {
             self.control.requests.go_live();
         }
         true
-    }
-
-    /// The cluster's, once this node has heard of it.
-    pub fn format(&self) -> Option<Format> {
-        self.control.joining.log().format()
     }
 
     /// That of this process, once it has been admitted.
@@ -334,7 +321,6 @@ impl Views {
         };
         ViewStatus {
             view: self.view,
-            format: self.format(),
             live,
             admitted,
             leader: self.control.leader(self.me, now),
@@ -344,11 +330,8 @@ impl Views {
             retiring: self.control.joining.retiring,
             joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
             removed: self.control.state().seen_off().collect(),
-            written_off: self.control.state().written_off.iter().copied().collect(),
-            leaving: self.control.state().leaving.iter().copied().collect(),
-            is_ahead_of_forced_start: self.control.joining.is_ahead_of_forced_start,
             cannot_coordinate: self.control.cannot_coordinate(self.me, now),
-            census: Some(self.control.census()),
+            census: self.control.census(),
             trouble: self.control.trouble(self.me, now).or_else(|| (!live).then(changing)),
         }
     }

@@ -5,7 +5,7 @@ use super::context::ControlContext;
 use crate::types::membership::Command;
 use crate::types::messages::{ClusterState, Complaint, ControlMessage, Order};
 use crate::types::recovery_point::RecoveryPoint;
-use crate::types::{Format, NodeId, Time, ViewId};
+use crate::types::{NodeId, Time, ViewId};
 use std::collections::VecDeque;
 
 const COMPLAINTS: usize = 8;
@@ -20,8 +20,6 @@ pub(super) struct LeaderRequests {
     /// driver's time, which a pause does not stop: the operator may have done something else since.
     commands: VecDeque<(Order, Time)>,
     command_sent: bool,
-    /// When the newest order to force a start came.
-    forced_at: Time,
     sent_to: Option<NodeId>,
     resend_at: Time,
 }
@@ -53,27 +51,9 @@ impl LeaderRequests {
 
     pub fn command(&mut self, cx: &ControlContext, order: Order) {
         if self.commands.len() < COMMANDS {
-            if forces(&order) {
-                self.forced_at = cx.now;
-            }
             self.commands.push_back((order, cx.node.now + 4 * cx.timeouts.calm));
             self.sent_to = None;
         }
-    }
-
-    /// The members that a forced start must have, by the newest order for one, and when that came.
-    pub fn wants_force(&self) -> Option<(Vec<NodeId>, Time)> {
-        self.commands.iter().rev().find_map(|(order, _)| match &order.command {
-            Command::ForceStart => Some((Vec::new(), self.forced_at)),
-            Command::ForceStartWith(nodes) => Some((nodes.clone(), self.forced_at)),
-            _ => None,
-        })
-    }
-
-    /// An order founds one group. Another would leave out those that have fallen silent since.
-    pub fn note_forced_founding(&mut self) {
-        self.commands.retain(|(order, _)| !forces(order));
-        self.command_sent = false;
     }
 
     /// A write-off does, even of nobody.
@@ -93,8 +73,8 @@ impl LeaderRequests {
         // This node's state may be behind, so a command is sent once even if it seems to ask for nothing.
         while let Some((order, lapses)) = self.commands.front()
             && (cx.node.now >= *lapses
-                || state.overrules(&for_leader(order, state))
-                || self.command_sent && state.heeds(&for_leader(order, state).command))
+                || state.overrules(order)
+                || self.command_sent && state.heeds(&order.command))
         {
             self.commands.pop_front();
             (self.command_sent, self.sent_to) = (false, None);
@@ -111,37 +91,9 @@ impl LeaderRequests {
             }
             if let Some((order, _)) = self.commands.front() {
                 self.command_sent = true;
-                cx.send(leader, ControlMessage::Order(for_leader(order, state)));
+                cx.send(leader, ControlMessage::Order(order.clone()));
             }
         }
         self.resend_at
     }
-}
-
-fn forces(order: &Order) -> bool {
-    matches!(order.command, Command::ForceStart | Command::ForceStartWith(_))
-}
-
-/// A leader gets an order to force a start in two steps. The second writes off those that it does without: all that it
-/// does not name, or if it names none, those that have taken no part. Before both, it takes back the write-offs of
-/// those that it names, if the format allows.
-fn for_leader(order: &Order, state: &ClusterState) -> Order {
-    let all_but = |is_kept: &dyn Fn(NodeId) -> bool| {
-        let members = state.members().iter().map(|member| member.id);
-        Command::WriteOff(
-            members.filter(|&node| !is_kept(node) && !state.written_off.contains(&node)).collect(),
-        )
-    };
-    let command = match &order.command {
-        Command::ForceStartWith(named) if state.format >= Format::FIXES && !state.heeds(&order.command) => {
-            Command::ForceStartWith(
-                named.iter().copied().filter(|id| state.written_off.contains(id)).collect(),
-            )
-        }
-        Command::ForceStart | Command::ForceStartWith(_) if !state.forced => Command::ForceStart,
-        Command::ForceStart => all_but(&|node| state.has_taken_part(node)),
-        Command::ForceStartWith(named) => all_but(&|node| named.contains(&node)),
-        command => command.clone(),
-    };
-    Order { command, after: order.after }
 }

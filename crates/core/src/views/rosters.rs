@@ -50,7 +50,7 @@ impl Rosters {
         let joiners = joiners.chain(&state.joining).map(|joiner| joiner.id).filter(unplaced);
         let all: BTreeSet<NodeId> = joiners.chain(members.iter().copied()).collect();
         let is_gone = |member: &Member| presence_of(member.id).is_none_or(|presence| presence.blank);
-        let lacks_a_disk = state.cluster_id.is_some() && state.members().iter().any(is_gone);
+        let lacks_a_disk = state.lineage.cluster_id.is_some() && state.members().iter().any(is_gone);
         if lacks_a_disk || may_hide_growth(state.members().len(), all.len()) { all } else { members }
     }
 }

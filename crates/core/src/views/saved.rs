@@ -20,7 +20,7 @@ pub(crate) struct SavedLog {
 impl SavedLog {
     /// As in a cold start, all its records count, since any may have been committed. `None` if the file is damaged.
     pub fn read(node: NodeId, file: &[u8]) -> Result<Option<SavedLog>, String> {
-        let Some((_, _, mut log, _)) = decode(node, file)? else { return Ok(None) };
+        let Some(mut log) = decode(node, file)?.map(|file| file.log) else { return Ok(None) };
         while log.apply_next() {}
         let state = &log.state;
         let earlier = state.recovery_point_before.clone();
@@ -29,7 +29,7 @@ impl SavedLog {
         let voters = state.voter_config.voters.iter().chain(&state.voter_config.outgoing);
         Ok(Some(SavedLog {
             end: log.end(),
-            cluster_id: state.cluster_id,
+            cluster_id: state.lineage.cluster_id,
             last_view: state.last_view,
             recovery_point: state.recovery_point().or(earlier),
             involved: members.map(|member| member.id).chain(voters.map(|voter| voter.node())).collect(),

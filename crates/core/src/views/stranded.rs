@@ -5,7 +5,7 @@
 //! In a large cluster it asks only a few, and may miss the one follower that would do. Then most of its neighbours are
 //! stranded too, so it soon meets one that has got a route. On hearing that, the leader has all its followers *search*.
 //!
-//! Asking and telling work on a disk that is empty or old, and so does not show the format.
+//! Asking and telling work on a disk that is empty or old.
 
 use super::context::ControlContext;
 use crate::types::messages::{ClusterState, ControlMessage};

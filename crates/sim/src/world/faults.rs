@@ -10,7 +10,7 @@ use harbor_core::client::Trace;
 use harbor_core::disk::File;
 use harbor_core::pacer::Pacer;
 use harbor_core::views::Member;
-use harbor_core::{Boot, Format, Incarnation, Lane, Node, NodeId, Packet, Time};
+use harbor_core::{Boot, Incarnation, Lane, Node, NodeId, Packet, Time};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
@@ -35,11 +35,6 @@ impl<B: Body> World<B> {
     /// From its next start on, the node says that it should hold roles.
     pub fn prefer_roles_on(&mut self, id: NodeId) {
         self.setup.prefer_roles.insert(id);
-    }
-
-    /// Nodes that start from now on speak no format after this one.
-    pub fn install_build(&mut self, newest_format: Format) {
-        self.setup.settings.newest_format = newest_format;
     }
 
     /// Starts a node on whatever its disk holds, unless it is up.

@@ -2,7 +2,6 @@
 
 mod by_origin;
 mod damage;
-mod forced;
 mod log;
 mod rebuilding;
 mod recovery;

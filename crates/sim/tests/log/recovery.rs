@@ -110,7 +110,7 @@ fn damaged_disks_of_a_minority_cost_nothing() {
 }
 
 #[test]
-fn with_too_many_disks_gone_it_refuses_until_forced() {
+fn with_too_many_disks_gone_it_refuses_to_serve() {
     let mut story = Story::new(3);
     let (hub, others) = hub_and_others(&story);
     fill(&mut story, hub, 40);
@@ -120,11 +120,6 @@ fn with_too_many_disks_gone_it_refuses_until_forced() {
     start_all(&mut story);
     assert!(!story.happens_within(ms(10_000), |story| story.is_serving(hub)));
     assert!(trouble(&story).contains("disks"), "{}", story.describe());
-
-    story.command(hub, Command::ForceStart);
-    expect_filled(&mut story, 40);
-    power_cycle(&mut story);
-    expect_filled(&mut story, 40);
 }
 
 #[test]
@@ -151,7 +146,7 @@ fn a_rebuild_that_a_new_view_interrupts_goes_on_where_it_was() {
 }
 
 #[test]
-fn a_forced_start_keeps_what_it_can_of_a_log_with_holes() {
+fn a_lone_node_does_not_serve_from_a_log_with_holes() {
     let mut story = Story::new(1);
     (1..=30).for_each(|number| {
         _ = story.commit(NodeId(0), txn().set(&format!("ship{number}"), 1).padded_to(3800))
@@ -160,12 +155,6 @@ fn a_forced_start_keeps_what_it_can_of_a_log_with_holes() {
     story.restart(NodeId(0));
     assert!(!story.happens_within(ms(5000), |story| story.is_serving(NodeId(0))));
     assert!(trouble(&story).contains("cannot be rebuilt"), "{}", story.describe());
-
-    story.command(NodeId(0), Command::ForceStart);
-    story.settle();
-    power_cycle(&mut story);
-    let kept: i64 = (1..=30).map(|number| story.read_on(NodeId(0), &format!("ship{number}"))).sum();
-    assert!((27..30).contains(&kept), "{kept} of 30 are left");
 }
 
 #[test]

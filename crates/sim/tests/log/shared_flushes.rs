@@ -18,7 +18,8 @@ fn one_device(seed: u64, planted: Option<Bug>) -> Story {
 }
 
 fn holds_only_without(bug: Bug, story: fn(u64, Option<Bug>)) {
-    const SEEDS: u64 = 30;
+    // A planted bug shows in as few as 3 seeds of 100, and the size of any message decides in which.
+    const SEEDS: u64 = 300;
     (0..SEEDS).for_each(|seed| story(seed, None));
     let failure = (0..SEEDS).find_map(|seed| catch_unwind(|| story(seed, Some(bug))).err());
     assert!(failure.is_some(), "{bug:?} went unnoticed");

@@ -226,7 +226,7 @@ mod tests {
     use crate::types::recovery_point::Progress;
     use crate::types::settings::Settings;
     use crate::types::view::{Cell, Reason, Shard};
-    use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
+    use crate::types::{Incarnation, NodeId, Time, ViewId};
 
     const TABLE: u64 = 900 << 20;
 
@@ -237,7 +237,6 @@ mod tests {
         let mut cx = Context::new(Time(0), Settings::new(node, members.clone()), Incarnation(1), 0);
         let view = View {
             id: ViewId(1),
-            format: Format::NEWEST,
             members,
             cells: vec![Cell { hub: node, site: 0, members: vec![node] }],
             sites: vec![node],
@@ -247,7 +246,6 @@ mod tests {
             k: 1,
             previous: None,
             written_off: Default::default(),
-            forced: false,
             reason: Reason::Membership,
         };
         let (store, mut fanout) = (FragmentStore::new(&mut cx, &[]), Fanout::new(&cx, &view, 0));

@@ -89,7 +89,7 @@ impl Home {
             replica.follow(ViewTag::of(view), next_log_id);
             standby::lead(cx, view, shard, replica);
             let checkpointer = if plan.rewrite {
-                // The new log owes nothing to old checkpoints, which may have what a forced start has lost.
+                // The new log owes nothing to old checkpoints.
                 tail.iter_mut().for_each(|update| update.checkpoint.clear());
                 Checkpointer::rewriting(self.next_block)
             } else {

@@ -119,8 +119,7 @@ impl Fetcher {
             return self.wake();
         }
         while self.batches.len() < window(view) {
-            let first =
-                plan.first_kept(self.batches.back().map_or(slowest, |batch| batch.epochs.last.next()));
+            let first = self.batches.back().map_or(slowest, |batch| batch.epochs.last.next());
             let wanted = Span { first, last: if self.is_rebuilding { plan.durable } else { plan.last } };
             let Some(batch) = self.choose(cx, view, previous, reports, wanted) else { break };
             self.issue(cx, view, &batch, wants);
@@ -242,12 +241,4 @@ fn reach(runs: &[Span], limit: Epoch) -> Epoch {
     let joined =
         runs.windows(2).take_while(|pair| pair[0].last < limit && pair[0].last.next() == pair[1].first);
     joined.last().map_or(runs[0].last, |pair| pair[1].last).min(limit)
-}
-
-impl Plan {
-    /// The first epoch at or after this one that a forced start has not given up.
-    pub(super) fn first_kept(&self, epoch: Epoch) -> Epoch {
-        let gaps = self.losses.iter().flatten();
-        gaps.fold(epoch, |epoch, gap| if gap.contains(epoch) { gap.last.next() } else { epoch })
-    }
 }

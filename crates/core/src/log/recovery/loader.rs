@@ -206,8 +206,7 @@ impl Loader {
     /// view fail.
     fn log_id(&self, view: &View) -> ViewTag {
         let history = view.previous.as_ref().map(|recovery_point| &recovery_point.history);
-        let same =
-            history.filter(|history| history.shards == view.shards.len() && self.plan.losses.is_none());
+        let same = history.filter(|history| history.shards == view.shards.len());
         same.map_or(ViewTag::of(view), |history| history.log_id)
     }
 
@@ -242,7 +241,7 @@ impl Loader {
         let others_can_serve = !self.plan.rewrite && self.plan.sources.iter().any(Option::is_some);
         let replays = self.tails.keys().map(|&shard| {
             let replica = replicas.own(shard, view.shards.len());
-            let mut next = self.plan.first_kept(replica.through.next());
+            let mut next = replica.through.next();
             if others_can_serve && replica.is_rebuilding() && next <= self.plan.durable {
                 self.rebuilds.insert(shard, Replay { next, arrived: BTreeMap::new() });
                 next = self.plan.durable.next();
@@ -263,7 +262,7 @@ impl Loader {
                 } else {
                     self.tails.entry(shard).or_default().push_back(update);
                 }
-                (*next, advanced) = (self.plan.first_kept(next.next()), true);
+                (*next, advanced) = (next.next(), true);
             }
         }
         replays.retain(|_, replay| replay.next <= self.plan.last);

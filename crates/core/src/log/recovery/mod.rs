@@ -28,7 +28,7 @@ use crate::context::Context;
 use crate::types::messages::{Plan, ToLoader, ToRoot};
 use crate::types::recovery_point::{History, RecoveryPoint, ViewSpan, ViewTag};
 use crate::types::view::View;
-use crate::types::{Epoch, NodeId, Time};
+use crate::types::{Epoch, Format, NodeId, Time};
 use fetcher::Fetcher;
 use reports::Reports;
 use std::collections::BTreeMap;
@@ -141,6 +141,7 @@ impl RecoveryCoordinator {
             Some(previous) if !plan.rewrite => previous.history.continued(plan.log_start, view_span),
             _ => History {
                 log_id: view_span.tag,
+                format: Format::NEWEST,
                 shards: view.shards.len(),
                 log_start: view_span.first,
                 view_spans: vec![view_span],

@@ -6,8 +6,6 @@
 //!
 //! An epoch that k report may still be on too few disks to be durable, and those may be unable to supply it. So once a
 //! recovery has failed, the next leaves out [whatever it safely can](may_be_durable).
-//!
-//! A forced view can rely on no quorum. It takes what there is, once all have reported that it has not written off.
 
 use crate::context::Context;
 use crate::types::Rare;
@@ -17,7 +15,7 @@ use crate::types::planted::Bug;
 use crate::types::quorum::{has_heard_enough, largest_minority, may_be_durable};
 use crate::types::recovery_point::{RecoveryPoint, Span, before};
 use crate::types::view::View;
-use crate::types::{Epoch, NodeId, Time};
+use crate::types::{Epoch, Format, NodeId, Time};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -32,7 +30,7 @@ pub(super) struct Reports {
     trouble: Option<String>,
 }
 
-const FORCE: &str = "or force a start, which may lose acknowledged writes";
+const SALVAGE: &str = "or save what is left with `harbor salvage`";
 
 impl Reports {
     pub fn add(&mut self, member: NodeId, report: RecoveryReport) {
@@ -71,17 +69,14 @@ impl Reports {
         if !changed || view.holders.keys().any(|&holder| !self.has_heard(holder) && view.needs(holder)) {
             return None;
         }
-        if view.forced && self.awaits_survivors(cx, view) {
-            return None;
-        }
         let verdict = self.judge(cx, view);
         let missing = self.missing(&view.members);
-        if verdict.is_err() && missing > 0 && !view.forced {
+        if verdict.is_err() && missing > 0 {
             // Ending the view costs more than changing its leader.
             let waits = if missing > view.f() { 5 } else { 2 };
             self.complain_at.get_or_insert(cx.now + cx.settings.timing.suspect_after * waits);
         }
-        self.trouble = verdict.as_ref().err().filter(|_| !view.forced).cloned();
+        self.trouble = verdict.as_ref().err().cloned();
         let timing = &cx.settings.timing;
         let (plan, grace) = match (verdict, &view.previous) {
             (Ok(plan), None) => return Some(plan),
@@ -92,13 +87,7 @@ impl Reports {
             (Ok(plan), _) if plan.sources.iter().all(Option::is_some) => return Some(plan),
             // A late member's table would save a rebuild.
             (Ok(plan), _) => (plan, timing.widest_rtt * 2 + timing.suspect_after / 8),
-            (Err(_), _) if !view.forced => return None,
-            (Err(_), None) => return Some(founding()),
-            (Err(_), Some(previous)) => {
-                let (plan, gaps) = self.read_log(view, previous);
-                cx.reached(Rare::ForcedStart);
-                return Some(Plan { rewrite: true, losses: Some(gaps), ..plan });
-            }
+            (Err(_), _) => return None,
         };
         let (_, over) = *self.grace.get_or_insert((cx.now + grace, false));
         let everyone =
@@ -106,28 +95,10 @@ impl Reports {
         (over || everyone).then_some(plan)
     }
 
-    /// Whoever misses a forced view's plan loses its log. So the root gives up on nobody.
-    fn awaits_survivors(&mut self, cx: &Context, view: &View) -> bool {
-        let members = view.previous.iter().flat_map(|previous| &previous.members).map(|member| member.id);
-        let awaited =
-            Vec::from_iter(members.filter(|id| !self.has_heard(*id) && !view.written_off.contains(id)));
-        if awaited.is_empty() {
-            return false;
-        }
-        self.complain_at.get_or_insert(cx.now + cx.settings.timing.suspect_after * 2);
-        self.trouble = Some(format!(
-            "the forced start waits to hear what is on the disk of node {}; mend the network, or stop the nodes \
-             that you would do without and force a start again",
-            list(&awaited)
-        ));
-        true
-    }
-
     fn complain(&mut self, cx: &mut Context, view: &View) {
         self.complain_at = Some(Time::NEVER);
         // A majority agreed on this view. If it does not report, other hubs may be within its reach.
-        // But a forced view's members may all be slow, and a new one would only begin again.
-        if self.missing(&view.members) > view.f() && !view.forced {
+        if self.missing(&view.members) > view.f() {
             cx.reached(Rare::MajorityCannotReachHubs);
             cx.complain(Complaint::Stalled);
         } else {
@@ -146,7 +117,7 @@ impl Reports {
         if let Some((member, _)) = self.reports.iter().find(|(_, report)| report.progress.view > last_live) {
             return Err(format!(
                 "node {member} holds writes from a later view than the cluster remembers, so too many disks \
-                 are gone or old; bring them back, {FORCE}"
+                 are gone or old; bring them back, {SALVAGE}"
             ));
         }
         if !cx.planted(Bug::SkipSeal) {
@@ -161,7 +132,7 @@ impl Reports {
             (plan, gaps) if gaps.is_empty() => Ok(plan),
             (_, gaps) => Err(format!(
                 "too many disks are gone or damaged: epochs {} to {} of the log cannot be rebuilt; bring the \
-                 disks back, restore a backup, {FORCE}",
+                 disks back, restore a backup, {SALVAGE}",
                 gaps[0].first.0, gaps[0].last.0
             )),
         }
@@ -171,19 +142,18 @@ impl Reports {
         let (n, f) = (members.len(), largest_minority(members.len()));
         let absent = members.iter().map(|member| member.id).filter(|id| !self.reports.contains_key(id));
         // One that is written off counts as if it had reported an empty disk. That takes the operator's word.
-        let (lost, missing): (Vec<_>, Vec<_>) =
-            absent.partition(|id| view.written_off.contains(id) && !view.forced);
+        let (lost, missing): (Vec<_>, Vec<_>) = absent.partition(|id| view.written_off.contains(id));
         let doubtful = self.reports_of(members).filter(|(_, report)| !report.caught_up).count();
         let wiped = self.reports_of(members).filter(|(_, report)| report.wiped).count() + lost.len();
         if wiped > f {
             Err(format!(
                 "{wiped} of {n} members have lost their disks, and the cluster survives {f}; bring the disks \
-                 back, restore a backup, {FORCE}"
+                 back, restore a backup, {SALVAGE}"
             ))
         } else if !has_heard_enough(n, missing.len(), doubtful + lost.len()) {
             Err(format!(
                 "waiting for {} of {n} members (node {}): {doubtful} others have restarted and cannot vouch \
-                 for their disks; start the missing ones, write them off, {FORCE}",
+                 for their disks; start the missing ones, write them off, {SALVAGE}",
                 missing.len(),
                 list(&missing),
             ))
@@ -230,9 +200,11 @@ impl Reports {
         let sources =
             tables.iter().map(|table| table.filter(|table| table.0.next() >= log_start).map(|table| table.1));
         let ids = |members: &[Member]| members.iter().map(|member| member.id).collect::<Vec<_>>();
-        let rewrite = view.shards.len() != history.shards || ids(&view.members) != ids(&previous.members);
+        let rewrite = history.format != Format::NEWEST
+            || view.shards.len() != history.shards
+            || ids(&view.members) != ids(&previous.members);
         let last = before(next).max(durable);
-        (Plan { log_start, durable, last, sources: sources.collect(), rewrite, losses: None }, gaps)
+        (Plan { log_start, durable, last, sources: sources.collect(), rewrite }, gaps)
     }
 
     /// Ends the tail before the first epoch that cannot be durable. Any majority that has caught up can supply the rest.
@@ -277,9 +249,8 @@ impl Reports {
     }
 }
 
-/// A forced view can rely on no quorum, so it keeps all that there is.
 fn follows_failed_recovery(view: &View) -> bool {
-    !view.forced && view.previous.as_ref().is_some_and(|previous| previous.views_since(view.id) > 1)
+    view.previous.as_ref().is_some_and(|previous| previous.views_since(view.id) > 1)
 }
 
 fn list(nodes: &[NodeId]) -> String {
@@ -288,12 +259,5 @@ fn list(nodes: &[NodeId]) -> String {
 }
 
 fn founding() -> Plan {
-    Plan {
-        log_start: Epoch(1),
-        durable: Epoch(0),
-        last: Epoch(0),
-        sources: Vec::new(),
-        rewrite: false,
-        losses: None,
-    }
+    Plan { log_start: Epoch(1), durable: Epoch(0), last: Epoch(0), sources: Vec::new(), rewrite: false }
 }

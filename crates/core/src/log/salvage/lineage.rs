@@ -5,7 +5,7 @@
 //! forced start that has served wins over what it left behind, and one that has failed wins nothing.
 
 use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
-use crate::types::{Incarnation, NodeId, ViewId};
+use crate::types::{Format, Incarnation, NodeId, ViewId};
 use crate::views::saved::SavedLog;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,9 +14,9 @@ const VIEWS_IN_AN_ERA: u64 = 1_000_000;
 
 /// The most advanced log of each founding and era.
 #[derive(Default)]
-pub(super) struct Lineage(BTreeMap<(Option<Incarnation>, u64), SavedLog>);
+pub(super) struct Lines(BTreeMap<(Option<Incarnation>, u64), SavedLog>);
 
-impl Lineage {
+impl Lines {
     pub fn add(&mut self, log: SavedLog) {
         let line = (log.cluster_id, era(log.last_view));
         if self.0.get(&line).is_none_or(|best| best.end < log.end) {
@@ -33,12 +33,17 @@ impl Lineage {
         let logged = self.0.values().filter_map(|log| Some((log.recovery_point.as_ref()?, Some(log))));
         let committed = committed.filter(|point| point.fits(point.members.len()));
         let candidates = committed.map(|point| (point, None)).chain(logged);
-        let (point, log) = candidates.max_by_key(|(point, _)| point.history.tag().view)?;
+        let (point, log) = candidates.max_by_key(|(point, _)| rank(&point.history))?;
         let mut nodes = BTreeSet::from_iter(point.members.iter().map(|member| member.id));
         nodes.extend(listed.iter().filter(|node| !log.is_some_and(|log| log.seen_off.contains(node))));
         nodes.extend(log.iter().flat_map(|log| &log.involved));
         Some((point.clone(), nodes))
     }
+}
+
+/// A line that has served in this format was chosen over the others, whose view ids may be higher.
+fn rank(history: &History) -> (bool, ViewId) {
+    (history.format == Format::NEWEST, history.tag().view)
 }
 
 /// Whether one who has seen `view` open, in the log `log_id`, may hold writes that `history` does not descend from.
@@ -70,7 +75,7 @@ mod tests {
 
     /// Of logs, each given by its group, the last view that it assigned, and the last that opened.
     fn chosen_view(logs: &[(u64, u64, u64)]) -> u64 {
-        let mut lineage = Lineage::default();
+        let mut lineage = Lines::default();
         for &(group_number, assigned, opened) in logs {
             let history = History::begun_by(tag(opened), 1, 1);
             lineage.add(SavedLog {
@@ -98,6 +103,12 @@ mod tests {
     #[test]
     fn a_forced_start_that_has_failed_does_not_hide_the_later_view_of_a_latecomer() {
         assert_eq!(chosen_view(&[(1_000_001, FORCED + 1, 3), (1, 4, 4)]), 4);
+    }
+
+    #[test]
+    fn a_line_that_has_served_in_this_format_wins_over_an_older_one_with_higher_views() {
+        let old = History { format: Format(28), ..History::begun_by(tag(FORCED + 5), 1, 1) };
+        assert!(rank(&History::begun_by(tag(3), 1, 1)) > rank(&old));
     }
 
     #[test]

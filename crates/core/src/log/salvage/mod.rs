@@ -22,7 +22,7 @@ use crate::types::quorum::largest_minority;
 use crate::types::recovery_point::{Progress, RecoveryPoint};
 use crate::types::{NodeId, ObjectId, Value};
 use crate::views::saved::SavedLog;
-use lineage::Lineage;
+use lineage::Lines;
 use replay::Merger;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -68,7 +68,7 @@ impl Wreck {
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
     ) -> Result<Salvaged, SalvageError> {
         let on = |disk| move |why| SalvageError::Unreadable(disk, why);
-        let mut lineage = Lineage::default();
+        let mut lineage = Lines::default();
         for (disk, (node, files)) in self.disks.iter().enumerate() {
             for &file in files.iter().filter(|file| matches!(file, File::Views(_))) {
                 let log = read(disk, file).and_then(|bytes| SavedLog::read(*node, &bytes));

@@ -1,9 +1,8 @@
 //! Raft's messages, and the log and state that they carry. Their rules are in `views::consensus`.
 
-use crate::types::format::Format;
 use crate::types::ids::{Incarnation, NodeId, Value, ViewId};
 use crate::types::membership::{Generation, Member};
-use crate::types::recovery_point::RecoveryPoint;
+use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::view::Placement;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -57,13 +56,20 @@ pub(crate) struct VoterConfig {
     pub outgoing: Vec<VoterId>,
 }
 
+/// Which history a log belongs to.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    /// Drawn with the first view. It tells this cluster from another founded on the same addresses.
+    pub cluster_id: Option<Incarnation>,
+    /// Only if an older format has forced a start: views that have opened since, as of when the log was converted.
+    /// No other side of that start can show one of them.
+    pub forced_views: Option<BTreeSet<ViewTag>>,
+}
+
 /// Lists of members are long, so each is kept once: the recovery points here leave theirs out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClusterState {
-    /// Drawn with the first view. It tells this cluster from another founded on the same addresses.
-    pub cluster_id: Option<Incarnation>,
-    /// That of all views that are assigned from now on.
-    pub format: Format,
+    pub lineage: Lineage,
     pub voter_config: VoterConfig,
     pub generations: Generations,
     /// The voters are other nodes than they were, and a majority of them may not yet know that this is
@@ -82,13 +88,11 @@ pub(crate) struct ClusterState {
     pub joining: Vec<Member>,
     pub leaving: BTreeSet<NodeId>,
     pub written_off: BTreeSet<NodeId>,
-    pub forced: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Newest {
     pub placement: Placement,
-    pub format: Format,
     /// If the view changes them.
     pub members: Option<Vec<Member>>,
     pub recovery_point: Option<RecoveryPoint>,

@@ -1,8 +1,7 @@
 //! What nodes say to each other on the control lane. Any of it may be lost, and is then said again.
 
-use super::consensus::{Position, RaftLog, RaftMessage, VoterId};
+use super::consensus::{Lineage, Position, RaftLog, RaftMessage, VoterId};
 use super::link::RelayedPacket;
-use crate::types::format::Format;
 use crate::types::ids::{Incarnation, NodeId, ViewId};
 use crate::types::membership::{Command, Generation, Member};
 use crate::types::recovery_point::RecoveryPoint;
@@ -70,9 +69,6 @@ pub(crate) enum ControlMessage {
 
     ColdStart(ColdMessage),
 
-    // From `Format::FIXES` on.
-    /// To the leader, in place of an `Ack`.
-    AckWith(Ack, Condition),
     /// From the leader, with its heartbeats: most members answer, but too few can store anything.
     TooFewDisks,
     /// To the leader, from a member of this view. It asks for a connectivity probe.
@@ -132,7 +128,7 @@ pub(crate) struct Heartbeat {
     pub to: Option<VoterId>,
     /// The newest generation of the receiver's node id.
     pub generation: Generation,
-    pub cluster_id: Option<Incarnation>,
+    pub lineage: Lineage,
     /// The leader's group number and term, and the last entry that it has applied.
     pub at: Position,
     pub commit: u64,
@@ -172,11 +168,11 @@ pub(crate) struct Ack {
     pub term: u64,
     /// And [able to work](Condition::can_work): it may be given a role.
     pub admitted: bool,
+    pub condition: Condition,
     /// It is about to stop.
     pub retiring: bool,
     /// Its operator would like it to hold roles.
     pub prefers_roles: bool,
-    pub newest_format: Format,
     /// Of the heartbeat that this answers, if it answers one.
     pub heartbeat_sent_us: Option<u64>,
     pub load: Load,
@@ -225,7 +221,7 @@ pub(crate) enum ColdMessage {
         enrol: bool,
     },
     Confirmed(VoterId),
-    /// Whom does your cluster file list? From [`Format::FIXES`] on.
+    /// Whom does your cluster file list?
     AskRoster,
     Roster(Roster),
     /// Just before `Pledged`: I know that I have not caught up.
@@ -254,7 +250,7 @@ pub(crate) struct Presence {
     pub position: Position,
     /// The greatest group number that it has confirmed. That group may exist on a missing member alone.
     pub promised: u64,
-    pub cluster_id: Option<Incarnation>,
+    pub lineage: Lineage,
     /// A checksum of the ids that it takes for members or joiners.
     pub roster: u32,
     /// Its disk held no log.

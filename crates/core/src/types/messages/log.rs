@@ -236,8 +236,6 @@ pub(crate) struct Plan {
     pub sources: Vec<Option<NodeId>>,
     /// Whether the whole state is written afresh, which starts a new log id.
     pub rewrite: bool,
-    /// In a forced start that may lose something: the epochs known to be beyond rebuilding, if any.
-    pub losses: Option<Vec<Span>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

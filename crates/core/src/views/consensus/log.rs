@@ -1,28 +1,48 @@
 //! The Raft log with its snapshot, as one small value: what a node saves, and what it is sent when it joins.
 
 use super::state::ClusterEntry;
-use crate::types::Format;
+use crate::types::NodeId;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Position, RaftLog, RaftRecord};
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// Applied records that are kept for followers who lag. One that is further behind gets the whole log.
 const KEPT_RECORDS: u64 = 8;
 /// No real term, index or group number comes near this, and arithmetic below it cannot overflow.
 pub(crate) const LARGEST: u64 = 1 << 60;
+/// No group of an older format has a number as high. So a log of this format outranks theirs, wherever they have got to.
+pub(crate) const FIRST_GROUP: u64 = 1 << 40;
+
+/// What a node saves. `Log` is a [`RaftLog`], or a reference to one.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::views) struct RaftFile<Log = RaftLog> {
+    pub owner: NodeId,
+    pub sequence: u64,
+    pub promised: u64,
+    pub log: Log,
+    pub standing: DiskStanding,
+}
+
+/// What is known of the fragments on this disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(in crate::views) enum DiskStanding {
+    #[default]
+    Sound,
+    /// The disk was found empty, or lacking an epoch, and the node has not caught up since. It is asked last to vote in a
+    /// cold start.
+    Behind,
+    /// The same, but no disk before this one can have acknowledged an epoch that counts.
+    New,
+}
 
 impl RaftLog {
-    pub fn genesis(members: &[Member], format: Format) -> RaftLog {
-        RaftLog::begin(0, ClusterState::genesis(members, format))
+    pub fn genesis(members: &[Member]) -> RaftLog {
+        RaftLog::begin(0, ClusterState::genesis(members))
     }
 
     pub fn begin(group_number: u64, state: ClusterState) -> RaftLog {
         RaftLog { group_number, base_term: 1, base_index: 1, records: VecDeque::new(), applied: 1, state }
-    }
-
-    /// The cluster's. A log from before the founding has only a proposal.
-    pub fn format(&self) -> Option<Format> {
-        (self.group_number > 0).then_some(self.state.format)
     }
 
     pub fn end(&self) -> Position {

@@ -4,15 +4,17 @@
 //! heartbeats is decided outside, so its one random number, the election timeout, is never used.
 
 mod generations;
+mod lineage;
 mod log;
+mod old;
 mod state;
 mod storage;
 mod store;
 pub(crate) mod voters;
 mod wire;
 
-pub(super) use log::LARGEST;
-pub(super) use state::{ClusterEntry, FORCED_GAP};
+pub(super) use log::{FIRST_GROUP, LARGEST};
+pub(super) use state::ClusterEntry;
 pub(super) use store::{RaftStore, decode};
 pub(super) use voters::VoterChange;
 
@@ -47,6 +49,10 @@ impl Group {
     }
 
     fn with_vote(voter_id: VoterId, term: u64, vote: u64, log: RaftLog) -> Group {
+        assert!(
+            log.state.voter_config.contains(voter_id),
+            "a voter id is taken only from a log that lists it"
+        );
         let config = raft::Config {
             id: voter_id.0,
             applied: log.applied,
@@ -250,7 +256,7 @@ impl Group {
     pub fn propose(&mut self, entry: &ClusterEntry) {
         assert!(self.is_leader() && self.is_idle(), "only an idle leader proposes");
         let changes_voters = matches!(entry, ClusterEntry::ChangeVoters(..) | ClusterEntry::Settle);
-        let data = postcard::to_stdvec(entry).expect("an entry can be encoded")[..].into();
+        let data = entry.encode();
         // The library fills in the term and the index.
         assert!(
             self.node.raft.append_entry(&mut [RaftRecord { term: 0, changes_voters, data }.to_library(0)])

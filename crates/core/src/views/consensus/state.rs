@@ -4,14 +4,11 @@ use super::voters::VoterChange;
 use crate::types::membership::{Command, Member};
 use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::quorum::is_first_disk;
-use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
+use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Placement, View};
-use crate::types::{Format, Incarnation, NodeId, ViewId};
+use crate::types::{Incarnation, NodeId, Value, ViewId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-
-/// A forced start may not know the newest view or group. Its view skips to a multiple of this, and its group by this.
-pub(crate) const FORCED_GAP: u64 = 1_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ClusterEntry {
@@ -30,11 +27,17 @@ pub(crate) enum ClusterEntry {
     Command(Command),
 }
 
+impl ClusterEntry {
+    pub fn encode(&self) -> Value {
+        postcard::to_stdvec(self).expect("an entry can be encoded")[..].into()
+    }
+}
+
 impl ClusterState {
-    pub fn genesis(members: &[Member], format: Format) -> ClusterState {
+    pub fn genesis(members: &[Member]) -> ClusterState {
         let mut members_before = members.to_vec();
         members_before.sort_by_key(|member| member.id);
-        ClusterState { members_before, format, ..ClusterState::default() }
+        ClusterState { members_before, ..ClusterState::default() }
     }
 
     /// The membership of the last recovery point.
@@ -97,10 +100,6 @@ impl ClusterState {
         command
     }
 
-    pub fn was_ever_forced(&self) -> bool {
-        self.last_view.0 >= FORCED_GAP
-    }
-
     pub fn next_view(&self) -> ViewId {
         ViewId(self.last_view.0.saturating_add(1))
     }
@@ -126,16 +125,7 @@ impl ClusterState {
             .recovery_point_before
             .as_ref()
             .map(|recovery_point| with_members(recovery_point, &self.members_before));
-        Some(self.placement()?.clone().into_view(
-            self.view_members().to_vec(),
-            previous,
-            self.newest.as_ref()?.format,
-        ))
-    }
-
-    /// Whether the view that serves is in an older format than has been agreed.
-    pub fn awaits_upgrade(&self) -> bool {
-        self.is_live() && self.newest.as_ref().is_some_and(|newest| newest.format < self.format)
+        Some(self.placement()?.clone().into_view(self.view_members().to_vec(), previous))
     }
 
     pub fn has_recovery_point(&self) -> bool {
@@ -157,64 +147,6 @@ impl ClusterState {
         Some(with_members(self.newest.as_ref()?.recovery_point.as_ref()?, self.members()))
     }
 
-    /// The last view that has opened, or was about to.
-    fn last_recovered(&self) -> Option<ViewTag> {
-        self.history().map(History::tag)
-    }
-
-    fn history(&self) -> Option<&History> {
-        let newest = self.newest.as_ref().and_then(|newest| newest.recovery_point.as_ref());
-        Some(&newest.or(self.recovery_point_before.as_ref())?.history)
-    }
-
-    /// Whether `other` has recovered a view since a forced start, and this log has certainly gone another way.
-    fn has_forked_from(&self, other: &ClusterState) -> bool {
-        let Some((ours, theirs)) = self.history().zip(other.history()) else { return false };
-        let last = theirs.tag();
-        let has_other_log = ours.log_id.view <= last.view && ours.log_id != theirs.log_id;
-        let before = self.recovery_point_before.iter().flat_map(|point| &point.history.view_spans);
-        let has_namesake =
-            before.chain(&ours.view_spans).any(|span| span.tag.view == last.view && span.tag != last);
-        last.view.0 >= FORCED_GAP && (ours.tag().view < last.view || has_other_log || has_namesake)
-    }
-
-    /// The view that the last one was recovered from, if that is still known.
-    fn recovered_from(&self) -> Option<ViewId> {
-        let history = &self.recovery_point_before.as_ref()?.history;
-        let span = history.view_spans.iter().rev().nth(usize::from(!self.has_recovery_point()))?;
-        Some(span.tag.view)
-    }
-
-    /// Whether the history still shows that view.
-    fn descends_from(&self, tag: ViewTag) -> bool {
-        let mut spans = self.recovery_point_before.iter().flat_map(|point| &point.history.view_spans);
-        spans.any(|span| span.tag == tag)
-    }
-
-    /// Whether this log has no live view, and may lack the last view of `other` because of a forced start in either.
-    pub fn is_forced_past(&self, other: &ClusterState) -> bool {
-        let Some(theirs) = other.last_recovered() else { return false };
-        let Some(ours) = self.last_recovered() else { return self.forced };
-        // A recovery point ends `forced`, though the view may never have served. The gap in the ids still shows.
-        let is_before_gap = |view: ViewId| era(view) < era(ours.view);
-        let is_skipped = theirs != ours
-            && self.recovered_from().is_some_and(|from| is_before_gap(from) && from < theirs.view);
-        // A lower id need not be an ancestor's. So any node that had no part in the start is in doubt, unless this log
-        // still has its view.
-        let had_part = era(other.last_view) == era(ours.view);
-        let is_in_doubt = is_before_gap(theirs.view) && !had_part && !self.descends_from(theirs);
-        self.forced && theirs.view > ours.view
-            || !self.is_live() && (is_skipped || is_in_doubt || self.has_forked_from(other))
-    }
-
-    /// Whether this log serves, though it is from before the forced start that led to `view`, or beside it. Two such
-    /// starts may give one id to two views, but not the same `root`.
-    pub fn has_undone(&self, view: ViewId, root: Option<Incarnation>) -> bool {
-        let is_namesake = |ours: &Placement| ours.id == view && ours.holders.get(&ours.root) != root.as_ref();
-        self.is_live()
-            && (era(self.last_view) < era(view) || era(view) > 0 && self.placement().is_some_and(is_namesake))
-    }
-
     pub fn awaits_recovery_point(&self, view: ViewId) -> bool {
         self.placement().is_some_and(|placement| placement.id == view) && !self.has_recovery_point()
     }
@@ -228,10 +160,8 @@ impl ClusterState {
         let is_newer = |node: &NodeId| self.orders.get(node).is_some_and(|&last| last > order.after);
         match &order.command {
             Command::Add(members) => members.iter().map(|member| &member.id).any(is_newer),
-            Command::Remove(nodes) | Command::WriteOff(nodes) | Command::ForceStartWith(nodes) => {
-                nodes.iter().any(is_newer)
-            }
-            Command::ForceStart | Command::StepDown | Command::Upgrade(_) => false,
+            Command::Remove(nodes) | Command::WriteOff(nodes) => nodes.iter().any(is_newer),
+            Command::StepDown => false,
         }
     }
 
@@ -247,10 +177,7 @@ impl ClusterState {
             Command::WriteOff(nodes) => {
                 self.is_live() || self.members_among(nodes).all(|node| self.written_off.contains(&node))
             }
-            Command::ForceStart => self.forced || self.is_live(),
-            Command::ForceStartWith(nodes) => !nodes.iter().any(|node| self.written_off.contains(node)),
             Command::StepDown => true,
-            Command::Upgrade(format) => self.format >= *format,
         }
     }
 
@@ -269,7 +196,9 @@ impl ClusterState {
                     };
                     self.resizing |= nodes(&voter_config.voters) != nodes(&voter_config.outgoing);
                     self.voter_config = voter_config;
-                    joined.into_iter().for_each(|(node, process)| self.note_joined(node, process));
+                    joined
+                        .into_iter()
+                        .for_each(|(node, process)| self.generations.note_joined(node, process));
                 }
             }
             ClusterEntry::Settle => self.voter_config.outgoing.clear(),
@@ -280,10 +209,7 @@ impl ClusterState {
             }
             ClusterEntry::Command(Command::Remove(nodes)) => self.remove(&nodes),
             ClusterEntry::Command(Command::WriteOff(nodes)) => self.write_off(&nodes),
-            ClusterEntry::Command(Command::ForceStart) => self.forced |= !self.is_live(),
-            ClusterEntry::Command(Command::ForceStartWith(nodes)) => self.count_on(&nodes),
             ClusterEntry::Command(Command::StepDown) => {}
-            ClusterEntry::Command(Command::Upgrade(format)) => self.format = self.format.max(format),
         }
     }
 
@@ -303,10 +229,9 @@ impl ClusterState {
                 self.former.dedup_by_key(|member| member.id);
             }
         }
-        self.cluster_id.get_or_insert(assigner);
+        self.lineage.cluster_id.get_or_insert(assigner);
         self.last_view = placement.id;
-        self.newest =
-            Some(Newest { placement, format: self.format, members, recovery_point: None, void: false });
+        self.newest = Some(Newest { placement, members, recovery_point: None, void: false });
     }
 
     /// Only the newest view takes a recovery point, and only one: a later view's recovery may already rely on
@@ -317,19 +242,10 @@ impl ClusterState {
         }
         let newest = self.newest.as_mut().expect("a view awaits its recovery point");
         newest.recovery_point = Some(recovery_point);
-        self.forced = false;
         self.written_off.clear();
         let members = newest.members.as_ref().unwrap_or(&self.members_before);
         self.joining.retain(|member| Member::find(members, member.id).is_none());
         self.leaving.retain(|&node| Member::find(members, node).is_some());
-    }
-
-    /// A forced start counts on a member that is back, unless it is removing that one.
-    fn note_joined(&mut self, node: NodeId, process: Incarnation) {
-        self.generations.note_joined(node, process);
-        if self.forced && self.format >= Format::FIXES && !self.leaving.contains(&node) {
-            self.written_off.remove(&node);
-        }
     }
 
     fn note_order(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
@@ -377,38 +293,24 @@ impl ClusterState {
         self.note_order(nodes);
     }
 
-    /// Starts a new Raft group with the voter ids of those who are here. A forced start also skips a random number of
-    /// eras, so that two which know nothing of each other are told apart by their views.
-    pub fn refound(&mut self, voter_id_of: impl Fn(NodeId) -> Option<VoterId>, forced: bool, random: u16) {
+    /// Starts a new Raft group with the voter ids of those who are here. The absent keep their places.
+    pub fn refound(&mut self, voter_id_of: impl Fn(NodeId) -> Option<VoterId>) {
         let members = || self.members().iter().map(|member| member.id);
-        let absent: Vec<NodeId> = members().filter(|&node| voter_id_of(node).is_none()).collect();
-        let has_majority = 2 * absent.len() < self.members().len();
-        let voter_ids =
-            members().filter_map(|node| voter_id_of(node).or(has_majority.then_some(VoterId::vacant(node))));
+        assert!(
+            2 * members().filter_map(&voter_id_of).count() > members().len(),
+            "a minority founds a group"
+        );
+        let voter_ids = members().map(|node| voter_id_of(node).unwrap_or(VoterId::vacant(node)));
         (self.voter_config, self.resizing) = (VoterConfig::of_voters(voter_ids.collect()), false);
-        if !has_majority {
-            // The few who are here can only serve by becoming the whole cluster.
-            self.note_order(absent.iter().copied());
-            self.leaving = absent.iter().copied().collect();
-        }
-        if forced {
-            (self.forced, self.written_off) = (true, absent.into_iter().collect());
-            self.last_view = ViewId((era(self.last_view) + 1 + u64::from(random)).saturating_mul(FORCED_GAP));
-        }
         if let Some(newest) = &mut self.newest {
             newest.void = true;
         }
     }
 
-    /// Whether that node has had a voter id in this group.
-    pub fn has_taken_part(&self, node: NodeId) -> bool {
-        self.voter_config.voter_id_of(node).is_some_and(|id| id != VoterId::vacant(node))
-    }
-
     /// Whether the group lacks a member that does not count as an empty disk.
     pub fn starts_without_one(&self) -> bool {
-        let is_lost = |node: NodeId| !self.forced && self.written_off.contains(&node);
-        let is_missing = |&id: &VoterId| id == VoterId::vacant(id.node()) && !is_lost(id.node());
+        let is_missing =
+            |&id: &VoterId| id == VoterId::vacant(id.node()) && !self.written_off.contains(&id.node());
         self.voter_config.voters.iter().any(is_missing)
     }
 
@@ -426,11 +328,6 @@ impl ClusterState {
                 .recovery_point()
                 .is_none_or(|recovery_point| recovery_point.fits(recovery_point.members.len()))
     }
-}
-
-/// The same for all views between one forced start and the next.
-fn era(view: ViewId) -> u64 {
-    view.0 / FORCED_GAP
 }
 
 fn with_members(recovery_point: &RecoveryPoint, members: &[Member]) -> RecoveryPoint {

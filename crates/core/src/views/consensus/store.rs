@@ -6,7 +6,8 @@
 //!
 //! The scrub writes each file afresh once in its period. Reading them back would only show the page cache.
 
-use super::log::LARGEST;
+use super::log::{DiskStanding, LARGEST, RaftFile};
+use super::old;
 use crate::context::Context;
 use crate::types::disk::{File, Op, OpId};
 use crate::types::messages::RaftLog;
@@ -14,7 +15,7 @@ use crate::types::{NodeId, Time};
 use std::time::Duration;
 
 const MAGIC: [u8; 8] = *b"HRBVIEWS";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// The magic, then checksum, version and length (4 bytes each). The checksum covers all that follows it.
 const HEADER: usize = 20;
 const LARGEST_FILE: u64 = 64 << 20;
@@ -39,18 +40,6 @@ pub(crate) struct RaftStore {
     stale_since: Option<Time>,
     /// When this process last began a write.
     written_at: Option<Time>,
-}
-
-/// What is known of the fragments on this disk. It is saved as one more byte, which older builds ignore.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::views) enum DiskStanding {
-    #[default]
-    Sound = 0,
-    /// The disk was found empty, or lacking an epoch, and the node has not caught up since. It is asked last to vote in a
-    /// cold start.
-    Behind = 1,
-    /// The same, but no disk before this one can have acknowledged an epoch that counts.
-    New = 2,
 }
 
 struct RaftWrite {
@@ -102,14 +91,15 @@ impl RaftStore {
         }
     }
 
-    /// An error is for the operator: the files are sound, but not ours to use.
+    /// An error is for the operator: the file is whole, but not ours to use. The store then never ends its load, so the
+    /// node neither speaks for this disk nor writes over it.
     pub fn disk_done(&mut self, me: NodeId, op: OpId, data: &[u8]) -> Result<(), String> {
         if let Some(writing) = self.writing.take_if(|writing| writing.op == op) {
             self.durable = writing.serves;
         } else if let Some(at) = self.reading.iter().position(|&(read, _)| read == op) {
+            let copy = decode(me, data)?.filter(|copy| copy.sequence > self.sequence);
             let (_, number) = self.reading.swap_remove(at);
-            let copy = decode(me, data)?.filter(|copy| copy.0 > self.sequence);
-            if let Some((sequence, promised, log, standing)) = copy {
+            if let Some(RaftFile { sequence, promised, log, standing, owner: _ }) = copy {
                 (self.promised, self.standing) = (promised, self.standing.max(standing));
                 (self.sequence, self.loaded, self.next_file) = (sequence, Some(log), 1 - number);
             }
@@ -159,7 +149,9 @@ impl RaftStore {
             self.standing = DiskStanding::New;
         }
         self.sequence += 1;
-        let data = encode(node_cx.me, self.sequence, self.promised, log, self.standing);
+        assert!(!self.is_loading(), "Raft's log is written before it was read");
+        let RaftStore { sequence, promised, standing, .. } = *self;
+        let data = encode(&RaftFile { owner: node_cx.me, sequence, promised, log, standing });
         let write = Op::Write { offset: 0, data, sync: true };
         let op = node_cx.disk(File::Views(self.next_file), write);
         self.next_file = 1 - self.next_file;
@@ -168,47 +160,48 @@ impl RaftStore {
     }
 }
 
-fn encode(me: NodeId, sequence: u64, promised: u64, log: &RaftLog, standing: DiskStanding) -> Vec<u8> {
-    let mut file =
-        postcard::to_extend(&(me, sequence, promised, log), vec![0; HEADER]).expect("a log can be encoded");
-    file.extend((standing != DiskStanding::Sound).then_some(standing as u8));
+fn encode(contents: &RaftFile<&RaftLog>) -> Vec<u8> {
+    seal(postcard::to_extend(contents, vec![0; HEADER]).expect("a log can be encoded"), VERSION)
+}
+
+/// Fills in the header.
+fn seal(mut file: Vec<u8>, version: u32) -> Vec<u8> {
     let len = (file.len() - HEADER) as u32;
     file[..8].copy_from_slice(&MAGIC);
-    file[12..16].copy_from_slice(&VERSION.to_le_bytes());
+    file[12..16].copy_from_slice(&version.to_le_bytes());
     file[16..20].copy_from_slice(&len.to_le_bytes());
     let checksum = crc32fast::hash(&file[12..]);
     file[8..12].copy_from_slice(&checksum.to_le_bytes());
     file
 }
 
-/// `None` if the file is torn or damaged.
-pub(in crate::views) fn decode(
-    me: NodeId,
-    file: &[u8],
-) -> Result<Option<(u64, u64, RaftLog, DiskStanding)>, String> {
+/// `None` only if the checksum shows the file to be torn or damaged. Any other file was written as it is, and to pass
+/// over it would forget what this node has acknowledged.
+pub(in crate::views) fn decode(me: NodeId, file: &[u8]) -> Result<Option<RaftFile>, String> {
     let Some((version, body)) = unwrap(file) else { return Ok(None) };
-    if version != VERSION {
-        return Err(format!(
-            "the data directory has format {version}, and this program reads format {VERSION}; \
-             run the version of Harbor that wrote it"
-        ));
-    }
-    let Ok(((owner, sequence, promised, log), rest)) =
-        postcard::take_from_bytes::<(NodeId, u64, u64, RaftLog)>(body)
-    else {
-        return Ok(None);
+    let contents = match version {
+        VERSION => {
+            postcard::take_from_bytes(body).ok().and_then(|(file, rest)| rest.is_empty().then_some(file))
+        }
+        old::VERSION => old::parse(body),
+        _ => {
+            return Err(format!(
+                "the data directory's `views` files have version {version}, which this program cannot read; \
+                 run the release of Harbor that wrote them"
+            ));
+        }
     };
-    if owner != me {
-        return Err(format!(
-            "the data directory belongs to node {owner}, not to node {me}; check `data_dir`"
-        ));
+    match contents.filter(|file| file.log.is_valid() && file.sequence.max(file.promised) < LARGEST) {
+        None => Err(
+            "a `views` file in the data directory has a good checksum, but makes no sense to this program, \
+                     which has left it as it is; run the build of Harbor that wrote it"
+                .into(),
+        ),
+        Some(RaftFile { owner, .. }) if owner != me => {
+            Err(format!("the data directory belongs to node {owner}, not to node {me}; check `data_dir`"))
+        }
+        sound => Ok(sound),
     }
-    let standing = match rest {
-        [1] => DiskStanding::Behind,
-        [2] => DiskStanding::New,
-        _ => DiskStanding::Sound,
-    };
-    Ok((log.is_valid() && sequence.max(promised) < LARGEST).then_some((sequence, promised, log, standing)))
 }
 
 fn unwrap(file: &[u8]) -> Option<(u32, &[u8])> {
@@ -224,13 +217,14 @@ mod tests {
 
     fn file() -> Vec<u8> {
         let member = Member { id: NodeId(3), site: 0, rack: 0, address: "here".into() };
-        encode(NodeId(3), 7, 0, &RaftLog::genesis(&[member], Default::default()), DiskStanding::Sound)
+        let log = &RaftLog::genesis(&[member]);
+        encode(&RaftFile { owner: NodeId(3), sequence: 7, promised: 0, log, standing: DiskStanding::Sound })
     }
 
     #[test]
     fn the_tail_of_a_longer_older_copy_is_ignored() {
         let longer = [file(), vec![0xAB; 100]].concat();
-        assert!(matches!(decode(NodeId(3), &longer), Ok(Some((7, ..)))));
+        assert!(matches!(decode(NodeId(3), &longer), Ok(Some(RaftFile { sequence: 7, .. }))));
     }
 
     #[test]
@@ -246,10 +240,20 @@ mod tests {
     #[test]
     fn another_nodes_file_and_another_format_are_refused() {
         assert!(decode(NodeId(4), &file()).unwrap_err().contains("belongs to node 3"));
-        let mut newer = file();
-        newer[12] = 99;
-        let checksum = crc32fast::hash(&newer[12..]);
-        newer[8..12].copy_from_slice(&checksum.to_le_bytes());
-        assert!(decode(NodeId(3), &newer).unwrap_err().contains("format 99"));
+        assert!(decode(NodeId(3), &seal(file(), 99)).unwrap_err().contains("version 99"));
+    }
+
+    #[test]
+    fn a_file_with_a_good_checksum_that_makes_no_sense_is_an_error() {
+        let log = &RaftLog::genesis(&[]);
+        let invalid =
+            RaftFile { owner: NodeId(3), sequence: 7, promised: 0, log, standing: DiskStanding::Sound };
+        let cut_short = (HEADER..file().len()).map(|len| file()[..len].to_vec());
+        for nonsense in cut_short.chain([[file(), vec![0]].concat(), encode(&invalid)]) {
+            for version in [old::VERSION, VERSION] {
+                let error = decode(NodeId(3), &seal(nonsense.clone(), version)).unwrap_err();
+                assert!(error.contains("good checksum"), "{error}");
+            }
+        }
     }
 }

@@ -18,7 +18,7 @@ use crate::types::messages::{
     ClusterState, Condition, ControlMessage, Heartbeat, IndirectHeartbeat, Load, SuccessionRank, VoterId,
 };
 use crate::types::packet::Lane;
-use crate::types::{Format, Incarnation, NodeId, Time};
+use crate::types::{Incarnation, NodeId, Time};
 use crate::views::consensus::Group;
 use crate::views::context::{ControlContext, Timeouts};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,8 +45,6 @@ pub(super) struct FailureDetector {
 pub(super) struct Peer {
     /// Who it last said it was.
     pub identity: Option<(Incarnation, VoterId)>,
-    /// Whether this leader has heard more than one of its processes.
-    pub has_restarted: bool,
     pub standing: Standing,
     /// If it asks to join: the generation that it knew to be the newest.
     pub requested_after: Generation,
@@ -76,11 +74,8 @@ pub(super) struct Peer {
     pub rank: SuccessionRank,
     /// As it last said.
     pub prefers_roles: bool,
-    /// As its last answer said, if that said so.
-    pub newest_format: Option<Format>,
+    /// As its last answer said. A request to join does not say.
     pub condition: Option<Condition>,
-    /// As this process last said. In format 27 it says so only if it is called.
-    pub is_caught_up: Option<bool>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -102,6 +97,15 @@ impl Peer {
     /// Whether it can be counted on to store fragments, as far as the leader knows.
     pub fn is_up(&self) -> bool {
         !self.is_down() && matches!(self.standing, Standing::Unknown | Standing::Admitted)
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.condition == Some(Condition::Sound)
+    }
+
+    /// Whether it has said that it is not caught up.
+    pub fn is_behind(&self) -> bool {
+        self.condition.is_some() && !self.is_caught_up()
     }
 
     pub fn has_hung_disk(&self) -> bool {
@@ -160,10 +164,8 @@ impl Peer {
         *self = Peer {
             slowest: took.max(self.slowest - self.slowest / 128),
             identity: Some(identity),
-            has_restarted: self.has_restarted || self.identity.is_some_and(|(old, _)| old != identity.0),
             standing,
             answered: Some(now),
-            is_caught_up: self.is_caught_up.filter(|_| self.identity == Some(identity)),
             rank: self.rank,
             prefers_roles: self.prefers_roles,
             round_trip: self.round_trip,
@@ -273,17 +275,16 @@ impl FailureDetector {
         node: NodeId,
         identity: (Incarnation, VoterId),
         standing: Standing,
-        condition: Option<Condition>,
+        condition: Condition,
     ) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
-        let hangs_since =
-            (condition == Some(Condition::DiskHangs)).then(|| peer.hangs_since.unwrap_or(cx.now));
+        let hangs_since = (condition == Condition::DiskHangs).then(|| peer.hangs_since.unwrap_or(cx.now));
         let is_waited_for = self.most_disks_are_slow
             && peer.identity == Some(identity)
             && !peer.is_down()
             && hangs_since.is_some_and(|since| cx.now - since < cx.timeouts.longest_write);
         let news = peer.hear(cx.now, identity, if is_waited_for { peer.standing } else { standing });
-        (peer.condition, peer.hangs_since) = (condition, hangs_since);
+        (peer.condition, peer.hangs_since) = (Some(condition), hangs_since);
         news
     }
 
@@ -478,7 +479,7 @@ fn send_heartbeat(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &m
         from: group.voter_id(),
         to,
         generation: state.generations.newest(node),
-        cluster_id: state.cluster_id,
+        lineage: state.lineage.clone(),
         at: group.at(),
         commit: to.map_or(0, |voter_id| group.commit_for(voter_id)),
         rank: peer.rank,

@@ -8,13 +8,12 @@ use super::detector::{FailureDetector, Peer, Standing};
 use super::fallback::Fallback;
 use super::lag::VERDICT;
 use super::slow_holders::{self, SlowHolders};
-use super::survivors::Survivors;
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Complaint};
 use crate::types::quorum::write_quorum;
 use crate::types::view::{Placement, Reason};
-use crate::types::{Format, Incarnation, NodeId, Time, ViewId};
+use crate::types::{Incarnation, NodeId, Time, ViewId};
 use crate::views::consensus::{ClusterEntry, Group};
 use crate::views::context::{ControlContext, Timeouts};
 use crate::views::placement::{PlacementInput, assign};
@@ -176,8 +175,7 @@ impl ViewChanger {
             self.poll = Some(cx.now);
             detector.heartbeat(cx, group, |_, peer| !peer.is_down());
         }
-        let awaits_survivors = Survivors::of(cx, state, detector).is_some_and(|all| !all.are_ready());
-        if reason.is_some() && (awaits_survivors || holds_back) {
+        if reason.is_some() && holds_back {
             return None;
         }
         let reason =
@@ -262,16 +260,12 @@ impl ViewChanger {
             Complaint::Absentees | Complaint::Restore => false,
         };
         let judges_speed = self.judges_speed(cx, detector);
-        let follows_orders = match Survivors::of(cx, state, detector) {
-            Some(survivors) => survivors.fit_the_view(),
-            None => state.written_off.is_subset(&placement.written_off),
-        };
         if needed(state, detector).any(lost) {
             Some(Reason::HolderLost)
         } else if placement.k > 1 && up < write_quorum(members.len(), placement.k) {
             Some(Reason::TooFewForK)
-        } else if !follows_orders {
-            Some(Reason::Forced)
+        } else if !state.written_off.is_subset(&placement.written_off) {
+            Some(Reason::WriteOff)
         } else if self.connectivity.has_strays {
             Some(Reason::DeadLinks)
         } else if self.complaints.values().flatten().any(ends_view) {
@@ -286,8 +280,6 @@ impl ViewChanger {
             Some(Reason::TooFewForK)
         } else if self.membership_is_due(cx, state, detector) {
             Some(Reason::Membership)
-        } else if state.awaits_upgrade() {
-            Some(Reason::Upgrade)
         } else if state.is_live() && self.complaints.values().any(|all| all.contains(&Complaint::Restore)) {
             Some(Reason::Restore)
         } else {
@@ -345,7 +337,7 @@ impl ViewChanger {
         state: &ClusterState,
         detector: &FailureDetector,
     ) -> Vec<Member> {
-        match cx.now < self.change_paused_until && !state.forced {
+        match cx.now < self.change_paused_until {
             true => state.members().to_vec(),
             false => wanted_members(cx.node.me, state, detector),
         }
@@ -372,7 +364,7 @@ impl ViewChanger {
         let (wait, joined_too) = match reason {
             // After a cold start everybody is about to answer, and a view without them would be a poor one.
             Reason::ColdStart => (4 * timeout, true),
-            Reason::Improvement | Reason::Membership | Reason::Upgrade | Reason::Restore => (timeout, false),
+            Reason::Improvement | Reason::Membership | Reason::Restore => (timeout, false),
             _ => (self.backed_off(cx.timeouts.grace), false),
         };
         let settled = |peer: &Peer| known(peer) && !(joined_too && peer.standing == Standing::Joined);
@@ -450,18 +442,11 @@ impl ViewChanger {
         let storing = self.connectivity.within_reach(
             up.iter().filter(|(member, _)| !detector.seems_to_lag(member.id, cx.timeouts)).count(),
         );
-        let mut choices = [quick, allowed, up, answering(Standing::Retiring)];
-        if state.forced {
-            // As the root, a node of an older release would not wait for a slow survivor.
-            let oldest = Some(cx.node.settings.newest_format.min(Format::FIXES));
-            for choice in &mut choices {
-                choice.retain(|(member, _)| detector.peers[&member.id].newest_format >= oldest);
-            }
-        }
+        let choices = [quick, allowed, up, answering(Standing::Retiring)];
         let eligible = choices.into_iter().find(|choice| !choice.is_empty())?;
         let mut preferred = self.slow_holders.preferred(cx.now, detector);
         preferred.retain(|&node| eligible.iter().any(|(member, _)| member.id == node));
-        let (settings, survivors) = (&cx.node.settings, Survivors::of(cx, state, detector));
+        let settings = &cx.node.settings;
         Some(assign(&PlacementInput {
             id: state.next_view(),
             members,
@@ -474,8 +459,7 @@ impl ViewChanger {
             widest_rtt: settings.timing.widest_rtt,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.timeouts),
-            written_off: survivors.as_ref().map_or(&state.written_off, |survivors| &survivors.dead),
-            forced: state.forced,
+            written_off: &state.written_off,
             reason: if self.connectivity.is_clear() { reason } else { Reason::DeadLinks },
         }))
     }
@@ -531,9 +515,5 @@ fn wanted_members(me: NodeId, state: &ClusterState, detector: &FailureDetector) 
     }
     next.sort_by_key(|member| member.id);
     let up = next.iter().filter(|member| is_admitted(detector, member.id)).count();
-    if 2 * up > next.len() && (state.voters_are_the_members() || state.forced) {
-        next
-    } else {
-        state.members().to_vec()
-    }
+    if 2 * up > next.len() && state.voters_are_the_members() { next } else { state.members().to_vec() }
 }

@@ -12,7 +12,7 @@ mod preference;
 use crate::types::membership::Member;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Cell, Placement, Reason, Shard, View};
-use crate::types::{Format, Incarnation, NodeId, ViewId};
+use crate::types::{Incarnation, NodeId, ViewId};
 use layout::{groups, lacks_hubs, split_evenly};
 use loads::Loads;
 use preference::homes_after;
@@ -37,7 +37,6 @@ pub(super) struct PlacementInput<'a> {
     /// The last view has lasted long enough for its standbys to be warm, so shards may move to even the load.
     pub rebalance: bool,
     pub written_off: &'a BTreeSet<NodeId>,
-    pub forced: bool,
     pub reason: Reason,
 }
 
@@ -65,7 +64,6 @@ pub(super) fn assign(table: &PlacementInput) -> Placement {
         holders: BTreeMap::new(),
         k: choose_k(table),
         written_off: table.written_off.clone(),
-        forced: table.forced,
         reason: table.reason,
         lopsided,
     };
@@ -404,34 +402,8 @@ impl Placement {
             && (1..=members.len() / 2 + 1).contains(&self.k)
     }
 
-    pub fn into_view(self, members: Vec<Member>, previous: Option<RecoveryPoint>, format: Format) -> View {
-        let Placement {
-            id,
-            cells,
-            sites,
-            root,
-            shards,
-            holders,
-            k,
-            written_off,
-            forced,
-            reason,
-            lopsided: _,
-        } = self;
-        View {
-            id,
-            format,
-            members,
-            cells,
-            sites,
-            root,
-            shards,
-            holders,
-            k,
-            previous,
-            written_off,
-            forced,
-            reason,
-        }
+    pub fn into_view(self, members: Vec<Member>, previous: Option<RecoveryPoint>) -> View {
+        let Placement { id, cells, sites, root, shards, holders, k, written_off, reason, lopsided: _ } = self;
+        View { id, members, cells, sites, root, shards, holders, k, previous, written_off, reason }
     }
 }

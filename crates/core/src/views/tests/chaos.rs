@@ -45,7 +45,6 @@ impl Chaos {
             10 => cluster.cut_links.extend(some.iter().map(|&to| (node, to)).filter(|(a, b)| a != b)),
             11 => cluster.loss = cluster.rng.f64() / 4.0,
             12 => cluster.command(node, Command::StepDown),
-            13 if cluster.garbling > 0.0 => cluster.command(node, Command::ForceStart),
             14 if may_lose && !cluster.is_running(node) => {
                 lost.insert(node);
                 cluster.command(some[0], Command::WriteOff(vec![all[node].id]));
@@ -140,6 +139,6 @@ fn a_lasting_partition_ends_in_a_view_if_any_node_reaches_a_majority() {
 }
 
 #[test]
-fn garbled_messages_and_forced_starts_cause_no_panic() {
+fn garbled_messages_cause_no_panic() {
     for_each_seed(|seed| _ = rage(seed, [0.002, 0.02, 0.1][seed as usize % 3]));
 }

@@ -2,7 +2,6 @@
 
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::NodeId;
-use crate::types::Rare;
 use crate::types::membership::Command;
 
 fn trouble(cluster: &Cluster, node: usize) -> String {
@@ -63,139 +62,59 @@ fn a_cold_start_finds_the_one_disk_that_has_the_last_view() {
 }
 
 #[test]
-fn with_most_disks_gone_it_refuses_until_forced() {
+fn with_most_disks_gone_it_refuses_and_names_salvage() {
     let mut cluster = Cluster::serving(5, 1, 1);
     (0..5).for_each(|node| cluster.restart(node, (node < 3).then(Disk::new)));
     cluster.run(ms(20_000));
     assert_eq!(cluster.views.len(), 1);
     (0..5).for_each(|node| assert!(trouble(&cluster, node).contains("3 of 5 disks are empty")));
-    cluster.command(3, Command::ForceStart);
-    cluster.settle(ms(3000));
-    let view = cluster.view();
-    assert!(view.forced && view.previous.is_some() && view.members.len() == 5);
+    assert!(trouble(&cluster, 3).contains("`harbor salvage`"));
 }
 
 #[test]
-fn a_forced_minority_becomes_the_whole_cluster() {
-    let mut cluster = Cluster::serving(5, 1, 1);
-    (0..3).for_each(|node| cluster.kill(node));
+fn a_write_off_lapses_while_its_node_is_paused() {
+    let mut cluster = after_a_power_cut(5, &[0, 1]);
     cluster.run(ms(3000));
-    cluster.command(4, Command::ForceStart);
-    cluster.settle(ms(3000));
-    assert_eq!(cluster.view().members.len(), 2);
-    assert!(cluster.view().id.0 > 1_000_000, "the absent may know of views that these do not");
-}
-
-#[test]
-fn a_start_is_not_forced_without_those_that_its_order_names() {
-    let mut cluster = Cluster::serving(5, 1, 1);
-    (0..3).for_each(|node| cluster.kill(node));
-    cluster.run(ms(3000));
-    let order = Command::ForceStartWith(vec![NodeId(3), NodeId(4)]);
-    cluster.command(4, order.clone());
-    cluster.sever(&[3], &[4]);
-    cluster.run(ms(12_000));
-    assert!(cluster.views.values().all(|view| !view.forced));
-    cluster.cut_links.clear();
-    cluster.command(4, order);
-    cluster.settle(ms(5000));
-    assert_eq!(cluster.view().members.len(), 2);
-}
-
-#[test]
-fn a_forced_start_whose_roll_call_fails_leaves_out_only_the_dead() {
-    for dies in [false, true] {
-        let mut cluster = Cluster::serving(9, 1, 1);
-        (0..9).for_each(|node| cluster.kill(node));
-        (0..4).for_each(|node| cluster.start(node));
-        cluster.run(ms(4000));
-        cluster.command(0, Command::ForceStart);
-        cluster.run(ms(900));
-        if dies {
-            cluster.kill(3);
-            cluster.run(ms(30_000));
-            assert!(cluster.views.values().all(|view| !view.forced), "it was here when the order came");
-            cluster.command(0, Command::ForceStart);
-        } else {
-            cluster.pause(3, ms(5000))
-        }
-        cluster.run_until(ms(20_000), |cluster| cluster.view().forced);
-        cluster.settle(ms(3000));
-        assert!(cluster.reached(Rare::ColdStartAbandoned) > 0);
-        assert_eq!(cluster.view().members.len(), if dies { 3 } else { 4 });
-    }
-}
-
-/// Two of five have founded a group, and have no view yet.
-fn half_forced() -> Cluster {
-    let mut cluster = Cluster::serving(5, 1, 1);
-    (0..3).for_each(|node| cluster.kill(node));
-    cluster.run(ms(3000));
-    cluster.command(4, Command::ForceStart);
-    cluster.run_until(ms(3000), |cluster| cluster.reached(Rare::ForcedColdStart) > 0);
-    cluster
-}
-
-#[test]
-fn a_forced_start_that_loses_its_majority_can_be_forced_again() {
-    for restarts in [true, false] {
-        let mut cluster = half_forced();
-        if restarts {
-            cluster.restart(3, None)
-        } else {
-            cluster.kill(3)
-        }
-        cluster.run(ms(20_000));
-        cluster.command(4, Command::ForceStart);
-        cluster.settle(ms(15_000));
-        assert_eq!(cluster.view().members.len(), if restarts { 2 } else { 1 });
-    }
-}
-
-#[test]
-fn but_not_by_the_same_order() {
-    let mut cluster = half_forced();
-    cluster.kill(3);
-    cluster.run(ms(30_000));
-    assert!(cluster.views.values().all(|view| !view.forced));
-}
-
-#[test]
-fn but_not_without_a_member_of_the_first_try_that_has_only_stalled() {
-    let mut cluster = half_forced();
-    cluster.pause(3, ms(9000));
-    cluster.run(ms(4000));
-    cluster.restart(4, None);
-    cluster.command(4, Command::ForceStart);
-    cluster.run(ms(5000));
-    cluster.settle(ms(8000));
-    assert_eq!(cluster.view().members.len(), 2);
-}
-
-#[test]
-fn an_order_to_force_a_start_lapses_while_its_node_is_paused() {
-    let mut cluster = Cluster::serving(5, 1, 1);
-    (0..4).for_each(|node| cluster.kill(node));
-    cluster.run(ms(3000));
-    cluster.command(4, Command::ForceStart);
+    cluster.command(4, Command::WriteOff(vec![NodeId(0), NodeId(1)]));
     cluster.pause(4, ms(60_000));
     cluster.run(ms(80_000));
-    assert!(cluster.views.values().all(|view| !view.forced));
-    (0..4).for_each(|node| cluster.start(node));
-    cluster.settle(ms(3000));
-    assert_eq!(cluster.view().members.len(), 5);
+    assert_eq!(cluster.views.len(), 1);
 }
 
 #[test]
-fn a_forced_majority_keeps_the_places_of_the_absent() {
-    let mut cluster = Cluster::serving(5, 1, 1);
-    (0..5).for_each(|node| cluster.kill(node));
-    (1..5).for_each(|node| cluster.start(node));
-    cluster.command(2, Command::ForceStart);
+fn members_that_are_written_off_keep_their_places() {
+    let mut cluster = after_a_power_cut(5, &[0]);
+    cluster.command(2, Command::WriteOff(vec![NodeId(0)]));
     cluster.settle(ms(3000));
     cluster.start(0);
     cluster.settle(ms(1000));
     assert_eq!((cluster.view().members.len(), cluster.views.len()), (5, 2));
+}
+
+#[test]
+fn a_minority_does_not_start_by_writing_off_the_rest() {
+    let mut cluster = after_a_power_cut(5, &[0, 1, 2]);
+    cluster.command(4, Command::WriteOff([0, 1, 2].map(NodeId).into()));
+    cluster.run(ms(30_000));
+    assert_eq!(cluster.views.len(), 1);
+}
+
+#[test]
+fn a_file_that_is_whole_and_unreadable_stops_the_node_and_is_not_written_over() {
+    for file in 0..2 {
+        let mut cluster = Cluster::serving(3, 1, 1);
+        let bytes = cluster.machines[2].disk.values_mut().nth(file).unwrap();
+        let end = 20 + u32::from_le_bytes(bytes[16..20].try_into().unwrap()) as usize;
+        bytes[end - 1] = 99;
+        let checksum = crc32fast::hash(&bytes[12..end]);
+        bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
+        let disk = cluster.machines[2].disk.clone();
+        cluster.stops = Some(Vec::new());
+        cluster.restart(2, None);
+        cluster.run(ms(5000));
+        assert!(matches!(cluster.stops.as_deref(), Some([reason]) if reason.contains("good checksum")));
+        assert!(cluster.machines[2].disk == disk && !cluster.status(2).admitted);
+    }
 }
 
 #[test]
@@ -236,7 +155,7 @@ fn an_even_cluster_starts_without_any_one_member_but_not_two() {
     for (nodes, absent) in [(4, 0), (4, 1), (6, 5), (600, 0)] {
         let mut cluster = after_a_power_cut(nodes, &[absent]);
         cluster.settle(ms(12_000));
-        assert!(!cluster.view().forced && cluster.view().previous.is_some());
+        assert!(cluster.view().previous.is_some());
         cluster.start(absent);
         cluster.settle(ms(3000));
     }
@@ -256,7 +175,7 @@ fn members_that_are_written_off_count_as_empty_disks() {
     assert!(trouble(&cluster, 4).contains("3 of 5 disks are empty"), "{}", trouble(&cluster, 4));
     cluster.start(1);
     cluster.settle(ms(3000));
-    assert!(!cluster.view().forced && cluster.view().previous.is_some());
+    assert!(cluster.view().previous.is_some());
 }
 
 /// The cluster shrinks from six to three while nodes 2 and 5 are down. Node 0 is put back, the two that saw their
@@ -337,6 +256,6 @@ fn any_member_that_reaches_all_others_may_lead_a_cold_start() {
         let mut cluster = after_a_power_cut(5, &[]);
         dead_links.iter().for_each(|&(a, b)| cluster.sever(&[a], &[b]));
         cluster.run_until(ms(60_000), |cluster| cluster.recovery_points.len() > 1);
-        assert!(!cluster.view().forced && cluster.view().previous.is_some());
+        assert!(cluster.view().previous.is_some());
     }
 }

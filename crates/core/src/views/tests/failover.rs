@@ -3,7 +3,7 @@
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::membership::Command;
 use crate::types::messages::ControlMessage;
-use crate::types::{Format, NodeId, Rare};
+use crate::types::{NodeId, Rare};
 use std::time::Duration;
 
 fn full_size() -> Cluster {
@@ -110,18 +110,15 @@ fn stalls_of_the_scheduler_end_no_view() {
 
 #[test]
 fn one_node_that_cannot_hear_the_leader_does_not_depose_it() {
-    // In a newer format the leader hands over, once, to a node that reaches it.
-    let formats = [(Format::SHORT_CHECKPOINTS, 0), (Format::NEWEST, 1)];
+    // The leader hands over, once, to a node that reaches it.
     // Node 3 holds a role, so its log falls behind as the view changes. That of node 8 could win an election.
-    for (deaf, (format, handovers)) in [3, 8].into_iter().flat_map(|deaf| formats.map(|each| (deaf, each))) {
-        let mut cluster = Cluster::new(1, &members(9, 1, 1), 9, |settings| settings.newest_format = format);
-        cluster.settle(ms(1000));
-        cluster.run(ms(1000));
+    for deaf in [3, 8] {
+        let mut cluster = Cluster::serving(9, 1, 1);
         cluster.cut_links.insert((0, deaf));
         cluster.run(ms(20_000));
-        assert!(cluster.reached(Rare::Campaign) > if handovers == 0 { 2 } else { 1 });
-        assert_eq!(cluster.reached(Rare::HandedOverLeadership), handovers);
-        assert_eq!(cluster.reached(Rare::Elected), 1 + handovers);
+        assert!(cluster.reached(Rare::Campaign) > 1);
+        assert_eq!(cluster.reached(Rare::HandedOverLeadership), 1);
+        assert_eq!(cluster.reached(Rare::Elected), 2);
         assert!(cluster.leader() != deaf);
     }
 }

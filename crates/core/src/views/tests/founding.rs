@@ -1,18 +1,14 @@
 //! One cluster never becomes two, though its first members come back with disks from before it grew.
 
 use super::harness::{Cluster, Disk, members, ms};
+use crate::types::NodeId;
 use crate::types::membership::Command;
-use crate::types::{Format, NodeId};
 
 /// A cluster that has grown from `first` nodes to `size`, and then lost power. The first nodes' disks are put back to
 /// before the order, or to just `after` it. Their files are the first ones.
 fn grown_and_put_back(first: usize, size: usize, after: bool) -> Cluster {
-    grown_and_put_back_in(Format::NEWEST, first, size, after)
-}
-
-fn grown_and_put_back_in(format: Format, first: usize, size: usize, after: bool) -> Cluster {
     let all = members(size, 1, 1);
-    let mut cluster = Cluster::new(1, &all, first, |settings| settings.newest_format = format);
+    let mut cluster = Cluster::new(1, &all, first, |_| {});
     let disks = |cluster: &mut Cluster| {
         cluster.run(ms(1000));
         Vec::from_iter(cluster.machines[..first].iter().map(|machine| machine.disk.clone()))
@@ -55,14 +51,6 @@ fn an_old_disk_waits_for_the_joiners_of_its_log_whatever_its_file() {
 fn old_disks_heed_the_file_of_any_one_of_them() {
     let mut cluster = grown_and_put_back(3, 7, false);
     cluster.machines[2].settings.members = members(7, 1, 1);
-    waits_for_the_rest(cluster, 3);
-}
-
-/// The others cannot ask for its file, so they must not start the cluster when their turns come.
-#[test]
-fn in_format_27_old_disks_heed_the_file_of_the_first_of_them() {
-    let mut cluster = grown_and_put_back_in(Format(27), 3, 7, false);
-    cluster.machines[0].settings.members = members(7, 1, 1);
     waits_for_the_rest(cluster, 3);
 }
 

@@ -15,7 +15,7 @@ use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
 use crate::types::settings::Settings;
 use crate::types::view::View;
 use crate::types::{Effect, Epoch, Incarnation, NodeId, Time, ViewId};
-use crate::views::joining::{OUTGROWN, REPLACED, UNDONE};
+use crate::views::joining::{OUTGROWN, REPLACED};
 use crate::views::{LogCondition, ViewEvent, Views};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -34,8 +34,8 @@ pub struct Cluster {
     pub garbling: f64,
     pub views: BTreeMap<ViewId, Arc<View>>,
     pub recovery_points: BTreeMap<ViewId, RecoveryPoint>,
-    /// An operator has accepted that views may be lost.
-    pub forced: bool,
+    /// Why nodes have asked to stop, if a test expects any to. They run on all the same.
+    pub stops: Option<Vec<String>>,
     pub messages: u64,
     pub bytes: u64,
     pub links: BTreeSet<(usize, usize)>,
@@ -109,7 +109,7 @@ impl Cluster {
             garbling: 0.0,
             views: BTreeMap::new(),
             recovery_points: BTreeMap::new(),
-            forced: false,
+            stops: None,
             messages: 0,
             bytes: 0,
             links: BTreeSet::new(),
@@ -176,7 +176,6 @@ impl Cluster {
     }
 
     pub fn command(&mut self, node: usize, command: Command) {
-        self.forced |= matches!(command, Command::ForceStart | Command::ForceStartWith(_));
         if let Some(process) = &mut self.machines[node].process {
             process.node_cx.now = self.now;
             process.views.command(&mut process.node_cx, command);
@@ -346,19 +345,17 @@ impl Cluster {
                     **view,
                     "two views with one id"
                 );
-                if !self.forced {
-                    assert!(view.id >= process.floor, "node {node} entered a view that it may have sealed");
-                    let recovery_point_before = self
-                        .recovery_points
-                        .range(..view.id)
-                        .next_back()
-                        .map(|(_, recovery_point)| recovery_point.first_epoch);
-                    assert!(
-                        view.previous.as_ref().map(|recovery_point| recovery_point.first_epoch)
-                            >= recovery_point_before,
-                        "a recovery point was lost"
-                    );
-                }
+                assert!(view.id >= process.floor, "node {node} entered a view that it may have sealed");
+                let recovery_point_before = self
+                    .recovery_points
+                    .range(..view.id)
+                    .next_back()
+                    .map(|(_, recovery_point)| recovery_point.first_epoch);
+                assert!(
+                    view.previous.as_ref().map(|recovery_point| recovery_point.first_epoch)
+                        >= recovery_point_before,
+                    "a recovery point was lost"
+                );
             }
             ViewEvent::Live(recovery_point) => {
                 let view = process.view.as_ref().expect("a view is entered before it is live");
@@ -366,7 +363,7 @@ impl Cluster {
                     (recovery_point.first_epoch.0, &recovery_point.members),
                     (view.id.0, &view.members)
                 );
-                for later in self.views.range(ViewId(view.id.0 + 1)..).filter(|_| !self.forced) {
+                for later in self.views.range(ViewId(view.id.0 + 1)..) {
                     let known = later.1.previous.as_ref().map(|recovery_point| recovery_point.first_epoch);
                     assert!(
                         known >= Some(recovery_point.first_epoch),
@@ -407,8 +404,10 @@ impl Cluster {
                 self.schedule(done, node, Happening::Disk(process.node_cx.incarnation, id, file, op));
             }
             // A peer that lies can tell a node that it has been replaced.
-            Effect::Stop(reason)
-                if [REPLACED, OUTGROWN, UNDONE].contains(&&*reason) && self.garbling > 0.0 => {}
+            Effect::Stop(reason) if [REPLACED, OUTGROWN].contains(&&*reason) && self.garbling > 0.0 => {}
+            Effect::Stop(reason) if self.stops.is_some() => {
+                self.stops.iter_mut().for_each(|all| all.push(reason.clone()))
+            }
             other => panic!("node {node}: {other:?}"),
         }
     }

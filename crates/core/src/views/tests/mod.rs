@@ -6,6 +6,6 @@ mod failover;
 mod founding;
 mod harness;
 mod membership;
+mod old_logs;
 mod placement;
 mod preference;
-mod upgrades;

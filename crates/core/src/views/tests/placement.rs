@@ -28,7 +28,6 @@ fn assign_to(
         max_k: None,
         rebalance: down.is_empty(),
         written_off: &Default::default(),
-        forced: false,
         reason: Reason::HolderLost,
     });
     assert!(assigned.fits(members), "{assigned:?}");

@@ -35,7 +35,6 @@ impl Cluster {
             widest_rtt: std::time::Duration::ZERO,
             max_k: None,
             rebalance,
-            forced: false,
             written_off: &Default::default(),
             reason,
         });

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 /// Of the different things that nodes say, how many are worth showing.
 const MOST_QUOTED: usize = 4;
-/// How the protocol, which knows nothing of the command line, speaks of `harbor cluster force-start`.
-const FORCE: &str = "force a start";
+/// How the protocol, which knows nothing of the command line, speaks of the last resort.
+const SALVAGE: &str = "`harbor salvage`";
 /// The same for `harbor cluster write-off`.
 const WRITE_OFF: &str = "write it off";
 const IN_DOUBT: &str = "In doubt: the majority needs a node whose disk hangs. If only its reads hang, the cluster may still commit.";
@@ -252,11 +252,11 @@ fn quoted_troubles(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> V
     let mut troubles = Vec::from_iter(reporters);
     troubles
         .sort_by_key(|(_, ids)| std::cmp::Reverse((leader.is_some_and(|id| ids.contains(&id)), ids.len())));
-    troubles.retain(|(trouble, _)| !(serving && trouble.contains(FORCE)));
+    troubles.retain(|(trouble, _)| !(serving && trouble.contains(SALVAGE)));
     let problem = |(trouble, ids): (&str, _)| Problem {
         what: format!("From {}: {trouble}.", words::nodes(ids)),
-        advice: match trouble.contains(FORCE) {
-            true => Some("See `harbor cluster write-off` and `harbor cluster force-start`.".to_owned()),
+        advice: match trouble.contains(SALVAGE) {
+            true => Some("See `harbor cluster write-off` and `harbor salvage`.".to_owned()),
             false => trouble.contains(WRITE_OFF).then(|| "See `harbor cluster write-off`.".to_owned()),
         },
     };
@@ -284,8 +284,7 @@ fn file_mismatches(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) ->
             true => (
                 left_out.collect(),
                 "In the cluster file, but evicted or removed",
-                "`harbor cluster remove` takes a node out of the file. But if a forced start has removed them, and they \
-                 have served since, there are two clusters: stop every node, and see the runbook.",
+                "`harbor cluster remove` takes a node out of the file.",
             ),
             false => (
                 left_out.collect(),
