@@ -3,6 +3,7 @@
 use crate::{cut_all_power, fill, grow, hub_and_others, power_cycle, small_log, start_all, three_cells};
 use fastrand::Rng;
 use harbor_core::NodeId;
+use harbor_core::disk::File;
 use harbor_core::salvage::{Doubt, Salvaged};
 use harbor_core::views::Command;
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, Ticket, ms, named, txn};
@@ -200,6 +201,18 @@ fn a_power_cut_at_any_moment_of_a_change_of_members_loses_nothing() {
         expect_stacks(&from_all_disks(&story), 40);
         expect_stacks(&from_disks(&story, &story.nodes()[..4]), 40);
     });
+}
+
+#[test]
+fn a_disk_without_its_record_of_the_cluster_gives_its_fragments_and_proves_nothing() {
+    let mut story = filled_cells();
+    cut_all_power(&mut story);
+    for (node, file) in story.nodes().into_iter().skip(1).flat_map(|node| [(node, 0), (node, 1)]) {
+        story.blank_start(node, File::Views(file), 512);
+    }
+    let salvaged = from_all_disks(&story);
+    expect_stacks(&salvaged, 400);
+    assert!(!salvaged.findings.is_complete());
 }
 
 #[test]

@@ -28,7 +28,7 @@ pub struct SourcePosition {
     pub view: u64,
     /// The first and the last epoch that it has, of the history that was salvaged.
     pub epochs: Option<(u64, u64)>,
-    /// It was empty or emptied, and had not caught up since.
+    /// It was emptied, and had not caught up since. Or it has lost its record of the cluster.
     pub was_emptied: bool,
     /// It may hold writes of another history: see [`Doubt::OtherBranch`].
     pub is_apart: bool,

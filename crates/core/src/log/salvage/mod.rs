@@ -68,11 +68,14 @@ impl Wreck {
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
     ) -> Result<Salvaged, SalvageError> {
         let on = |disk| move |why| SalvageError::Unreadable(disk, why);
-        let mut lineage = Lines::default();
+        let (mut lineage, mut has_log) = (Lines::default(), vec![false; self.disks.len()]);
         for (disk, (node, files)) in self.disks.iter().enumerate() {
             for &file in files.iter().filter(|file| matches!(file, File::Views(_))) {
                 let log = read(disk, file).and_then(|bytes| SavedLog::read(*node, &bytes));
-                log.map_err(on(disk))?.into_iter().for_each(|log| lineage.add(log));
+                if let Some(log) = log.map_err(on(disk))? {
+                    lineage.add(log);
+                    has_log[disk] = true;
+                }
             }
         }
         let from_tables = self.tables.iter().map(|saved| &saved.recovery_point);
@@ -81,7 +84,9 @@ impl Wreck {
         let (mut survey, mut disks) = (Survey::new(&point, self.disk_salt), Vec::new());
         for (disk, (node, files)) in self.disks.iter().enumerate() {
             let segments = files.iter().filter(|file| matches!(file, File::Segment(_)));
-            disks.push(survey.read_disk(*node, segments.map(|&file| read(disk, file))).map_err(on(disk))?);
+            let position =
+                survey.read_disk(*node, segments.map(|&file| read(disk, file))).map_err(on(disk))?;
+            disks.push(SourcePosition { was_emptied: position.was_emptied || !has_log[disk], ..position });
         }
         let mut replay = Merger::new(&point, survey.progress);
         let tables = Vec::from_iter(self.tables.drain(..).map(|saved| replay.offer(saved)));
