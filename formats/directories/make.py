@@ -202,7 +202,7 @@ class Cluster:
             "answers": self.answers,
         }
         (self.folder / "manifest.json").write_text(json.dumps(manifest))
-        disks = [f"node-{node}" for node in self.members()]
+        disks = [f"node-{node}" for node in self.members()] + [path.name for path in self.folder.glob("apart-*")]
         command = ["tar", "-I", "xz -9", "-cf", str(archive), "cluster.toml", "manifest.json", *disks]
         subprocess.run(command, cwd=self.folder, check=True)
 
@@ -212,6 +212,21 @@ def forced(cluster: Cluster) -> None:
     time.sleep(2)
     cluster.lose([0, 2, 4])
     cluster.kill(cluster.processes)
+    force(cluster)
+
+
+def split(cluster: Cluster) -> None:
+    """The same, but the three had gone on alone first. Their disks are kept, as `apart-N`."""
+    time.sleep(2)
+    cluster.kill([1, 3])
+    Client(0).ask("SET", "side", "majority")
+    cluster.kill(cluster.processes)
+    for node in (0, 2, 4):
+        (cluster.folder / f"node-{node}").rename(cluster.folder / f"apart-{node}")
+    force(cluster)
+
+
+def force(cluster: Cluster) -> None:
     cluster.start([1, 3])
     time.sleep(5)
     cluster.run("cluster force-start --dir . --accept-data-loss")
@@ -248,6 +263,8 @@ CLUSTERS: dict[str, tuple[int, int, Callable[[Cluster], None] | None]] = {
     **{f"{number}-seven": (number, 7, None) for number in COMMITS},
     "27-forced": (27, 5, forced),
     "28-forced": (28, 5, forced),
+    "27-split": (27, 5, split),
+    "28-split": (28, 5, split),
     "28-changed": (28, 4, changed),
     "28-upgraded": (26, 5, upgraded),
 }

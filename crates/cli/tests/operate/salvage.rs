@@ -132,6 +132,25 @@ fn the_directories_of_every_older_format_are_salvaged_whole() {
 }
 
 #[test]
+fn disks_from_both_sides_of_a_forced_start_are_never_mixed_and_each_side_can_be_had() {
+    for name in ["27-split", "28-split"] {
+        let (old, manifest) = Cluster::old(name);
+        let apart = [0, 2, 4].map(|node| old.dir().join(format!("apart-{node}")));
+        let both = [&apart[..], &all_disks(&old)].concat();
+        refuses(&old, &both, "", "marked `apart`");
+        let (new, said) = salvage_and_restore(&old, &both, ACCEPT);
+        let marked = said.lines().filter(|line| line.ends_with("apart"));
+        assert_eq!(marked.filter(|line| line.contains("apart-")).count(), 3, "{said}");
+        manifest.check(&new.resp_address(0));
+        assert_eq!(new.redis::<usize>(0, "EXISTS side").unwrap(), 0);
+
+        let (new, _) = salvage_and_restore(&old, &apart, ACCEPT);
+        let found: [Option<String>; 3] = new.redis(0, "MGET side first:text last:text").unwrap();
+        assert_eq!(found, [Some("majority".into()), Some("Aurora".into()), None]);
+    }
+}
+
+#[test]
 fn a_new_cluster_on_the_old_addresses_refuses_the_old_disks_and_nodes() {
     let old = Cluster::up("--nodes 3");
     old.redis::<()>(0, "SET berth:1 Aurora").unwrap();
