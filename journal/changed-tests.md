@@ -267,6 +267,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Python's `test_a_type_may_add_to_what_it_reads`, `test_what_a_class_makes_of_its_fields_is_not_judged_and_hides_nothing`, and the dropped field in `test_a_value_is_not_changed_to_fit_the_type_that_reads_it` (bug 308) | They demanded reads that the rule refuses. `test_what_a_class_makes_of_its_fields_is_judged_too` and `test_upgrades.py` take their place | What a class changes is refused too. A sorted list and a growing `NamedTuple` are still read. Not yet judged by a second reader |
 | One case of Python's `test_the_numbers_in_a_maps_keys_have_one_order` (bug 309) | It demanded that a handle with no type be refused stored floats. That handle must now give the same entries, in the same order, as the typed one | The other seven refusals stay. Not yet judged by a second reader |
 | The simulator's `log/forced.rs`, and the tests of forced starts in `health.rs`, `found_at_random.rs`, `views/tests/cold_start.rs`, `operate/membership.rs` and `admin` | They went with the forced start. What it could recover is tested in `log/salvage.rs` and `operate/salvage.rs`. That a disk from its other side costs no write is tested in `views/tests/old_logs.rs`, on files that 7147bca1 wrote | The latter demands a refusal or a whole start for every pair of sides, where ten of the old tests were expected to fail. No second reader yet |
+| The forced start that ended a random run beyond the promises | It wanted only a cluster that works, whatever its data. A salvage of random disks and tables takes its place, and ends every other run too | Its result goes to the history checker, which the forced start's never did. That the new cluster works is tested in `operate/salvage.rs`. No second reader yet |
 | `a_cold_start_without_a_member_waits_for_the_operators_informed_word`, `a_node_that_was_removed_while_it_was_cut_off_has_no_say_in_a_start`, and two tests in `cold_start.rs`, of an order that lapses and of absent members' places | They give a write-off where they forced a start | The same faults, but that a majority runs. No second reader yet |
 | Three tests that a cluster refuses to serve with too many disks gone, or with holes in its log | They end at the refusal, and no longer force a start | The refusal is checked as before |
 | `views/tests/upgrades.rs`, and the runs in format 27 of `failover.rs` and `founding.rs` | They went with the raising of a format in service | The runs in the newest format are unchanged |

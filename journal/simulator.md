@@ -44,7 +44,7 @@ state too. Snapshots and confirmed reads (`WATCH`) enter the history as readers 
 | Calm | 10% | nodes join, leave, step down | nobody is refused or left in doubt |
 | Minority | 40% | any, while a majority stays up, caught up and connected; some for good | the same, for every node never struck |
 | Rough | 46% | any, whole-cluster power cuts too, with at most a minority of disks lost or not yet caught up | everything comes back |
-| Beyond | 4% | more than a minority wiped | no wrong answer; then a forced start must work |
+| Beyond | 4% | more than a minority wiped | no wrong answer; then [a salvage](salvage.md) must claim no more than it has |
 
 **Few kinds of fault in each run, and ambushes.** Each seed enables a random subset of 22 kinds: with all
 at once, nodes would be down too often for a broken link to matter. Two strikes in five are followed by one

@@ -1,6 +1,6 @@
 # 226. A forced start of a bare majority with one slow node may not end in its minute
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -18,4 +18,5 @@ A hung disk holds a forced start up too, since its node answers. That is left of
 
 **Cost.** None.
 
-**Known issue.** A forced start of a bare majority may not end in its minute if one of its nodes has a very slow link, such as 600 ms slower than the others. No data is lost. Mend the link, or run it again. Also, a forced start waits for a node whose disk hangs: the library's `force_start` until that node is stopped, and `force-start` for its full minute if the hang was not yet flagged. Stop that node.
+**Fix.** The forced start has gone. [A salvage](../salvage.md) reads copies of the disks on one machine, so it has no election and no timer, and a hung disk is simply left out.
+`the_one_disk_that_is_left_gives_its_data_though_the_others_have_started_empty` and `any_k_disks_give_all_the_data_and_one_fewer_a_gap` in `crates/sim/tests/log/salvage.rs` take the place of the tests above.

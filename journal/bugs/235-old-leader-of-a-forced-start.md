@@ -1,6 +1,6 @@
 # 235. A node of an older release that leads a forced start may drop a slow survivor's log
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A developer, by reading. It is what is left of [bug 224](224-old-root-of-a-forced-view.md).
 
@@ -29,4 +29,5 @@ A write-off ends the stop. A node that only missed the forced start may cause it
 
 **Cost.** `Admin::force_start` returns a `Result`. A latecomer that has kept out holds the start up even after it is stopped, until the order is given again.
 
-**Known issue.** If a node of an older release leads a forced start, it may drop the log of a slow node. That takes an old node that starts during the forced start, or with the library's `force_start`, one that is not connected to the calling node, or is that node. Give every node the new program first. Also, a forced start that has failed is not undone. It may still end without a node that it gave up and that has turned up since, and lose its writes: if that node has lost its Raft files, or if it restarts or falls silent before it has heard the leader, below format 28, or after a start that failed at its very end. With the library, or below format 28, a second order may not take a write-off back; `force-start` then refuses. Copy every data directory first, a latecomer's too. If you undo a forced start by putting copies back, erase the disk of every node that took part and is not put back: it may stop a later cold start, or do worse (bug 257). If the sound nodes keep out, a write-off may not help: stop every node, erase that disk, and start all. After a forced start that has served and was not undone, a disk from before it may stop a later cold start too, even that of a node that only missed it. If that node keeps out, write it off and erase its disk. Do not put the other disks back: that would lose every write since.
+**Fix.** The forced start has gone, and a build speaks one format, so no older release can lead. [A salvage](../salvage.md) uses every disk that it is given, and writes to none, so a latecomer only means a second salvage.
+The tests above went with it. In their place are `one_new_disk_among_old_copies_gives_the_later_views_writes` in `crates/sim/tests/log/salvage.rs`, and `a_forced_start_that_has_failed_does_not_hide_the_later_view_of_a_latecomer` in `crates/core/src/log/salvage/lineage.rs`.

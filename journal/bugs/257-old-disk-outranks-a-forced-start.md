@@ -1,6 +1,6 @@
 # 257. One disk from the other side of a forced start outranks the cluster, and costs every write since
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester, at 6c73e848. It is as old as 86b2857. A developer found the second case, while attacking the fix of the first.
 
@@ -71,4 +71,6 @@ A node that missed a forced start and the last view before it may now keep out f
 A node with an empty disk takes the odd log, and must then be erased again with the odd disk. A process that outlived an undone start may stop with exit code 3. From format 28 on, view ids after a forced start have up to eleven digits, or more after several.
 An older release that coordinates a forced start skips no group. No format changes.
 
-**Known issue.** One disk from the other side of a forced start may still cost data at a later cold start. If a minority was forced to start, and the rest went on without it after all, that minority serves its old data by itself, and `status` calls the rest removed. If a forced start was undone by a second one, a disk of the first may win, and lose every write since: below format 28, whichever release runs, and otherwise by a chance of about 1 in 65,536. Below format 28, a disk from before a forced start may also outrank it. That stops the cluster, and loses every write since if nodes of an older release take its log. If the leader of an undone start was only paused, and goes on, the sound nodes may stop as "replaced": stop all, erase its disk, and start them again. After a forced start, erase every disk that is not on the side that you keep, and start no node from a copy of one.
+**Fix.** The forced start has gone, so no new fork can arise: [a salvage](../salvage.md) goes into a cluster of another identity. The two sides of an old fork [count as two clusters](../old-raft-files.md), and neither overwrites the other's disks.
+A minority that an older release forced to start alone is still a cluster, and serves its own data if it is started.
+The tests above went with it. In their place are `crates/core/src/views/tests/old_logs.rs`, and in `crates/cli/tests/operate/salvage.rs` `disks_from_both_sides_of_a_forced_start_are_never_mixed_and_each_side_can_be_had` and `a_new_cluster_on_the_old_addresses_refuses_the_old_disks_and_nodes`.

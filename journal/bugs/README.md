@@ -254,7 +254,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [223](223-crash-loop-holds-up-a-forced-start.md) | A node in a crash loop holds up the forced start that is to remove it | fixed |
 | [224](224-old-root-of-a-forced-view.md) | One node of an older release makes a forced start drop a slow survivor's log | fixed |
 | [225](225-silent-survivor-is-written-off.md) | A forced start drops the log of a survivor that falls silent for 12 s, and reports success | fixed |
-| [226](226-bare-majority-with-a-slow-node.md) | A forced start of a bare majority with one slow node may not end in its minute | open |
+| [226](226-bare-majority-with-a-slow-node.md) | A forced start of a bare majority with one slow node may not end in its minute | fixed |
 | [227](227-recovery-beside-a-sick-minority.md) | A recovery never ends beside a minority that loses large packets | fixed |
 | [228](228-woken-writer-is-held-twice-as-long.md) | A node that is cut off holds a waiter for up to twice the time | fixed |
 | [229](229-file-becomes-stderr.md) | With stderr closed, what a program prints overwrites a node's files | fixed |
@@ -263,7 +263,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [232](232-receipt-of-a-neighbour-counts.md) | The receipt of another token counts toward a transaction's limits | open |
 | [233](233-scan-of-names-with-one-checksum.md) | `HSCAN` is refused if tens of megabytes of fields share one CRC | limit |
 | [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | limit |
-| [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | open |
+| [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | fixed |
 | [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
 | [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | open |
 | [238](238-forged-place-in-a-listing.md) | A forged place in a listing overflows | fixed |
@@ -285,7 +285,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [254](254-large-record-is-called-a-standstill.md) | The simulator calls it a standstill while a large record crosses a tiny window | fixed |
 | [255](255-woken-waiter-outlasts-the-lease.md) | A node that is cut off holds a woken waiter for a second lease | fixed |
 | [256](256-rebuild-waits-for-a-dead-member.md) | Beside busy links, a rebuild waits 13 s for a member that has died | open |
-| [257](257-old-disk-outranks-a-forced-start.md) | One disk from the other side of a forced start outranks the cluster, and costs every write since | open |
+| [257](257-old-disk-outranks-a-forced-start.md) | One disk from the other side of a forced start outranks the cluster, and costs every write since | fixed |
 | [258](258-serving-while-nothing-commits.md) | `status` says "Serving" while nothing commits, if the majority loses large packets | open |
 | [259](259-restore-forgets-live-tokens.md) | `restore --overwrite` forgets tokens that the backup lacks | fixed |
 | [260](260-stop-waits-for-a-restarted-node.md) | `cluster fault stop` waits for a node that another command has started again | fixed |

@@ -10,6 +10,7 @@ mod large_values;
 mod overload;
 mod procedures;
 mod processes;
+mod salvage;
 mod shutdown;
 mod threads;
 mod transactions;
