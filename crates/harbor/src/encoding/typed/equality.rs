@@ -26,7 +26,7 @@ pub fn check<T: PartialEq + Debug>(value: &T, back: &T) -> Checked<()> {
     });
     Err(format!(
         "it would read back as another value, with `{back}` for `{value}`. Give an untagged enum a tag, use an enum \
-         for `Some(None)`, and leave a field that is not stored out of `==`"
+         for `Some(None)`, and leave a field that is not stored out of `==` (and beside a NaN, out of `Debug`)"
     ))
 }
 

@@ -8,7 +8,7 @@
 
 use super::cbor::{self, Head};
 use super::writer::Written;
-use foldhash::{HashMap, HashSet, quality::RandomState};
+use foldhash::{HashSet, quality::RandomState};
 use smallvec::SmallVec;
 use std::hash::BuildHasher;
 
@@ -133,41 +133,44 @@ impl Comparison<'_> {
         in_place: Option<&[Fit]>,
     ) -> Result<(Fit, Indexes), usize> {
         let (mut fit, mut partners) = (Fit::Exact, Indexes::from_elem(0, old.len()));
-        let (mut alone, mut is_free) = (Vec::from_iter(0..old.len()), vec![true; new.len()]);
+        // Those with no partner yet, each after its outline.
+        let [mut alone, mut free] =
+            [old, new].map(|items| Vec::from_iter((0..items.len()).map(|at| (0, at))));
         for likeness in [Likeness::Bytes, Likeness::InOrder, Likeness::InAnyOrder] {
             let mut outlines = Outlines { likeness, ..Outlines::default() };
-            let wanted = Vec::from_iter(alone.iter().map(|&at| outlines.of(old[at], true)));
-            let mut alike = HashMap::<u64, SmallVec<[usize; 2]>>::default();
-            alike.reserve(alone.len());
-            for at in (0..new.len()).rev().filter(|&at| is_free[at]) {
-                alike.entry(outlines.of(new[at], false)).or_default().push(at);
+            for (items, places, is_stored) in [(old, &mut alone, true), (new, &mut free, false)] {
+                places.iter_mut().for_each(|(outline, at)| *outline = outlines.of(items[*at], is_stored));
+                places.sort_unstable();
             }
-            let mut still_alone = Vec::new();
-            'items: for (at, outline) in alone.into_iter().zip(wanted) {
-                let candidates = alike.entry(outline).or_default();
-                for place in (0..candidates.len()).rev() {
-                    if self.patience == 0 {
-                        return Err(at);
+            // Those before `next` are taken, or like no item that is still to come.
+            let (mut next, mut passed) = (0, Vec::new());
+            alone.retain(|&(outline, at)| {
+                while let Some(&unlike) = free.get(next).filter(|other| other.0 < outline) {
+                    passed.push(unlike);
+                    next += 1;
+                }
+                let places = next..free.len();
+                for place in places {
+                    let (other_outline, other) = free[place];
+                    if other_outline != outline || self.patience == 0 {
+                        break;
                     }
                     let kept = match in_place {
-                        Some(fits) if candidates[place] == at && at <= fits.len() => fits.get(at).copied(),
-                        _ => self.keeps(old[at], new[candidates[place]]).ok(),
+                        Some(fits) if other == at && at <= fits.len() => fits.get(at).copied(),
+                        _ => self.keeps(old[at], new[other]).ok(),
                     };
                     if let Some(kept) = kept {
-                        (fit, partners[at]) = (fit.max(kept), candidates.remove(place));
-                        is_free[partners[at]] = false;
-                        continue 'items;
+                        free.swap(next, place);
+                        (fit, partners[at], next) = (fit.max(kept), other, next + 1);
+                        return false;
                     }
                     self.patience = self.patience.saturating_sub(old[at].len() * WRONG_PARTNER);
                 }
-                still_alone.push(at);
-            }
-            alone = still_alone;
-            if alone.is_empty() {
-                return Ok((fit, partners));
-            }
+                true
+            });
+            free.splice(..next, passed);
         }
-        Err(alone[0])
+        alone.iter().map(|&(_, at)| at).min().map_or(Ok((fit, partners)), Err)
     }
 }
 

@@ -50,6 +50,11 @@ pub fn read<T: DeserializeOwned>(cbor: &[u8]) -> Checked<T> {
     })
 }
 
+#[inline]
+fn text(bytes: &[u8]) -> Read<&str> {
+    str::from_utf8(bytes).map_err(|_| Misfit::custom(MALFORMED))
+}
+
 impl<'a> CborReader<'a> {
     #[inline]
     fn take(&mut self) -> Read<Head<'a>> {
@@ -110,9 +115,7 @@ impl<'a> CborReader<'a> {
                 _ => Err(Misfit::custom("its number is too large")),
             },
             Head::Float(bits) => visitor.visit_f64(f64::from_bits(bits)),
-            Head::Text(text) => {
-                visitor.visit_str(str::from_utf8(text).map_err(|_| Misfit::custom(MALFORMED))?)
-            }
+            Head::Text(bytes) => visitor.visit_str(text(bytes)?),
             Head::Bytes(bytes) => visitor.visit_bytes(bytes),
             Head::List(length) => self.parts(length, |items| visitor.visit_seq(items)),
             Head::Map(length) => self.parts(length, |entries| visitor.visit_map(entries)),
@@ -139,9 +142,18 @@ impl<'de> de::Deserializer<'de> for &mut CborReader<'_> {
     type Error = Misfit;
 
     requests! {
-        deserialize_bool() deserialize_f32() deserialize_f64() deserialize_char() deserialize_str()
-        deserialize_string() deserialize_bytes() deserialize_byte_buf() => |reader, visitor| {}
+        deserialize_bool() deserialize_f32() deserialize_f64() deserialize_str() deserialize_bytes() => |reader, visitor| {}
 
+        // A visitor that is written by hand may take only the form for which it asks.
+        deserialize_string() => |reader, visitor| {
+            Head::Text(bytes) => visitor.visit_string(text(bytes)?.into()),
+        }
+        deserialize_byte_buf() => |reader, visitor| {
+            Head::Bytes(bytes) => visitor.visit_byte_buf(bytes.into()),
+        }
+        deserialize_char() => |reader, visitor| {
+            Head::Text(bytes) => visitor.visit_char(text(bytes)?.parse().map_err(Misfit::custom)?),
+        }
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128() deserialize_u8()
         deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128() => |reader, visitor| {
             float @ Head::Float(_) => reader.visit(float.by_value(), visitor),
@@ -192,10 +204,7 @@ impl<'de> de::Deserializer<'de> for &mut CborReader<'_> {
                 self.tagged(None, visitor)
             }
             Head::Map(Some(1)) => self.parts(Some(0), |variant| visitor.visit_enum(variant)),
-            Head::Text(name) => {
-                let name = str::from_utf8(name).map_err(|_| Misfit::custom(MALFORMED))?;
-                visitor.visit_enum(name.into_deserializer())
-            }
+            Head::Text(name) => visitor.visit_enum(text(name)?.into_deserializer()),
             other => self.visit(other, visitor),
         }
     }

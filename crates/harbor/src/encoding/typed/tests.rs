@@ -69,6 +69,28 @@ fn cbor_is_written_as_the_library_writes_it_and_reads_back() {
 }
 
 #[test]
+#[expect(clippy::serde_api_misuse, reason = "such a type's values may be stored")]
+fn a_visitor_gets_the_owned_form_for_which_it_asks() {
+    #[derive(Debug, PartialEq, Serialize)]
+    struct Name(String);
+    impl<'de> serde::de::Visitor<'de> for Name {
+        type Value = Name;
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("a name")
+        }
+        fn visit_string<E>(self, name: String) -> Result<Name, E> {
+            Ok(Name(name))
+        }
+    }
+    impl<'de> Deserialize<'de> for Name {
+        fn deserialize<D: serde::Deserializer<'de>>(reader: D) -> Result<Name, D::Error> {
+            reader.deserialize_string(Name(String::new()))
+        }
+    }
+    assert_eq!(decode(Kind::Typed, &to_cbor(&"Ark")), Ok(Name("Ark".into())));
+}
+
+#[test]
 fn what_would_not_read_back_equal_is_not_written() {
     stored! {
         struct NoDefault { #[serde(skip_serializing_if = "Vec::is_empty")] stops: Vec<u32> }
