@@ -73,7 +73,13 @@ fn reads_as<T: Storable>(tx: &mut Tx) -> bool {
     let unchecked = tx.get(&object.clone().or_unchecked());
     let Ok(Some(value)) = tx.get(&object) else { return unchecked.is_ok_and(|value| value.is_some()) };
     let before = leaves(tx);
-    tx.set(&object, &value).expect("what was read can be stored");
+    if let Err(error) = tx.set(&object, &value) {
+        assert!(
+            tx.set_raw(KEY, "").is_err(),
+            "only a bucket that takes no write may refuse what it gave: {error}"
+        );
+        return true;
+    }
     if let (Some(before), Some(after)) = (before, leaves(tx)) {
         assert!(
             before.iter().all(|(leaf, count)| after.get(leaf) >= Some(count)),
