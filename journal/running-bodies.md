@@ -89,7 +89,8 @@ Where one process has both kinds, a Rust run goes to another worker while the po
 | Keep a transaction's thread until it ends | One that has stepped back would wait, with its thread, for a share that threadless ones hold |
 | **Set it aside at once. The oldest claims the next free worker, which waits while it fetches its objects again** | Chosen. It costs a trip, and no retry |
 
-Only the last was built. The simulator models it (`world/threads/kept.rs`) in half of its random runs, most of them with 1 to 36 threads.
+Only the last was built. With the system allowing 3, 4, 12 and 300 threads (`prlimit --nproc`), 3,000 undeclared bodies on one key all committed, in 0.2 to 1.1 s.
+The simulator models it (`world/threads/kept.rs`) in half of its random runs, most of them with 1 to 36 threads.
 
 **What it costs.** `experiments/running-bodies/waiters.rs`: 3,000 bodies on one node, three runs each. These are test builds, on a 32-core machine that other work kept at a load of about 60.
 

@@ -314,6 +314,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [308](308-python-erases-a-newer-field.md) | A Python type silently drops what it does not know | fixed |
 | [309](309-python-map-with-stored-floats.md) | A Python `Map` with no key type cannot read the floats that it once stored | fixed |
 | [310](310-python-subclass-reads-back-unequal.md) | In Python, a subclass of `dict`, `list` or `str` can read back unequal | fixed |
+| [313](313-abandoned-request-runs-later.md) | A cut-off node runs the requests of Redis clients that have given up | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

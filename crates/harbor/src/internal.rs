@@ -175,6 +175,11 @@ impl Internal<'_> {
 
 /// For the Redis layer, and its tests.
 impl Internal<'_> {
+    /// Whether the node could commit just now, for all that it knows.
+    pub fn is_in_touch(self) -> bool {
+        self.0.runtime().driver.lock().node.is_in_touch()
+    }
+
     /// Like [`Harbor::scan`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
     pub fn scan_stored(self, cursor: u64, count: usize) -> Result<Page> {
         self.0.live_page(cursor, count, Listing::Stored)

@@ -1,6 +1,7 @@
 //! The operator's side, on real processes, driven as an operator would: by the `harbor` command, a Redis
 //! client, HTTP and a browser.
 
+mod abandoned;
 mod backup;
 mod clocks;
 mod cluster;

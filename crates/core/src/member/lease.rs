@@ -57,6 +57,11 @@ impl Lease {
         self.has_run_out
     }
 
+    /// Whether a second test is due, since the first brought no sign.
+    pub fn has_missed_test(&self, limit: Duration) -> bool {
+        self.stalled * TESTS >= limit * 2
+    }
+
     /// Returns whether it is time to test the cluster.
     pub fn wait(&mut self, elapsed: Duration, limit: Duration) -> bool {
         let tests = |stalled: Duration| (stalled * TESTS).div_duration_f64(limit) as u64;

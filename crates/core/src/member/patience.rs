@@ -101,6 +101,11 @@ impl LocalMember {
         cx.now + interval
     }
 
+    /// Whether transactions wait, and the cluster has let a test go unanswered.
+    pub fn is_stalled(&self, cx: &Context) -> bool {
+        self.lease.has_missed_test(cx.settings.timing.give_up_after)
+    }
+
     /// Each transaction gets the whole time: it may have been submitted just as the fault ended.
     pub(super) fn give_up(&mut self, cx: &mut Context) {
         let (now, limit) = (cx.now, cx.settings.timing.give_up_after);

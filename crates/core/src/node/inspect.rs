@@ -41,6 +41,11 @@ impl Node {
         self.client.member.is_serving() && !self.halted && has_majority
     }
 
+    /// Whether it serves, and nothing suggests otherwise. This tells of a cut sooner, and also of one that will be brief.
+    pub fn is_in_touch(&self) -> bool {
+        self.is_serving() && self.views.is_led() && !self.client.member.is_stalled(&self.client.cx)
+    }
+
     pub fn status(&self) -> Status {
         let at_hub = self.hub().map_or(0, |hub| hub.objects_held());
         Status {

@@ -12,6 +12,7 @@ use std::task::{Context, Poll};
 ///
 /// Dropping this [cancels](Pending::cancel) only the transaction's waiting for a change. Otherwise it goes on, unless the
 /// node was full when it came and has still not admitted it: a full node holds only what somebody waits for.
+/// So it may commit long after an executor's timeout. To give a transaction up, set its [deadline](crate::Transaction::deadline).
 #[must_use = "the transaction may fail"]
 pub struct Pending<T> {
     answer: oneshot::Receiver<(Result<T>, Trace)>,

@@ -3,18 +3,18 @@
 use super::args::is;
 use super::filter::{Filter, Glob, page, parse_cursor};
 use super::script;
-use crate::error::{Error, Outcome, REPLY_TOO_LARGE, SYNTAX};
+use crate::error::{Error, GONE, Outcome, REPLY_TOO_LARGE, SYNTAX};
 use crate::keyspace::{Keyspace, Kind, is_reserved, type_name};
 use crate::limits;
 use crate::resp::{Arg, Reply};
-use harbor::{Failure, Harbor};
+use harbor::{Cancel, Failure, Harbor};
 
 /// One `SCAN` looks at this many keys at most, whatever its `COUNT`...
 const LARGEST_PAGE: usize = 10_000;
 /// ...and asks this many times at most.
 const PAGES_PER_SCAN: usize = 32;
 
-pub fn scan(harbor: &Harbor, args: &[Arg]) -> Outcome {
+pub fn scan(harbor: &Harbor, _: &Cancel, args: &[Arg]) -> Outcome {
     let (mut cursor, filter) = (Some(parse_cursor(&args[1])?), Filter::parse(&args[2..])?);
     let (mut keys, mut left) = (Vec::new(), filter.count.min(LARGEST_PAGE));
     for _ in 0..PAGES_PER_SCAN {
@@ -33,7 +33,7 @@ pub fn scan(harbor: &Harbor, args: &[Arg]) -> Outcome {
     Ok(page(cursor.unwrap_or(0), keys))
 }
 
-pub fn keys(harbor: &Harbor, args: &[Arg]) -> Outcome {
+pub fn keys(harbor: &Harbor, _: &Cancel, args: &[Arg]) -> Outcome {
     let pattern = Glob::new(&args[1])?;
     let (keys, _) = fold_all_keys(harbor, (Vec::new(), limits::REPLY_BYTES), |(keys, room), key| {
         if pattern.matches(&key) {
@@ -45,7 +45,7 @@ pub fn keys(harbor: &Harbor, args: &[Arg]) -> Outcome {
     Ok(Reply::Array(keys.into_iter().map(Reply::Bulk).collect()))
 }
 
-pub fn dbsize(harbor: &Harbor, _: &[Arg]) -> Outcome {
+pub fn dbsize(harbor: &Harbor, _: &Cancel, _: &[Arg]) -> Outcome {
     let count = fold_all_keys(harbor, 0, |count, _| {
         *count += 1;
         Ok(())
@@ -70,17 +70,17 @@ fn fold_all_keys<T: Clone>(
     }
 }
 
-pub fn flushall(harbor: &Harbor, args: &[Arg]) -> Outcome {
+pub fn flushall(harbor: &Harbor, gone: &Cancel, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[1..]).then_some(()).ok_or(SYNTAX)?;
-    delete_all(harbor, |key| !is_reserved(key))
+    delete_all(harbor, gone, |key| !is_reserved(key))
 }
 
-pub fn flush_scripts(harbor: &Harbor, args: &[Arg]) -> Outcome {
+pub fn flush_scripts(harbor: &Harbor, gone: &Cancel, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[2..])
         .then_some(())
         .ok_or("ERR SCRIPT FLUSH only support SYNC|ASYNC option")?;
     let folder = script::key(b"");
-    delete_all(harbor, |key| key.starts_with(&folder))
+    delete_all(harbor, gone, |key| key.starts_with(&folder))
 }
 
 fn has_only_a_flush_mode(options: &[Arg]) -> bool {
@@ -88,13 +88,15 @@ fn has_only_a_flush_mode(options: &[Arg]) -> bool {
 }
 
 /// A page at a time, each in a transaction of its own.
-fn delete_all(harbor: &Harbor, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
+fn delete_all(harbor: &Harbor, gone: &Cancel, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
     // From the first deletion on, `TRYAGAIN` would be a lie.
     let partly = |error| format!("UNKNOWN some keys may have been deleted and some not: {error}");
     let mut page = harbor.internal().scan_stored(0, limits::BATCH_SIZE)?;
+    (!gone.is_cancelled()).then_some(()).ok_or(GONE)?;
     loop {
         let keys = page.entries.into_iter().map(|entry| entry.key).filter(|key| doomed(key));
-        for_each_key(harbor, &Vec::from_iter(keys), |keyspace, key| keyspace.delete(key)).map_err(partly)?;
+        for_each_key(harbor, gone, &Vec::from_iter(keys), |keyspace, key| keyspace.delete(key))
+            .map_err(partly)?;
         let Some(from) = page.cursor else { return Ok(Reply::OK) };
         page = harbor.internal().scan_stored(from, limits::BATCH_SIZE).map_err(partly)?;
     }
@@ -109,14 +111,19 @@ fn visible(page: Vec<harbor::Entry>) -> Vec<(Arg, Kind)> {
 /// Acts in as many transactions as it takes. The values may have grown since they were listed.
 fn for_each_key<T: Send + 'static>(
     harbor: &Harbor,
+    cancel: &Cancel,
     keys: &[Arg],
     act: fn(&mut Keyspace, &[u8]) -> Outcome<T>,
 ) -> harbor::Result<Vec<T>> {
     let (mut results, mut size) = (Vec::new(), limits::BATCH_SIZE);
     while results.len() < keys.len() {
         let batch = Vec::from_iter(keys[results.len()..].iter().take(size).cloned());
-        let tried = batch.len();
-        let done = harbor.transaction().writes(&batch).run(move |tx| {
+        let (tried, gone) = (batch.len(), cancel.clone());
+        let done = harbor.transaction().writes(&batch).withdraw_with(cancel).run(move |tx| {
+            // It may have been cancelled before it had a place.
+            if gone.is_cancelled() {
+                return Err(harbor::Error::Cancelled);
+            }
             let mut keyspace = Keyspace::new(tx);
             match batch.iter().map(|key| act(&mut keyspace, key)).collect::<Outcome<Vec<T>>>() {
                 Ok(results) => keyspace.finish().map(|_| results),
@@ -186,7 +193,10 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (harbor, keys) = (Harbor::open(dir.path()).unwrap(), names(70));
         keys.chunks(10).for_each(|keys| store(&harbor, keys, None, 1_000_000));
-        assert_eq!(for_each_key(&harbor, &keys, |keyspace, key| keyspace.delete(key)).unwrap(), [true; 70]);
+        assert_eq!(
+            for_each_key(&harbor, &Cancel::new(), &keys, |keyspace, key| keyspace.delete(key)).unwrap(),
+            [true; 70]
+        );
         assert_eq!(page_of_all(&harbor), []);
     }
 }

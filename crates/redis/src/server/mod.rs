@@ -123,7 +123,8 @@ impl Listener {
     }
 
     async fn run(mut self, socket: tokio::net::TcpListener, stopped: oneshot::Receiver<()>) {
-        async { _ = stopped.await }.or(self.listen(socket)).await;
+        let service = self.shared.service.clone();
+        async { _ = stopped.await }.or(service.watch_clients()).or(self.listen(socket)).await;
         self.slots.stop_reading();
         let _ = timeout(SHUTDOWN_GRACE, self.slots.fewer_than(1)).await;
     }

@@ -44,6 +44,9 @@ pub trait Host: Send + Sync {
 
     fn id(&self) -> NodeId;
 
+    /// Whether the node could commit just now, for all that it knows.
+    fn is_serving(&self) -> bool;
+
     fn config(&self) -> &Config;
 
     /// Apart from the host, because bodies hold it, and a body must not keep its own node alive.
@@ -212,6 +215,10 @@ impl Host for Harbor {
 
     fn id(&self) -> NodeId {
         Harbor::id(self)
+    }
+
+    fn is_serving(&self) -> bool {
+        self.internal().is_in_touch()
     }
 
     fn config(&self) -> &Config {

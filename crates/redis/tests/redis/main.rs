@@ -6,6 +6,7 @@ mod cluster;
 mod requests;
 mod tools;
 
+mod abandoned;
 mod against_redis;
 mod blocking;
 mod faults;

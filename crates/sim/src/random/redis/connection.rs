@@ -7,6 +7,8 @@ use harbor_redis::Session;
 use harbor_redis::host::Output;
 use std::io::{self, Write};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 /// Each `_` is sent this many times, and none is read back. So a few items make a collection split into parts.
@@ -15,6 +17,7 @@ const PADDING: usize = 5000;
 pub(super) struct RedisConnection {
     pub server: Rc<Server>,
     session: Session,
+    is_closed: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -36,7 +39,13 @@ struct Socket {
 
 impl RedisConnection {
     pub fn new(server: Rc<Server>) -> RedisConnection {
-        RedisConnection { session: Session::new(&server.service), server }
+        let is_closed = Arc::<AtomicBool>::default();
+        let seen = is_closed.clone();
+        RedisConnection {
+            session: Session::over(&server.service, move || seen.load(SeqCst)),
+            server,
+            is_closed,
+        }
     }
 
     #[cfg(test)]
@@ -45,7 +54,7 @@ impl RedisConnection {
     }
 
     /// Sends these lines in one piece. `None` if the node dies or the time is up first: the session then goes
-    /// on alone with what it has been sent.
+    /// on alone with what it has been sent, unless its node is out of service.
     pub async fn ask(
         mut self,
         runtime: &Handle,
@@ -54,6 +63,7 @@ impl RedisConnection {
     ) -> Option<(RedisConnection, Vec<Reply>)> {
         let (bytes, (client, answered)) =
             ((lines.join("\r\n") + "\r\n").replace('_', &"_".repeat(PADDING)), oneshot::channel());
+        let is_closed = self.is_closed.clone();
         runtime.spawn(async move {
             let mut socket = Socket { replies: Vec::new(), client };
             let flow = self.session.receive(bytes.as_bytes(), &mut socket).await;
@@ -66,6 +76,7 @@ impl RedisConnection {
                 Some(timeout) => runtime.sleep(timeout).await,
                 None => std::future::pending().await,
             }
+            is_closed.store(true, SeqCst);
             None
         };
         let (connection, bytes) = or(async { answered.await.ok() }, timed_out).await?;

@@ -8,6 +8,7 @@ use async_executor::LocalExecutor;
 use fastrand::Rng;
 use futures_channel::oneshot;
 use futures_lite::FutureExt;
+use futures_lite::future::{or, poll_fn};
 use harbor::internal::simulation::{Hasher, collect_garbage};
 use harbor::{Cancel, Config, Failure, Harbor, Mode, Trace};
 use harbor_core::client::{Reads, Want};
@@ -20,7 +21,8 @@ use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
 pub(super) struct Runtime {
@@ -28,8 +30,7 @@ pub(super) struct Runtime {
     executor: LocalExecutor<'static>,
     /// The executor would swallow a task's panic, and with it a failed check.
     panic: Rc<Cell<Option<Box<dyn Any + Send>>>>,
-    /// Of the blocking pops. A session uses each in the end, if only after its transaction.
-    cancels: RefCell<Vec<(Cancel, NodeId, Ticket)>>,
+    cancels: RefCell<Vec<Withdrawal>>,
     hasher: Hasher,
     pub config: Arc<Config>,
     planted: Option<Bug>,
@@ -51,6 +52,9 @@ struct NodeWatcher {
     before: Option<(NodeId, u64)>,
     waiter: oneshot::Sender<()>,
 }
+
+/// What can end a transaction, and a handle that lasts for as long as that is open.
+type Withdrawal = (Cancel, NodeId, Ticket, Weak<()>);
 
 type ClientTask = std::pin::Pin<Box<dyn Future<Output = ()>>>;
 
@@ -74,6 +78,8 @@ struct State {
     /// How far a node's wall clock may be from the world's, either way. Within that it jumps at will.
     skew: Duration,
     has_mishaps: bool,
+    /// The servers' nodes that are neither paused nor out of touch.
+    serving: Vec<NodeId>,
 }
 
 struct SimulatedHost {
@@ -94,6 +100,7 @@ impl Runtime {
             dice,
             skew,
             has_mishaps: false,
+            serving: Vec::new(),
         };
         let shared = Arc::new(Shared(Mutex::new(state)));
         let mut config = Config::new(Vec::new());
@@ -141,7 +148,13 @@ impl Runtime {
                     config: self.config.clone(),
                     planted: self.planted,
                 });
-                servers.push(Rc::new(Server { node, started_at, service, is_closed: false.into() }));
+                let server = Rc::new(Server { node, started_at, service, is_closed: false.into() });
+                servers.push(server.clone());
+                self.handle.spawn(async move {
+                    let is_closed =
+                        poll_fn(|_| if server.is_closed.get() { ().into() } else { Poll::Pending });
+                    or(is_closed, server.service.watch_clients()).await
+                });
             }
         }
     }
@@ -160,6 +173,10 @@ impl Runtime {
     pub fn run(&self, world: &mut World<Job>) {
         let shared = &self.handle.shared;
         shared.advance_to(world.now());
+        let serves =
+            |&id: &NodeId| !world.is_paused(id) && world.node(id).is_some_and(|node| node.is_in_touch());
+        shared.0.lock().serving =
+            self.handle.servers.borrow().iter().map(|server| server.node).filter(serves).collect();
         self.handle.watchers.borrow_mut().retain_mut(|watcher| watcher.goes_on(world));
         loop {
             for task in self.handle.spawned.take() {
@@ -178,18 +195,28 @@ impl Runtime {
                 };
                 match world.started_at(node) == started_at && mishap != Some(Failure::Unavailable) {
                     true => {
+                        let open = Arc::new(());
+                        let is_open = Arc::downgrade(&open);
+                        let done = Box::new(move |returned, trace| {
+                            drop(open);
+                            done(returned, trace)
+                        });
                         let ticket = world.submit_real(node, job, Real::new(self.hasher, body, done));
-                        self.cancels.borrow_mut().extend(cancel.map(|cancel| (cancel, node, ticket)));
+                        self.cancels
+                            .borrow_mut()
+                            .extend(cancel.map(|cancel| (cancel, node, ticket, is_open)));
                     }
                     false => done(Err(Failure::Unknown.into()), Trace::default()),
                 }
             }
             // A frozen process must hear of it when it goes on. Its twin does not know the ticket.
-            let is_due = |(cancel, node, ticket): &mut (Cancel, NodeId, Ticket)| {
-                cancel.is_cancelled() && !world.is_open_in_twin(*node, *ticket)
+            let is_due = |(cancel, node, ticket, is_open): &mut Withdrawal| {
+                is_open.strong_count() == 0 || cancel.is_cancelled() && !world.is_open_in_twin(*node, *ticket)
             };
             let due = Vec::from_iter(self.cancels.borrow_mut().extract_if(.., is_due));
-            due.into_iter().for_each(|(_, node, ticket)| world.cancel(node, ticket));
+            for (_, node, ticket, _) in due.into_iter().filter(|(cancel, ..)| cancel.is_cancelled()) {
+                world.cancel(node, ticket);
+            }
             let had_work = had_work | world.deliver_wakes() | self.executor.try_tick();
             if let Some(cause) = self.panic.take() {
                 resume_unwind(cause);
@@ -329,6 +356,10 @@ impl Host for SimulatedHost {
 
     fn id(&self) -> NodeId {
         self.node
+    }
+
+    fn is_serving(&self) -> bool {
+        self.shared.0.lock().serving.contains(&self.node)
     }
 
     fn config(&self) -> &Config {

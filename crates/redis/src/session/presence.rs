@@ -1,0 +1,108 @@
+//! Clients that give up on a node which is out of service.
+//!
+//! Such a client hangs up, and sends its request again. But one that sends and closes looks the same, and wants to be
+//! served. Only the node's own state tells them apart. So the rule is: **a connection that is found closed while the node
+//! is out of service runs nothing more.** `journal/abandoned-requests.md` has the reasons.
+
+use super::Service;
+use super::host::Clock;
+use harbor::Cancel;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+/// A node that has not served for so long is out of service. So is one that was paused for so long, until as long again
+/// has passed: by then it has met the connections that were closed meanwhile.
+const OUTAGE: Duration = Duration::from_millis(500);
+/// How often it looks at itself. And how often at its connections, while it is out of service.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const SWEEP_EVERY: Duration = Duration::from_millis(20);
+
+/// The clients of one node.
+#[derive(Default)]
+pub(super) struct Clients {
+    /// By session.
+    open: Mutex<BTreeMap<usize, Arc<Presence>>>,
+    /// By the clock, in microseconds: when the node last looked at itself, and found that it had not been paused of late.
+    calm_at: Arc<AtomicU64>,
+}
+
+/// Whether one client still wants its requests run.
+pub struct Presence {
+    is_closed: Box<dyn Fn() -> bool + Send + Sync>,
+    clock: Arc<dyn Clock>,
+    calm_at: Arc<AtomicU64>,
+    /// Ends the session's own transactions, unless they have committed. It is cancelled once the client is gone.
+    pub(super) gone: Cancel,
+    /// Ends the `WATCH` turn that it last used.
+    turn: Mutex<Option<Cancel>>,
+}
+
+impl Clients {
+    pub fn add(
+        &self,
+        id: usize,
+        clock: Arc<dyn Clock>,
+        is_closed: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Arc<Presence> {
+        let (is_closed, calm_at) = (Box::new(is_closed), self.calm_at.clone());
+        let presence =
+            Arc::new(Presence { is_closed, clock, calm_at, gone: Cancel::new(), turn: None.into() });
+        self.open.lock().insert(id, presence.clone());
+        presence
+    }
+
+    pub fn remove(&self, id: usize) {
+        self.open.lock().remove(&id);
+    }
+}
+
+impl Service {
+    /// What must go on for as long as the node has sessions whose clients can hang up. It never ends.
+    pub async fn watch_clients(&self) {
+        let (mut looked_at, mut served_at, mut calm_from) =
+            (self.clock.now(), self.clock.now(), Duration::ZERO);
+        loop {
+            let (is_serving, now) = (self.host.is_serving(), self.clock.now());
+            if now - std::mem::replace(&mut looked_at, now) > OUTAGE {
+                calm_from = now + OUTAGE;
+            }
+            if is_serving {
+                served_at = now;
+            }
+            if now >= calm_from {
+                self.clients.calm_at.store(now.as_micros() as u64, SeqCst);
+            }
+            let is_out = now < calm_from || now - served_at > OUTAGE;
+            if is_out {
+                let clients = Vec::from_iter(self.clients.open.lock().values().cloned());
+                clients.iter().for_each(|client| client.give_up_if_closed());
+            }
+            self.clock.sleep(if is_out { SWEEP_EVERY } else { LOOK_EVERY }).await;
+        }
+    }
+}
+
+impl Presence {
+    /// Fails if the client is gone. Whatever writes must ask this last, for after a pause it may run before the sweep does.
+    pub fn check(&self) -> harbor::Result<()> {
+        if self.clock.now() > Duration::from_micros(self.calm_at.load(SeqCst)) + OUTAGE {
+            self.give_up_if_closed();
+        }
+        if self.gone.is_cancelled() { Err(harbor::Error::Cancelled) } else { Ok(()) }
+    }
+
+    /// A turn may pass from one connection to another, so it has a `Cancel` of its own.
+    pub(super) fn use_turn(&self, turn: Cancel) {
+        *self.turn.lock() = Some(turn);
+    }
+
+    fn give_up_if_closed(&self) {
+        if self.gone.is_cancelled() || (self.is_closed)() {
+            self.gone.cancel();
+            self.turn.lock().take().inspect(Cancel::cancel);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Clients that hang up before their replies: those that give up on a node, and those that only send.
+
+use crate::client::{Client, encode};
+use crate::cluster::{Cluster, eventually};
+use crate::faults::isolate;
+use harbor::internal::Fault;
+use harbor::tls::rustls::{ClientConnection, StreamOwned};
+use harbor::{Harbor, NodeId};
+use std::io::BufReader;
+use std::net::Shutdown;
+use std::thread::sleep;
+use std::time::Duration;
+
+/// Ample for a node to find that it is out of service, and to look at its connections.
+const NOTICE: Duration = Duration::from_secs(2);
+
+fn send(client: &mut Client, lines: &[&str]) {
+    client.send(&Vec::from_iter(lines.iter().flat_map(|line| encode(&Vec::from_iter(line.split(' '))))));
+}
+
+fn half_close(client: &Client) {
+    client.0.get_ref().shutdown(Shutdown::Write).unwrap();
+}
+
+/// So no request is refused merely for its wait.
+fn patient_cluster() -> Cluster {
+    Cluster::start_with(5, |config, _| config.settings.give_up_after_ms = Some(120_000.0))
+}
+
+/// Waits until all its other connections have ended, and with them all that they could run.
+fn settle(client: &mut Client) {
+    eventually("the others have gone", || client.ask("INFO clients").contains(r"connected_clients:1\r"));
+}
+
+#[test]
+fn a_cut_off_node_runs_nothing_for_a_client_that_has_hung_up() {
+    let cluster = patient_cluster();
+    let (mut witness, mut watcher, mut stayer) = (cluster.client(0), cluster.client(4), cluster.client(4));
+    assert_eq!(witness.ask("SET kept 1"), "+OK");
+    // The second attempt has a turn.
+    watcher.ask("WATCH berth");
+    witness.ask("SET berth 0");
+    assert_eq!(watcher.exec(&["INCR berth"]), "*-1");
+    assert_eq!(watcher.ask("WATCH berth"), "+OK");
+    isolate(&cluster, 4);
+    sleep(NOTICE);
+    send(&mut watcher, &["MULTI", "INCR berth", "EXEC"]);
+    send(&mut stayer, &["INCR stayed"]);
+    let pipeline = vec!["INCR fees"; 3000];
+    let requests: [&[&str]; 7] = [
+        &["INCR fees"],
+        &pipeline,
+        &["MULTI", "INCR fees", "EXEC"],
+        &["EVAL return(redis.call('INCR',KEYS[1])) 1 fees"],
+        &["ONCE receipt INCR fees"],
+        &["GET fees", "CLIENT SETNAME late", "INCR fees"],
+        &["FLUSHALL"],
+    ];
+    let mut clients = requests.map(|_| cluster.client(4));
+    clients.iter_mut().zip(requests).for_each(|(client, lines)| send(client, lines));
+    let mut half = cluster.client(4);
+    send(&mut half, &["INCR fees"]);
+    sleep(Duration::from_millis(200));
+    // The node has no reason to read this yet.
+    send(&mut half, &["INCR fees"]);
+    half_close(&half);
+    drop((clients, watcher));
+    sleep(NOTICE);
+    cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
+    assert_eq!(stayer.reply(), ":1");
+    (0..2).for_each(|_| assert!(half.reply().starts_with("-TRYAGAIN ")));
+    settle(&mut stayer);
+    let expected = ["GET fees", "GET berth", "GET kept"].map(|line| witness.ask(line));
+    assert_eq!(expected, ["GET none", "ECHO 0", "ECHO 1"].map(|line| witness.ask(line)));
+}
+
+/// The body has ended by then, so only a withdrawal can keep its record from being sent again.
+#[test]
+fn a_write_to_a_cached_key_whose_record_was_lost_in_the_cut_is_not_sent_again() {
+    let cluster = patient_cluster();
+    let has_no_role = |&id: &usize| !cluster.nodes[0].internal().view().unwrap().needs(NodeId(id as u16));
+    let id = (0..5).rev().find(has_no_role).unwrap();
+    let (node, mut client) = (&cluster.nodes[id], cluster.client(id));
+    let before = node.internal().counters().local_commits;
+    eventually("it has the key cached", || {
+        (0..10).for_each(|_| _ = client.ask("SET fees 0"));
+        node.internal().counters().local_commits > before
+    });
+    isolate(&cluster, id);
+    send(&mut client, &["SET fees 1"]);
+    drop(client);
+    // Any other's request for the key has the hub shut the node out, and so void that record.
+    let mut witness = cluster.client(id + 1);
+    assert_eq!(witness.ask("SET fees 0"), "+OK");
+    sleep(NOTICE);
+    node.internal().inject(Fault::Heal).unwrap();
+    settle(&mut cluster.client(id));
+    assert_eq!(witness.ask("GET fees"), witness.ask("ECHO 0"));
+}
+
+#[test]
+fn a_close_is_seen_under_tls() {
+    let cluster = Cluster::start_with(3, |config, dir| {
+        config.settings.give_up_after_ms = Some(120_000.0);
+        config.tls = Some(harbor::tls::generate(config, dir).unwrap());
+    });
+    let connect = || {
+        let trust = harbor::tls::connector(cluster.nodes[2].config()).unwrap().unwrap();
+        let tls = ClientConnection::new(trust, harbor::tls::server_name(NodeId(2))).unwrap();
+        let mut client = Client(BufReader::new(StreamOwned::new(tls, cluster.client(2).0.into_inner())));
+        assert_eq!(client.ask("PING"), "+PONG");
+        client
+    };
+    let mut stayer = connect();
+    connect().send(&encode(&["INCR", "fees"]));
+    eventually("it is served", || stayer.ask("INCRBY fees 0") == ":1");
+    isolate(&cluster, 2);
+    sleep(NOTICE);
+    connect().send(&encode(&["INCR", "fees"]));
+    sleep(NOTICE);
+    cluster.nodes[2].internal().inject(Fault::Heal).unwrap();
+    eventually("the others have gone", || stayer.ask("INFO clients").contains(r"connected_clients:1\r"));
+    assert_eq!(stayer.ask("INCRBY fees 0"), ":1");
+}
+
+#[test]
+fn a_node_that_has_yet_to_start_runs_nothing_for_a_client_that_has_hung_up() {
+    let (mut config, _dir) = Cluster::configure(3);
+    config.settings.give_up_after_ms = Some(120_000.0);
+    let first = Harbor::start(config.clone(), NodeId(0)).unwrap();
+    let server = harbor_redis::serve(&first).unwrap();
+    let mut stayer = Client::connect(server.address());
+    send(&mut Client::connect(server.address()), &["INCR fees"]);
+    send(&mut stayer, &["INCR fees"]);
+    sleep(NOTICE);
+    let others = [1, 2].map(|id| Harbor::start(config.clone(), NodeId(id)).unwrap());
+    stayer.reply();
+    settle(&mut stayer);
+    assert_eq!(stayer.ask("INCRBY fees 0"), ":1");
+    others.iter().chain([&first]).for_each(Harbor::halt);
+}
+
+#[test]
+fn a_node_that_serves_runs_all_that_a_client_sent_before_it_closed_however_long_that_takes() {
+    let cluster = Cluster::start(3);
+    let (began, has_begun) = std::sync::mpsc::channel();
+    let holder = cluster.nodes[0].transaction().writes(["fees"]).run_async(move |_| {
+        _ = began.send(());
+        sleep(Duration::from_secs(3));
+        Ok(())
+    });
+    has_begun.recv().unwrap();
+    send(&mut cluster.client(2), &["INCR fees"]);
+    send(&mut cluster.client(2), &["MULTI", "INCR fees", "EXEC"]);
+    let mut half = cluster.client(2);
+    send(&mut half, &vec!["INCR fees"; 20_000]);
+    half_close(&half);
+    holder.wait().unwrap();
+    (0..20_000).for_each(|_| assert!(half.reply().starts_with(':')));
+    let mut witness = cluster.client(2);
+    settle(&mut witness);
+    assert_eq!(witness.ask("INCRBY fees 0"), ":20002");
+}

@@ -1,0 +1,36 @@
+# Requests whose client has hung up
+
+**Decision.** A Redis connection that is found closed while its node is out of service runs nothing more. On a node that serves, a close changes nothing.
+
+## The problem
+Stock clients time out, hang up and send the request again. A cut-off node [kept every try](bugs/313-abandoned-request-runs-later.md), and committed them all when the cut ended.
+But `echo INCR n | nc` also hangs up before its reply, and Redis serves it. On the socket the two look the same.
+
+| Option | Verdict |
+|---|---|
+| Drop whatever a closed connection has left | It loses the requests of those who send and close |
+| Drop a request that has waited long, if its connection is closed | A hot key or a long pipeline makes a healthy node's requests wait too |
+| Refuse at once while out of service | Every failover would become errors, where it is now a delay |
+| Compare the kernel's time of arrival with the last outage | It needs `TCP_INFO`, and tells only of the last byte |
+| **Go by the node's state when it finds the connection closed** | Chosen. It keeps nothing for each request |
+
+Only the last was built (`crates/redis/src/session/presence.rs`).
+
+## How it works
+- One task asks the node ten times a second whether it is in touch: it serves, hears a leader, and has not waited for a quarter of its lease with no sign of a commit. After 500 ms of no, the node is out of service.
+  That is a guess: a brief change of view should cost a client that sends and closes nothing, and most clients wait for seconds.
+- The task then asks the kernel every 20 ms which connections are closed (`POLLRDHUP`). That sees a close behind unread input, and under TLS. It cancels those connections' transactions, and their `WATCH` turns.
+  The cancelling is for a run that has ended, whose record would be sent again in the next session.
+- Each run checks the connection as its last step. That is for a transaction that had no place yet, and for the rest of a pipeline. `FLUSHALL` checks before each page.
+- **A pause** shows as a gap of 500 ms between two looks. On waking, a run may end before that task has run, so the run's check reads the time of the last look, and asks the kernel itself if that is old.
+  The node stays out of service for 500 ms more, since connections wait in the listener's queue.
+
+On five processes, go-redis 9.24 at its defaults, with 12 callers and a cut of 12 s, had 12 of 1,060 calls applied twice before, and 0 of 1,069 after. None failed in either run.
+
+The simulator's Redis servers run the same task, and its clients hang up when they time out. So its histories are checked with withdrawals among them. It does not check that a request is dropped, and it does not pause sessions with their node.
+
+## What is left
+[The Redis page](../docs/redis.md#a-client-that-hangs-up) lists what can still be applied. A record that has been sent cannot be taken back. After a pause, a run that had passed its check races with the sweep.
+
+**The libraries are left as they are.** A dropped `Pending` is documented to go on, and programs use that to send and forget. Python's cancel starts no further run, and says that one which has begun may commit.
+Unlike a Redis client, both can learn the truth: with a deadline they get `DeadlineMissed` only if nothing was applied. And neither sends a transaction again by itself.
