@@ -121,7 +121,8 @@ Wake-ups are dear on so busy a machine. At a load of about 40, an earlier draft 
 | | A thread each | 11% | never | never | 654 µs | 541 MB |
 
 So overload by undeclared bodies is far worse than it was. The gigabytes are the benchmark's own: mimalloc gives each thread a page for every size, and on a role holder those are huge pages.
-Clearing them took 56% of all processor time. A program on the C library's allocator pays about 20 KB a thread, as in the first table. Bodies that are `async` would be sound and keep no thread; they are not built.
+Clearing them took 56% of all processor time. A program on the C library's allocator pays about 20 KB a thread, as in the first table.
+The slowness stays without them, and no node then uses even half a core. Our guess is that each hot turn, and the driver's lock, waits for a thread to get a core. A quiet machine was not tried. Bodies that are `async` would be sound and keep no thread; they are not built.
 
 ## A run cannot change threads
 Its stack may refer to thread-locals, so moving it would be unsound. A long body therefore holds up all that share its thread.
