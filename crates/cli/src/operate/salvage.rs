@@ -36,6 +36,8 @@ pub struct SalvageArgs {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// Write it even if acknowledged writes are missing, or may be
+    // It gains a backup, which is nothing to measure. It is off so that nobody takes part of the data for all of it.
+    // Give it once no more disks can be found. See journal/salvage.md.
     #[arg(long)]
     accept_data_loss: bool,
 }

@@ -185,7 +185,7 @@ fn a_new_cluster_on_the_old_addresses_refuses_the_old_disks_and_nodes() {
 fn a_mistaken_salvage_says_why_and_writes_nothing() {
     let (cluster, other) = (Cluster::up("--nodes 1"), Cluster::up("--nodes 1"));
     let disk = all_disks(&cluster);
-    refuses(&cluster, &disk, ACCEPT, "in use by another node");
+    refuses(&cluster, &disk, ACCEPT, "in use by another node; save its tables");
     [&cluster, &other].iter().for_each(|it| _ = it.run("cluster down"));
     refuses(&cluster, &all_disks(&other), ACCEPT, "it belongs to node 0 of cluster");
     refuses(&cluster, &[cluster.dir().join("logs")], ACCEPT, "damaged or not Harbor's");
@@ -196,6 +196,10 @@ fn a_mistaken_salvage_says_why_and_writes_nothing() {
     assert!(!missing.exists());
     fs::create_dir(&empty).unwrap();
     refuses(&cluster, std::slice::from_ref(&empty), ACCEPT, "none of these holds");
+
+    let identity = all_disks(&other)[0].join("identity.toml");
+    fs::write(identity, "rubbish").unwrap();
+    refuses(&other, &all_disks(&other), ACCEPT, "leave it out, or give a copy of it that file");
 
     let inside = disk[0].join("salvaged");
     assert!(salvage_to(&cluster, &disk, inside.to_str().unwrap(), "").unwrap_err().contains("elsewhere"));

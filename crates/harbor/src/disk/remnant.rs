@@ -18,7 +18,8 @@ pub(crate) struct Remnant {
 impl Remnant {
     /// It must be of that cluster. `None` if no node has used it.
     pub fn open(path: &Path, config: &Config) -> Result<Option<Remnant>> {
-        let directory = Directory::lock_existing(path)?;
+        let directory =
+            Directory::lock_existing(path, "save its tables with `harbor save-tables`, and then stop it")?;
         Ok(directory.look(config)?.map(|(node, files)| Remnant { directory, node, files }))
     }
 
