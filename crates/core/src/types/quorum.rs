@@ -37,6 +37,17 @@ pub fn may_hide_growth(members: usize, joiners: usize) -> bool {
     members / 2 < largest_minority(members + joiners)
 }
 
+/// How few of the `members` a cold start can do with. Any that is written off counts among them, as an empty disk does.
+pub fn fewest_to_start(members: usize) -> usize {
+    let spares_one = largest_minority(members) > 0 && has_heard_enough(members, 1, members);
+    members - usize::from(spares_one)
+}
+
+/// How large a cluster may grow before the `fewest` that could ever start it are a minority, whose disks may be put back.
+pub fn most_members(fewest: usize) -> usize {
+    2 * fewest
+}
+
 /// Whether an empty disk on which a node first saves Raft's log is the first that can have stored an epoch for it: the
 /// process is of its first `generation`, or the node is not yet placed in any view.
 pub fn is_first_disk(generation: u64, is_placed: bool) -> bool {

@@ -1,68 +1,81 @@
-//! A second model: a cluster is founded, grows and shrinks, while disks are emptied or put back to any earlier state.
+//! A second model: a cluster is founded, grows and shrinks, and then a minority is emptied, put back or written off.
 //!
-//! It asks one thing: can members start by themselves, though none of their disks shows the present membership? A change
-//! is one step, and reaches a majority of the old members and of the new. The first model covers what happens between.
+//! It asks one thing: can some nodes start by themselves, though none of their disks shows the present membership?
+//! An `add` takes several steps: the order, and a change for each part of its joiners. A change may also drop members, as
+//! in a `replace`. Each step reaches as few disks as the rules allow, since a disk that knows more only hinders a start.
 
-use harbor_core::quorum::largest_minority;
+use harbor_core::quorum::{has_heard_enough, largest_minority};
 use stateright::{Model, Property};
 
 pub const ONE_CLUSTER: &str = "every start knows of every change of membership";
-pub const STARTS_WITHOUT_JOINER: &str = "a cluster starts though a joiner of its file never came";
+const GROWS_UNASKED: &str = "a cluster doubles without the operator's word";
+const REPLACES_THE_DEAD: &str = "a member that never stored the order is replaced in one change";
+const STARTS_WITHOUT_JOINER: &str = "a cluster starts though a joiner never came";
 
 #[derive(Clone, Copy)]
 pub struct Growth {
     pub nodes: usize,
-    pub changes: usize,
+    pub steps: usize,
+    /// Joiners become members only once every member that stays has stored the newest order to add.
+    pub stored_by_all: bool,
+    pub fewest_to_start: fn(usize) -> usize,
+    pub most_members: fn(usize) -> usize,
+    /// The bound goes by the smallest membership, and not by the first.
+    pub follows_shrinking: bool,
     /// From the numbers of members and joiners: whether a cold start waits for the joiners.
     pub awaits_joiners: fn(usize, usize) -> bool,
+    /// It waits for them anyhow if a member's disk is empty or missing.
+    pub doubts_gaps: bool,
     /// An empty disk founds a cluster only if it was asked to.
     pub founds_once: bool,
     pub fresh_ids: bool,
-    /// Each member's file counts, and not only the first's.
-    pub heeds_all_files: bool,
-    /// What no rule can make up for: all the old members' files are from before the cluster grew.
-    pub all_files_may_be_old: bool,
+    /// A node that is written off, or started on an empty disk, counts against the minority even if it was removed.
+    pub counts_removed: bool,
+    /// Copies that the operator has said to be destroyed are never put back.
+    pub keeps_word: bool,
+    /// The coordinator of the start has the newest cluster file. Otherwise every file is as old as the disks.
+    pub heeds_newest_file: bool,
 }
 
 /// A bit for each node.
 type Set = u8;
 
+/// What Raft's log says, after some step.
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Stage {
+    members: Set,
+    joining: Set,
+}
+
 #[derive(Clone, Debug, Hash, PartialEq)]
 pub struct State {
-    /// Each membership so far.
-    history: Vec<Set>,
+    history: Vec<Stage>,
     /// How much of the history each node's disk has. 0 is empty.
     disks: Vec<usize>,
-    lost: Set,
-    /// Those whom an `add` has put in the file, and not yet added.
-    listed: Set,
-    split: bool,
-    spared_joiner: bool,
+    /// How much of it a disk needs to have the newest order to add.
+    ordered: usize,
+    fewest: usize,
+    /// The joiners for whom the operator has said that the old copies are destroyed.
+    vouched_for: Set,
+    /// The first stage that a copy of a disk may show.
+    oldest_copy: usize,
 }
 
+/// Each is stored `on` these disks.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
-    List(Set),
-    Change {
-        to: Set,
-        on: Set,
-    },
-    PutBack {
-        node: usize,
-        to: usize,
-    },
-    /// The members of that membership start, with nobody else in reach. One has the `file`, and the rest old ones.
-    Start {
-        of: usize,
-        file: File,
-        at_first: bool,
-    },
+    Order { joiners: Set, with_word: bool, on: Set },
+    Withdraw { joiner: Set, on: Set },
+    Change { to: Set, on: Set },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct File {
-    members: Set,
-    joiners: Set,
+/// A cold start from an earlier `stage`. The other nodes that it needs are there, on disks that know nothing newer.
+#[derive(Clone, Copy, Debug)]
+pub struct Start {
+    stage: usize,
+    /// Written off, or on empty disks. Either will do, but the second can also be beside one that is spared.
+    gone: Set,
+    spared: Set,
 }
 
 impl Model for Growth {
@@ -71,98 +84,165 @@ impl Model for Growth {
 
     fn init_states(&self) -> Vec<State> {
         let founded = |founders: usize| State {
-            history: vec![(1 << founders) - 1],
+            history: vec![Stage { members: first(founders, Set::MAX), joining: 0 }],
             disks: (0..self.nodes).map(|node| usize::from(node < founders)).collect(),
-            lost: 0,
-            listed: 0,
-            split: false,
-            spared_joiner: false,
+            ordered: 0,
+            fewest: (self.fewest_to_start)(founders),
+            vouched_for: 0,
+            oldest_copy: 0,
         };
         (1..=self.nodes).map(founded).collect()
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        let now = state.members();
-        if state.history.len() <= self.changes && state.lost == 0 {
-            let used = if self.fresh_ids { state.ever(state.history.len()) } else { now };
-            let unused = ((1 << self.nodes) - 1) & !used;
-            steps.extend(subsets(unused).filter(|&set| state.listed == 0 && set != 0).map(Step::List));
-            let fewer = subsets(now).filter(|_| state.listed == 0);
-            for to in fewer.chain([now | state.listed]).filter(|&to| to != 0 && to != now) {
-                let is_enough = |&on: &Set| [now, to].iter().all(|&of| 2 * size(on & of) > size(of));
-                steps.extend(subsets(now | to).filter(is_enough).map(|on| Step::Change { to, on }));
+        if state.history.len() > self.steps {
+            return;
+        }
+        let Stage { members, joining } = state.now();
+        let used = if self.fresh_ids { state.ever(state.history.len()) } else { members | joining };
+        let unused = first(self.nodes, Set::MAX) & !used;
+        for on in bare_majorities(members, members) {
+            for joiners in (1..=size(unused)).map(|count| first(count, unused)) {
+                steps.extend([false, true].map(|with_word| Step::Order { joiners, with_word, on }));
+            }
+            steps.extend(ids(joining).map(|node| Step::Withdraw { joiner: 1 << node, on }));
+        }
+        for to in subsets(members | joining).filter(|&to| to & members != 0 && to != members) {
+            let most = (self.most_members)(state.fewest).max(size(members));
+            if size(to) <= most || to & state.vouched_for != 0 {
+                steps.extend(bare_majorities(members, to).map(|on| Step::Change { to, on }));
             }
         }
-        // The disks of removed nodes are outside the promise, so they are left as they are.
-        for node in ids(now).filter(|node| size(state.lost | 1 << node) <= largest_minority(size(now))) {
-            steps.extend((0..state.disks[node]).map(|to| Step::PutBack { node, to }));
-        }
-        for (of, &then) in state.history.iter().enumerate() {
-            let mut files = vec![File { members: now, joiners: state.listed }];
-            // The last change was an `add` that never came to rewrite the file.
-            files.extend(
-                (of + 2 == state.history.len()).then_some(File { members: then, joiners: now & !then }),
-            );
-            files.extend(self.all_files_may_be_old.then_some(File { members: then, joiners: 0 }));
-            for file in files {
-                steps.extend([true, false].map(|at_first| Step::Start { of, file, at_first }));
-            }
-        }
-        // Whatever the rules on files, an empty disk may have the first one.
-        if ids(state.history[0]).all(|node| state.disks[node] == 0) {
-            steps.push(Step::Start {
-                of: 0,
-                file: File { members: state.history[0], joiners: 0 },
-                at_first: true,
-            });
-        }
+        // Of two nodes that nothing tells apart, it is enough to try the first for the greater part.
+        let twins = state.twins();
+        steps.retain(|step| {
+            let (Step::Order { joiners: set, on, .. }
+            | Step::Withdraw { joiner: set, on }
+            | Step::Change { to: set, on }) = step;
+            let part = |node: usize| (set >> node & 1, on >> node & 1);
+            twins.iter().all(|&(first, second)| part(first) >= part(second))
+        });
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
-        let mut next = state.clone();
-        match step {
-            Step::List(joiners) => next.listed = joiners,
+        let (mut next, Stage { members, joining }) = (state.clone(), state.now());
+        let (stage, on) = match step {
+            Step::Order { joiners, with_word, on } => {
+                next.ordered = state.history.len() + 1;
+                next.vouched_for |= if with_word { joiners } else { 0 };
+                (Stage { members, joining: joining | joiners }, on)
+            }
+            Step::Withdraw { joiner, on } => (Stage { members, joining: joining & !joiner }, on),
             Step::Change { to, on } => {
-                next.history.push(to);
-                next.listed = 0;
-                ids(on).for_each(|node| next.disks[node] = next.history.len());
-            }
-            Step::PutBack { node, to } => (next.disks[node], next.lost) = (to, state.lost | 1 << node),
-            Step::Start { of, file, at_first } => {
-                let then = state.history[of];
-                let best = ids(then).map(|node| state.disks[node]).max()?;
-                let blank = ids(then).filter(|&node| state.disks[node] == 0).count();
-                let founds = best == 0 && of == 0 && !self.founds_once;
-                let resumes = best == of + 1 && 2 * blank < size(then);
-                let is_heeded = at_first || self.heeds_all_files || size(then) == 1;
-                let unplaced = if is_heeded { !state.ever(of + 1) } else { 0 };
-                let (members, joiners) = (file.members & unplaced, file.joiners & unplaced);
-                if !(founds || resumes) || members != 0 || (self.awaits_joiners)(size(then), size(joiners)) {
-                    return None;
+                // A joiner was admitted by a log that names it.
+                for node in ids(to & joining) {
+                    let named = state.history.iter().rposition(|stage| stage.joining >> node & 1 == 0)?;
+                    next.disks[node] = next.disks[node].max(named + 2);
                 }
-                next.split |= founds || of + 1 < state.history.len();
-                next.spared_joiner |= joiners != 0;
+                for node in ids(to & members).filter(|_| self.stored_by_all && to & joining != 0) {
+                    next.disks[node] = next.disks[node].max(state.ordered);
+                }
+                let fewest = (self.fewest_to_start)(size(to));
+                if to & state.vouched_for != 0 {
+                    next.fewest = fewest;
+                    next.oldest_copy = if self.keeps_word { state.history.len() } else { 0 };
+                } else if self.follows_shrinking {
+                    next.fewest = next.fewest.min(fewest);
+                }
+                (Stage { members: to, joining: joining & !to }, on)
             }
-        }
-        (next != *state).then_some(next)
+        };
+        next.history.push(stage);
+        next.vouched_for &= stage.joining;
+        ids(on).for_each(|node| next.disks[node] = next.history.len());
+        Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(ONE_CLUSTER, |_, state: &State| !state.split),
-            Property::sometimes(STARTS_WITHOUT_JOINER, |_, state: &State| state.spared_joiner),
+            Property::always(ONE_CLUSTER, |growth: &Growth, state| growth.second_cluster(state).is_none()),
+            Property::sometimes(GROWS_UNASKED, |_, state: &State| {
+                state.fewest == 2 && size(state.history[0].members) == 2 && size(state.now().members) == 4
+            }),
+            Property::sometimes(REPLACES_THE_DEAD, |_, state: &State| {
+                state.history.len() == 3 && state.now().members == 0b1011 && state.disks[2] == 1
+            }),
+            Property::sometimes(STARTS_WITHOUT_JOINER, |growth: &Growth, state: &State| {
+                let Stage { members, joining } = state.now();
+                joining != 0 && growth.needed(state, state.history.len() - 1, 0) == members
+            }),
         ]
     }
 }
 
+impl Growth {
+    /// A start from before the last change of membership, for which no more than a minority has failed.
+    pub fn second_cluster(&self, state: &State) -> Option<Start> {
+        let (now, founders) = (state.now().members, state.history[0].members);
+        let changed = state.history.windows(2).rposition(|pair| pair[0].members != pair[1].members)?;
+        let may_fail = |nodes: Set| {
+            size(if self.counts_removed { nodes } else { nodes & now }) <= largest_minority(size(now))
+        };
+        if !self.founds_once && may_fail(founders) {
+            return Some(Start { stage: 0, gone: founders, spared: 0 });
+        }
+        let mut starts = (0..=changed).flat_map(|stage| {
+            let members = state.history[stage].members;
+            let gone = subsets(self.needed(state, stage, members)).filter(|&gone| may_fail(gone));
+            gone.flat_map(move |gone| {
+                let spared = ids(members & !gone).map(|node| 1 << node);
+                spared.chain([0]).map(move |spared| Start { stage, gone, spared })
+            })
+        });
+        starts.find(|&start| self.failures(state, start).is_some_and(may_fail))
+    }
+
+    /// Whom a start from that stage waits for, as `views/bootstrap.rs` has it.
+    fn needed(&self, state: &State, stage: usize, lacking: Set) -> Set {
+        let Stage { members, joining } = state.history[stage];
+        let seen_off = state.ever(stage + 1) & !members & !joining;
+        let listed = if self.heeds_newest_file { state.now().members & !seen_off & !members } else { 0 };
+        let awaits_joiners = self.doubts_gaps && lacking & members != 0
+            || (self.awaits_joiners)(size(members), size(joining | listed));
+        members | listed | if awaits_joiners { joining } else { 0 }
+    }
+
+    /// Who must have been emptied, put back or written off for this start. `None` if it is refused, or cannot be had.
+    fn failures(&self, state: &State, Start { stage, gone, spared }: Start) -> Option<Set> {
+        let (members, needed) = (state.history[stage].members, self.needed(state, stage, gone | spared));
+        let may_spare = needed == members
+            && largest_minority(size(members)) > 0
+            && has_heard_enough(size(members), 1, size(members));
+        if spared != 0 && !may_spare || 2 * size(gone & members) >= size(members) {
+            return None;
+        }
+        let here = needed & !gone & !spared;
+        let put_back =
+            ids(here).filter(|&node| state.disks[node] > stage + 1).fold(0, |all, node| all | 1 << node);
+        // The disk of a removed node is erased. A copy of any other may show this stage or an earlier one.
+        let removed = !(state.now().members | state.now().joining);
+        (here & removed == 0 && (put_back == 0 || stage >= state.oldest_copy)).then_some(gone | put_back)
+    }
+}
+
 impl State {
-    fn members(&self) -> Set {
+    fn now(&self) -> Stage {
         *self.history.last().expect("it was founded")
     }
 
-    /// All who were members in the first `len` memberships.
+    fn twins(&self) -> Vec<(usize, usize)> {
+        let are_alike = |&(first, second): &(usize, usize)| {
+            let sets = self.history.iter().flat_map(|stage| [stage.members, stage.joining]);
+            self.disks[first] == self.disks[second]
+                && sets.chain([self.vouched_for]).all(|set| set >> first & 1 == set >> second & 1)
+        };
+        let pairs = (0..self.disks.len()).flat_map(|second| (0..second).map(move |first| (first, second)));
+        pairs.filter(are_alike).collect()
+    }
+
+    /// All whom the first `len` stages name.
     fn ever(&self, len: usize) -> Set {
-        self.history[..len].iter().fold(0, |all, members| all | members)
+        self.history[..len].iter().fold(0, |all, stage| all | stage.members | stage.joining)
     }
 }
 
@@ -174,6 +254,16 @@ fn ids(set: Set) -> impl Iterator<Item = usize> {
     (0..8).filter(move |id| set >> id & 1 == 1)
 }
 
+fn first(count: usize, of: Set) -> Set {
+    ids(of).take(count).fold(0, |all, id| all | 1 << id)
+}
+
 fn subsets(of: Set) -> impl Iterator<Item = Set> {
-    (0..=of).filter(move |set| set & !of == 0)
+    std::iter::successors(Some(of), move |set| Some(set.checked_sub(1)? & of))
+}
+
+/// The sets that are a majority of both, and could spare nobody.
+fn bare_majorities(old: Set, new: Set) -> impl Iterator<Item = Set> {
+    let is_enough = move |on: Set| [old, new].iter().all(|&of| 2 * size(on & of) > size(of));
+    subsets(old | new).filter(move |&on| is_enough(on) && !ids(on).any(|node| is_enough(on & !(1 << node))))
 }

@@ -8,10 +8,10 @@ mod marks;
 
 use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
 use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
-use growth::{Growth, ONE_CLUSTER, STARTS_WITHOUT_JOINER};
+use growth::{Growth, ONE_CLUSTER};
 use harbor_core::quorum::{
-    early_votes, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority, may_be_durable,
-    may_hide_growth, write_quorum,
+    early_votes, fewest_to_start, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority,
+    may_be_durable, may_hide_growth, most_members, write_quorum,
 };
 use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
 use stateright::{Checker, HasDiscoveries, Model};
@@ -146,44 +146,64 @@ fn each_rule_of_recovery_is_needed() {
 }
 
 const GROWTH: Growth = Growth {
-    nodes: 5,
-    changes: 2,
+    nodes: 7,
+    steps: 4,
+    stored_by_all: true,
+    fewest_to_start,
+    most_members,
+    follows_shrinking: true,
     awaits_joiners: may_hide_growth,
+    doubts_gaps: true,
     founds_once: true,
     fresh_ids: true,
-    heeds_all_files: true,
-    all_files_may_be_old: false,
+    counts_removed: true,
+    keeps_word: true,
+    heeds_newest_file: false,
 };
+
+/// The second line of defence: the operator has kept old copies after all, but the file is the newest.
+const BROKEN_WORD: Growth = Growth { nodes: 5, keeps_word: false, heeds_newest_file: true, ..GROWTH };
+
+fn stays_one_cluster(growth: Growth) {
+    let checker = growth.checker().threads(4).spawn_dfs().join();
+    println!("{} nodes, {} steps: {} states", growth.nodes, growth.steps, checker.unique_state_count());
+    checker.assert_properties();
+}
 
 #[test]
 fn one_cluster_never_becomes_two_as_it_grows_and_shrinks() {
-    for growth in [GROWTH, Growth { nodes: 7, changes: 1, ..GROWTH }] {
-        let checker = growth.checker().spawn_dfs().join();
-        println!(
-            "{} nodes, {} changes: {} states",
-            growth.nodes,
-            growth.changes,
-            checker.unique_state_count()
-        );
-        checker.assert_no_discovery(ONE_CLUSTER);
-        checker.assert_any_discovery(STARTS_WITHOUT_JOINER);
-    }
+    [GROWTH, Growth { nodes: 5, steps: 6, ..GROWTH }, BROKEN_WORD].into_iter().for_each(stays_one_cluster);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn one_cluster_never_becomes_two_in_longer_histories() {
+    [Growth { nodes: 8, ..GROWTH }, Growth { steps: 5, ..GROWTH }].into_iter().for_each(stays_one_cluster);
 }
 
 #[test]
 fn each_rule_of_founding_is_needed() {
     let spares_one_more = |members, joiners: usize| may_hide_growth(members, joiners.saturating_sub(1));
     for growth in [
-        Growth { founds_once: false, ..GROWTH },
+        Growth { stored_by_all: false, ..GROWTH },
+        Growth { most_members: |_| usize::MAX, ..GROWTH },
+        Growth { most_members: |fewest| most_members(fewest) + 1, ..GROWTH },
+        Growth { fewest_to_start: |members| members, ..GROWTH },
+        Growth { follows_shrinking: false, ..GROWTH },
         Growth { awaits_joiners: spares_one_more, ..GROWTH },
-        Growth { fresh_ids: false, ..GROWTH },
-        Growth { heeds_all_files: false, ..GROWTH },
-        Growth { all_files_may_be_old: true, ..GROWTH },
+        Growth { doubts_gaps: false, ..GROWTH },
+        Growth { founds_once: false, ..GROWTH },
+        Growth { keeps_word: false, ..GROWTH },
+        Growth { fresh_ids: false, ..BROKEN_WORD },
+        Growth { counts_removed: false, ..GROWTH },
+        // No rule on growth can make up for that one: a single removal is enough.
+        Growth { counts_removed: false, steps: 1, ..GROWTH },
     ] {
         let checker =
             growth.checker().finish_when(HasDiscoveries::AnyOf([ONE_CLUSTER].into())).spawn_bfs().join();
         let path = checker.discovery(ONE_CLUSTER).expect("the weakened rule went unnoticed");
-        println!("{:?}", path.into_actions());
+        let start = growth.second_cluster(path.last_state());
+        println!("{:?}, and then {start:?}", path.into_actions());
     }
 }
 
