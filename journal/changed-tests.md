@@ -272,3 +272,11 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Three tests that a cluster refuses to serve with too many disks gone, or with holes in its log | They end at the refusal, and no longer force a start | The refusal is checked as before |
 | `views/tests/upgrades.rs`, and the runs in format 27 of `failover.rs` and `founding.rs` | They went with the raising of a format in service | The runs in the newest format are unchanged |
 | `holds_only_without`, in the log's `shared_flushes.rs` | `JoinFlushUnderWay` shows in 17 seeds of 600, so 30 seeds found it by luck, and stopped once Raft's messages had other sizes. It takes 300 | The sound code must pass ten times as many seeds. The planted bug has ten times as many in which to show. No second reader yet |
+| `old_disks_with_old_files_do_not_serve_alone` (bug 101) | It grew 1 to 3, and was expected to fail. It orders every growth of 1 to 6 nodes to up to twice as many and one more, puts back a minority, and must pass | The same check of the harness, with the old case among them. It fails without the bound. No second reader yet |
+| `old_disks_heed_the_file_of_any_one_of_them`, and the model's `heeds_all_files` | They went with the exchange of files. The first has the newest file on all old members. The model passes with no file heeded | Within the bound no file is needed, which is stricter. After a broken word, one newer file among old ones may no longer be enough. No second reader yet |
+| Tests that grow past the bound, and the audit's `add`s | They give the operator's word. Those that then put back an old disk still do | The same faults and assertions |
+| `trap_4_the_moment_five_serve...`, `a_view_from_before_the_cluster_grew_is_not_believed`, `a_lone_joiner_is_waited_for...` | A member missed the whole `add`, which then cannot happen. It stores the order, and misses all that follows | The same faults afterwards, and the same assertions. No second reader yet |
+| The `add` in `a_delayed_command_does_not_undo_a_later_one` | Its straggler cannot say that it has stored the order, so the joiner is removed before it joins, and not after | The late order meets a removed id, as before. No second reader yet |
+| Random runs: growth beside members that are dead for good | 14 seeds of 2,000 waited for an `add` that must wait. The operator removes those members beside it, as the runbook says, and gives the word past the bound | The change must still end, with exactly those members. No second reader yet |
+| `nobody_is_told_to_kill_a_node_that_a_standing_view_needs` (bug 295) | It demanded the advice to give up a hung disk with 2 of 3, and 4 of 5, down. That loses data | Its other checks stay, and `a_disk_is_given_up_only_if_the_others_hold_every_write` has every state. No second reader yet |
+| Tests that searched the core's English | They match on `Trouble` and `Halt` | The same states, with the nodes and counts that they named |

@@ -1,12 +1,13 @@
 # Founding: one cluster never becomes two
 
-**Decision.** An empty disk founds a cluster only if it was asked to, once. An id is never used again. A cold start heeds every sign that the cluster
-has grown: in the log, and in the cluster file of any member. One case is left, and no rule can close it.
+**Decision.** An empty disk founds a cluster only if it was asked to, once. An id is never used again. And a cluster grows only so that no minority
+of its members can start an earlier membership, whatever their disks and files say. Past that bound the operator gives a word, since no rule can do without one.
 
 ## The problem
 A cluster grows from one node to three. Node 0 is then a minority, and the first promise lets its disk be emptied or put back. But on such a disk node 0 is
 the whole cluster, and needs nobody. Only its cluster file said otherwise, and that failed in three ways: [an old file](bugs/02-emptied-founder.md),
 [one that calls the others joiners](bugs/03-interrupted-add.md), and [one whose ids the old log had seen off](bugs/04-reused-ids.md).
+We mended those by heeding every member's file. That left [bug 101](bugs/101-old-disks-with-old-files.md): a host that is put back as a whole has an old file too.
 
 ## The rules
 1. **Founding is asked for.** `harbor found` leaves a mark in an empty data directory, and the node removes it as it enters its first view. A cluster is
@@ -14,12 +15,20 @@ the whole cluster, and needs nobody. Only its cluster file said otherwise, and t
    cluster's id. So does the first start of each node from a `Config::new`.
 2. **An id is used once.** The leader strikes removed ids from an order to add. So a log of any age is right to ignore a node that it has seen off.
    `add` asks the cluster which ids it has known. A removal is logged even if the node was never added.
-3. **A cold start waits for every member that any file lists,** unless the log has seen it off. The coordinator asks for the file of each member whose checksum differs from the log's.
-4. **It waits for joiners too,** of any file or of the log, if the members could be a minority by now. The order to add was on a majority of the M members' disks.
+3. **Joiners become members only once every member that stays has stored the order.** So a disk that does not know of them was put back, and counts against f.
+   The leader logs who has stored it, so a new leader need not ask again.
+4. **A cluster has at most twice as many members as the fewest that could ever start it.** A membership of M can start on M nodes, or on M - 1 if M is even and over 2.
+   So 1 may become 2, 2 may become 4, 3 and 4 may become 6, and 600 may become 1,198. Those few are then more than f.
+   With `--old-copies-destroyed` the joiners come in anyhow, and the figure begins again from the membership that they join.
+5. **A cold start waits for the joiners that the log names,** if the members could be a minority by now. The change was on a majority of the M members' disks.
    They can all have forgotten it only if ⌊M/2⌋ + 1 is a minority of M + J. So one joiner is not waited for. Two are, if M is odd, and three always.
-   That holds only with all M disks here. A member that is missing or blank may have been replaced, and then every joiner is waited for.
-5. **A branch is refused when it shows.** Every node that has the cluster's log was named in it first. So if the most advanced log has never heard of such a
-   node, it is a branch. A cold start then refuses. A running node stops, if it hears such a node whose log is behind its own: as a leader, or asking for a cold start.
+   That holds only with all M disks here. If a member is missing or blank, every joiner is waited for.
+6. **Whoever is written off counts against f, even if it was removed,** and so does a removed node that is started on an empty disk. `write-off` refuses a node that its cluster file has dropped.
+
+Two more rules keep no promise. They catch an operator whose word was wrong.
+- The coordinator of a cold start waits for the members of its own file, and for its joiners as in rule 5.
+- A branch is refused when it shows. Every node that has the cluster's log was named in it first. So if the most advanced log has never heard of such a
+  node, it is a branch. A cold start then refuses. A running node stops, if it hears such a node whose log is behind its own: as a leader, or asking for a cold start.
 
 | Where the mark could be | |
 |---|---|
@@ -42,20 +51,53 @@ Whatever makes it serve there makes it serve in the second, without the write. W
 A clock does not, since A may have been off for as long. Only something that is not put back would: a witness outside the cluster, a counter in hardware,
 or the operator's word at every start after a power cut. The last would end the promise that a cluster comes back by itself.
 
-A disk that was copied between `harbor found` and the first view is such an old disk too. This is [bug 101](bugs/101-old-disks-with-old-files.md).
-A waits if half its disks are empty, or if one of its files or disks names a newer member, or enough joiners for rule 4. The same proof covers a little more:
-- A less a member that it may spare or write off, since it must start without that one in the first history too.
-- A disk of A that was not put back, but was off while the cluster grew.
-- Files or disks that name too few joiners for rule 4, if a later `add` has made A a minority.
+**We took this to mean that bug 101 had no fix. That was a wrong guess.** The second history needs A to become a minority, and the cluster can refuse that step.
+The word is then asked once, at the `add`, and not at each power cut. A disk that was copied between `harbor found` and the first view is such an old copy too.
+
+## Write-offs
+Rules 3 and 4 were first checked without write-offs. With them there is a second cluster, if a removed node may be written off for nothing:
+grow 3 to 6, remove node 0, put back the disks of 1 and 2, and write off 0, for which they wait. Two disks of five have failed.
+
+| Option | Verdict |
+|---|---|
+| Take one off the figure at each removal | The removal itself then breaks the bound, as above, and the removal of a dead node cannot be refused |
+| At most ⌈M/2⌉ newcomers to any earlier membership of M, while most of it remains | By hand, it closes the case above. But 3 could only become 5, and could then replace none of the first three. It needs a record of each membership |
+| Any rule on growth | **None is enough.** The model needs one removal and no growth: 4 become 3, the removed node is started empty, one disk is put back, and one member is spared |
+| **Count the removed node against f** | It takes an old cluster file and the operator's own act. Those written off were always counted, and the command can check its file |
+
+## `replace`
+A dead member cannot store the order. We meant to remove it first, but 3 would then pass through 2, and could later grow only to 4.
+So rule 3 spares those that leave. `replace` orders the add, waits until the joiner is ready, and orders the removal. Both then take effect in one change, with one pause.
+The same serves a cluster that is as large as it may be. Beside a member that runs, and with room, the joiner comes first, as before.
+
+## A cluster from an older format
+Formats 26 to 28 kept no smallest size. But they kept the last order about each node, and a member that no order has ever named was in every membership.
+The figure is that of those members, and at least 1. A cluster that has never changed gets its true figure. One that has written off or replaced members gets too small a one, and is asked for the word sooner.
+A cluster that is past its bound already serves, and may replace members. Nobody has given the word for its old copies, so the changelog asks for them to be destroyed.
 
 ## How we know
-`crates/core/tests/model/growth.rs` founds a cluster of any size, grows and shrinks it, and puts a minority of disks back to any earlier state. It checks five nodes
-with two changes, and seven with one. It uses the real `may_hide_growth`; the other rules are written again there. Each of four weakened rules is caught,
-and so is the case above. It leaves out rule 5, joiners that only the log knows, write-offs, the erased disks of removed nodes, and the steps of a change. `crates/core/src/views/tests/founding.rs` runs the real code.
+`crates/core/tests/model/growth.rs` founds a cluster of any size. A step is an order to add, with or without the word; the withdrawal of a joiner; or a change that takes in any of the joiners and drops any members.
+In each state it looks for a start from an earlier membership, with every file old, one member spared, and a minority emptied, put back or written off. It uses the real functions of `quorum.rs`.
+
+| Nodes | Steps | States | |
+|--:|--:|--:|---|
+| 5 | 6 | 1,512,074 | |
+| 7 | 4 | 2,498,248 | |
+| 8 | 4 | 15,345,365 | By hand: `--ignored` |
+| 7 | 5 | 53,116,742 | The same |
+| 5 | 4 | 27,715 | The word is broken, and the coordinator has the newest file |
+
+None has a second cluster. Twelve weakened rules each have one: among them no rule 3, no bound, a bound one higher, a figure that forgets the spared member or a shrinking, and a broken word.
+Since no file is heeded, the exchange of files between nodes was needless, and is gone.
+
+Our first model forgot that a *spared* member makes a start wait for every joiner, and it found a second cluster: 4 become 5, one has only the order, two are put back to it, and the fourth is spared.
+The code had that rule for another reason. It is now one of the twelve.
+
+The model leaves out the branch that shows, and the moment between a change's recovery point and its new voters. A start from there waits for both memberships, so it needs more than a start from either.
+`crates/core/src/views/tests/growth.rs` and `founding.rs` run the real code, and `crates/cli/tests/operate/growth.rs` real processes.
 
 ## Limits
-- Rule 3 needs format 28. Before that, only the coordinator's file counts, so the others take their turns only if all files agree. Rule 2 needs a leader of this release, and does not undo ids that were used again before.
-- `add` asks for the file to be copied to the old hosts first, but does not check it. An embedded node has no file that it could read again.
-- Rule 5 cannot undo what a branch has answered. A branch whose log is not the further on is left to the older checks of logs and generations, which need a leader.
-  So is any branch of a cluster that has ever been forced to start, while the rest have no leader.
+- The word is not checked, and covers copies that are made until the joiners are members.
+- If it is broken, a file helps only if the node that coordinates the start has it. An embedded node has no file that it could read again.
+- A branch that shows cannot undo what it has answered. One whose log is not the further on is left to the checks of logs and generations, which need a leader.
 - The disks of removed nodes are outside the promise. Erase them.

@@ -1,19 +1,17 @@
 # 101. Old disks with old cluster files, from before the cluster grew, serve alone
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The developer who mended bugs 2 to 4.
 
 **How it showed.** A cluster grows from one node to three. The first node's disk and its cluster file are both put back to when it was alone. It starts before it hears the others, and serves old data.
 
-**Cause.** It reads the same bytes as a one-node cluster that restarts, and that one must serve.
+**Cause.** It reads the same bytes as a one-node cluster that restarts, and that one must serve. The cluster had let it become a minority.
 
-**Tried.** [No fix is possible](../founding.md#what-cannot-be-told) without a witness that is never put back. The cases in which a disk or a file shows that they may be a minority are closed: see bugs [2](02-emptied-founder.md), [3](03-interrupted-add.md) and [4](04-reused-ids.md). Such a node now stops when it hears the cluster's leader, or the rest ask it for a cold start with an earlier log, and its log wins no cold start against nodes that it has never heard of. `add` could also refuse until every old host has the new file. That would not help a host that is put back as a whole, and is not built.
+**Tried.** The cases in which a disk or a file shows the growth were closed first: see bugs [2](02-emptied-founder.md), [3](03-interrupted-add.md) and [4](04-reused-ids.md). The rest [cannot be told](../founding.md#what-cannot-be-told), and we long took that to mean that it could not be fixed.
 
-**Test.** `old_disks_with_old_files_do_not_serve_alone` in `crates/core/src/views/tests/founding.rs`, expected to fail. The model finds the same history.
+**Fix.** [It is kept from arising.](../founding.md#the-rules) Every member stores an order to add before it takes effect, and a cluster grows to no more than twice the fewest nodes that could ever start it. Past that, the operator says that the old copies are destroyed, which is a condition of the first promise.
 
-**Review.** The proof was read, and holds. Its claim that any sign of something newer makes the old members wait did not, and is now [said exactly](../founding.md#what-cannot-be-told). Nor did every such node stop when it heard the rest: see [bug 4](04-reused-ids.md).
+**Test.** `old_disks_with_old_files_do_not_serve_alone` and `a_member_that_misses_an_order_to_add_does_not_help_old_disks_to_serve` in `crates/core/src/views/tests/growth.rs`. Each fails without its rule. The leader asserts both rules of every view that it assigns.
 
-**Cost.** None known.
-
-**Known issue.** If enough members of an earlier, smaller cluster to start it come back with both disks and cluster files from before it grew, they may serve old data, and what they acknowledge is lost; for disks below format 28, only the first member's file is heeded. Copy the newest `cluster.toml` to a host before you start it from a snapshot, or empty its data directory.
+**Cost.** Growing from 1 to 3 takes `--old-copies-destroyed`. Nobody joins beside a dead member, unless in its place. An `add` has a few more Raft entries.

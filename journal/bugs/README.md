@@ -129,7 +129,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 ## Found since
 | | What went wrong | |
 |--:|---|---|
-| [101](101-old-disks-with-old-files.md) | Old disks with old cluster files, from before the cluster grew, serve alone | open |
+| [101](101-old-disks-with-old-files.md) | Old disks with old cluster files, from before the cluster grew, serve alone | fixed |
 | [102](102-endless-type-in-serdes-buffer.md) | A type that wraps only itself overflows the stack within a tagged or untagged enum | limit |
 | [103](103-stopped-node-keeps-its-ports.md) | A stopped node's ports stay taken while its program starts a child | fixed |
 | [104](104-long-load-outlasts-the-lease.md) | Transactions fail while a start loads a long log | fixed |
@@ -308,6 +308,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [277](277-redis-command-before-the-first-view-has-no-format.md) | A Redis command that comes before its node's first view runs with no format | fixed |
 | [278](278-restore-cannot-go-on-with-a-home-down.md) | With a home down, an interrupted restore may be refused for lack of memory | fixed |
 | [279](279-restore-ends-a-loaded-script.md) | `restore --overwrite` ends a script that was loaded for good | fixed |
+| [295](295-advice-loses-data.md) | With half the nodes stopped, `status` says that empty disks will do | fixed |
 | [305](305-stalled-log-reader.md) | A stalled reader of stderr freezes a node | fixed |
 | [306](306-names-with-only-ipv6.md) | Host names with only IPv6 addresses are not served | fixed |
 | [307](307-clock-at-1970.md) | With TLS, a clock at 1970 shuts a node out | fixed |

@@ -6,7 +6,8 @@ use crate::backup::order::RestoreOrder;
 use crate::backup::{Contents, Restore, attempt, restore, save, tables};
 use crate::config::NodeConfig;
 use crate::encoding::envelope::unix_millis;
-use crate::error::Result;
+use crate::error::{Error, Result};
+use crate::http::monitor::refusal_to_grow;
 use harbor_core::NodeId;
 use harbor_core::views::Command;
 use std::path::Path;
@@ -27,9 +28,24 @@ impl Harbor {
 
 impl<'a> Admin<'a> {
     /// Asks for these nodes to become members. Each must run as a [`joiner`](NodeConfig::joiner), under a new id:
-    /// that of a removed node is ignored.
-    pub fn add_nodes(self, nodes: &[NodeConfig]) {
+    /// that of a removed node is ignored. They join once every member has stored the order, so remove any that is dead.
+    ///
+    /// It fails with [`Error::Config`], and orders nothing, if the cluster would grow past twice the fewest nodes that
+    /// could ever start it. See [`Admin::add_nodes_with_old_copies_destroyed`].
+    pub fn add_nodes(self, nodes: &[NodeConfig]) -> Result<()> {
+        let (views, joiners) =
+            (self.0.runtime().status().views, Vec::from_iter(nodes.iter().map(|node| node.id)));
+        if let Some(refusal) = refusal_to_grow(&views, &self.0.inspect().members(), &joiners) {
+            return Err(Error::Config(format!("{refusal}. Then call `add_nodes_with_old_copies_destroyed`")));
+        }
         self.0.runtime().command(Command::Add(nodes.iter().map(NodeConfig::member).collect()));
+        Ok(())
+    }
+
+    /// As [`Admin::add_nodes`], to any size. **You give your word that no snapshot or copy of a data directory from before
+    /// these nodes have joined will ever be started.** A minority on such copies could start a second cluster.
+    pub fn add_nodes_with_old_copies_destroyed(self, nodes: &[NodeConfig]) {
+        self.0.runtime().command(Command::AddVouched(nodes.iter().map(NodeConfig::member).collect()));
     }
 
     /// Asks for these members to be removed.

@@ -1,7 +1,8 @@
 //! All that can go wrong.
 
+use crate::troubles::describe_halt;
 use harbor_core::client::Failure;
-use harbor_core::views::{OUTGROWN, REPLACED};
+use harbor_core::trouble::Halt;
 
 /// A result whose error is Harbor's.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -104,9 +105,10 @@ impl Error {
     }
 
     /// Whether the node stopped because another process has run under its id. Start it again only if that one is gone.
-    /// Also if the cluster has gone on apart from it, while it ran on an old disk. Empty that disk first.
+    /// Also if the cluster has gone on apart from it, while it ran on an old disk. It cannot rejoin on that disk.
     pub fn is_replaced(&self) -> bool {
-        matches!(self, Error::Stopped(reason) if [REPLACED, OUTGROWN].contains(&reason.as_str()))
+        let reasons = [Halt::Replaced, Halt::Outgrown].map(|halt| describe_halt(&halt));
+        matches!(self, Error::Stopped(reason) if reasons.contains(reason))
     }
 
     /// For `map_err`.

@@ -97,8 +97,7 @@ impl Internal<'_> {
 
     /// Why the last peer that this node could not greet refused it or was refused, such as another format.
     pub fn refusal(self) -> Option<String> {
-        let driver = self.0.runtime().driver.lock();
-        driver.resources.as_ref().ok()?.net.refusal.as_ref().map(|(_, reason)| reason.clone())
+        self.0.runtime().refusal()
     }
 
     pub fn object_id(self, key: impl AsRef<[u8]>) -> ObjectId {

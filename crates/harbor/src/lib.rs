@@ -87,6 +87,9 @@ mod os;
 mod runtime;
 pub mod tls;
 mod tree;
+mod troubles;
+#[doc(hidden)]
+pub mod words;
 
 pub use admin::Admin;
 pub use api::inspect::{self, Inspect};

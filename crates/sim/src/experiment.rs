@@ -256,7 +256,7 @@ impl Experiment<'_> {
     fn note_deaths(&mut self, nodes: impl Iterator<Item = usize>) {
         for node in nodes {
             let log_tail = self.world.why_stopped(id(node)).filter(|_| !self.is_killed(node));
-            self.deaths.extend(log_tail.map(|words| Death { node, log_tail: words.into() }));
+            self.deaths.extend(log_tail.map(|halt| Death { node, log_tail: format!("{halt:?}") }));
         }
     }
 

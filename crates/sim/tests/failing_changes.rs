@@ -36,7 +36,7 @@ impl Change {
         let old = story.nodes();
         if self.joining > 0 {
             let newcomers = (0..self.joining).map(|_| story.start_newcomer(0, 0)).collect();
-            story.command(NodeId(0), Command::Add(newcomers));
+            story.command(NodeId(0), Command::AddVouched(newcomers));
         }
         if self.leaving > 0 {
             story.command(NodeId(0), Command::Remove(old[usize::from(self.nodes - self.leaving)..].to_vec()));

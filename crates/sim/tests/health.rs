@@ -1,6 +1,7 @@
 //! Nodes that run, and cannot do their work: they are cut off, still read their logs, or have disks that hang.
 
 use harbor_core::planted::Bug;
+use harbor_core::trouble::{Trouble, Wait};
 use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{DiskModel, DiskTrouble, Outcome, Setup, Story, Ticket, ms, txn};
@@ -210,7 +211,7 @@ fn a_disk_may_hang_at_any_step_of_an_admission() {
 fn a_majority_beside_a_hung_disk_advises_a_write_off_and_no_salvage() {
     let (story, _, restarted) = hung_during_a_restart(3, ms(0));
     let advice = story.node(restarted).unwrap().status().views.trouble.unwrap();
-    assert!(advice.contains("write it off") && !advice.contains("salvage"), "{advice}");
+    assert!(matches!(advice, Trouble::Waits { can_spare: true, .. }), "{advice:?}");
 }
 
 #[test]
@@ -381,7 +382,10 @@ fn a_majority_that_waits_after_one_death_and_one_restart_names_the_cure() {
     story.run_for(ms(10_000));
     for node in [NodeId(0), NodeId(1)] {
         let trouble = story.node(node).unwrap().status().views.trouble.unwrap();
-        assert!(trouble.contains("write it off") && !trouble.contains("network"), "{trouble}");
+        assert!(
+            matches!(trouble, Trouble::Waits { why: Wait::Restarted, can_spare: true, .. }),
+            "{trouble:?}"
+        );
     }
     story.command(NodeId(0), Command::WriteOff(vec![NodeId(2)]));
     story.expect("berth", 7);
@@ -654,7 +658,7 @@ fn a_hub_that_throttles_writes_names_the_setting_that_may_be_why() {
     let mut story = Story::with(Setup::new(16).with(|settings| settings.max_k = Some(1)));
     story.commit(NodeId(0), txn().set("berth", 7));
     let trouble = story.node(story.view().root).unwrap().status().log.trouble.unwrap();
-    assert!(trouble.contains("`max_k = 1`"), "{trouble}");
+    assert_eq!(trouble, Trouble::Throttled);
 }
 
 #[test]

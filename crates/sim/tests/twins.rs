@@ -3,12 +3,13 @@
 use harbor_core::MessageKind;
 use harbor_core::Rare;
 use harbor_core::client::Failure;
-use harbor_core::views::{Command, REPLACED};
+use harbor_core::trouble::Halt;
+use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{Files, Outcome, Story, ms, txn};
 
 fn await_stop(story: &mut Story, node: NodeId) {
-    story.run_until("the replaced process stops", |story| story.why_stopped(node) == Some(REPLACED));
+    story.run_until("the replaced process stops", |story| story.why_stopped(node) == Some(&Halt::Replaced));
 }
 
 fn stand_in_for(story: &mut Story, node: NodeId) {
@@ -45,7 +46,7 @@ fn trap_21_a_process_that_returns_does_not_run_again_what_has_committed() {
     let outcome = story.wait_for(booking).outcome;
     story.expect("berth", 1);
     assert!(matches!(outcome, Outcome::Lost | Outcome::Failed(Failure::Unknown)), "{outcome:?}");
-    assert_eq!(story.why_stopped(member), Some(REPLACED));
+    assert_eq!(story.why_stopped(member), Some(&Halt::Replaced));
 }
 
 /// Leaves "berth" on two disks of three: the hub's, and that of whoever now runs as `member`.

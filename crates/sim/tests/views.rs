@@ -1,6 +1,7 @@
 //! Views, restarts and membership, with real transactions. The log's tests have its side of the same traps.
 
 use harbor_core::MessageKind;
+use harbor_core::trouble::Trouble;
 use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
@@ -84,7 +85,9 @@ fn trap_3_a_cold_start_waits_for_the_only_disk_with_the_newest_view() {
     story.wipe(emptied);
     [behind, emptied].into_iter().for_each(|node| story.start(node));
     assert!(!story.happens_within(ms(20_000), |story| views(story, behind).admitted));
-    assert!(views(&story, behind).trouble.unwrap().contains("start node 2"));
+    assert!(
+        matches!(views(&story, behind).trouble, Some(Trouble::Waits { missing, .. }) if missing == [NodeId(2)])
+    );
     story.start(witness);
     story.settle();
     story.expect("berth", 1);
@@ -94,10 +97,14 @@ fn trap_3_a_cold_start_waits_for_the_only_disk_with_the_newest_view() {
 fn trap_4_the_moment_five_serve_two_of_the_first_three_may_be_lost() {
     for survivor in nodes(0..3) {
         let mut story = Story::new(3);
+        // The survivor stores the order, as every member must, and nothing after it.
+        let newcomers = vec![story.start_newcomer(0, 0), story.start_newcomer(0, 0)];
+        nodes(3..5).into_iter().for_each(|node| story.kill(node));
+        story.command(survivor, Command::Add(newcomers));
+        story.run_for(ms(1000));
         story.isolate(&[survivor]);
         story.commit(NodeId((survivor.0 + 1) % 3), txn().add("berth", 1));
-        let newcomers = vec![story.start_newcomer(0, 0), story.start_newcomer(0, 0)];
-        story.command(NodeId((survivor.0 + 1) % 3), Command::Add(newcomers));
+        nodes(3..5).into_iter().for_each(|node| story.start(node));
         await_members(&mut story, 5);
         nodes(0..3).into_iter().filter(|&node| node != survivor).for_each(|node| story.wipe(node));
         story.heal();
@@ -251,9 +258,10 @@ fn a_delayed_command_does_not_undo_a_later_one() {
             story.command(leader, second);
             story.run_for(ms(100));
         } else {
-            await_members(&mut story, 8);
+            // Nobody joins until the leader hears that the straggler has stored the order.
+            story.run_until("the order is logged", |story| views(story, leader).joining == [NodeId(7)]);
             story.command(leader, second);
-            await_members(&mut story, 7);
+            story.run_until("it is taken back", |story| views(story, leader).removed == [NodeId(7)]);
         }
         story.release(straggler, leader);
         down.iter().for_each(|&id| story.start(id));

@@ -1,6 +1,6 @@
 //! Ids, addresses, places and certificates for nodes that are to join.
 
-use super::{Cluster, addresses};
+use super::{Addition, Cluster, addresses};
 use crate::monitor::ClusterPoll;
 use anyhow::{Context, Result, ensure};
 use harbor::{Config, NodeConfig, NodeId};
@@ -27,9 +27,10 @@ impl Cluster {
         Ok(nodes)
     }
 
-    /// Puts `fresh` into the file as joiners: at `place` (a site and a rack), or else wherever there are fewest.
+    /// Puts `fresh` into the file as joiners, unless the cluster would not take them.
     /// Returns all the joiners, with any that an earlier, interrupted command left waiting.
-    pub fn list_joiners(&mut self, fresh: Vec<NodeConfig>, place: Option<(u16, u16)>) -> Result<Vec<NodeId>> {
+    pub fn list_joiners(&mut self, fresh: Vec<NodeConfig>, how: Addition) -> Result<Vec<NodeId>> {
+        self.check_growth(&Vec::from_iter(self.joiners().chain(&fresh).map(|node| node.id)), how)?;
         let tls_dir = self.config().tls.as_ref().and_then(|tls| Some(tls.ca.parent()?.to_owned()));
         self.edit_file(|config| {
             for node in fresh {
@@ -37,7 +38,7 @@ impl Cluster {
                     config.node(node.id).is_err(),
                     "another command has just added a node; run this one again"
                 );
-                let (site, rack) = place.unwrap_or_else(|| emptiest_rack(config));
+                let (site, rack) = how.place.unwrap_or_else(|| emptiest_rack(config));
                 config.nodes.push(NodeConfig { site, rack, joiner: true, ..node });
             }
             addresses::check_addresses(&config.nodes)?;

@@ -2,10 +2,12 @@
 
 pub mod addresses;
 mod coordinator;
+mod growth;
 mod joiners;
 mod membership;
 pub mod ports;
 
+pub use growth::Addition;
 pub use membership::Absentees;
 
 use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport};

@@ -347,7 +347,7 @@ impl FaultInjector<'_> {
         let command = match self.rng.u32(0..3) {
             0 => format!("cluster replace --node {}", nodes[0]),
             1 if nodes.len() - count >= 3 => format!("cluster remove --node {}", leavers.join(",")),
-            _ => format!("cluster add --nodes {}", count.min(4)),
+            _ => format!("cluster add --nodes {} --old-copies-destroyed", count.min(4)),
         };
         if !command.contains("add") {
             self.struck.extend(&nodes[..count]);

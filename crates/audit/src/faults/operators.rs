@@ -14,16 +14,17 @@ use crate::process::Process;
 
 /// Ample for a node to start, and for new clients to come to it.
 const EXPOSURE: Duration = Duration::from_secs(4);
+const RESUME: &str = "cluster add --old-copies-destroyed";
 
 impl FaultInjector<'_> {
     pub(super) fn interrupted_change(&mut self) -> Result<()> {
         let (old, count) = (self.line_up(), self.rng.usize(1..=2));
-        let mut add = self.begin(&format!("cluster add --nodes {count}"))?;
+        let mut add = self.begin(&format!("cluster add --nodes {count} --old-copies-destroyed"))?;
         // Not before its nodes have started: in a local cluster that is its job, and it holds a lock for it.
         add.step_until(|| self.cluster.status().is_ok_and(|status| status.running() == old.len() + count))?;
         add.step(self.rng.u32(0..40))?;
         drop(add);
-        let again = [self.begin("cluster add")?, self.begin("cluster add")?];
+        let again = [self.begin(RESUME)?, self.begin(RESUME)?];
         let harm = self.pick(&[Harm::Kill, Harm::Wipe]);
         self.harm(harm, &old[..1])?;
         self.wait_up_to(1000);
@@ -40,7 +41,7 @@ impl FaultInjector<'_> {
     }
 
     /// The cluster grows until its old members are a minority. They come back by themselves, knowing too little.
-    /// If their disks *and* their files were from before the growth, they could not know it.
+    /// That takes the operator's word. One case breaks it, and then only the newest file can tell.
     pub(super) fn old_files(&mut self) -> Result<()> {
         let old = self.line_up();
         let (current, outdated) = (self.cluster.dir.join("cluster.toml"), self.cluster.dir.join("old.toml"));
@@ -48,7 +49,7 @@ impl FaultInjector<'_> {
         let earlier = Vec::from_iter(old.iter().map(|&node| (node, self.member(node).data_dir.clone())));
         earlier.iter().try_for_each(|(node, dir)| disk::copy(dir, &self.set_aside_dir("small", *node)))?;
         self.say(format!("the cluster grows by {}", old.len() + 1));
-        self.cluster.run(&format!("cluster add --nodes {}", old.len() + 1))?;
+        self.cluster.run(&format!("cluster add --nodes {} --old-copies-destroyed", old.len() + 1))?;
         self.recover()?;
         let new = Vec::from_iter(self.line_up().into_iter().filter(|node| !old.contains(node)));
         earlier.iter().try_for_each(|(node, dir)| disk::copy(dir, &self.set_aside_dir("grown", *node)))?;

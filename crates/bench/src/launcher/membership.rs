@@ -3,23 +3,23 @@
 use super::{LocalCluster, layout, preflight};
 use anyhow::{Result, ensure};
 use harbor::{NodeConfig, NodeId};
-use harbor_admin::cluster::{Cluster, addresses};
+use harbor_admin::cluster::{Addition, Cluster, addresses};
 use harbor_admin::monitor::NodeReport;
 
 impl LocalCluster {
     /// As [`Cluster::add`].
-    pub fn add(&mut self, hosts: &[String], place: Option<(u16, u16)>) -> Result<Vec<NodeId>> {
+    pub fn add(&mut self, hosts: &[String], how: Addition) -> Result<Vec<NodeId>> {
         let fresh = self.nodes_on(hosts, self.unused_ids()?)?;
-        self.join(fresh, place)
+        self.join(fresh, how)
     }
 
     /// Adds `count` processes on this machine. Any that an interrupted command left waiting are among them.
-    pub fn add_local(&mut self, count: usize, place: Option<(u16, u16)>) -> Result<Vec<NodeId>> {
+    pub fn add_local(&mut self, count: usize, how: Addition) -> Result<Vec<NodeId>> {
         let count = count.saturating_sub(self.joiners().count());
         ensure!(count == 0 || !self.local.is_empty(), "this cluster runs on other machines; give --hosts");
         preflight::check(self.dir(), count, self.config().nodes.len() + count)?;
         let fresh = addresses::on_free_ports(self.dir(), &Vec::from_iter(self.unused_ids()?.take(count)))?;
-        self.join(fresh, place)
+        self.join(fresh, how)
     }
 
     /// As [`Cluster::remove`], and kills those that run here.
@@ -31,15 +31,15 @@ impl LocalCluster {
         Ok(())
     }
 
-    fn join(&mut self, fresh: Vec<NodeConfig>, place: Option<(u16, u16)>) -> Result<Vec<NodeId>> {
-        let joiners = self.cluster.list_joiners(fresh, place)?;
+    fn join(&mut self, fresh: Vec<NodeConfig>, how: Addition) -> Result<Vec<NodeId>> {
+        let joiners = self.cluster.list_joiners(fresh, how)?;
         self.local = layout::local_nodes(self.config());
         if self.among_local(&joiners) != joiners {
             Cluster::ask_operator_to_start(&joiners);
         }
         self.start(&joiners)?;
         self.wait_for(&joiners, |_| true, Cluster::CHANGE_TIMEOUT, |nodes| self.check_running(nodes))?;
-        self.cluster.admit_joiners(&joiners)?;
+        self.cluster.admit_joiners(&joiners, how)?;
         self.wait_for(&joiners, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |nodes| {
             self.check_running(nodes)
         })?;

@@ -3,7 +3,7 @@
 use super::{Cluster, Dir, open};
 use anyhow::Result;
 use harbor::NodeId;
-use harbor_admin::cluster::{Absentees, CONFIG_FILE};
+use harbor_admin::cluster::{Absentees, Addition, CONFIG_FILE};
 use harbor_admin::words;
 
 #[derive(clap::Args)]
@@ -27,7 +27,7 @@ enum Action {
         #[arg(long, required = true, value_delimiter = ',')]
         node: Vec<u16>,
     },
-    /// Add a member in another's rack, and then remove that other
+    /// Add a member in another's rack, and remove that other, running or not
     Replace {
         #[command(flatten)]
         dir: Dir,
@@ -63,6 +63,12 @@ struct Add {
     site: Option<u16>,
     #[arg(long, default_value_t = 0, requires = "site")]
     rack: u16,
+    /// Your word that no snapshot or copy of a data directory from before this command ends will ever be started. It is
+    /// needed to grow past twice the fewest nodes that could ever start the cluster
+    // It gains growth of any size. It is off because a minority on such copies could start a second cluster, which no
+    // node can detect. Give it once they are destroyed. See journal/founding.md.
+    #[arg(long)]
+    old_copies_destroyed: bool,
 }
 
 pub fn run(args: ClusterArgs) -> Result<()> {
@@ -71,22 +77,24 @@ pub fn run(args: ClusterArgs) -> Result<()> {
         Action::Launcher(command) => harbor_bench::launcher::run(command),
         Action::Add(args) => change_members(&args.dir, |cluster| {
             let place = args.site.map(|site| (site, args.rack));
+            let how = Addition { place, old_copies_destroyed: args.old_copies_destroyed, replaces: None };
             #[cfg(feature = "bench")]
             if let Some(count) = args.nodes {
-                return cluster.add_local(count, place).map(announce_added);
+                return cluster.add_local(count, how).map(announce_added);
             }
-            cluster.add(&args.hosts, place).map(announce_added)
+            cluster.add(&args.hosts, how).map(announce_added)
         }),
         Action::Remove { dir, node } => {
             change_members(&dir, |cluster| remove(cluster, &Vec::from_iter(node.into_iter().map(NodeId))))
         }
         Action::Replace { dir, node, host } => change_members(&dir, |cluster| {
             let old = cluster.config().node(NodeId(node))?.clone();
-            let place = Some((old.site, old.rack));
+            let how =
+                Addition { place: Some((old.site, old.rack)), replaces: Some(old.id), ..Addition::default() };
             announce_added(match host {
                 #[cfg(feature = "bench")]
-                None => cluster.add_local(1, place)?,
-                host => cluster.add(host.as_slice(), place)?,
+                None => cluster.add_local(1, how)?,
+                host => cluster.add(host.as_slice(), how)?,
             });
             remove(cluster, &[old.id])
         }),
@@ -99,7 +107,10 @@ pub fn run(args: ClusterArgs) -> Result<()> {
 fn announce_start(Absentees { members, removed }: Absentees) {
     println!("The cluster serves.");
     if !members.is_empty() {
-        println!("Start the missing nodes again, on any disk, or remove them: {}.", words::nodes(members));
+        println!(
+            "Start the missing nodes again, or see `harbor status` for how to do without them: {}.",
+            words::nodes(members)
+        );
     }
     if !removed.is_empty() {
         println!(

@@ -27,7 +27,7 @@ fn operator(cluster: &Cluster) -> harbor_admin::cluster::Cluster {
 fn an_emptied_founder_founds_nothing_with_an_old_file_or_an_unfinished_one() {
     let cluster = Cluster::up("--nodes 1");
     let old = cluster.config();
-    cluster.run("cluster add --nodes 2");
+    cluster.run("cluster add --nodes 2 --old-copies-destroyed");
     cluster.redis::<()>(1, "SET berth:1 Aurora").unwrap();
     let mut unfinished = cluster.config();
     unfinished.nodes[1..].iter_mut().for_each(|node| node.joiner = true);
@@ -83,7 +83,7 @@ fn a_joiner_that_is_removed_does_not_join_later() {
     cluster.wait_until_healthy();
     list_joiner(&cluster, 1);
     let file = cluster.config();
-    member.admin().add_nodes(&file.nodes[1..]);
+    member.admin().add_nodes(&file.nodes[1..]).unwrap();
     cluster.run("cluster remove --node 1");
 
     let joiner = Harbor::start(file, NodeId(1)).unwrap();
@@ -98,7 +98,7 @@ fn an_add_leaves_the_joiner_of_another_alone_and_a_cold_start_does_not_wait_for_
     cluster.run("cluster start --node 3");
     let mut first = operator(&cluster);
     list_joiner(&cluster, 4);
-    first.admit_joiners(&[NodeId(3)]).unwrap();
+    first.admit_joiners(&[NodeId(3)], Default::default()).unwrap();
     let joiners = cluster.config().nodes.into_iter().filter(|node| node.joiner).map(|node| node.id);
     assert_eq!(Vec::from_iter(joiners), [NodeId(4)]);
 

@@ -2,6 +2,7 @@
 //! client, HTTP and a browser.
 
 mod abandoned;
+mod advice;
 mod backup;
 mod clocks;
 mod cluster;
@@ -9,6 +10,7 @@ mod compose;
 mod disks;
 mod embedded;
 mod founding;
+mod growth;
 mod health;
 mod membership;
 mod memory;

@@ -2,6 +2,9 @@
 
 use crate::support::{Bank, Cluster, TIMEOUT, eventually, expect};
 use harbor::NodeId;
+use harbor::internal::Command;
+use harbor_admin::cluster::Addition;
+use harbor_admin::cluster::addresses::on_free_ports;
 use harbor_admin::monitor::{ClusterPoll, NodeReport};
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
@@ -15,7 +18,7 @@ fn a_cluster_grows_from_1_to_3_to_50_and_shrinks_again_under_load() {
     let cluster = Cluster::up("--nodes 1");
     let mut bank = Bank::open(&cluster, [0]);
     for (added, size) in [(2, 3), (47, 50)] {
-        cluster.run(&format!("cluster add --nodes {added}"));
+        cluster.run(&format!("cluster add --nodes {added} --old-copies-destroyed"));
         assert_eq!(ids(&cluster), Vec::from_iter(0..size));
         bank.wait_for_progress();
     }
@@ -33,7 +36,7 @@ fn a_cluster_grows_from_1_to_3_to_50_and_shrinks_again_under_load() {
 #[test]
 fn the_first_node_of_a_grown_cluster_does_not_serve_alone_from_an_empty_or_old_disk() {
     let cluster = Cluster::up("--nodes 1");
-    cluster.run("cluster add --nodes 2");
+    cluster.run("cluster add --nodes 2 --old-copies-destroyed");
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
     for fault in ["wipe", "rewind"] {
         cluster.run(&format!("cluster fault {fault} nodes:0-1"));
@@ -195,7 +198,8 @@ fn up_does_not_count_a_node_that_has_not_heard_of_its_removal() {
 #[test]
 fn adds_that_overlap_do_not_fail_each_other() {
     let cluster = Cluster::up("--nodes 3");
-    let add = |flags| cluster.command(&format!("cluster add{flags}")).output().unwrap();
+    let add =
+        |flags| cluster.command(&format!("cluster add --old-copies-destroyed{flags}")).output().unwrap();
     for round in 1..=4 {
         let outputs = std::thread::scope(|scope| {
             let first = scope.spawn(|| add(" --nodes 2"));
@@ -246,8 +250,22 @@ fn wait_until_leaderless(cluster: &Cluster, nodes: &[u16]) {
 fn a_view_from_before_the_cluster_grew_is_not_believed() {
     let cluster = Cluster::up("--nodes 3");
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    // Node 0 stores the order, as every member must, and is cut off before anybody joins.
+    let mut admin = harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap();
+    let fresh = on_free_ports(&cluster.dir(), &Vec::from_iter((3..7).map(NodeId))).unwrap();
+    let order = Command::AddVouched(fresh.iter().map(|node| node.member()).collect());
+    admin.list_joiners(fresh, Addition { old_copies_destroyed: true, ..Addition::default() }).unwrap();
+    eventually(|| {
+        let body = serde_json::to_vec(&order).unwrap().into();
+        admin.block_on(admin.client().post(NodeId(1), "/api/command", body, TIMEOUT)).unwrap();
+        let poll = admin.block_on(ClusterPoll::take(admin.client()));
+        let views = poll.leaders_views().filter(|views| views.joining.len() == 4);
+        expect(views.is_some_and(|views| views.growth.unaware.is_empty()), || {
+            "not all have stored the order".into()
+        })
+    });
     cluster.run("cluster fault isolate nodes:0-1");
-    cluster.run("cluster add --nodes 4");
+    cluster.run("cluster add");
     eventually(|| cluster.redis::<()>(3, "SET berth:1 Borealis"));
     cluster.run("cluster fault kill nodes:1-7");
     (3..7).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));

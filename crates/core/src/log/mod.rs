@@ -38,6 +38,7 @@ use crate::types::disk::{File, OpId};
 use crate::types::inspect::{Holdings, LogStatus};
 use crate::types::messages::LogMessage;
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
+use crate::types::trouble::Trouble;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time, Value};
 use recovery::RecoveryCoordinator;
@@ -331,7 +332,7 @@ impl LogRoles {
         ready && ViewTag::of(&self.view) == recovery_point.history.tag()
     }
 
-    fn trouble(&self) -> Option<String> {
+    fn trouble(&self) -> Option<Trouble> {
         let recovery = self.coordinator.as_ref().and_then(|coordinator| coordinator.trouble());
         recovery.or_else(|| self.writer.as_ref()?.trouble(&self.view))
     }

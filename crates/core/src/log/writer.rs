@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::types::messages::{LogMessage, ToFanout, ToLoader, ToRoot};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{RecoveryPoint, before};
+use crate::types::trouble::Trouble;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
 
@@ -253,23 +254,14 @@ impl LogWriter {
         tables.fold((0, 0), |(len, bytes), table| (len + table.objects.len(), bytes + table.objects.bytes()))
     }
 
-    pub fn trouble(&self, view: &View) -> Option<String> {
-        if let Some((answering, need)) = self.fanout.shortfall() {
-            return Some(format!(
-                "only {answering} members answer, and {need} must store each write; start the others"
-            ));
+    pub fn trouble(&self, view: &View) -> Option<Trouble> {
+        if let Some((answering, needed)) = self.fanout.shortfall() {
+            return Some(Trouble::FewAnswer { answering, needed });
         }
         if let Some(shard) = self.home.shards().find(|&shard| self.is_rebuilding(shard)) {
-            return Some(format!(
-                "shard {shard} of {} is being rebuilt from the log; transactions that need its objects wait",
-                view.shards.len()
-            ));
+            return Some(Trouble::Rebuilding { shard, shards: view.shards.len() });
         }
-        (view.k == 1 && view.members.len() >= THROTTLED_FROM).then(|| {
-            "every member stores every write, as it must with a bare majority or with `max_k = 1`, so writes are \
-             throttled; start or remove any missing members, or raise that setting"
-                .to_owned()
-        })
+        (view.k == 1 && view.members.len() >= THROTTLED_FROM).then_some(Trouble::Throttled)
     }
 
     fn applicable(&self) -> Epoch {

@@ -5,6 +5,7 @@ use super::disk::{File, Op, OpId};
 use super::ids::NodeId;
 use super::packet::Packet;
 use super::scan::{Page, ScanFailure, ScanId};
+use super::trouble::Halt;
 
 #[derive(Debug)]
 pub enum Effect {
@@ -17,6 +18,6 @@ pub enum Effect {
     Page(ScanId, Result<Page, ScanFailure>),
     /// Memory that would take long to free. Drop it on another thread.
     Discard(Box<dyn std::any::Any + Send>),
-    /// The node cannot safely go on. Stop it, and tell the operator this.
-    Stop(String),
+    /// The node cannot safely go on. Stop it, and tell the operator why.
+    Stop(Halt),
 }

@@ -2,7 +2,9 @@
 
 use super::client::Mode;
 use super::ids::{Epoch, NodeId, ObjectId, ViewId};
+use super::membership::Growth;
 use super::rare::Rare;
+use super::trouble::Trouble;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -157,8 +159,8 @@ pub struct LogStatus {
     /// What it holds as a home.
     pub objects: u64,
     pub object_bytes: u64,
-    /// In plain words, why recovery or the log is stuck or throttled, and what to do about it.
-    pub trouble: Option<String>,
+    /// Why recovery or the log is stuck or throttled.
+    pub trouble: Option<Trouble>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -177,6 +179,9 @@ pub struct ViewStatus {
     pub retiring: bool,
     /// Nodes that have been added, and are no members yet.
     pub joining: Vec<NodeId>,
+    /// Members that are to be removed.
+    pub leaving: Vec<NodeId>,
+    pub growth: Growth,
     /// Nodes that have been removed. Their ids are never used again.
     pub removed: Vec<NodeId>,
     /// It has no leader, and could not coordinate a cold start: it is no member in the best log that it knows, or
@@ -184,6 +189,6 @@ pub struct ViewStatus {
     pub cannot_coordinate: bool,
     /// Whom it would have in a cold start. A write-off of nobody makes it ask around.
     pub census: Vec<NodeId>,
-    /// In plain words, why this node has no live view, and what to do about it.
-    pub trouble: Option<String>,
+    /// Why this node has no live view.
+    pub trouble: Option<Trouble>,
 }

@@ -1,7 +1,9 @@
 //! The members of a cluster, and the commands that change them.
 
 use super::ids::NodeId;
+use super::quorum::most_members;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Numbers the processes that have been admitted under one node id, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -11,6 +13,7 @@ pub struct Generation(pub(crate) u64);
 /// if it has none. It is dropped if it would undo a command that its node had not yet seen carried out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
+    /// They join once every member that stays has stored this, and only within [`Growth::most_members`].
     Add(Vec<Member>),
     Remove(Vec<NodeId>),
     /// Count these members' disks as lost, so that a cluster that waits for them can start. Each then is one of
@@ -18,6 +21,27 @@ pub enum Command {
     WriteOff(Vec<NodeId>),
     /// This node is about to stop: give its roles and its leadership to others.
     StepDown,
+    /// [`Command::Add`] with no bound, on the operator's word that no copy of a disk from before they have joined will
+    /// ever be started.
+    AddVouched(Vec<Member>),
+}
+
+/// What keeps the members of an earlier time from becoming a minority, which could start a second cluster on old disks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Growth {
+    /// The fewest nodes that could start any membership of which a copy may still exist.
+    pub fewest: usize,
+    /// Those that are not yet known to have stored the newest order to add.
+    pub unaware: BTreeSet<NodeId>,
+    /// The joiners of an [`Command::AddVouched`].
+    pub vouched_for: BTreeSet<NodeId>,
+}
+
+impl Growth {
+    /// How large a cluster of so many `members` may become. One that an older format let grow further can keep its size.
+    pub fn most_members(&self, members: usize) -> usize {
+        most_members(self.fewest).max(members)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

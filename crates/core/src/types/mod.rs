@@ -18,6 +18,7 @@ pub(crate) mod recovery_point;
 pub mod scan;
 pub mod settings;
 pub(crate) mod signer;
+pub mod trouble;
 pub(crate) mod view;
 pub mod wire;
 

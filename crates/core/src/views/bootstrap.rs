@@ -12,14 +12,15 @@
 //! most advanced log has them all. The new group starts from it. For the same reason its number is greater than
 //! that of any earlier group, even one that only a missing member has joined.
 
+use super::cluster_file::{self, checksum};
 use super::consensus::FIRST_GROUP;
 use super::context::ControlContext;
 use super::crash_loops::CrashLoops;
-use super::rosters::{Rosters, checksum};
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ColdMessage, ControlMessage, Position, Presence, RaftLog, VoterId};
-use crate::types::quorum::{early_votes, has_heard_enough, largest_minority};
+use crate::types::quorum::{early_votes, has_heard_enough, largest_minority, may_hide_growth};
+use crate::types::trouble::{Trouble, Wait};
 use crate::types::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,7 +33,6 @@ const DOUBLINGS: u32 = 3;
 #[derive(Default)]
 pub(super) struct BootstrapCoordinator {
     present: BTreeMap<NodeId, (Presence, Time)>,
-    rosters: Rosters,
     best: Option<Best>,
     attempt: Option<Attempt>,
     /// Attempts that have run out of time for want of a confirmation, which waits for a disk.
@@ -45,7 +45,7 @@ pub(super) struct BootstrapCoordinator {
     next_decision: Time,
     next_census: Time,
     next_fetch: Time,
-    pub verdict: Option<String>,
+    pub verdict: Option<Trouble>,
 }
 
 /// What the operator has told this node.
@@ -115,11 +115,20 @@ impl Best {
         Best { log, electorates, needed: logged.clone(), logged }
     }
 
-    /// Those who are `here`, whose cluster files list other nodes than the log, and who have yet to say which.
-    fn owed_rosters(&self, me: NodeId, here: &BTreeMap<NodeId, Presence>, rosters: &Rosters) -> Vec<NodeId> {
-        let expected = checksum(self.logged.iter().copied());
-        let owes = |presence: &&Presence| presence.roster != expected && !rosters.has(presence);
-        here.values().filter(owes).map(|presence| presence.member.id).filter(|&node| node != me).collect()
+    /// The nodes that may be members by now, whatever the log says. Joiners are left out if they are too few for that,
+    /// but only if every member's disk is here.
+    fn may_have_joined<'a>(
+        &self,
+        cx: &ControlContext,
+        presence_of: impl Fn(NodeId) -> Option<&'a Presence>,
+    ) -> BTreeSet<NodeId> {
+        let state = &self.log.state;
+        let [members, mut all] = cluster_file::unplaced(cx, state);
+        all.extend(state.joining.iter().map(|joiner| joiner.id).filter(|&node| !state.is_member(node)));
+        all.extend(&members);
+        let is_gone = |member: &Member| presence_of(member.id).is_none_or(|presence| presence.blank);
+        let lacks_a_disk = state.lineage.cluster_id.is_some() && state.members().iter().any(is_gone);
+        if lacks_a_disk || may_hide_growth(state.members().len(), all.len()) { all } else { members }
     }
 
     /// Whether that node has a log of this cluster, and this log has never heard of it. They have then forked.
@@ -128,18 +137,27 @@ impl Best {
         state.lineage.is_shared_with(&presence.lineage) && !state.has_heard_of(presence.member.id)
     }
 
+    fn too_many_lost(&self, here: &BTreeMap<NodeId, Presence>, written_off: &[NodeId]) -> Option<Trouble> {
+        let is_lost =
+            |node: &NodeId| here.get(node).map_or(written_off.contains(node), |presence| presence.blank);
+        self.electorates.iter().find_map(|nodes| {
+            let (lost, members) = (Vec::from_iter(nodes.iter().copied().filter(is_lost)), nodes.len());
+            (2 * lost.len() >= members).then_some(Trouble::DisksLost { lost, members })
+        })
+    }
+
     /// Whether neither the log nor any cluster file hints at other members. After a change, a missing member may
     /// be the only one whose disk tells of it.
     fn is_settled(&self, here: &BTreeMap<NodeId, Presence>) -> bool {
         let expected = checksum(self.needed.iter().copied());
         self.electorates.iter().all(|nodes| *nodes == self.needed)
-            && here.values().all(|presence| presence.roster == expected)
+            && here.values().all(|presence| presence.file == expected)
     }
 }
 
 impl BootstrapCoordinator {
     pub fn address(&self, node: NodeId) -> Option<&Member> {
-        self.best.as_ref()?.log.state.address(node).or_else(|| self.rosters.address(node))
+        self.best.as_ref()?.log.state.address(node)
     }
 
     /// Which node should coordinate, as far as this one knows.
@@ -180,10 +198,6 @@ impl BootstrapCoordinator {
                 }
             }
             ColdMessage::Fetched(log) if log.is_valid() => self.consider(&log),
-            ColdMessage::Roster(roster) => {
-                self.rosters.insert(from, roster);
-                (self.news, self.next_census) = (true, Time(0));
-            }
             ColdMessage::Behind(voter_id) if voter_id.node() == from => {
                 self.attempt.iter_mut().for_each(|attempt| _ = attempt.behind.insert(voter_id))
             }
@@ -223,7 +237,6 @@ impl BootstrapCoordinator {
         self.consider(own);
         self.present.retain(|_, (_, heard)| cx.now - *heard < 4 * cx.timeouts.timeout);
         self.present.insert(cx.node.me, (me(cx), cx.now));
-        self.rosters.retain(|node| Some(&self.present.get(&node)?.0));
         if !self.fetch_better_log(cx) {
             self.decide(cx, leaderless);
         }
@@ -263,7 +276,7 @@ impl BootstrapCoordinator {
         }
         let Some(best) = &mut self.best else { return };
         let presence_of = |node| Some(&self.present.get(&node)?.0);
-        best.needed = &best.logged | &self.rosters.hinted(cx, &best.log.state, presence_of);
+        best.needed = &best.logged | &best.may_have_joined(cx, presence_of);
         let state = &best.log.state;
         let ask_around = is_worth_asking_around(cx, leaderless)
             || self.orders != Orders::default()
@@ -291,14 +304,6 @@ impl BootstrapCoordinator {
             .or_else(|| objection(best, &here, &written_off));
         self.complete_since = self.verdict.is_none().then(|| self.complete_since.unwrap_or(cx.now));
         let Some(since) = self.complete_since else { return };
-        let owed = best.owed_rosters(cx.node.me, &here, &self.rosters);
-        if !owed.is_empty() {
-            if cx.now >= self.next_fetch {
-                self.next_fetch = cx.now + cx.timeouts.fast_heartbeat;
-                owed.into_iter().for_each(|node| send(cx, node, ColdMessage::AskRoster));
-            }
-            return;
-        }
         // If enough voter ids seem to be alive, an ordinary election gets its chance first. So does the last
         // member, which would otherwise miss epochs and have to catch up.
         let awaits_one = best.needed.iter().any(|id| !here.contains_key(id) && !written_off.contains(id));
@@ -362,10 +367,8 @@ impl BootstrapCoordinator {
         }
         // The census was only a guess. The pledges are what counts.
         let outdone = attempt.pledges.values().any(|presence| presence.position > best.log.end());
-        let owes = !best.owed_rosters(cx.node.me, &attempt.pledges, &self.rosters).is_empty();
-        let hinted = self.rosters.hinted(cx, &best.log.state, |node| attempt.pledges.get(&node));
+        let hinted = best.may_have_joined(cx, |node| attempt.pledges.get(&node));
         if outdone
-            || owes
             || !hinted.is_subset(&best.needed)
             || objection(best, &attempt.pledges, &attempt.written_off).is_some()
         {
@@ -427,104 +430,49 @@ pub(super) fn is_worth_asking_around(cx: &ControlContext, leaderless: Duration) 
     leaderless >= cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat
 }
 
-fn forked(best: &Best, stranger: &Presence) -> String {
-    format!(
-        "refusing to serve: the log of {} has never heard of node {}, so old disks have run apart from the \
-         cluster; empty them, and give every node the newest cluster file",
-        list(&Vec::from_iter(best.logged.iter().copied())),
-        stranger.member.id
-    )
+fn forked(best: &Best, stranger: &Presence) -> Trouble {
+    Trouble::Forked { members: best.logged.iter().copied().collect(), stranger: stranger.member.id }
 }
 
-/// Why the cluster must not start with those who are `here`, in words for the operator.
-fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, written_off: &[NodeId]) -> Option<String> {
+/// Why the cluster must not start with those who are `here`.
+fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, written_off: &[NodeId]) -> Option<Trouble> {
     let lineage = &best.log.state.lineage;
     if lineage.is_unfinished() {
-        return Some(
-            "refusing to serve: an older release was in the middle of a forced start on these disks; stop every \
-             node, and make a backup of the disks with `harbor salvage`, to restore into a new cluster"
-                .into(),
-        );
+        return Some(Trouble::UnfinishedForcedStart);
     }
     let foreigners = here.iter().filter(|(_, presence)| presence.lineage.is_foreign_to(lineage));
     let foreigners = Vec::from_iter(foreigners.map(|(&node, _)| node));
     if !foreigners.is_empty() {
-        let nodes = list(&foreigners);
-        return Some(format!(
-            "the members' disks come from two different clusters, or from two sides of an older release's forced \
-             start ({nodes} against the rest); stop every node. `harbor salvage` makes a backup of either side. Or, if \
-             the side that you do not want is a minority, move its data directories aside, and start all"
-        ));
+        return Some(Trouble::TwoClusters(foreigners));
     }
     let founded = best.log.group_number > 0 || here.values().any(|presence| presence.knows_of_a_cluster);
     let missing: Vec<NodeId> = best.needed.iter().copied().filter(|node| !here.contains_key(node)).collect();
     let awaited = missing.iter().filter(|node| !written_off.contains(node)).count();
     let members = best.needed.len();
-    let can_spare = best.log.group_number > 0
-        && missing.len() <= largest_minority(members)
-        && (awaited == 0 || best.is_settled(here) && has_heard_enough(members, awaited, members));
+    let is_minority = best.log.group_number > 0 && missing.len() <= largest_minority(members);
+    let can_spare =
+        is_minority && (awaited == 0 || best.is_settled(here) && has_heard_enough(members, awaited, members));
     if !missing.is_empty() && !can_spare {
-        let nodes = list(&missing);
         let restarted =
             here.values().filter(|presence| !best.log.state.voter_config.contains(presence.voter_id)).count();
-        let unlogged = missing.iter().all(|node| !best.logged.contains(node));
-        return Some(if !founded {
-            format!("a new cluster waits for all of its first members; start {nodes}")
-        } else if unlogged {
-            format!(
-                "the cluster may have grown since these disks were written; start {nodes}. If they never \
-                 joined and are gone for good, write them off, or failing that see `harbor salvage`"
-            )
-        } else if 2 * restarted >= best.log.state.members().len() {
-            format!(
-                "too many nodes have restarted to trust a majority, so the cluster waits for more; start \
-                 {nodes}. If a minority is gone for good, write it off; if more, see `harbor salvage`"
-            )
-        } else if 2 * here.len() > members {
-            // The missing may have written with one who has restarted since, on a disk that has forgotten it. That one
-            // does not count as `restarted` if an entry that is not committed has its new voter id.
-            format!(
-                "a majority runs, but some of it may have restarted and cannot vouch for its disks, so the cluster \
-                 waits for more; start {nodes}. If a minority is gone for good, write it off"
-            )
+        // With a majority here, the missing may have written with one who has restarted since, on a disk that has
+        // forgotten it. That one does not count as `restarted` if an entry that is not committed has its new voter id.
+        let why = if !founded {
+            Wait::Founding
+        } else if missing.iter().all(|node| !best.logged.contains(node)) {
+            Wait::MayHaveGrown
+        } else if 2 * restarted >= best.log.state.members().len() || 2 * here.len() > members {
+            Wait::Restarted
         } else {
-            format!(
-                "no majority is within reach; mend the network, or start {nodes}. Turn to `harbor salvage` only if they \
-                 are gone for good: they may be serving beyond a partition"
-            )
-        });
+            Wait::NoMajority
+        };
+        let can_spare = is_minority && best.too_many_lost(here, &missing).is_none();
+        return Some(Trouble::Waits { missing, why, can_spare });
     }
     if founded && best.log.group_number == 0 {
-        return Some(
-            "refusing to serve: no disk here has the cluster's log. If the cluster has ever run, bring back its \
-             other nodes or its disks, and check that the cluster file is the newest. If it is new, stop each \
-             node, and run `harbor found` for it"
-                .into(),
-        );
+        return Some(Trouble::NoLog);
     }
-    best.electorates.iter().filter(|_| founded).find_map(|nodes| {
-        let is_blank = |node: &NodeId| match here.get(node) {
-            Some(presence) => presence.blank,
-            None => written_off.contains(node),
-        };
-        let blank: Vec<NodeId> = nodes.iter().copied().filter(is_blank).collect();
-        (2 * blank.len() >= nodes.len()).then(|| {
-            format!(
-                "refusing to serve: {} of {} disks are empty, damaged or written off ({}), so acknowledged \
-                 writes may be gone; put the disks back, restore a backup, or save what is left with `harbor salvage`",
-                blank.len(),
-                nodes.len(),
-                list(&blank)
-            )
-        })
-    })
-}
-
-pub(super) fn list(nodes: &[NodeId]) -> String {
-    const SHOWN: usize = 8;
-    let shown: Vec<String> = nodes.iter().take(SHOWN).map(NodeId::to_string).collect();
-    let more = if nodes.len() > SHOWN { format!(" and {} more", nodes.len() - SHOWN) } else { String::new() };
-    format!("{} {}{more}", if nodes.len() == 1 { "node" } else { "nodes" }, shown.join(", "))
+    best.too_many_lost(here, written_off).filter(|_| founded)
 }
 
 fn send(cx: &mut ControlContext, to: NodeId, message: ColdMessage) {

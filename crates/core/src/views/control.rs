@@ -16,13 +16,12 @@ use crate::table::Map;
 use crate::types::membership::Member;
 use crate::types::messages::{
     ClusterState, ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog,
-    RaftMessage, Roster, VoterId,
+    RaftMessage, VoterId,
 };
 use crate::types::packet::Lane;
+use crate::types::trouble::Trouble;
 use crate::types::{Incarnation, NodeId, Time, ViewId};
 use std::sync::Arc;
-
-const LONGEST_VERDICT: usize = 1024;
 
 pub(super) struct Control {
     pub joining: Joining,
@@ -49,7 +48,7 @@ pub(super) struct Control {
     /// Its disk has hung in a cold start, and may again. Until then the others may start without it.
     keeps_out_until: Time,
     /// What the bootstrap coordinator last said, and when.
-    verdict: Option<(String, Time)>,
+    verdict: Option<(Trouble, Time)>,
     /// Addresses that the log does not have: of former members, and of a leader that a newcomer has yet to
     /// join.
     strangers: Map<NodeId, Member>,
@@ -360,7 +359,6 @@ impl Control {
                 answer(cx, ColdMessage::Present(presence));
             }
             ColdMessage::Fetch => answer(cx, ColdMessage::Fetched(Arc::new(self.joining.log().clone()))),
-            ColdMessage::AskRoster => answer(cx, ColdMessage::Roster(Roster::own(cx, self.joining.log()))),
             ColdMessage::RollCall { nonce, coordinator, generation } if coordinator.id == from => {
                 self.remember(&coordinator);
                 self.joining.pledge(cx, store, nonce, &coordinator, generation);
@@ -370,9 +368,7 @@ impl Control {
             ColdMessage::Confirm { voter_id, group_number, enrol } => {
                 self.joining.confirm(store, voter_id, group_number, enrol)
             }
-            ColdMessage::Verdict(verdict) if verdict.len() <= LONGEST_VERDICT => {
-                self.verdict = Some((verdict, cx.now))
-            }
+            ColdMessage::Verdict(verdict) => self.verdict = Some((verdict, cx.now)),
             message => {
                 if let ColdMessage::Present(presence) | ColdMessage::Pledged { presence, .. } = &message {
                     if presence.member.id != from || presence.voter_id.node() != from {
@@ -535,28 +531,24 @@ impl Control {
         if self.next_presence > cx.now { wake.min(self.next_presence) } else { wake }
     }
 
-    /// In plain words, what keeps this node from a leader that has admitted it.
-    pub fn trouble(&self, me: NodeId, now: Time) -> Option<String> {
-        if let Some(refusal) = self.joining.refusal {
-            return Some(refusal.into());
+    /// What keeps this node from a leader that has admitted it.
+    pub fn trouble(&self, me: NodeId, now: Time) -> Option<Trouble> {
+        if self.joining.refusal.is_some() {
+            return self.joining.refusal.clone();
         }
         if let Some(leader) = self.leader(me, now) {
-            let waiting = || format!("waiting for the leader, node {leader}, to admit this node");
-            return (!self.joining.admitted).then(waiting);
+            return (!self.joining.admitted).then_some(Trouble::AwaitsAdmission { leader });
         }
         if self.keeps_out(now) {
-            return Some("this node hears no leader, and its disk does not answer".into());
+            return Some(Trouble::DiskHangs);
         }
         let own = self.coordinator.as_ref().and_then(|coordinator| coordinator.verdict.as_ref());
         let verdict = own.or(self.verdict.as_ref().map(|(verdict, _)| verdict));
         let coordinator = self.coordinator.as_ref().and_then(BootstrapCoordinator::rightful);
         Some(match (verdict, coordinator) {
             (Some(verdict), _) => verdict.clone(),
-            (None, Some(coordinator)) if coordinator != me => format!(
-                "this node hears neither a leader nor node {coordinator}, which would restart the cluster; check \
-                 the network, and that a majority of members is up. A new node must first be added"
-            ),
-            _ => "the cluster is choosing a leader".into(),
+            (None, Some(coordinator)) if coordinator != me => Trouble::HearsNobody { coordinator },
+            _ => Trouble::Electing,
         })
     }
 }

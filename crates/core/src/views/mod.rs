@@ -7,7 +7,7 @@
 //! | `joining` | How a node, which cannot trust its disk, gets a voter id in that group |
 //! | `bootstrap` | The cold start, which founds a group when there is none |
 //! | `crash_loops` | Nodes that it had better start without |
-//! | `rosters` | What cluster files say of members that an old log lacks |
+//! | `cluster_file` | What this node's file says of members that an old log lacks |
 //! | `follower`, `lookout`, `requests` | Watching the leader, replacing it, and asking things of it |
 //! | `stranded` | Getting word to a leader whose link to this node is dead |
 //! | `condition` | Whether this node can do its work, which it tells the leader |
@@ -19,6 +19,7 @@
 //! `journal/views.md` has the safety argument.
 
 mod bootstrap;
+mod cluster_file;
 mod condition;
 mod consensus;
 mod context;
@@ -32,16 +33,14 @@ mod lookout;
 mod placement;
 mod prober;
 mod requests;
-mod rosters;
 pub(crate) mod saved;
 mod stranded;
 #[cfg(test)]
 mod tests;
 
-pub use crate::types::membership::{Command, Generation, Member};
+pub use crate::types::membership::{Command, Generation, Growth, Member};
 pub use crate::types::view::{Cell, Reason, Shard, View};
 pub(crate) use condition::LogCondition;
-pub use joining::{OUTGROWN, REPLACED};
 
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
@@ -49,6 +48,7 @@ use crate::types::inspect::ViewStatus;
 use crate::types::messages::{Complaint, ControlMessage, Order, RaftLog};
 use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
+use crate::types::trouble::{Halt, Trouble};
 use crate::types::{Effect, Incarnation, NodeId, Time, ViewId};
 use consensus::RaftStore;
 use context::{Clock, ControlContext};
@@ -134,7 +134,7 @@ impl Views {
     pub fn disk_done(&mut self, node_cx: &mut Context, op: OpId, data: Vec<u8>) {
         self.act(node_cx, |control, cx, store| {
             if let Err(error) = store.disk_done(cx.node.me, op, &data) {
-                cx.node.effects.push(Effect::Stop(error));
+                cx.node.effects.push(Effect::Stop(Halt::Unusable(error)));
             } else if let Some(log) = store.take_loaded().filter(|log| log.group_number > 0) {
                 let configured = cx.node.settings.members.iter().chain(&cx.node.settings.joiners);
                 configured
@@ -315,10 +315,7 @@ impl Views {
         let (now, admitted) = (self.clock.last_read(), self.control.joining.admitted);
         let is_newest = self.control.state().placement().is_some_and(|placement| placement.id == self.view);
         let live = self.live && admitted && is_newest;
-        let changing = || match is_newest {
-            true => format!("view {} has not finished its recovery", self.view.0),
-            false => "waiting for the leader to assign a view".into(),
-        };
+        let changing = if is_newest { Trouble::Recovering } else { Trouble::AwaitsView };
         ViewStatus {
             view: self.view,
             live,
@@ -329,10 +326,12 @@ impl Views {
             disk_hangs: self.control.disk_hangs(),
             retiring: self.control.joining.retiring,
             joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
+            leaving: self.control.state().leaving.iter().copied().collect(),
+            growth: self.control.state().growth.clone(),
             removed: self.control.state().seen_off().collect(),
             cannot_coordinate: self.control.cannot_coordinate(self.me, now),
             census: self.control.census(),
-            trouble: self.control.trouble(self.me, now).or_else(|| (!live).then(changing)),
+            trouble: self.control.trouble(self.me, now).or((!live).then_some(changing)),
         }
     }
 }

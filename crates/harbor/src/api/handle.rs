@@ -105,11 +105,7 @@ impl Harbor {
             status if status.views.live && status.views.leader.is_some() && !status.log.caught_up => {
                 Err(Error::NotServing("this node is still catching up".into()))
             }
-            status => Err(status
-                .views
-                .trouble
-                .or(status.log.trouble)
-                .map_or(Failure::Unavailable.into(), Error::NotServing)),
+            _ => Err(self.runtime().trouble().map_or(Failure::Unavailable.into(), Error::NotServing)),
         }
     }
 

@@ -66,8 +66,7 @@ impl Inspect<'_> {
 
     /// What is wrong and what to do about it, in plain words, if the node knows of anything.
     pub fn trouble(self) -> Option<String> {
-        let status = self.0.status();
-        status.views.trouble.or(status.log.trouble)
+        self.0.trouble()
     }
 
     /// The cluster's members, as far as this node has heard. Empty until it has joined.

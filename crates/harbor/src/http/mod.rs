@@ -12,8 +12,8 @@ mod metrics;
 pub mod monitor;
 mod runtime;
 pub mod server;
-pub mod words;
 
+pub use crate::words;
 pub use client::Client;
 pub use runtime::runtime;
 

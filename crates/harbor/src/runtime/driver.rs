@@ -13,6 +13,7 @@ use crate::disk::{self, Directory, Disk};
 use crate::error::{Result, panic_message};
 use crate::net::{self, Net};
 use crate::os::{BlockingPool, Clock, CpuLoad, Epoll, Events};
+use crate::troubles::describe_halt;
 use futures_channel::oneshot;
 use harbor_core::client::Failure;
 use harbor_core::disk::Op;
@@ -249,7 +250,7 @@ impl Driver {
                 Effect::Client(call) => self.handle_call(now, call),
                 Effect::Page(id, page) => drop(self.scans.remove(&id).map(|asker| asker.try_send(page))),
                 Effect::Discard(garbage) => resources.chore_thread.run(|| drop(garbage)),
-                Effect::Stop(reason) => self.stop(Err(reason)),
+                Effect::Stop(halt) => self.stop(Err(describe_halt(&halt))),
             }
         }
         self.effects = effects;

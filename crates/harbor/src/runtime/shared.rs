@@ -9,6 +9,7 @@ use crate::disk::Directory;
 use crate::encoding::keys::Hasher;
 use crate::error::{Error, Result};
 use crate::os::{Clock, Epoll};
+use crate::troubles;
 use harbor_core::inspect::Status;
 use harbor_core::settings::Timing;
 use harbor_core::views::{Command, View};
@@ -90,18 +91,28 @@ impl Runtime {
         self.driver.lock().node.view().cloned()
     }
 
-    /// The protocol's status, with what only the runtime knows: that it has stopped, or that a peer refused it.
+    /// The protocol's status, with what only the runtime knows: that it stops, or has stopped.
     pub fn status(&self) -> Status {
         let driver = self.driver.lock();
         let mut status = driver.node.status();
         status.serving &= driver.resources.is_ok();
         // One of one or two hands nothing over, so the core is not told that it stops.
         status.views.retiring |= self.inbox.is_draining();
-        let refusal = driver.resources.as_ref().ok().and_then(|resources| resources.net.refusal.as_ref());
-        if let Some((peer, reason)) = refusal.filter(|_| !status.serving) {
-            let rest = status.views.trouble.map(|trouble| format!("; {trouble}")).unwrap_or_default();
-            status.views.trouble = Some(format!("cannot talk to node {peer}: {reason}{rest}"));
-        }
         status
+    }
+
+    /// What is wrong and what to do, in words. Only the runtime knows if a peer has refused this node.
+    pub fn trouble(&self) -> Option<String> {
+        let status = self.status();
+        let trouble = status.views.trouble.or(status.log.trouble).as_ref().map(troubles::describe);
+        let refusal = self.refusal().filter(|_| !status.serving);
+        refusal.into_iter().chain(trouble).reduce(|refusal, rest| format!("{refusal}; {rest}"))
+    }
+
+    /// Why this node and a peer last refused each other, if they have.
+    pub fn refusal(&self) -> Option<String> {
+        let driver = self.driver.lock();
+        let (peer, reason) = driver.resources.as_ref().ok()?.net.refusal.as_ref()?;
+        Some(format!("cannot talk to node {peer}: {reason}"))
     }
 }

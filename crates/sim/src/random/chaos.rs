@@ -11,7 +11,8 @@ use super::twins::Twins;
 use crate::{Body, CutId, DiskTrouble, Files, Setup, World, ms};
 use fastrand::Rng;
 use harbor_core::settings::Timing;
-use harbor_core::views::{Command, REPLACED};
+use harbor_core::trouble::Halt;
+use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -210,7 +211,7 @@ impl Chaos {
             Kind::Grow | Kind::Shrink if !self.membership.can_change() => return,
             Kind::Grow => {
                 let failing = &self.impaired(world) | &self.emptied;
-                let newcomers = self.membership.grow(world, &mut self.rng, &failing);
+                let newcomers = self.membership.grow(world, &mut self.rng, &failing, &self.gone);
                 self.touched.extend(&newcomers);
                 // More cautious than need be: Harbor tells a newcomer's empty disk from a wiped one.
                 self.emptied.extend(newcomers);
@@ -569,9 +570,9 @@ impl Chaos {
 
     /// A node may stop itself only while its disk fails, or if it was replaced.
     fn see_why_stopped(&self, world: &World<impl Body>, id: NodeId) {
-        let Some(reason) = world.why_stopped(id).filter(|&reason| reason != REPLACED) else { return };
+        let Some(reason) = world.why_stopped(id).filter(|&reason| *reason != Halt::Replaced) else { return };
         let repair_due = |fault: &Active| matches!(fault.undo, Undo::RepairDisk) && fault.nodes.contains(&id);
-        assert!(self.active.iter().any(repair_due), "node {id} stopped for no good reason: {reason}");
+        assert!(self.active.iter().any(repair_due), "node {id} stopped for no good reason: {reason:?}");
     }
 
     /// Cuts the power everywhere, and wipes or puts back as many disks as the promise allows. Some of those may

@@ -18,6 +18,8 @@ pub(super) struct Membership {
 
 struct Change {
     command: Command,
+    /// Members that are dead for good. They will never store an order to add, so they are removed beside it.
+    replaced: Vec<NodeId>,
     members: Nodes,
 }
 
@@ -54,7 +56,13 @@ impl Membership {
 
     /// Returns the newcomers. The order may also name a former member that is not `failing`, and runs on the disk that
     /// it had. That one must stay out.
-    pub fn grow(&mut self, world: &mut World<impl Body>, rng: &mut Rng, failing: &Nodes) -> Vec<NodeId> {
+    pub fn grow(
+        &mut self,
+        world: &mut World<impl Body>,
+        rng: &mut Rng,
+        failing: &Nodes,
+        gone: &Nodes,
+    ) -> Vec<NodeId> {
         let count = rng.scale(1..=self.members.len().clamp(2, 8) as u64);
         let mut former = world.nodes();
         former.retain(|id| !self.members.contains(id) && !failing.contains(id));
@@ -65,8 +73,9 @@ impl Membership {
             world.start(id);
             newcomers.push(world.member(id).clone());
         }
-        let members = self.members.iter().chain(&ids).copied().collect();
-        self.change = Some(Change { command: Command::Add(newcomers), members });
+        let members = self.members.difference(gone).chain(&ids).copied().collect();
+        let replaced = self.members.intersection(gone).copied().collect();
+        self.change = Some(Change { command: Command::Add(newcomers), replaced, members });
         self.insist(world, rng);
         ids
     }
@@ -81,7 +90,7 @@ impl Membership {
         let leaving = rng.some(&candidates, count as usize);
         let members: Nodes = self.members.iter().filter(|id| !leaving.contains(id)).copied().collect();
         if !leaving.is_empty() && is_minority(failing, &members) {
-            self.change = Some(Change { command: Command::Remove(leaving), members });
+            self.change = Some(Change { command: Command::Remove(leaving), replaced: Vec::new(), members });
             self.insist(world, rng);
         }
     }
@@ -90,7 +99,19 @@ impl Membership {
     pub fn insist(&self, world: &mut World<impl Body>, rng: &mut Rng) {
         if let Some(change) = &self.change {
             let node = *rng.choice(&self.members).expect("there is always a member");
-            world.command(node, change.command.clone());
+            let most =
+                world.node(node).map(|node| node.status().views.growth.most_members(self.members.len()));
+            // Old copies are kept in breach of that word, so the newest cluster file must stop them.
+            let command = match change.command.clone() {
+                Command::Add(joiners) if most.is_some_and(|most| change.members.len() > most) => {
+                    Command::AddVouched(joiners)
+                }
+                command => command,
+            };
+            world.command(node, command);
+            if !change.replaced.is_empty() && rng.bool() {
+                world.command(node, Command::Remove(change.replaced.clone()));
+            }
         }
     }
 

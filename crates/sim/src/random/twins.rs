@@ -7,7 +7,7 @@ use super::dice::Dice;
 use super::membership::Nodes;
 use crate::{Body, Files, World, ms};
 use fastrand::Rng;
-use harbor_core::views::REPLACED;
+use harbor_core::trouble::Halt;
 use harbor_core::{Lane, NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -97,7 +97,7 @@ impl Twins {
 
     /// Whether the node has stopped because it was replaced. Panics if it cannot have been.
     pub fn was_replaced(&self, world: &World<impl Body>, id: NodeId) -> bool {
-        let replaced = world.why_stopped(id) == Some(REPLACED);
+        let replaced = world.why_stopped(id) == Some(&Halt::Replaced);
         let had_twin = self.parted_at.get(&id).is_some_and(|&parted| world.last_started_at(id) <= parted);
         let may_be = self.pairs.contains_key(&id) || had_twin;
         assert!(

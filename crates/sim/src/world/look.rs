@@ -4,6 +4,7 @@ use super::bodies::Standing;
 use super::{Body, Input, Open, Process, Ticket, World};
 use harbor_core::disk::OpId;
 use harbor_core::inspect::{Counters, Status};
+use harbor_core::trouble::Halt;
 use harbor_core::views::{Member, View};
 use harbor_core::{Node, NodeId, Time};
 use std::fmt::Write;
@@ -92,8 +93,8 @@ impl<B: Body> World<B> {
     }
 
     /// What the node said, if it stopped itself.
-    pub fn why_stopped(&self, id: NodeId) -> Option<&str> {
-        self.machine(id).stopped.as_deref()
+    pub fn why_stopped(&self, id: NodeId) -> Option<&Halt> {
+        self.machine(id).stopped.as_ref()
     }
 
     /// The newest view that any running node has entered.
@@ -188,7 +189,11 @@ impl<B: Body> World<B> {
             let paused = if self.is_paused(id) { "paused, " } else { "" };
             _ = match self.node(id) {
                 Some(node) => writeln!(text, "  n{id}: {paused}{}", summary(node.status())),
-                None => writeln!(text, "  n{id}: down ({})", self.why_stopped(id).unwrap_or("killed")),
+                None => writeln!(
+                    text,
+                    "  n{id}: down ({})",
+                    self.why_stopped(id).map_or("killed".into(), |halt| format!("{halt:?}"))
+                ),
             };
         }
         text
@@ -209,7 +214,7 @@ fn summary(Status { serving, open_txns, views, log, .. }: Status) -> String {
     let flags: String = flags.into_iter().filter_map(|(is_set, name)| is_set.then_some(name)).collect();
     let (view, watermark, leader) = (views.view.0, log.watermark.0, views.leader.map(|leader| leader.0));
     let trouble: String =
-        [views.trouble, log.trouble].into_iter().flatten().map(|text| format!("; {text}")).collect();
+        [views.trouble, log.trouble].into_iter().flatten().map(|trouble| format!("; {trouble:?}")).collect();
     format!("view {view}{flags}, leader {leader:?}, watermark {watermark}, {open_txns} open{trouble}")
 }
 

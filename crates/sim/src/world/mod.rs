@@ -43,6 +43,7 @@ use harbor_core::client::{Call, RunId, Step, Trace, TxnId};
 use harbor_core::disk::{File, OpId, OpResult};
 use harbor_core::inspect::Counters;
 use harbor_core::scan::{Page, Scan, ScanFailure, ScanId};
+use harbor_core::trouble::Halt;
 use harbor_core::views::{Command, Member};
 use harbor_core::{Effect, Incarnation, Lane, Node, NodeId, Packet, Time, ViewId};
 use machines::{EventLoop, Hosts};
@@ -99,7 +100,7 @@ struct Machine<B> {
     life: Life,
     process: Option<Process<B>>,
     /// Why the last process stopped itself.
-    stopped: Option<String>,
+    stopped: Option<Halt>,
     /// When the last process to end had started.
     last_started_at: Time,
     legacy: Option<legacy::Legacy>,

@@ -2,6 +2,7 @@
 
 use crate::*;
 use harbor_core::MessageKind;
+use harbor_core::trouble::Trouble;
 use harbor_sim::{DiskTrouble, ms};
 
 #[test]
@@ -35,7 +36,7 @@ fn a_lone_node_refuses_to_serve_without_its_last_write() {
     story.rot_copies_of(node, &LAST.to_le_bytes());
     story.start(node);
     assert!(!story.happens_within(ms(5000), |story| story.is_serving(node)), "it serves an old value");
-    assert!(status(&story, node).trouble.is_some_and(|trouble| trouble.contains("cannot be rebuilt")));
+    assert!(matches!(status(&story, node).trouble, Some(Trouble::Gap { .. })));
 }
 
 /// The last write and the record behind it are intact.

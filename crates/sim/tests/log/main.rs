@@ -79,7 +79,7 @@ fn await_view_after(story: &mut Story, old: ViewId) {
 fn add(story: &mut Story, more: u16) {
     let newcomers = (0..more).map(|number| story.start_newcomer(0, 1 + number / 5)).collect();
     let leader = story.leader().expect("there is a leader");
-    story.command(leader, Command::Add(newcomers));
+    story.command(leader, Command::AddVouched(newcomers));
 }
 
 fn grow(story: &mut Story, more: u16) {

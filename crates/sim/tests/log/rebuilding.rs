@@ -3,6 +3,7 @@
 use crate::*;
 use harbor_core::Rare;
 use harbor_core::scan::Scan;
+use harbor_core::trouble::Trouble;
 use harbor_known_bugs::expect_failure;
 use harbor_sim::{DiskTrouble, ms, named};
 
@@ -57,7 +58,7 @@ fn other_shards_serve_and_those_who_wait_hold_nothing() {
     story.commit(client, txn().add(&kept, 100));
     assert!(!is_rebuilt(&story) && story.outcome(both).is_none() && story.take_page(client, scan).is_none());
     let trouble = status(&story, story.view().shards[0].home).trouble;
-    assert!(trouble.is_some_and(|trouble| trouble.contains("shard 0 of 3 is being rebuilt")));
+    assert_eq!(trouble, Some(Trouble::Rebuilding { shard: 0, shards: 3 }));
 
     assert_eq!(story.expect_commit(both).body.saw(&lost), lost_value);
     assert_eq!(story.expect_commit(reading).body.saw(&lost), lost_value);

@@ -5,12 +5,13 @@ use harbor_core::Lane;
 use harbor_core::MessageKind;
 use harbor_core::Rare;
 use harbor_core::client::Failure;
+use harbor_core::trouble::Trouble;
 use harbor_core::views::Command;
 use harbor_sim::{Outcome, ms};
 
-fn trouble(story: &Story) -> String {
+fn some_node_says(story: &Story, holds: impl Fn(Trouble) -> bool) -> bool {
     let statuses = story.nodes().into_iter().filter_map(|node| story.node(node)).map(|node| node.status());
-    statuses.flat_map(|status| [status.log.trouble, status.views.trouble]).flatten().collect()
+    statuses.flat_map(|status| [status.log.trouble, status.views.trouble]).flatten().any(holds)
 }
 
 #[test]
@@ -119,7 +120,7 @@ fn with_too_many_disks_gone_it_refuses_to_serve() {
     others.iter().for_each(|&node| story.wipe(node));
     start_all(&mut story);
     assert!(!story.happens_within(ms(10_000), |story| story.is_serving(hub)));
-    assert!(trouble(&story).contains("disks"), "{}", story.describe());
+    assert!(some_node_says(&story, |it| matches!(it, Trouble::DisksLost { .. })), "{}", story.describe());
 }
 
 #[test]
@@ -154,7 +155,7 @@ fn a_lone_node_does_not_serve_from_a_log_with_holes() {
     (0..3).for_each(|_| story.rot(NodeId(0)));
     story.restart(NodeId(0));
     assert!(!story.happens_within(ms(5000), |story| story.is_serving(NodeId(0))));
-    assert!(trouble(&story).contains("cannot be rebuilt"), "{}", story.describe());
+    assert!(some_node_says(&story, |it| matches!(it, Trouble::Gap { .. })), "{}", story.describe());
 }
 
 #[test]
@@ -275,7 +276,11 @@ fn a_member_that_never_reported_counts_as_a_lost_disk_though_it_is_started_twice
     if story.happens_within(ms(10_000), |story| story.is_serving(hub)) {
         story.expect("berth", 1);
     }
-    assert!(trouble(&story).contains("3 of 5 members have lost their disks"), "{}", story.describe());
+    assert!(
+        some_node_says(&story, |it| matches!(it, Trouble::DisksLost { lost, members: 5 } if lost.len() == 3)),
+        "{}",
+        story.describe()
+    );
 }
 
 #[test]

@@ -27,6 +27,7 @@ pub(super) use supplier::Supplier;
 use crate::context::Context;
 use crate::types::messages::{Plan, ToLoader, ToRoot};
 use crate::types::recovery_point::{History, RecoveryPoint, ViewSpan, ViewTag};
+use crate::types::trouble::Trouble;
 use crate::types::view::View;
 use crate::types::{Epoch, Format, NodeId, Time};
 use fetcher::Fetcher;
@@ -152,8 +153,8 @@ impl RecoveryCoordinator {
         Some(RecoveryPoint { members: view.members.clone(), first_epoch: carried.next(), history })
     }
 
-    pub fn trouble(&self) -> Option<String> {
-        self.reports.trouble().map(str::to_owned)
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.reports.trouble().cloned()
     }
 }
 

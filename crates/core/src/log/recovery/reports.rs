@@ -14,6 +14,7 @@ use crate::types::messages::{Complaint, Plan, RecoveryReport};
 use crate::types::planted::Bug;
 use crate::types::quorum::{has_heard_enough, largest_minority, may_be_durable};
 use crate::types::recovery_point::{RecoveryPoint, Span, before};
+use crate::types::trouble::{Trouble, Wait};
 use crate::types::view::View;
 use crate::types::{Epoch, Format, NodeId, Time};
 use std::collections::BTreeMap;
@@ -27,10 +28,8 @@ pub(super) struct Reports {
     grace: Option<(Time, bool)>,
     /// When to complain, if too few have reported and no more do.
     complain_at: Option<Time>,
-    trouble: Option<String>,
+    trouble: Option<Trouble>,
 }
-
-const SALVAGE: &str = "or save what is left with `harbor salvage`";
 
 impl Reports {
     pub fn add(&mut self, member: NodeId, report: RecoveryReport) {
@@ -48,8 +47,8 @@ impl Reports {
         self.reports.get(&member).map_or(&[], |report| &report.runs)
     }
 
-    pub fn trouble(&self) -> Option<&str> {
-        self.trouble.as_deref()
+    pub fn trouble(&self) -> Option<&Trouble> {
+        self.trouble.as_ref()
     }
 
     pub fn wake(&self) -> Time {
@@ -108,55 +107,50 @@ impl Reports {
     }
 
     /// A plan that certainly loses nothing, or why there is none.
-    fn judge(&self, cx: &mut Context, view: &View) -> Result<Plan, String> {
+    fn judge(&self, cx: &mut Context, view: &View) -> Result<Plan, Trouble> {
         let last_live = view
             .previous
             .as_ref()
             .map(|recovery_point| recovery_point.history.tag().view)
             .unwrap_or_default();
         if let Some((member, _)) = self.reports.iter().find(|(_, report)| report.progress.view > last_live) {
-            return Err(format!(
-                "node {member} holds writes from a later view than the cluster remembers, so too many disks \
-                 are gone or old; bring them back, {SALVAGE}"
-            ));
+            return Err(Trouble::LaterWrites(*member));
         }
         if !cx.planted(Bug::SkipSeal) {
-            let (missing, members) = (self.missing(&view.members), view.members.len());
-            if missing > view.f() {
-                return Err(format!("{missing} of {members} members have not reported; start them"));
+            if self.missing(&view.members) > view.f() {
+                let missing = view.members.iter().map(|member| member.id).filter(|&id| !self.has_heard(id));
+                return Err(Trouble::Waits {
+                    missing: missing.collect(),
+                    why: Wait::NoMajority,
+                    can_spare: false,
+                });
             }
             view.previous.iter().try_for_each(|previous| self.check_quorum(cx, view, &previous.members))?;
         }
         let Some(previous) = &view.previous else { return Ok(founding()) };
         match self.read_log(view, previous) {
             (plan, gaps) if gaps.is_empty() => Ok(plan),
-            (_, gaps) => Err(format!(
-                "too many disks are gone or damaged: epochs {} to {} of the log cannot be rebuilt; bring the \
-                 disks back, restore a backup, {SALVAGE}",
-                gaps[0].first.0, gaps[0].last.0
-            )),
+            (_, gaps) => Err(Trouble::Gap { first: gaps[0].first, last: gaps[0].last }),
         }
     }
 
-    fn check_quorum(&self, cx: &mut Context, view: &View, members: &[Member]) -> Result<(), String> {
+    fn check_quorum(&self, cx: &mut Context, view: &View, members: &[Member]) -> Result<(), Trouble> {
         let (n, f) = (members.len(), largest_minority(members.len()));
         let absent = members.iter().map(|member| member.id).filter(|id| !self.reports.contains_key(id));
         // One that is written off counts as if it had reported an empty disk. That takes the operator's word.
-        let (lost, missing): (Vec<_>, Vec<_>) = absent.partition(|id| view.written_off.contains(id));
+        let (mut lost, missing): (Vec<_>, Vec<_>) = absent.partition(|id| view.written_off.contains(id));
         let doubtful = self.reports_of(members).filter(|(_, report)| !report.caught_up).count();
-        let wiped = self.reports_of(members).filter(|(_, report)| report.wiped).count() + lost.len();
-        if wiped > f {
-            Err(format!(
-                "{wiped} of {n} members have lost their disks, and the cluster survives {f}; bring the disks \
-                 back, restore a backup, {SALVAGE}"
-            ))
-        } else if !has_heard_enough(n, missing.len(), doubtful + lost.len()) {
-            Err(format!(
-                "waiting for {} of {n} members (node {}): {doubtful} others have restarted and cannot vouch \
-                 for their disks; start the missing ones, write them off, {SALVAGE}",
-                missing.len(),
-                list(&missing),
-            ))
+        let written_off = lost.len();
+        lost.extend(
+            members
+                .iter()
+                .map(|member| member.id)
+                .filter(|id| self.reports.get(id).is_some_and(|report| report.wiped)),
+        );
+        if lost.len() > f {
+            Err(Trouble::DisksLost { lost, members: n })
+        } else if !has_heard_enough(n, missing.len(), doubtful + written_off) {
+            Err(Trouble::Waits { can_spare: lost.len() + missing.len() <= f, missing, why: Wait::Restarted })
         } else {
             if doubtful > f {
                 // Too few disks are known to be good, but at most f are bad.
@@ -251,11 +245,6 @@ impl Reports {
 
 fn follows_failed_recovery(view: &View) -> bool {
     view.previous.as_ref().is_some_and(|previous| previous.views_since(view.id) > 1)
-}
-
-fn list(nodes: &[NodeId]) -> String {
-    let names: Vec<String> = nodes.iter().take(8).map(NodeId::to_string).collect();
-    names.join(", ") + if nodes.len() > names.len() { ", ..." } else { "" }
 }
 
 fn founding() -> Plan {

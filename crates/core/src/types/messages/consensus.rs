@@ -1,7 +1,7 @@
 //! Raft's messages, and the log and state that they carry. Their rules are in `views::consensus`.
 
 use crate::types::ids::{Incarnation, NodeId, Value, ViewId};
-use crate::types::membership::{Generation, Member};
+use crate::types::membership::{Generation, Growth, Member};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::view::Placement;
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,7 @@ pub(crate) struct ClusterState {
     /// The voters are other nodes than they were, and a majority of them may not yet know that this is
     /// settled.
     pub resizing: bool,
+    pub growth: Growth,
     /// The membership and the last recovery point, as they were when the newest view was assigned.
     pub members_before: Vec<Member>,
     pub recovery_point_before: Option<RecoveryPoint>,

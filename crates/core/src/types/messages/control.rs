@@ -5,6 +5,7 @@ use super::link::RelayedPacket;
 use crate::types::ids::{Incarnation, NodeId, ViewId};
 use crate::types::membership::{Command, Generation, Member};
 use crate::types::recovery_point::RecoveryPoint;
+use crate::types::trouble::Trouble;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -199,7 +200,7 @@ pub(crate) enum ColdMessage {
     Census(Member),
     Present(Presence),
     /// Why the cluster does not start, for the receiver's status.
-    Verdict(String),
+    Verdict(Trouble),
     Fetch,
     Fetched(Arc<RaftLog>),
     /// Give up your voter id, and draw a new one for this roll call alone.
@@ -221,24 +222,12 @@ pub(crate) enum ColdMessage {
         enrol: bool,
     },
     Confirmed(VoterId),
-    /// Whom does your cluster file list?
-    AskRoster,
-    Roster(Roster),
     /// Just before `Pledged`: I know that I have not caught up.
     Behind(VoterId),
     /// Just before `Confirm`: the others can do without your vote.
     Abstain(VoterId),
     /// With `Verdict`: for a while, tell me of any node that looks for a leader.
     AskForStranded,
-}
-
-/// The nodes of a cluster file, less those whose place the sender's log already shows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Roster {
-    /// The process that has read the file.
-    pub incarnation: Incarnation,
-    pub members: Vec<Member>,
-    pub joiners: Vec<Member>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -252,7 +241,7 @@ pub(crate) struct Presence {
     pub promised: u64,
     pub lineage: Lineage,
     /// A checksum of the ids that it takes for members or joiners.
-    pub roster: u32,
+    pub file: u32,
     /// Its disk held no log.
     pub blank: bool,
     /// It may not found a cluster: it was not asked to, or has seen signs that there was one.

@@ -4,6 +4,7 @@
 //! heartbeats is decided outside, so its one random number, the election timeout, is never used.
 
 mod generations;
+mod growth;
 mod lineage;
 mod log;
 mod old;

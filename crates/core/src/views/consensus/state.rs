@@ -1,7 +1,7 @@
 //! What the nodes agree on, and the entries that change it. An entry that makes no sense changes nothing.
 
 use super::voters::VoterChange;
-use crate::types::membership::{Command, Member};
+use crate::types::membership::{Command, Growth, Member};
 use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::quorum::is_first_disk;
 use crate::types::recovery_point::RecoveryPoint;
@@ -25,6 +25,8 @@ pub(crate) enum ClusterEntry {
     /// committed, and so no longer counts on the old voters.
     Proceed,
     Command(Command),
+    /// These nodes have stored all that comes before, and so the newest order to add.
+    Informed(Vec<NodeId>),
 }
 
 impl ClusterEntry {
@@ -37,7 +39,7 @@ impl ClusterState {
     pub fn genesis(members: &[Member]) -> ClusterState {
         let mut members_before = members.to_vec();
         members_before.sort_by_key(|member| member.id);
-        ClusterState { members_before, ..ClusterState::default() }
+        ClusterState { members_before, growth: Growth::of_founders(members.len()), ..ClusterState::default() }
     }
 
     /// The membership of the last recovery point.
@@ -94,7 +96,7 @@ impl ClusterState {
 
     /// As much of `command` as may be carried out.
     pub fn allowed_of(&self, mut command: Command) -> Command {
-        if let Command::Add(members) = &mut command {
+        if let Command::Add(members) | Command::AddVouched(members) = &mut command {
             members.retain(|member| !self.has_seen_off(member.id));
         }
         command
@@ -159,7 +161,9 @@ impl ClusterState {
     pub fn overrules(&self, order: &Order) -> bool {
         let is_newer = |node: &NodeId| self.orders.get(node).is_some_and(|&last| last > order.after);
         match &order.command {
-            Command::Add(members) => members.iter().map(|member| &member.id).any(is_newer),
+            Command::Add(members) | Command::AddVouched(members) => {
+                members.iter().map(|member| &member.id).any(is_newer)
+            }
             Command::Remove(nodes) | Command::WriteOff(nodes) => nodes.iter().any(is_newer),
             Command::StepDown => false,
         }
@@ -167,10 +171,13 @@ impl ClusterState {
 
     /// Whether `command` has been taken on, or asks for nothing.
     pub fn heeds(&self, command: &Command) -> bool {
+        let is_added = |member: &Member| self.has_heard_of(member.id) && !self.leaving.contains(&member.id);
         match command {
-            Command::Add(members) => {
-                members.iter().all(|m| self.has_heard_of(m.id) && !self.leaving.contains(&m.id))
-            }
+            Command::Add(members) => members.iter().all(is_added),
+            Command::AddVouched(members) => members.iter().all(|member| {
+                let is_joining = Member::find(&self.joining, member.id).is_some();
+                is_added(member) && (!is_joining || self.growth.vouched_for.contains(&member.id))
+            }),
             Command::Remove(nodes) => {
                 nodes.iter().all(|node| self.has_seen_off(*node) || self.leaving.contains(node))
             }
@@ -203,9 +210,13 @@ impl ClusterState {
             }
             ClusterEntry::Settle => self.voter_config.outgoing.clear(),
             ClusterEntry::Proceed => self.resizing &= self.voter_config.is_joint(),
-            ClusterEntry::Command(Command::Add(members)) => {
-                self.note_order(members.iter().map(|member| member.id));
-                members.into_iter().for_each(|member| self.add(member));
+            ClusterEntry::Informed(nodes) => {
+                nodes.iter().for_each(|node| _ = self.growth.unaware.remove(node))
+            }
+            ClusterEntry::Command(Command::Add(members)) => self.add_all(members),
+            ClusterEntry::Command(Command::AddVouched(members)) => {
+                self.growth.vouched_for.extend(members.iter().map(|member| member.id));
+                self.add_all(members);
             }
             ClusterEntry::Command(Command::Remove(nodes)) => self.remove(&nodes),
             ClusterEntry::Command(Command::WriteOff(nodes)) => self.write_off(&nodes),
@@ -246,11 +257,19 @@ impl ClusterState {
         let members = newest.members.as_ref().unwrap_or(&self.members_before);
         self.joining.retain(|member| Member::find(members, member.id).is_none());
         self.leaving.retain(|&node| Member::find(members, node).is_some());
+        self.note_membership();
     }
 
     fn note_order(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         let number = self.last_order().saturating_add(1);
         self.orders.extend(nodes.into_iter().map(|node| (node, number)));
+    }
+
+    fn add_all(&mut self, members: Vec<Member>) {
+        self.note_order(members.iter().map(|member| member.id));
+        self.await_witnesses();
+        members.into_iter().for_each(|member| self.add(member));
+        self.forget_settled_joiners();
     }
 
     fn add(&mut self, member: Member) {
@@ -271,6 +290,7 @@ impl ClusterState {
         self.joining.retain(|member| !nodes.contains(&member.id));
         let known: Vec<NodeId> = nodes.into_iter().filter(|&node| self.expects(node)).collect();
         self.leaving.extend(known);
+        self.forget_settled_joiners();
     }
 
     fn members_among(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {

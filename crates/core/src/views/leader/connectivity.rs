@@ -31,7 +31,7 @@ pub(super) struct ConnectivityMatrix {
     /// When the last complete connectivity probe began.
     probed: Option<Time>,
     /// `None` if that found every link alive.
-    trouble: Option<Trouble>,
+    trouble: Option<LinkTrouble>,
     /// What each node reported in it.
     reaches: BTreeMap<NodeId, Reach>,
     /// Since when the leader has known that the view's recovery waits for absentees, or that a member is stranded.
@@ -56,7 +56,7 @@ struct ConnectivityProbe {
 }
 
 #[derive(Debug, PartialEq)]
-struct Trouble {
+struct LinkTrouble {
     /// They reach everybody who is not given up.
     fit: Nodes,
     unfit: Nodes,
@@ -111,7 +111,7 @@ impl ConnectivityMatrix {
 
     /// How many of the members that are `up` would reach their hubs.
     pub fn within_reach(&self, up: usize) -> usize {
-        let Some(Trouble { fit, unfit, given_up }) = &self.trouble else { return up };
+        let Some(LinkTrouble { fit, unfit, given_up }) = &self.trouble else { return up };
         up - up * given_up.len() / (fit.len() + unfit.len())
     }
 
@@ -167,7 +167,7 @@ impl ConnectivityMatrix {
         })
     }
 
-    /// Returns whether a connectivity probe has just ended. Trouble and absentees are looked at again after
+    /// Returns whether a connectivity probe has just ended. LinkTrouble and absentees are looked at again after
     /// each calm period.
     pub fn tick(
         &mut self,
@@ -180,7 +180,8 @@ impl ConnectivityMatrix {
             probe.awaited().all(|node| is_gone(&node)) || cx.now - probe.began >= 2 * probe.wait
         };
         if let Some(probe) = self.probe.take_if(is_over) {
-            self.trouble = Trouble::find(&probe.reaches, may_give_up(state, detector, probe.reaches.len()));
+            self.trouble =
+                LinkTrouble::find(&probe.reaches, may_give_up(state, detector, probe.reaches.len()));
             (self.probed, self.reaches) = (Some(probe.began), probe.reaches);
             self.has_strays = self.finds_strays(cx.node.me, state);
             if !self.is_clear() {
@@ -244,10 +245,10 @@ impl ConnectivityProbe {
     }
 }
 
-impl Trouble {
+impl LinkTrouble {
     /// One node that reaches hardly anybody would leave no other fit. So those that miss over two thirds are
     /// given up as cut off, if they are few enough.
-    fn find(reaches: &BTreeMap<NodeId, Reach>, may_give_up: usize) -> Option<Trouble> {
+    fn find(reaches: &BTreeMap<NodeId, Reach>, may_give_up: usize) -> Option<LinkTrouble> {
         let parted_from =
             |a: NodeId| reaches[&a].unheard.iter().copied().filter(move |&b| are_parted(reaches, a, b));
         let nodes = || reaches.keys().copied();
@@ -259,7 +260,7 @@ impl Trouble {
         }
         let (fit, unfit) =
             nodes().partition(|&a| !given_up.contains(&a) && parted_from(a).all(|b| given_up.contains(&b)));
-        Some(Trouble { fit, unfit, given_up })
+        Some(LinkTrouble { fit, unfit, given_up })
     }
 }
 
@@ -271,7 +272,7 @@ mod tests {
     fn fit(may_give_up: usize, misses: impl Fn(u16, u16) -> bool) -> Option<Vec<u16>> {
         let missed_by = |a| (0..9).filter(|&b| a != b && misses(a, b)).map(NodeId).collect();
         let reach = |a| Reach { unheard: missed_by(a), caught_up: 0 };
-        let trouble = Trouble::find(&(0..9).map(|a| (NodeId(a), reach(a))).collect(), may_give_up)?;
+        let trouble = LinkTrouble::find(&(0..9).map(|a| (NodeId(a), reach(a))).collect(), may_give_up)?;
         Some(trouble.fit.iter().map(|node| node.0).collect())
     }
 

@@ -339,6 +339,12 @@ impl Leader {
         if let Some(admission) = self.admission(cx, group) {
             return Some(admission);
         }
+        let has_log =
+            |node: &NodeId| state.voter_config.voter_id_of(*node).is_some_and(|id| group.has_caught_up(id));
+        let informed = Vec::from_iter(state.growth.unaware.iter().copied().filter(has_log));
+        if !informed.is_empty() {
+            return Some(ClusterEntry::Informed(informed));
+        }
         self.orders.retain(|order| !state.heeds(&order.command) && !state.overrules(order));
         self.orders
             .pop_front()

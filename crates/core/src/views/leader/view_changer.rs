@@ -398,6 +398,7 @@ impl ViewChanger {
         let members = self.next_members(cx, state, detector);
         let placement = self.draft(cx, state, &members, detector, reason)?;
         assert!(placement.fits(&members), "assigned an unsound view: {placement:?}");
+        assert!(state.may_become(&members), "old disks could start apart from {members:?}");
         cx.node.reached(placement.reason.rare());
         if self.fallback.is_on() {
             cx.node.reached(Rare::AssignedInFallback);
@@ -512,6 +513,9 @@ fn wanted_members(me: NodeId, state: &ClusterState, detector: &FailureDetector) 
     );
     if !state.leaving.contains(&me) {
         next.retain(|member| !state.leaving.contains(&member.id));
+    }
+    if !state.may_become(&next) {
+        next.retain(|member| state.is_member(member.id));
     }
     next.sort_by_key(|member| member.id);
     let up = next.iter().filter(|member| is_admitted(detector, member.id)).count();

@@ -34,7 +34,8 @@ impl Chaos {
                 cluster.restart(node, Some(disk));
             }
             4 | 5 if *resizes => {
-                cluster.command(node, Command::Add(some.iter().map(|&n| all[n].clone()).collect()))
+                let add = if count % 2 == 0 { Command::AddVouched } else { Command::Add };
+                cluster.command(node, add(some.iter().map(|&n| all[n].clone()).collect()))
             }
             6 if *resizes => {
                 cluster.command(node, Command::Remove(some.iter().map(|&n| all[n].id).collect()))

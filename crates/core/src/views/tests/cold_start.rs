@@ -3,9 +3,10 @@
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::NodeId;
 use crate::types::membership::Command;
+use crate::types::trouble::{Halt, Trouble};
 
-fn trouble(cluster: &Cluster, node: usize) -> String {
-    cluster.status(node).trouble.unwrap_or_default()
+fn says_three_of_five_are_lost(cluster: &Cluster, node: usize) -> bool {
+    matches!(cluster.status(node).trouble, Some(Trouble::DisksLost { lost, members: 5 }) if lost.len() == 3)
 }
 
 #[test]
@@ -42,7 +43,7 @@ fn after_a_power_cut_a_majority_waits_for_the_rest() {
     (0..4).for_each(|node| cluster.start(node));
     cluster.run(ms(20_000));
     assert_eq!(cluster.views.len(), 1);
-    assert!(trouble(&cluster, 2).contains("start node 4"), "{}", trouble(&cluster, 2));
+    assert_eq!(cluster.awaited(2), [4]);
     cluster.start(4);
     cluster.settle(ms(500));
 }
@@ -67,8 +68,7 @@ fn with_most_disks_gone_it_refuses_and_names_salvage() {
     (0..5).for_each(|node| cluster.restart(node, (node < 3).then(Disk::new)));
     cluster.run(ms(20_000));
     assert_eq!(cluster.views.len(), 1);
-    (0..5).for_each(|node| assert!(trouble(&cluster, node).contains("3 of 5 disks are empty")));
-    assert!(trouble(&cluster, 3).contains("`harbor salvage`"));
+    (0..5).for_each(|node| assert!(says_three_of_five_are_lost(&cluster, node)));
 }
 
 #[test]
@@ -112,7 +112,9 @@ fn a_file_that_is_whole_and_unreadable_stops_the_node_and_is_not_written_over() 
         cluster.stops = Some(Vec::new());
         cluster.restart(2, None);
         cluster.run(ms(5000));
-        assert!(matches!(cluster.stops.as_deref(), Some([reason]) if reason.contains("good checksum")));
+        assert!(
+            matches!(cluster.stops.as_deref(), Some([Halt::Unusable(why)]) if why.contains("good checksum"))
+        );
         assert!(cluster.machines[2].disk == disk && !cluster.status(2).admitted);
     }
 }
@@ -136,10 +138,10 @@ fn a_disk_from_another_cluster_is_neither_used_nor_overwritten() {
     let mut cluster = Cluster::serving(3, 1, 1);
     cluster.restart(2, Some(foreign.clone()));
     cluster.run(ms(5000));
-    assert!(trouble(&cluster, 2).contains("another cluster"));
+    assert_eq!(cluster.status(2).trouble, Some(Trouble::ForeignDisk));
     (0..3).for_each(|node| cluster.restart(node, None));
     cluster.run(ms(5000));
-    assert!(trouble(&cluster, 0).contains("two different clusters"));
+    assert!(matches!(cluster.status(0).trouble, Some(Trouble::TwoClusters(_))));
     assert_eq!(cluster.machines[2].disk, foreign);
 }
 
@@ -162,7 +164,7 @@ fn an_even_cluster_starts_without_any_one_member_but_not_two() {
     let mut cluster = after_a_power_cut(6, &[0, 3]);
     cluster.run(ms(30_000));
     assert_eq!(cluster.views.len(), 1);
-    assert!(trouble(&cluster, 1).contains("start nodes 0, 3"), "{}", trouble(&cluster, 1));
+    assert_eq!(cluster.awaited(1), [0, 3]);
 }
 
 #[test]
@@ -172,7 +174,7 @@ fn members_that_are_written_off_count_as_empty_disks() {
     cluster.command(4, Command::WriteOff(vec![NodeId(0), NodeId(1)]));
     cluster.run(ms(10_000));
     assert_eq!(cluster.views.len(), 1);
-    assert!(trouble(&cluster, 4).contains("3 of 5 disks are empty"), "{}", trouble(&cluster, 4));
+    assert!(says_three_of_five_are_lost(&cluster, 4));
     cluster.start(1);
     cluster.settle(ms(3000));
     assert!(cluster.view().previous.is_some());
@@ -196,7 +198,7 @@ fn a_cold_start_waits_for_all_if_a_cluster_file_lists_other_members_than_the_log
     [2, 5].into_iter().for_each(|node| cluster.start(node));
     cluster.run(ms(30_000));
     assert_eq!(cluster.views.len(), views);
-    assert!(trouble(&cluster, 0).contains("start node 1"), "{}", trouble(&cluster, 0));
+    assert_eq!(cluster.awaited(0), [1]);
 }
 
 #[test]

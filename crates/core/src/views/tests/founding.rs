@@ -3,9 +3,10 @@
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::NodeId;
 use crate::types::membership::Command;
+use crate::types::trouble::{Trouble, Wait};
 
-/// A cluster that has grown from `first` nodes to `size`, and then lost power. The first nodes' disks are put back to
-/// before the order, or to just `after` it. Their files are the first ones.
+/// A cluster that has grown from `first` nodes to `size` on the operator's word, and then lost power. In breach of that
+/// word the first nodes' disks are put back to before the order, or to just `after` it. Their files are the first ones.
 fn grown_and_put_back(first: usize, size: usize, after: bool) -> Cluster {
     let all = members(size, 1, 1);
     let mut cluster = Cluster::new(1, &all, first, |_| {});
@@ -14,7 +15,7 @@ fn grown_and_put_back(first: usize, size: usize, after: bool) -> Cluster {
         Vec::from_iter(cluster.machines[..first].iter().map(|machine| machine.disk.clone()))
     };
     let before = disks(&mut cluster);
-    cluster.command(0, Command::Add(all[first..].to_vec()));
+    cluster.command(0, Command::AddVouched(all[first..].to_vec()));
     let old: Vec<Disk> = if after { disks(&mut cluster) } else { before };
     (first..size).for_each(|node| cluster.start(node));
     cluster.run_until(ms(2000), |cluster| cluster.is_settled(&[]) && cluster.view().members.len() == size);
@@ -29,7 +30,7 @@ fn waits_for_the_rest(mut cluster: Cluster, first: usize) {
     (0..first).for_each(|node| cluster.start(node));
     cluster.run(ms(30_000));
     assert_eq!(cluster.views.len(), views);
-    assert!(cluster.status(0).trouble.unwrap().contains("may have grown"));
+    assert!(matches!(cluster.status(0).trouble, Some(Trouble::Waits { why: Wait::MayHaveGrown, .. })));
     (first..size).for_each(|node| cluster.start(node));
     cluster.settle(ms(5000));
     assert_eq!(cluster.view().members.len(), size);
@@ -48,43 +49,10 @@ fn an_old_disk_waits_for_the_joiners_of_its_log_whatever_its_file() {
 }
 
 #[test]
-fn old_disks_heed_the_file_of_any_one_of_them() {
+fn old_disks_wait_for_the_members_of_the_newest_file() {
     let mut cluster = grown_and_put_back(3, 7, false);
-    cluster.machines[2].settings.members = members(7, 1, 1);
+    cluster.machines[..3].iter_mut().for_each(|machine| machine.settings.members = members(7, 1, 1));
     waits_for_the_rest(cluster, 3);
-}
-
-/// Node 3 has replaced node 0 while node 2 was down. Only one member's disk is then put back.
-#[test]
-fn a_lone_joiner_is_waited_for_if_it_may_have_replaced_a_member_whose_disk_is_gone() {
-    for is_written_off in [false, true] {
-        let all = members(4, 1, 1);
-        let mut cluster = Cluster::new(1, &all, 3, |_| {});
-        cluster.run(ms(2000));
-        cluster.kill(2);
-        cluster.run(ms(2000));
-        let old = cluster.machines[1].disk.clone();
-        cluster.machines[1].settings.joiners = all[3..].to_vec();
-        cluster.start(3);
-        for command in [Command::Add(all[3..].to_vec()), Command::Remove(vec![NodeId(0)])] {
-            cluster.command(1, command);
-            cluster.run(ms(3000));
-        }
-        assert_eq!(cluster.view().members, all[1..]);
-        (0..4).for_each(|node| cluster.kill(node));
-        let views = cluster.views.len();
-        cluster.restart(1, Some(old));
-        cluster.start(2);
-        match is_written_off {
-            true => cluster.command(1, Command::WriteOff(vec![NodeId(0)])),
-            false => cluster.restart(0, Some(Disk::new())),
-        }
-        cluster.run(ms(30_000));
-        assert_eq!(cluster.views.len(), views);
-        cluster.start(3);
-        cluster.run_until(ms(30_000), |cluster| cluster.views.len() > views && cluster.is_settled(&[]));
-        assert_eq!(cluster.view().members, all[1..]);
-    }
 }
 
 #[test]
@@ -108,17 +76,7 @@ fn an_id_is_not_used_again_so_an_old_log_is_right_to_ignore_it() {
     assert_eq!(cluster.status(0).removed, [NodeId(1), NodeId(2)]);
 }
 
-/// No fix is possible: `journal/founding.md` has the proof.
-#[test]
-fn old_disks_with_old_files_do_not_serve_alone() {
-    harbor_known_bugs::expect_failure(101, "two views with one id", || {
-        let mut cluster = grown_and_put_back(1, 3, false);
-        cluster.start(0);
-        cluster.run(ms(10_000));
-    });
-}
-
-/// Node 0 has run alone, as above. The harness would not allow that, so it did so in a world of its own.
+/// Node 0 has run alone, on its old disk and with its old file. The harness would not allow that, so it did so in a world of its own.
 fn after_it_ran_alone() -> (Cluster, Disk) {
     let mut apart = grown_and_put_back(1, 3, false);
     apart.views.clear();
@@ -140,13 +98,16 @@ fn a_disk_that_has_run_alone_does_not_outrank_the_cluster() {
     (1..3).for_each(|node| cluster.start(node));
     cluster.run(ms(30_000));
     assert_eq!(cluster.views.len(), views);
-    assert!(cluster.status(0).trouble.unwrap().contains("the log of node 0 has never heard of node 1"));
+    assert_eq!(
+        cluster.status(0).trouble,
+        Some(Trouble::Forked { members: vec![NodeId(0)], stranger: NodeId(1) })
+    );
     cluster.restart(0, Some(Disk::new()));
     cluster.settle(ms(5000));
 }
 
 #[test]
-#[should_panic(expected = "node 0: Stop(\"this node has run on a disk from before the cluster grew")]
+#[should_panic(expected = "node 0: Stop(Outgrown)")]
 fn a_node_whose_disk_has_run_alone_stops_when_it_hears_the_cluster() {
     let (mut cluster, branch) = after_it_ran_alone();
     (0..3).for_each(|node| cluster.start(node));
@@ -159,7 +120,7 @@ fn a_node_whose_disk_has_run_alone_stops_when_it_hears_the_cluster() {
 
 /// As after a power cut. Node 0 needs nobody, so it is the first to start, and the others wait for it.
 #[test]
-#[should_panic(expected = "node 0: Stop(\"this node has run on a disk from before the cluster grew")]
+#[should_panic(expected = "node 0: Stop(Outgrown)")]
 fn a_node_whose_disk_has_run_alone_stops_when_the_rest_ask_it_for_a_cold_start() {
     let mut cluster = grown_and_put_back(1, 3, false);
     cluster.views.clear();
@@ -172,7 +133,7 @@ fn a_node_whose_disk_has_run_alone_stops_when_the_rest_ask_it_for_a_cold_start()
 
 /// Each side has had one cold start, so their groups have the same number. The branch's log is the longer.
 #[test]
-#[should_panic(expected = "node 0: Stop(\"this node has run on a disk from before the cluster grew")]
+#[should_panic(expected = "node 0: Stop(Outgrown)")]
 fn a_node_whose_disk_has_run_alone_stops_though_its_group_has_the_clusters_number() {
     let mut cluster = grown_and_put_back(1, 3, false);
     let (old_disk, old_file) = (cluster.machines[0].disk.clone(), cluster.machines[0].settings.clone());

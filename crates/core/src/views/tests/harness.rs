@@ -13,9 +13,9 @@ use crate::types::messages::{Complaint, ControlMessage};
 use crate::types::packet::Body;
 use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
 use crate::types::settings::Settings;
+use crate::types::trouble::{Halt, Trouble};
 use crate::types::view::View;
 use crate::types::{Effect, Epoch, Incarnation, NodeId, Time, ViewId};
-use crate::views::joining::{OUTGROWN, REPLACED};
 use crate::views::{LogCondition, ViewEvent, Views};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub struct Cluster {
     pub views: BTreeMap<ViewId, Arc<View>>,
     pub recovery_points: BTreeMap<ViewId, RecoveryPoint>,
     /// Why nodes have asked to stop, if a test expects any to. They run on all the same.
-    pub stops: Option<Vec<String>>,
+    pub stops: Option<Vec<Halt>>,
     pub messages: u64,
     pub bytes: u64,
     pub links: BTreeSet<(usize, usize)>,
@@ -190,6 +190,14 @@ impl Cluster {
 
     pub fn status(&self, node: usize) -> ViewStatus {
         self.machines[node].process.as_ref().map_or(ViewStatus::default(), |process| process.views.status())
+    }
+
+    /// Whom that node says that the cluster waits for.
+    pub fn awaited(&self, node: usize) -> Vec<u16> {
+        match self.status(node).trouble {
+            Some(Trouble::Waits { missing, .. }) => missing.iter().map(|node| node.0).collect(),
+            other => panic!("node {node} waits for nobody: {other:?}"),
+        }
     }
 
     pub fn reached(&self, rare: Rare) -> u64 {
@@ -404,7 +412,7 @@ impl Cluster {
                 self.schedule(done, node, Happening::Disk(process.node_cx.incarnation, id, file, op));
             }
             // A peer that lies can tell a node that it has been replaced.
-            Effect::Stop(reason) if [REPLACED, OUTGROWN].contains(&&*reason) && self.garbling > 0.0 => {}
+            Effect::Stop(Halt::Replaced | Halt::Outgrown) if self.garbling > 0.0 => {}
             Effect::Stop(reason) if self.stops.is_some() => {
                 self.stops.iter_mut().for_each(|all| all.push(reason.clone()))
             }

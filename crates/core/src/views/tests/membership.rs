@@ -3,6 +3,7 @@
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::NodeId;
 use crate::types::membership::Command;
+use crate::types::trouble::Trouble;
 
 fn has_members(count: usize) -> impl Fn(&Cluster) -> bool {
     move |cluster| cluster.is_settled(&[]) && cluster.view().members.len() == count
@@ -15,7 +16,7 @@ fn a_cluster_grows_from_one_to_three_to_fifty_and_shrinks_to_the_last() {
     cluster.settle(ms(100));
     for joiners in [1..3, 3..50] {
         joiners.clone().for_each(|node| cluster.start(node));
-        cluster.command(0, Command::Add(all[joiners.clone()].to_vec()));
+        cluster.command(0, Command::AddVouched(all[joiners.clone()].to_vec()));
         cluster.run_until(ms(500), has_members(joiners.end));
     }
     assert_eq!(cluster.views.len(), 3);
@@ -23,7 +24,7 @@ fn a_cluster_grows_from_one_to_three_to_fifty_and_shrinks_to_the_last() {
     cluster.run_until(ms(1000), has_members(1));
     cluster.run(ms(10_000));
     (0..49).for_each(|node| assert!(!cluster.status(node).admitted, "node {node}"));
-    assert!(cluster.status(0).trouble.unwrap().contains("removed"));
+    assert_eq!(cluster.status(0).trouble, Some(Trouble::Removed));
     (0..50).for_each(|node| cluster.restart(node, None));
     cluster.settle(ms(100));
 }
@@ -34,7 +35,7 @@ fn once_a_grown_cluster_is_live_it_can_lose_all_that_it_was() {
         let all = members(3, 1, 1);
         let mut cluster = Cluster::new(seed, &all, 1, |_| {});
         (1..3).for_each(|node| cluster.start(node));
-        cluster.command(0, Command::Add(all[1..].to_vec()));
+        cluster.command(0, Command::AddVouched(all[1..].to_vec()));
         cluster.run_until(ms(1000), |cluster| {
             cluster.recovery_points.values().any(|recovery_point| recovery_point.members.len() == 3)
         });
@@ -50,13 +51,13 @@ fn a_founder_put_back_to_when_it_was_alone_does_not_start_alone() {
     cluster.run(ms(100));
     let alone = cluster.machines[0].disk.clone();
     (1..3).for_each(|node| cluster.start(node));
-    cluster.command(0, Command::Add(all[1..].to_vec()));
+    cluster.command(0, Command::AddVouched(all[1..].to_vec()));
     cluster.run_until(ms(500), has_members(3));
     cluster.machines[0].settings.members = all;
     (0..3).for_each(|node| cluster.kill(node));
     cluster.restart(0, Some(alone));
     cluster.run(ms(10_000));
-    assert!(cluster.status(0).trouble.unwrap().contains("start nodes 1, 2"));
+    assert_eq!(cluster.awaited(0), [1, 2]);
     (1..3).for_each(|node| cluster.start(node));
     cluster.run_until(ms(1000), has_members(3));
 }
@@ -122,7 +123,7 @@ fn a_founder_put_back_to_when_the_others_were_joining_does_not_start_alone() {
     let all = members(3, 1, 1);
     let mut cluster = Cluster::new(1, &all, 1, |_| {});
     cluster.run(ms(100));
-    cluster.command(0, Command::Add(all[1..].to_vec()));
+    cluster.command(0, Command::AddVouched(all[1..].to_vec()));
     cluster.run(ms(100));
     let expecting = cluster.machines[0].disk.clone();
     (1..3).for_each(|node| cluster.start(node));
@@ -131,7 +132,7 @@ fn a_founder_put_back_to_when_the_others_were_joining_does_not_start_alone() {
     (0..3).for_each(|node| cluster.kill(node));
     cluster.restart(0, Some(expecting));
     cluster.run(ms(10_000));
-    assert!(cluster.status(0).trouble.unwrap().contains("start nodes 1, 2"));
+    assert_eq!(cluster.awaited(0), [1, 2]);
     (1..3).for_each(|node| cluster.start(node));
     cluster.run_until(ms(1000), has_members(3));
 }

@@ -4,6 +4,7 @@ mod chaos;
 mod cold_start;
 mod failover;
 mod founding;
+mod growth;
 mod harness;
 mod membership;
 mod old_logs;

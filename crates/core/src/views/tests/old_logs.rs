@@ -15,6 +15,7 @@
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::disk::File;
 use crate::types::membership::Command;
+use crate::types::trouble::Trouble;
 use crate::types::{Format, NodeId};
 use crate::views::consensus::decode;
 
@@ -62,7 +63,7 @@ fn expect_refusal(cluster: &mut Cluster) {
     assert!(cluster.views.len() == views && disks(cluster) == before);
     for node in 0..3 {
         let trouble = cluster.status(node).trouble.unwrap();
-        assert!(trouble.contains("`harbor salvage`") && trouble.contains("forced start"), "{trouble}");
+        assert!(matches!(trouble, Trouble::UnfinishedForcedStart | Trouble::TwoClusters(_)), "{trouble:?}");
     }
 }
 
@@ -105,6 +106,12 @@ fn records_that_an_old_log_has_yet_to_apply_count() {
         assert_eq!(cluster.views.keys().next(), Some(&best.state.next_view()));
     }
     assert!(pending > 0);
+}
+
+#[test]
+fn an_old_cluster_may_grow_by_the_members_that_it_has_always_had() {
+    let fewest = |story: &str| decode(NodeId(0), &file(story, 0)).unwrap().unwrap().log.state.growth.fewest;
+    assert_eq!(["27-unforced", "28-unforced", "28-alone", "growing-2"].map(fewest), [3, 3, 1, 3]);
 }
 
 #[test]

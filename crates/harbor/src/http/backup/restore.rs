@@ -60,7 +60,7 @@ pub async fn restore(
     let doubt = "no key was written, but `harbor status` says whether the cluster now refuses clients";
     match take_anywhere(client, contents.id, begin).await.context(doubt)? {
         StepOutcome::Refused(obstacle @ Obstacle::MemoryLimit { .. }) => {
-            bail!("nothing was written: {obstacle}. Raise the limit, or add nodes")
+            bail!("nothing was written: {obstacle}. Raise the limit")
         }
         StepOutcome::Refused(obstacle) => bail!("{obstacle}. Restore into a new cluster, or add --overwrite"),
         StepOutcome::Begun(attempt) => match load(client, file, contents.id, attempt, progress).await {

@@ -1,17 +1,16 @@
 //! In plain words: what is wrong, how much more the cluster can take, and what to do.
 
-use super::{ClusterPoll, NodeStatus, State};
+use super::disks::{Disks, Outlook};
+use super::{ClusterPoll, NodeStatus, Problem, State, growth};
 use crate::http::words::{self, count};
+use crate::troubles;
 use crate::{Config, NodeId};
+use harbor_core::trouble::Trouble;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// Of the different things that nodes say, how many are worth showing.
 const MOST_QUOTED: usize = 4;
-/// How the protocol, which knows nothing of the command line, speaks of the last resort.
-const SALVAGE: &str = "`harbor salvage`";
-/// The same for `harbor cluster write-off`.
-const WRITE_OFF: &str = "write it off";
 const IN_DOUBT: &str = "In doubt: the majority needs a node whose disk hangs. If only its reads hang, the cluster may still commit.";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +21,8 @@ pub struct Diagnosis {
     pub can_lose: usize,
     /// The nodes may work, but they refuse clients.
     pub half_restored: bool,
+    /// The nodes that are down, and whose disks may all be emptied: the others hold every write.
+    pub can_empty: Vec<NodeId>,
     pub problems: Vec<Problem>,
 }
 
@@ -31,12 +32,6 @@ pub enum Health {
     Healthy,
     Degraded,
     Unavailable,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Problem {
-    pub what: String,
-    pub advice: Option<String>,
 }
 
 /// How many members there are, and how many are in which state.
@@ -65,10 +60,14 @@ impl Diagnosis {
         let can_lose = if serving { counts.up.saturating_sub(counts.majority()) } else { 0 };
         let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
         let in_doubt = !half_restored && hinges_on_hung_disks(poll, nodes, &counts);
+        let disks = Disks::of(poll, nodes, serving);
 
         let mut problems = missing_nodes(poll, nodes, serving, in_doubt);
+        problems.extend(disks.problem());
         problems.extend(half_restored.then(unfinished_restore));
-        problems.extend(quoted_troubles(poll, nodes, serving));
+        problems.extend(quoted_troubles(poll, nodes, disks.outlook));
+        problems.extend(refusals(poll, nodes));
+        problems.extend(growth::obstacle(poll, nodes));
         problems.extend(damaged_disks(poll));
         problems.extend(file_mismatches(poll, config, nodes));
         problems.extend(fragile_site(nodes, can_lose));
@@ -80,7 +79,7 @@ impl Diagnosis {
             false if in_doubt => (Health::Unavailable, IN_DOUBT.into()),
             false => (Health::Unavailable, counts.describe_outage()),
         };
-        Diagnosis { health, summary, can_lose, half_restored, problems }
+        Diagnosis { health, summary, can_lose, half_restored, can_empty: disks.spare(), problems }
     }
 
     /// Whether the cluster may commit, though it counts as unavailable.
@@ -155,7 +154,8 @@ fn damaged_disks(poll: &ClusterPoll) -> Option<Problem> {
     (!ids.is_empty()).then(|| Problem {
         what: format!("Found damage on disk: {}.", words::nodes(ids)),
         advice: Some(
-            "The cluster repairs it. But a disk that has damaged data once may do so again, so replace it."
+            "The cluster repairs it. But a disk that has damaged data once may do so again, so move its node to \
+             another once all are up."
                 .to_owned(),
         ),
     })
@@ -174,7 +174,7 @@ fn missing_nodes(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool, in_dou
     groups.into_iter().map(problem).collect()
 }
 
-/// What is the matter with a node that is not up, and what to do about it.
+/// What is the matter with a node that is not up, and what to try that keeps its disk and its memory.
 fn explain_absence(
     poll: &ClusterPoll,
     node: &NodeStatus,
@@ -190,9 +190,7 @@ fn explain_absence(
                 true => {
                     "Look at the disk, and bring back any other missing node first. While writes commit, killing this one may stop the cluster."
                 }
-                false => {
-                    "Look at the disk. If it does not come back, kill the process, and start the node on another."
-                }
+                false => "Look at the disk. The node comes back by itself if that does.",
             },
         ),
         (State::CatchingUp, ..) if report.is_some_and(|report| report.status.log.loading) => (
@@ -201,7 +199,7 @@ fn explain_absence(
         ),
         (State::CatchingUp, ..) if report.is_none() && serving => (
             "Not known to have caught up".into(),
-            "Avoid stopping another node. One with no `metrics` address says so through the leader, from format 28 on.",
+            "Avoid stopping another node. One with no `metrics` address says so through the leader.",
         ),
         (State::CatchingUp, ..) if !serving => {
             ("Running, and waiting for the cluster".into(), "Leave them running.")
@@ -224,13 +222,16 @@ fn explain_absence(
         ),
         (_, Some(reason), _) if reason.starts_with("no answer") => (
             "Not answering (paused, overloaded, or behind a broken network)".into(),
-            "Look at the machine. It is safe to kill the process and start it again.",
+            match serving {
+                true => {
+                    "Look at the machine. It is safe to kill the process, and start it again on its own disk."
+                }
+                false => "Look at the machine, and let the process go on if it can.",
+            },
         ),
-        (_, Some(reason), _) if reason.starts_with("Connection refused") => (
-            "Not running".into(),
-            "Read the end of the log, and start the node again, on an empty disk if need be. \
-             If a machine is gone for good: `harbor cluster replace` or `harbor cluster remove`.",
-        ),
+        (_, Some(reason), _) if reason.starts_with("Connection refused") => {
+            ("Not running".into(), "Read the end of the log, and start the node again on its own disk.")
+        }
         (_, Some(reason), _) => (
             format!("Out of reach ({reason})"),
             "Check the machine, and that this cluster file is the one that the node runs on.",
@@ -238,29 +239,35 @@ fn explain_absence(
     }
 }
 
-/// The protocol knows best why it is stuck, and its words include the remedy.
-fn quoted_troubles(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> Vec<Problem> {
-    let mut reporters = BTreeMap::<&str, Vec<NodeId>>::new();
-    // Nodes that are cut off believe the rest to be dead, and following their advice would split the cluster.
-    let credible = nodes.iter().filter(|node| !serving || node.state != State::Down);
-    for status in credible.filter_map(|node| Some(&poll.reports.get(&node.id)?.status)) {
-        for trouble in [&status.views.trouble, &status.log.trouble].into_iter().flatten() {
-            reporters.entry(trouble).or_default().push(status.id);
-        }
+/// The protocol knows best why it is stuck.
+fn quoted_troubles(poll: &ClusterPoll, nodes: &[NodeStatus], outlook: Outlook) -> Vec<Problem> {
+    let serving = matches!(outlook, Outlook::Safe | Outlook::NotYet);
+    let mut reporters = BTreeMap::<&Trouble, Vec<NodeId>>::new();
+    for (node, report) in nodes.iter().filter_map(|node| Some((node, poll.reports.get(&node.id)?))) {
+        // Nodes that are cut off believe the rest to be dead. One that has refused the leader has heard it.
+        let is_in_touch = |trouble: &Trouble| node.state != State::Down || *trouble == Trouble::ForeignDisk;
+        let is_credible =
+            |trouble: &&Trouble| !serving || is_in_touch(trouble) && !trouble.stops_the_cluster();
+        let reported = report.status.views.trouble.iter().chain(&report.status.log.trouble);
+        reported.filter(is_credible).for_each(|trouble| reporters.entry(trouble).or_default().push(node.id));
     }
     let leader = poll.leader();
-    let mut troubles = Vec::from_iter(reporters);
-    troubles
+    let mut reported = Vec::from_iter(reporters);
+    reported
         .sort_by_key(|(_, ids)| std::cmp::Reverse((leader.is_some_and(|id| ids.contains(&id)), ids.len())));
-    troubles.retain(|(trouble, _)| !(serving && trouble.contains(SALVAGE)));
-    let problem = |(trouble, ids): (&str, _)| Problem {
-        what: format!("From {}: {trouble}.", words::nodes(ids)),
-        advice: match trouble.contains(SALVAGE) {
-            true => Some("See `harbor cluster write-off` and `harbor salvage`.".to_owned()),
-            false => trouble.contains(WRITE_OFF).then(|| "See `harbor cluster write-off`.".to_owned()),
-        },
+    let problem = |(trouble, ids)| {
+        let Problem { what, advice } = troubles::explain(trouble, outlook == Outlook::Minority);
+        Problem { what: format!("From {}: {what}.", words::nodes(ids)), advice }
     };
-    troubles.into_iter().take(MOST_QUOTED).map(problem).collect()
+    reported.into_iter().take(MOST_QUOTED).map(problem).collect()
+}
+
+/// Those that are down have theirs beside their names.
+fn refusals(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Vec<Problem> {
+    let waiting = nodes.iter().filter(|node| !node.serving && node.state != State::Down);
+    let refused = waiting.filter_map(|node| Some((node.id, poll.reports.get(&node.id)?.refusal.as_ref()?)));
+    let problem = |(id, refusal)| Problem { what: format!("From node {id}: {refusal}."), advice: None };
+    refused.take(MOST_QUOTED).map(problem).collect()
 }
 
 /// Where the cluster file and the membership disagree.
@@ -313,69 +320,4 @@ fn fragile_site(nodes: &[NodeStatus], can_lose: usize) -> Option<Problem> {
         what: format!("Losing site {site}, with {} up, would stop the cluster.", count(largest, "node")),
         advice: Some("Bring back or add nodes in the other sites.".to_owned()),
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::super::NodeReport;
-    use super::*;
-    use crate::internal::Status;
-    use crate::{Format, NodeConfig};
-    use harbor_core::inspect::{LogStatus, ViewStatus};
-
-    /// Node 0 leads, and the disk of node 1 hangs. The others are dead.
-    fn diagnose(members: u16, live: bool) -> Diagnosis {
-        diagnose_after(members, live, |_| {})
-    }
-
-    fn diagnose_after(members: u16, live: bool, adjust: impl Fn(&mut Status)) -> Diagnosis {
-        let report = |id, disk_hangs: bool| {
-            let (leader, down) = (Some(NodeId(0)), (1..members).map(NodeId).collect());
-            let mut status = Status {
-                id,
-                serving: false,
-                open_txns: 0,
-                waiting_txns: 0,
-                prefers_roles: false,
-                objects_held: 0,
-                views: ViewStatus { live, admitted: true, leader, down, disk_hangs, ..ViewStatus::default() },
-                log: LogStatus { caught_up: !disk_hangs, ..LogStatus::default() },
-            };
-            adjust(&mut status);
-            let report = NodeReport {
-                pid: 0,
-                build: String::new(),
-                newest_format: Format::NEWEST,
-                status,
-                restore_is_unfinished: None,
-                refusal: None,
-                seconds: Vec::new(),
-                slowest_lately: None,
-            };
-            (id, report)
-        };
-        let reports = BTreeMap::from([report(NodeId(0), false), report(NodeId(1), true)]);
-        let config = Config::new((0..members).map(|id| NodeConfig::new(NodeId(id), "")).collect());
-        ClusterPoll { reports, silent: BTreeMap::new(), view: None }.status(&config).diagnosis
-    }
-
-    #[test]
-    fn nobody_is_told_to_kill_a_node_that_a_standing_view_needs() {
-        assert!(diagnose(3, true).is_in_doubt() && !diagnose(3, false).is_in_doubt());
-        let said = diagnose(3, true).to_string();
-        assert!(said.starts_with("In doubt") && !said.contains("kill the process"), "{said}");
-        for said in [diagnose(3, false), diagnose(5, true)].map(|diagnosis| diagnosis.to_string()) {
-            assert!(said.starts_with("Not serving") && said.contains("kill the process"), "{said}");
-        }
-    }
-
-    #[test]
-    fn a_node_that_has_caught_up_and_does_not_serve_is_not_said_to_mend_by_itself() {
-        let diagnosis = diagnose_after(2, true, |status| {
-            (status.serving, status.log.caught_up) = (status.id == NodeId(0), true);
-            (status.views.disk_hangs, status.views.down) = (false, Vec::new());
-        });
-        let said = diagnosis.to_string();
-        assert!(said.contains("nothing may commit") && !said.contains("ends by itself"), "{said}");
-    }
 }

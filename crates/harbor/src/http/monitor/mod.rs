@@ -4,14 +4,20 @@
 //! disagree a little. Nothing in the protocol depends on one.
 
 mod diagnosis;
+mod disks;
+mod growth;
 mod hot;
 mod poll;
 mod report;
 mod sampler;
 mod status;
+#[cfg(test)]
+mod tests;
 mod why;
 
-pub use diagnosis::{Diagnosis, Health, Problem};
+pub use crate::troubles::Problem;
+pub use diagnosis::{Diagnosis, Health};
+pub use growth::refusal_to_grow;
 pub use hot::Hot;
 pub use poll::{ClusterPoll, NodeRole, NodeStatus, State};
 pub use report::{NodeReport, Slow};

@@ -2,7 +2,7 @@
 
 use super::types::*;
 use crate::types::ids::LARGEST_COUNT;
-use crate::types::membership::{Command, Generation, Member};
+use crate::types::membership::{Command, Generation, Growth, Member};
 use crate::types::messages::{ClusterState, Generations, Lineage, Newest, VoterConfig, VoterId};
 use crate::types::recovery_point::{History, RecoveryPoint, ViewSpan, ViewTag};
 use crate::types::view::{Cell, Placement, Reason, Shard};
@@ -24,7 +24,7 @@ impl Convert<ClusterState> for OldClusterState {
     fn convert(self, format: u32) -> Option<ClusterState> {
         let OldVoterConfig { voters, learners, outgoing } = self.voter_config;
         let generations = self.generations.into_iter();
-        Some(ClusterState {
+        let mut state = ClusterState {
             lineage: Lineage { cluster_id: self.cluster_id.map(incarnation), forced_views: None },
             voter_config: VoterConfig {
                 voters: voter_ids(voters),
@@ -45,8 +45,15 @@ impl Convert<ClusterState> for OldClusterState {
             orders: self.orders.into_iter().map(|(node, number)| (NodeId(node), number)).collect(),
             joining: members(self.joining),
             leaving: nodes(self.leaving),
+            growth: Growth::default(),
             written_off: nodes(self.written_off),
-        })
+        };
+        // These formats kept no smallest size. But a member that no order has ever named was in every membership.
+        let founders = state.members().iter().filter(|member| !state.orders.contains_key(&member.id));
+        state.growth = Growth::of_founders(founders.count());
+        state.await_witnesses();
+        state.forget_settled_joiners();
+        Some(state)
     }
 }
 

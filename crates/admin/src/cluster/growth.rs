@@ -1,0 +1,132 @@
+//! Adding members, and replacing one.
+
+use super::membership::{is_joining, is_member, is_removed};
+use super::{CONFIG_FILE, Cluster};
+use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport, State, refusal_to_grow};
+use crate::words;
+use anyhow::{Result, bail, ensure};
+use harbor::NodeId;
+use harbor::internal::Command;
+use std::time::{Duration, Instant};
+
+/// For a member that is down, and may only be restarting.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// How nodes are to join.
+#[derive(Clone, Copy, Default)]
+pub struct Addition {
+    /// A site and a rack. By default, wherever there are fewest.
+    pub place: Option<(u16, u16)>,
+    /// The operator's word that no copy of a disk from before they have joined will ever be started.
+    pub old_copies_destroyed: bool,
+    /// A member that is to be removed afterwards. If the joiners cannot come beside it, it leaves as they join.
+    pub replaces: Option<NodeId>,
+}
+
+impl Cluster {
+    /// Adds a node on each of `hosts`, which the operator starts.
+    pub fn add(&mut self, hosts: &[String], how: Addition) -> Result<Vec<NodeId>> {
+        let fresh = self.nodes_on(hosts, self.unused_ids(|_| false)?)?;
+        let joiners = self.list_joiners(fresh, how)?;
+        Cluster::ask_operator_to_start(&joiners);
+        self.wait_for(&joiners, |_| true, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
+        self.admit_joiners(&joiners, how)?;
+        self.wait_for(&joiners, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
+        Ok(joiners)
+    }
+
+    pub fn ask_operator_to_start(joiners: &[NodeId]) {
+        eprintln!("Copy {CONFIG_FILE} to every host that is a member already. None needs a restart.");
+        eprintln!("Then copy it, and its own files from tls/, to each new host, and start it there.");
+        eprintln!(
+            "Waiting for {} (it is safe to stop here, and run `harbor cluster add` later).",
+            words::nodes(joiners.to_vec())
+        );
+    }
+
+    /// Refuses an order that the cluster would not carry out. With no leader to ask, that shows only once it is given.
+    pub(super) fn check_growth(&self, joiners: &[NodeId], how: Addition) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            let poll = self.block_on(ClusterPoll::take(&self.client));
+            let (status, Some(views)) = (poll.status(self.config()), poll.leaders_views()) else {
+                return Ok(());
+            };
+            let mut views = views.clone();
+            views.leaving.extend(how.replaces);
+            let refusal = refusal_to_grow(&views, &member_ids(&status), joiners);
+            if let Some(refusal) = refusal.filter(|_| !how.old_copies_destroyed) {
+                bail!(
+                    "nothing was added: {refusal}. Then run `harbor cluster add` again, with --old-copies-destroyed"
+                );
+            }
+            let staying = status.nodes.iter().filter(|node| node.member && !views.leaving.contains(&node.id));
+            let down = Vec::from_iter(staying.filter(|node| node.state == State::Down).map(|node| node.id));
+            let is_ordered = |id: &NodeId| is_member(&status, *id) || views.joining.contains(id);
+            let is_stored =
+                joiners.iter().all(is_ordered) && !down.iter().any(|id| views.growth.unaware.contains(id));
+            if down.is_empty() || is_stored {
+                return Ok(());
+            }
+            ensure!(
+                start.elapsed() < PATIENCE,
+                "nothing was added: every member must store the order, and not all are up. First bring back or remove \
+                 {}.\n{}",
+                words::nodes(down),
+                status.diagnosis
+            );
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    /// Makes members of these joiners of the file. They must be running.
+    pub fn admit_joiners(&mut self, joiners: &[NodeId], how: Addition) -> Result<()> {
+        let listed =
+            self.joiners().filter(|node| joiners.contains(&node.id)).map(|node| node.member()).collect();
+        let command =
+            if how.old_copies_destroyed { Command::AddVouched(listed) } else { Command::Add(listed) };
+        let is_done = |poll: &ClusterPoll, status: &ClusterStatus| {
+            joiners.iter().all(|&id| is_member(status, id) || is_removed(poll, id))
+        };
+        if let Some(old) = how.replaces {
+            let poll = self.repeat_until(&command, |poll, status| {
+                is_done(poll, status) || is_in_the_way(poll, status, old, joiners)
+            })?;
+            if !is_done(&poll, &poll.status(self.config())) {
+                self.end_membership(&[old])?;
+            }
+        }
+        let poll = self.repeat_until(&command, is_done)?;
+        let (removed, added): (Vec<NodeId>, Vec<NodeId>) =
+            joiners.iter().partition(|&&id| is_removed(&poll, id));
+        // Another command may have listed more joiners meanwhile.
+        self.edit_file(|config| {
+            config.nodes.iter_mut().for_each(|node| node.joiner &= !added.contains(&node.id));
+            Ok(())
+        })?;
+        ensure!(
+            removed.is_empty(),
+            "the cluster has removed {}, and never uses an id again. Run `harbor cluster remove` to mend the file, \
+             and add the machine afresh",
+            words::nodes(removed)
+        );
+        Ok(())
+    }
+}
+
+/// Whether the joiners are ready, and wait only for `old` to go. Both then happen in one change, so that the cluster is
+/// never smaller than it was.
+fn is_in_the_way(poll: &ClusterPoll, status: &ClusterStatus, old: NodeId, joiners: &[NodeId]) -> bool {
+    let Some(views) = poll.leaders_views() else { return false };
+    let is_ready = |id: &NodeId| {
+        is_joining(poll, *id) && poll.reports.get(id).is_some_and(|report| report.status.views.admitted)
+    };
+    let is_down = status.nodes.iter().any(|node| node.id == old && node.state == State::Down);
+    joiners.iter().all(is_ready)
+        && views.growth.unaware.iter().all(|&id| id == old)
+        && (is_down || refusal_to_grow(views, &member_ids(status), joiners).is_some())
+}
+
+fn member_ids(status: &ClusterStatus) -> Vec<NodeId> {
+    status.nodes.iter().filter(|node| node.member).map(|node| node.id).collect()
+}

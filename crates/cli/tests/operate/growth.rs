@@ -1,0 +1,76 @@
+//! A cluster grows only so far that no minority on old disks could start a second one.
+
+use crate::support::{Bank, Cluster, eventually};
+use harbor::{Error, Harbor, NodeId};
+use harbor_admin::cluster::addresses::on_free_ports;
+use std::time::Duration;
+
+const WORD: &str = "--old-copies-destroyed";
+
+#[test]
+fn growth_past_twice_the_smallest_size_takes_the_operators_word() {
+    let cluster = Cluster::up("--nodes 1");
+    let mut bank = Bank::open(&cluster, [0]);
+    cluster.refuses("cluster add --nodes 2", WORD);
+    assert_eq!(cluster.config().nodes.len(), 1);
+    cluster.run("cluster add --nodes 1");
+    cluster.refuses("cluster add --nodes 1", "may grow to 2 nodes, and not to 3");
+    cluster.run(&format!("cluster add --nodes 1 {WORD}"));
+    cluster.run("cluster add --nodes 3");
+    cluster.refuses("cluster add --nodes 1", "may grow to 6 nodes, and not to 7");
+
+    // A cluster that is as large as it may be can still replace a member.
+    cluster.run("cluster replace --node 1");
+    cluster.wait_for_states("up up up up up up");
+    bank.close_and_audit(&cluster, 6);
+}
+
+#[test]
+fn the_library_refuses_to_grow_past_the_bound_too() {
+    let cluster = Cluster::only_a_file(1);
+    let member = Harbor::start(cluster.config(), NodeId(0)).unwrap();
+    cluster.wait_until_healthy();
+    let mut file = cluster.config();
+    file.nodes.extend(on_free_ports(&cluster.dir(), &[NodeId(1), NodeId(2)]).unwrap());
+    for node in &mut file.nodes[1..] {
+        (node.joiner, node.data_dir) = (true, cluster.dir().join(&node.data_dir));
+    }
+    let _joiners = [1, 2].map(|id| Harbor::start(file.clone(), NodeId(id)).unwrap());
+    assert!(matches!(member.admin().add_nodes(&file.nodes[1..]), Err(Error::Config(_))));
+    member.admin().add_nodes_with_old_copies_destroyed(&file.nodes[1..]);
+    eventually(|| (member.inspect().members().len() == 3).then_some(()).ok_or("they have not joined"));
+}
+
+#[test]
+fn nobody_is_added_beside_a_dead_member_but_it_can_be_replaced() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.run("cluster fault kill nodes:2-3");
+    cluster.refuses("cluster add --nodes 2", "First bring back or remove node 2");
+    assert_eq!(cluster.config().nodes.len(), 3);
+    cluster.run("cluster replace --node 2");
+    // It has never been smaller than three.
+    cluster.run("cluster add --nodes 3");
+    cluster.wait_for_states("up up up up up up");
+}
+
+#[test]
+fn a_minority_on_old_disks_with_old_files_does_not_serve() {
+    let cluster = Cluster::up("--nodes 3");
+    let old = cluster.config();
+    cluster.run("cluster add --nodes 3");
+    cluster.redis::<()>(3, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster fault rewind nodes:0-2");
+    cluster.run("cluster down");
+    // Another test's child may hold the last node's ports, between its fork and its exec.
+    let first = [0, 1, 2].map(|id| eventually(|| Harbor::start(old.clone(), NodeId(id))));
+    first[0].wait_until_serving(Duration::from_secs(10)).expect_err("there are two clusters");
+    (3..6).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    assert_eq!(eventually(|| cluster.redis::<String>(3, "GET berth:1")), "Aurora");
+}
+
+#[test]
+fn a_removed_node_is_not_written_off() {
+    let cluster = Cluster::up("--nodes 4");
+    cluster.run("cluster remove --node 3");
+    cluster.refuses("cluster write-off --node 3", "their disks are older copies");
+}

@@ -1,0 +1,130 @@
+//! However a cluster grows without the operator's word, no minority can start an earlier membership. Every cluster file
+//! here is the first one, and the harness fails at any view that lacks an earlier recovery point.
+
+use super::harness::{Cluster, Disk, members, ms};
+use crate::types::NodeId;
+use crate::types::membership::Command;
+use crate::types::quorum::largest_minority;
+
+/// `size` machines, all running, of which the `first` are the members.
+fn founded(first: usize, size: usize) -> Cluster {
+    let mut cluster = Cluster::new(1, &members(size, 1, 1), first, |_| {});
+    (first..size).for_each(|node| cluster.start(node));
+    cluster.run(ms(2000));
+    cluster
+}
+
+/// Returns the members after it.
+fn order(cluster: &mut Cluster, command: Command) -> Vec<u16> {
+    cluster.command(cluster.leader(), command);
+    cluster.run(ms(4000));
+    assert!(cluster.is_settled(&[]));
+    cluster.view().members.iter().map(|member| member.id.0).collect()
+}
+
+fn add(nodes: std::ops::Range<usize>) -> Command {
+    Command::Add(members(nodes.end, 1, 1).split_off(nodes.start))
+}
+
+fn disks(cluster: &Cluster) -> Vec<Disk> {
+    cluster.machines.iter().map(|machine| machine.disk.clone()).collect()
+}
+
+/// The `first` nodes come back by themselves after a power cut, as many on `old` disks as may fail. The next one may stay
+/// `away`.
+fn put_back_a_minority(cluster: &mut Cluster, old: Vec<Disk>, first: usize, away: bool) {
+    let minority = largest_minority(cluster.view().members.len());
+    (0..cluster.machines.len()).for_each(|node| cluster.kill(node));
+    for (node, disk) in old.into_iter().enumerate().take(first).filter(|&(node, _)| !away || node != minority)
+    {
+        cluster.restart(node, (node < minority).then_some(disk));
+    }
+    cluster.run(ms(20_000));
+}
+
+#[test]
+fn old_disks_with_old_files_do_not_serve_alone() {
+    for (first, most) in [(1, 2), (2, 4), (3, 6), (4, 6), (5, 10), (6, 10)] {
+        for (size, away) in (first + 1..=2 * first + 1).flat_map(|size| [(size, false), (size, true)]) {
+            let mut cluster = founded(first, size);
+            let old = disks(&cluster);
+            let grown = order(&mut cluster, add(first..size)).len();
+            put_back_a_minority(&mut cluster, old, first, away);
+            assert_eq!(grown, if size <= most { size } else { first }, "from {first} to {size}");
+        }
+    }
+}
+
+#[test]
+fn a_member_that_misses_an_order_to_add_does_not_help_old_disks_to_serve() {
+    for (first, size, away) in [(3, 5, false), (4, 5, true)] {
+        let mut cluster = founded(first, size);
+        let old = disks(&cluster);
+        cluster.kill(first - 1);
+        cluster.run(ms(2000));
+        let grown = order(&mut cluster, add(first..size)).len();
+        put_back_a_minority(&mut cluster, old, first, away);
+        assert_eq!(grown, first);
+        (0..size).for_each(|node| cluster.restart(node, None));
+        cluster.settle(ms(10_000));
+        assert_eq!(order(&mut cluster, add(first..size)).len(), size);
+    }
+}
+
+#[test]
+fn the_bound_goes_by_the_smallest_membership_until_the_operator_gives_the_word() {
+    let mut cluster = founded(3, 8);
+    assert_eq!(order(&mut cluster, Command::Remove(vec![NodeId(1), NodeId(2)])), [0]);
+    assert_eq!(order(&mut cluster, add(3..5)), [0]);
+    assert_eq!(order(&mut cluster, Command::AddVouched(members(5, 1, 1).split_off(3))), [0, 3, 4]);
+    (0..8).for_each(|node| cluster.restart(node, None));
+    cluster.settle(ms(10_000));
+    assert_eq!(order(&mut cluster, add(5..8)).len(), 6);
+}
+
+#[test]
+fn a_word_for_joiners_that_are_withdrawn_lifts_no_bound() {
+    let mut cluster = founded(1, 5);
+    (1..3).for_each(|node| cluster.kill(node));
+    order(&mut cluster, Command::AddVouched(members(3, 1, 1).split_off(1)));
+    order(&mut cluster, Command::Remove(vec![NodeId(1), NodeId(2)]));
+    assert_eq!(order(&mut cluster, add(3..5)), [0]);
+}
+
+#[test]
+fn a_dead_member_is_replaced_in_one_change_that_keeps_the_bound() {
+    let mut cluster = founded(3, 7);
+    cluster.kill(2);
+    cluster.run(ms(2000));
+    assert_eq!(order(&mut cluster, add(3..4)), [0, 1, 2]);
+    assert_eq!(order(&mut cluster, Command::Remove(vec![NodeId(2)])), [0, 1, 3]);
+    assert_eq!(order(&mut cluster, add(4..7)).len(), 6);
+}
+
+/// Node 3 replaces node 0. Node 2 has stored the order and is then down, and only node 1's disk is put back.
+#[test]
+fn a_lone_joiner_is_waited_for_if_it_may_have_replaced_a_member_whose_disk_is_gone() {
+    for is_written_off in [false, true] {
+        let mut cluster = founded(3, 4);
+        cluster.kill(3);
+        order(&mut cluster, add(3..4));
+        let old = disks(&cluster).remove(1);
+        cluster.kill(2);
+        cluster.start(3);
+        cluster.run(ms(4000));
+        assert_eq!(order(&mut cluster, Command::Remove(vec![NodeId(0)])), [1, 2, 3]);
+        (0..4).for_each(|node| cluster.kill(node));
+        let views = cluster.views.len();
+        cluster.restart(1, Some(old));
+        cluster.start(2);
+        match is_written_off {
+            true => cluster.command(1, Command::WriteOff(vec![NodeId(0)])),
+            false => cluster.restart(0, Some(Disk::new())),
+        }
+        cluster.run(ms(30_000));
+        assert_eq!(cluster.views.len(), views);
+        cluster.start(3);
+        cluster.run_until(ms(30_000), |cluster| cluster.views.len() > views && cluster.is_settled(&[]));
+        assert_eq!(cluster.view().members, members(4, 1, 1)[1..]);
+    }
+}
