@@ -1,7 +1,7 @@
 # Catching up before voting or answering
 
 **Decision.** A node that has come back votes in no election, stands in none, and answers no client, until it has [caught up](../docs/glossary.md).
-It cannot tell whether its disk is old, so this holds after every start. The rule is the node's own, and needs no new message. So it holds in every format. Only [the sparing of votes in a cold start](#where-the-letter-ends) needs format 28.
+It cannot tell whether its disk is old, so this holds after every start. The rule is the node's own, and needs no new message.
 
 ## The problem
 The customer's rule is that a node with an old or empty disk "catches up before it votes or answers". We had read that as: it has Raft's whole log before it votes, and never answers from its own disk.
@@ -29,7 +29,7 @@ A node that lacks an epoch catches up when a checkpoint has made that epoch need
 - **The first election of a cold start.** Nobody has caught up, since nobody can tell a sound disk from an old one before a recovery. If none voted, a power cut would be for ever.
   By then each has been given the most advanced Raft log of [all members](cold-start.md). An old disk and a sound one may hold the very same bytes, so no rule can treat them differently.
   But an empty disk *can* be told, and so can one that was found lacking before the cut: it bears a mark until its node has caught up. Of those, only as many vote as a majority needs (`quorum::early_votes`).
-  If the others were a majority and yet have elected nobody, as dead links may cause, the next cold start spares no vote. In format 27 only a blank disk abstains, and only if nobody is missing.
+  If the others were a majority and yet have elected nobody, as dead links may cause, the next cold start spares no vote.
   The leave ends when the view is live.
 - **A leader that has been removed** hands over to a member that stays, and no view opens until it has. It asks who has caught up, and waits for such a node while one is up. If all are behind, or the sound ones have each been asked twice in vain, one that is behind stands. The others still abstain.
 - **What it stores counts,** both Raft's entries and new fragments. It does hold them, and storing a checkpoint is how it catches up. If they did not count, nobody could catch up after a cold start, or beside a bare majority.

@@ -8,7 +8,7 @@
 
 **Cause.** A node whose disk hangs keeps out of a cold start, so that the others can go on without it ([bug 123](123-slow-disk-blocks-cold-start.md)). Here all kept out. There is no leader to compare disks.
 
-**Fix.** A node that has had no leader for 20 s keeps out only once a write has taken twice as long, which is what a leader allows when most disks are slow (`views/control.rs`). Only times have changed: who may vote, coordinate or count is as the model has it.
+**Fix.** A node that has had no leader for 20 s keeps out only once a write has taken twice as long, which is what a leader allows when most disks are slow (`views/control/`). Only times have changed: who may vote, coordinate or count is as the model has it.
 
 **Test.** `a_cold_start_goes_on_in_the_end_though_every_disk_hangs_at_every_write` in `crates/sim/tests/health.rs`. Without the fix, such clusters never served.
 

@@ -8,6 +8,7 @@ mod connectivity;
 mod detector;
 mod fallback;
 mod lag;
+mod next_members;
 mod routes;
 mod slow_holders;
 mod succession;

@@ -1,7 +1,7 @@
 //! Reaching, by way of a follower, the nodes to which the leader's own links are dead.
 
 use super::detector::Peer;
-use super::{HANDOVERS, Leader, view_changer};
+use super::{HANDOVERS, Leader, next_members};
 use crate::types::NodeId;
 use crate::types::messages::ControlMessage;
 use crate::views::consensus::Group;
@@ -15,7 +15,7 @@ impl Leader {
         let is_looking = self.view_changer.may_find_better_leader(cx);
         let (routes, peers) = (&mut cx.node.outbox.routes, &self.detector.peers);
         // A node that is not up passes on no data. But it passes on votes, which its own admission may need.
-        let is_admitted = |node: NodeId| view_changer::is_admitted(&self.detector, node);
+        let is_admitted = |node: NodeId| next_members::is_admitted(&self.detector, node);
         let needs_votes = !self.has_majority(&group.state().voter_config, |voter_id, peer| {
             let node = voter_id.node();
             peer.may_hold(voter_id) && is_admitted(node) && routes.via(node).is_none_or(is_admitted)

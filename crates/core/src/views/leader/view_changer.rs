@@ -7,6 +7,7 @@ use super::connectivity::ConnectivityMatrix;
 use super::detector::{FailureDetector, Peer, Standing};
 use super::fallback::Fallback;
 use super::lag::VERDICT;
+use super::next_members::{is_admitted, needs_a_hung_disk, wanted_members};
 use super::slow_holders::{self, SlowHolders};
 use crate::types::Rare;
 use crate::types::membership::Member;
@@ -486,11 +487,6 @@ fn needed<'a>(
     })
 }
 
-fn needs_a_hung_disk(members: &[Member], detector: &FailureDetector) -> bool {
-    let has_lost_disk = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::has_lost_disk);
-    members.iter().any(has_lost_disk) && detector.majority_is_unready(members)
-}
-
 /// If an epoch cannot be durable without a slow member, every commit is as slow.
 fn count_quick(cx: &ControlContext, members: &[Member], detector: &FailureDetector) -> usize {
     let is_up = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::is_up);
@@ -498,26 +494,4 @@ fn count_quick(cx: &ControlContext, members: &[Member], detector: &FailureDetect
         .iter()
         .filter(|member| is_up(member) && detector.lag_of(member.id, VERDICT) <= cx.timeouts.lag)
         .count()
-}
-
-pub(super) fn is_admitted(detector: &FailureDetector, node: NodeId) -> bool {
-    detector.peers.get(&node).is_some_and(|peer| peer.standing == Standing::Admitted && !peer.is_down())
-}
-
-/// The membership that operators have asked for, as far as it can work now: a majority of it must be up, and
-/// the leader must stay in it. It changes only once the last change is complete.
-fn wanted_members(me: NodeId, state: &ClusterState, detector: &FailureDetector) -> Vec<Member> {
-    let mut next = state.members().to_vec();
-    next.extend(
-        state.joining.iter().filter(|m| !state.is_member(m.id) && is_admitted(detector, m.id)).cloned(),
-    );
-    if !state.leaving.contains(&me) {
-        next.retain(|member| !state.leaving.contains(&member.id));
-    }
-    if !state.may_become(&next) {
-        next.retain(|member| state.is_member(member.id));
-    }
-    next.sort_by_key(|member| member.id);
-    let up = next.iter().filter(|member| is_admitted(detector, member.id)).count();
-    if 2 * up > next.len() && state.voters_are_the_members() { next } else { state.members().to_vec() }
 }
