@@ -142,6 +142,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [One machine](one-machine.md), [the baseline](baseline.md) | The main job on 32 cores |
 | [The floor](floor.md) | What the main job costs with no handling of faults, and what a commit costs Harbor |
 | [Early figures](early-figures.md) | The headline figures of 86b2857 and earlier |
+| [The manual](manual.md) | Keeping the documents, the names of tests and the files short and plain |
 | [Many machines](many-machines.md), [scaling](scaling.md) | The main job on 24, stage by stage; and what stops 48 |
 | [Peers](peers.md) | Nine nodes against PostgreSQL and Redis |
 | [Measuring](measuring.md), [injected delay](injected-delay.md) | A benchmark that neither disturbs nor flatters |

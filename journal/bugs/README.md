@@ -4,6 +4,7 @@ Random faults found no wrong answer in 86b2857. Reading its code with intent to 
 Each has a file: who found it, how it showed, its cause, the fix, its test, and what the fix cost. The numbers are fixed, and a new bug takes the next.
 
 An open bug has a test that is expected to fail (`crates/known-bugs`), and a line in [the known issues](../../docs/known-issues.md). `HARBOR_NO_EXCUSES=1` makes those tests fail plainly.
+One that loses data or answers wrongly goes there under a first heading, "Lost data and wrong answers", and in the README too.
 A *limit* is a bug that no design can mend, or whose cure would cost far more than it gains. It keeps its test, and [the limits](../../docs/limits.md) state it.
 
 ## Lost data and wrong answers

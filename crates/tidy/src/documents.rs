@@ -33,7 +33,7 @@ pub fn check(root: &Path) -> Result<Vec<String>> {
 }
 
 /// Files and folders, sorted, without hidden ones and build output.
-fn paths_below(root: &Path) -> Result<Vec<PathBuf>> {
+pub(crate) fn paths_below(root: &Path) -> Result<Vec<PathBuf>> {
     let walk =
         ignore::WalkBuilder::new(root).require_git(false).parents(false).sort_by_file_path(Ord::cmp).build();
     walk.map(|entry| Ok(entry?.into_path())).collect()

@@ -7,8 +7,10 @@
 //! Code under `#[cfg(test)]` is exempt. Only names are seen: a method call on a value whose type is never
 //! written is not.
 //!
-//! [`documents`] checks the Markdown files, and [`schema`] lists the shapes of stored types.
+//! [`documents`] checks the Markdown files, and [`conventions`] the names of tests, the length of files and mentions
+//! of bugs. [`schema`] lists the shapes of stored types.
 
+pub mod conventions;
 pub mod documents;
 mod module;
 mod resolve;

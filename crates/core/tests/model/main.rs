@@ -263,7 +263,7 @@ fn a_lost_disk_always_shows_and_a_first_disk_never_counts_as_one() {
 #[test]
 fn each_rule_of_the_marks_is_needed() {
     for (property, marks) in [
-        // Bug 147: any disk is excused whose node no recovery point has heard.
+        // Any disk is excused whose node no recovery point has heard.
         (LOSS_SHOWS, Marks { has_lost_nothing: |_, has_reported| !has_reported, ..MARKS }),
         (
             LOSS_SHOWS,
@@ -272,7 +272,7 @@ fn each_rule_of_the_marks_is_needed() {
                 ..MARKS
             },
         ),
-        // Bug 148: a disk that is marked late lacks all that came before.
+        // A disk that is marked late lacks all that came before.
         (NO_FALSE_LOSS, Marks { has_lost_nothing: |_, _| false, ..MARKS }),
         (NO_FALSE_LOSS, Marks { is_first_disk: |generation, _| is_first_disk(generation, true), ..MARKS }),
         (NO_FALSE_LOSS, Marks { is_first_disk: |_, is_placed| !is_placed, ..MARKS }),
