@@ -254,7 +254,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | The set-up of the tests of upgrades (`Cluster::unfounded`) | Once, a node of the previous build found its port taken at its first start. The test's process had just tried that port by listening on it, and another test's child may keep a copy of such a listener until its `exec`. That cause is inferred. The set-up now waits until nothing listens on the ports | The same steps and assertions. A second reader agreed, by reading |
 | `a_latecomer_with_later_writes_is_kept_though_it_restarts` (bug 235) | It was expected to fail, and is an ordinary test now | A second reader found it as strict, by reading |
 | `even_if_the_first_has_changed_its_members` (bug 257) | It was expected to fail, and is an ordinary test now | The same steps and assertion. A second reader found it as strict |
-| `a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised`, the other two tests that ran two builds, and the simulator's `log/upgrades.rs` | They went with rolling changes of format. In their place are `nodes_of_one_format_are_replaced_one_by_one_and_no_other_refuses_anything`, and `old_directories.rs` | The first has the same load and assertions, with one program. The others open the disks of three real builds, with their tokens, through power cuts. No test runs an old program, and none kills a leader or wipes a disk during a first start. Awaits a second reader |
+| `a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised`, the other two tests that ran two builds, and the simulator's `log/upgrades.rs` | They went with rolling changes of format. In their place are `nodes_of_one_format_are_replaced_one_by_one_and_no_other_refuses_anything`, and `old_directories.rs` | The first has the same load and assertions, with one program. The others open the disks of three real builds, with their tokens, through power cuts, with a minority of the disks emptied, and with each node killed in turn. No test runs an old program. Awaits a second reader |
 | The runs in format 26 or 27 of seven stories, in `catching_up.rs`, `health.rs` and `partial_partitions.rs` | Those runs went. `a_leader_that_is_ignored_hands_over_to_another`, which had no other, runs in today's format as `a_leader_that_stops_passes_over_any_node_that_is_behind` | The runs in the newest format are unchanged. Awaits a second reader |
 | `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | Its two runs in format 27 went, with the hub's reminders and their planted bug. A new run holds the member's control lane, so that no new view can help | The run in the newest format has the same cut. Awaits a second reader |
 | `time_in_which_a_node_commits_without_a_leader_does_not_count`, `what_is_too_large_is_refused_and_changes_nothing` | The first used format 27 to keep a member leaderless, and holds its control lane instead. The second had a key that only format 27 refused, and has one of 1 MiB | The same assertions. Awaits a second reader |

@@ -40,7 +40,7 @@ These are choices of rule, so there was little to measure.
 
 ## How it works
 - **The greeting** begins as it always has, with a range of formats, which is one wide. Either end hangs up on another, and an old build does so in its own words.
-- **A command** on the HTTP port names its format, and so does the node's challenge. Both ends check, because an old node would not: the step of a restore that asks a question has the number by which an old node finishes one.
+- **A command** on the HTTP port names its format, and so does each answer, the challenge before a command included. Both ends check, because an old node would not: the step of a restore that asks a question has the number by which an old node finishes one.
 - **The directory** has the format in `identity.toml`. An older build reads that file first, and touches nothing.
 - **The first start** on old files is an ordinary cold start. Its recovery logs the whole state afresh, as for a change of members. Old segments go only after that recovery point, so a crash merely repeats it.
 - **Values are not converted.** One can lie untouched for years, so the readers of old receipts, markers and strings stay.
@@ -53,6 +53,7 @@ Three of them are also put on disks that forget what was not flushed. The power 
 Not covered: old programs do not run in the tests, so that they refuse a marked directory and a new peer was checked only by hand. No old directory is large, or holds an unfinished restore.
 
 ## What we got wrong
+- At first only changes and their challenges named a format. Against real nodes of format 28, the new `status` then said "Format 29", and `cluster remove` waited in silence. So every answer names it.
 - We meant to pin five nodes with k over 1. Five always get k = 1, so the erasure-coded clusters have seven.
 - A hub used to repeat the news of a fencing, for members of format 27, which did not ping it. We tried to keep the test of that for format 29, with cuts of 0 to 60 s, reset links, and the member's control lane held. The member found out by itself each time, so the reminders went.
 - In format 27 a checkpoint's entry could leave out its epoch, by a tag that was never written. An old build would not have refused that tag, but taken it for epoch 0 and dropped the object. So a new tag needs a new format, even where nothing fails to parse.

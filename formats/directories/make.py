@@ -202,6 +202,8 @@ class Cluster:
             "answers": self.answers,
         }
         (self.folder / "manifest.json").write_text(json.dumps(manifest))
+        file = self.folder / "cluster.toml"
+        file.write_text(file.read_text().replace(f"{self.folder}/", ""))
         disks = [f"node-{node}" for node in self.members()] + [path.name for path in self.folder.glob("apart-*")]
         command = ["tar", "-I", "xz -9", "-cf", str(archive), "cluster.toml", "manifest.json", *disks]
         subprocess.run(command, cwd=self.folder, check=True)

@@ -189,7 +189,9 @@ fn up_does_not_count_a_node_that_has_not_heard_of_its_removal() {
     std::thread::spawn(move || {
         for mut caller in port.incoming().flatten() {
             BufReader::new(&caller).lines().map_while(Result::ok).find(String::is_empty);
-            _ = write!(caller, "HTTP/1.0 200 OK\r\nContent-Length: {}\r\n\r\n{report}", report.len());
+            let head =
+                format!("Harbor-Format: {}\r\nContent-Length: {}", harbor::Format::NEWEST, report.len());
+            _ = write!(caller, "HTTP/1.0 200 OK\r\n{head}\r\n\r\n{report}");
         }
     });
     assert_eq!(local.wait_until_serving(TIMEOUT, |_| {}).unwrap(), [NodeId(0)]);

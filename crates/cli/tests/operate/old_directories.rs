@@ -4,8 +4,9 @@ use crate::support::{Cluster, Manifest, Samples, VolatileDisks, eventually, expe
 use harbor::{Format, Harbor};
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 #[test]
@@ -31,6 +32,34 @@ fn a_cluster_whose_members_had_changed_opens_whole() {
 #[test]
 fn a_cluster_that_has_used_every_format_opens_whole() {
     opens_whole("28-upgraded");
+}
+
+#[test]
+fn the_first_start_does_without_the_disks_of_a_minority() {
+    let (cluster, manifest) = Cluster::old("26-seven");
+    (0..3).for_each(|node| fs::remove_dir_all(cluster.dir().join(format!("node-{node}"))).unwrap());
+    cluster.run("cluster up");
+    is_whole(&cluster, &manifest);
+}
+
+/// Each node in turn is killed as it enters its first view, which the others are then recovering.
+#[test]
+fn any_node_may_die_in_the_first_start() {
+    for victim in 1..=5 {
+        let (cluster, manifest) = Cluster::old("28-changed");
+        let mut processes = start_by_hand(&cluster);
+        let log = BufReader::new(processes[victim - 1].stderr.take().unwrap());
+        assert!(log.lines().any(|line| line.unwrap().contains("entered a view")));
+        processes[victim - 1].kill().unwrap();
+        processes[victim - 1].wait().unwrap();
+        cluster.run(&format!("cluster start --node {victim}"));
+        cluster.wait_until_healthy();
+        manifest.check(&cluster.resp_address(1));
+        kill_all(processes);
+        cluster.run("cluster down");
+        cluster.run("cluster up");
+        manifest.check(&cluster.resp_address(1));
+    }
 }
 
 /// So the operator who has replaced one program by mistake can put the old one back.
@@ -62,23 +91,10 @@ fn power_cuts_all_through_the_first_start_lose_nothing() {
         let originals = Vec::from_iter(nodes.iter().map(|node| files_in(&node.data_dir)));
         let (mut delay, mut has_served) = (Duration::from_millis(10), false);
         while !has_served {
-            let mut processes = Vec::from_iter(nodes.iter().map(|node| {
-                let mut command = Command::new(env!("CARGO_BIN_EXE_harbor"));
-                command.args(["node", "--config", "cluster.toml", "--id", &node.id.to_string()]);
-                command
-                    .current_dir(cluster.dir())
-                    .stdout(Stdio::piped())
-                    .stderr(Stdio::piped())
-                    .spawn()
-                    .unwrap()
-            }));
+            let processes = start_by_hand(&cluster);
             std::thread::sleep(delay);
             disks.cut_power();
-            processes.iter_mut().for_each(|process| process.kill().unwrap());
-            for process in processes {
-                let log = process.wait_with_output().unwrap().stderr;
-                has_served |= String::from_utf8_lossy(&log).contains("\"serving\"");
-            }
+            has_served = kill_all(processes).contains("\"serving\"");
             disks.power_on().unwrap();
             for (node, original) in nodes.iter().zip(&originals) {
                 assert!(
@@ -94,6 +110,23 @@ fn power_cuts_all_through_the_first_start_lose_nothing() {
         cluster.run("cluster up");
         is_whole(&cluster, &manifest);
     }
+}
+
+/// All at the same moment, with their logs in pipes.
+fn start_by_hand(cluster: &Cluster) -> Vec<Child> {
+    Vec::from_iter(cluster.config().nodes.iter().map(|node| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_harbor"));
+        command.args(["node", "--config", "cluster.toml", "--id", &node.id.to_string()]);
+        command.args(["--die-with", &std::process::id().to_string()]).current_dir(cluster.dir());
+        command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+    }))
+}
+
+/// Returns their logs.
+fn kill_all(mut processes: Vec<Child>) -> String {
+    processes.iter_mut().for_each(|process| process.kill().unwrap());
+    let logs = processes.into_iter().flat_map(|process| process.wait_with_output().unwrap().stderr);
+    String::from_utf8_lossy(&Vec::from_iter(logs)).into()
 }
 
 /// All but the draft of an identity, which every release passes over.

@@ -16,7 +16,7 @@ use subtle::ConstantTimeEq;
 pub(crate) const CHALLENGE_PATH: &str = "/api/challenge";
 /// Hooks need no signature, and so no round trip: a paused node must find its orders when it wakes.
 pub(crate) const HOOKS_PATH: &str = "/api/test/";
-/// Names the sender's format, on a change and on its challenge. A release that sends none speaks 28 or less.
+/// Names the sender's format. A release that sends none speaks 28 or less.
 pub(crate) const FORMAT_HEADER: &str = "harbor-format";
 const PURPOSE: &str = "operator's request";
 
@@ -35,7 +35,7 @@ pub(crate) fn token_for(config: &Config, node: NodeId) -> String {
     hex::encode(config.secret.derive(&format!("admin channel of node {node}")))
 }
 
-/// The body of a change means something only within one format.
+/// A change, or an answer, means something only within one format. A change is sent only after its challenge has passed this.
 pub(crate) fn check_format(headers: &HeaderMap) -> anyhow::Result<()> {
     anyhow::ensure!(
         headers.get(FORMAT_HEADER).is_some_and(|format| *format == Format::NEWEST.to_string()),

@@ -11,7 +11,7 @@ use futures_util::future::{join_all, select_ok};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::SendRequest;
-use hyper::{Method, Request, Response, header};
+use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -98,13 +98,11 @@ impl Client {
         if !path.starts_with(HOOKS_PATH) {
             let mut ask = self.request(node, Method::GET, CHALLENGE_PATH, Bytes::new())?;
             ask.headers_mut().remove(header::CONNECTION);
-            let challenge = send(&mut connection, ask).await?;
-            check_format(challenge.headers())?;
-            let challenge = read_all(challenge.into_body()).await?;
+            let challenge = read_all(send(&mut connection, ask).await?).await?;
             let signature = signature_for(&self.config, node, str::from_utf8(&challenge)?, path, &body);
             request.headers_mut().insert(header::AUTHORIZATION, signature.try_into()?);
         }
-        Ok(send(&mut connection, request).await?.into_body())
+        send(&mut connection, request).await
     }
 
     /// A GET is safe to repeat, so if a kept connection turns out dead, a new one is tried.
@@ -120,7 +118,7 @@ impl Client {
 
     async fn get_over(&self, mut connection: HttpConnection, node: NodeId, path: &str) -> Result<Bytes> {
         let request = self.request(node, Method::GET, path, Bytes::new())?;
-        let body = read_all(send(&mut connection, request).await?.into_body()).await?;
+        let body = read_all(send(&mut connection, request).await?).await?;
         if let Some(idle) = &self.idle {
             idle.lock().insert(node, connection);
         }
@@ -170,13 +168,14 @@ async fn start_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static
     Ok(connection)
 }
 
-async fn send(connection: &mut HttpConnection, request: Request<Full<Bytes>>) -> Result<Response<Incoming>> {
+async fn send(connection: &mut HttpConnection, request: Request<Full<Bytes>>) -> Result<Incoming> {
     connection.ready().await?;
     let response = connection.send_request(request).await?;
     if !response.status().is_success() {
         bail!("{}", String::from_utf8_lossy(&read_all(response.into_body()).await?).trim_end());
     }
-    Ok(response)
+    check_format(response.headers())?;
+    Ok(response.into_body())
 }
 
 async fn read_all(body: Incoming) -> Result<Bytes> {

@@ -39,9 +39,7 @@ impl Endpoint {
             (&Method::GET, CHALLENGE_PATH, _) => {
                 let mut auth = auth.lock();
                 auth.challenged_at = Instant::now();
-                let mut response = reply(TEXT, auth.challenge.insert(new_challenge()).clone());
-                response.headers_mut().insert(FORMAT_HEADER, Format::NEWEST.0.into());
-                Ok(response)
+                Ok(reply(TEXT, auth.challenge.insert(new_challenge()).clone()))
             }
             (&Method::GET, path, _) => self.look(path, request.uri().query().unwrap_or("")).await,
             (&Method::POST, _, Access::Operator(digest)) => self.act(request, digest, challenged_at).await,
@@ -203,6 +201,7 @@ fn reply(content_type: &'static str, body: impl Into<Bytes>) -> Response {
 
 fn respond(content_type: &'static str, body: BoxBody<Bytes, Infallible>) -> Response {
     let mut response = Response::new(body);
+    response.headers_mut().insert(FORMAT_HEADER, Format::NEWEST.0.into());
     for (name, value) in [
         (header::CONTENT_TYPE, content_type),
         (header::CACHE_CONTROL, "no-store"),
