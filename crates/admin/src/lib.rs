@@ -1,4 +1,4 @@
-//! The operator's side of Harbor: a [`cluster`]'s directory, and the commands that change its members and its format.
+//! The operator's side of Harbor: a [`cluster`]'s directory, and the commands that change its members.
 //!
 //! They reach the nodes through their HTTP ports, which are the library's.
 

@@ -1,8 +1,7 @@
 //! One number for the layout of all that nodes send and store.
 //!
-//! A build speaks a range of formats. A cluster uses one, which Raft records, and which rises only on the operator's
-//! word, once every member speaks it. A view has the same format on all its nodes from beginning to end.
-//! `journal/upgrades.md` says how to add one.
+//! A build speaks one format, and reads the disks and backups of the earlier ones. `formats/README.md` says how to
+//! change it.
 
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -14,31 +13,24 @@ pub struct Format(pub u32);
 impl Format {
     /// What was stored in this format or any later one stays readable for ever. Lower numbers were never released.
     pub const FIRST: Format = Format(26);
-
-    /// The oldest that a cluster may use, if this build is to be one of its nodes.
-    pub const OLDEST: Format = Format(26);
-    /// The newest that this build speaks. A new cluster begins with it.
+    /// The only one that this build speaks.
     pub const NEWEST: Format = Format(29);
 
-    /// For a build that speaks formats up to `newest`: why it cannot be part of a cluster in this one.
-    pub fn objection(self, newest: Format) -> Option<String> {
-        if self > newest {
-            Some(format!("format {self}, and this release speaks none after {newest}; run a newer release"))
-        } else if self < Format::OLDEST {
-            Some(format!(
-                "format {self}, and this release speaks none before {}; run the release in between on all nodes \
-                 first, and then `harbor cluster upgrade`",
-                Format::OLDEST
-            ))
-        } else {
-            None
-        }
+    /// Whether this build reads what is stored in this format. The error says what to do.
+    pub fn check_readable(self) -> Result<(), String> {
+        let (first, newest) = (Format::FIRST, Format::NEWEST);
+        let advice = match self {
+            _ if self < first => "run the release that wrote it",
+            _ if self > newest => "run a newer release",
+            _ => return Ok(()),
+        };
+        Err(format!("it is in format {self}, and this release reads {first} to {newest}; {advice}"))
     }
 }
 
 impl Default for Format {
     fn default() -> Format {
-        Format::OLDEST
+        Format::NEWEST
     }
 }
 

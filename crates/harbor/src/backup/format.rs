@@ -34,8 +34,8 @@ pub(super) struct Encoder {
 }
 
 impl Encoder {
-    /// `format` is that of the values, and counts only for the first frame.
-    pub fn encode(&mut self, format: Format, frame: &Frame) -> Vec<u8> {
+    pub fn encode(&mut self, frame: &Frame) -> Vec<u8> {
+        let format = Format::NEWEST;
         let payload = postcard::to_stdvec(frame).expect("frames can always be encoded");
         let line = if self.checksum.is_none() { format!("{MAGIC}{format}\n") } else { String::new() };
         let checksum = *self.checksum.insert(run_on(self.checksum.unwrap_or(format.0), &payload));
@@ -58,12 +58,7 @@ impl<R: Read> Decoder<R> {
         );
         let number = str::from_utf8(&line).ok().and_then(|line| line.strip_prefix(MAGIC)?.parse().ok());
         let format = Format(number.ok_or_else(|| unusable("it is not a backup"))?);
-        let (first, newest) = (Format::FIRST, Format::NEWEST);
-        if !(first..=newest).contains(&format) {
-            return Err(unusable(format!(
-                "it is in format {format}, and this release reads {first} to {newest}"
-            )));
-        }
+        format.check_readable().map_err(unusable)?;
         Ok(Decoder { format, checksum: format.0, ..decoder })
     }
 
@@ -131,7 +126,7 @@ mod tests {
     fn frames() -> Vec<Vec<u8>> {
         let mut encoder = Encoder::default();
         let entries = ["a", "b", "c"].map(|key| Frame::Entries(vec![entry(key)]));
-        entries.iter().chain([&Frame::End]).map(|frame| encoder.encode(Format::NEWEST, frame)).collect()
+        entries.iter().chain([&Frame::End]).map(|frame| encoder.encode(frame)).collect()
     }
 
     fn read(file: &[u8]) -> Result<Vec<Entry>> {
@@ -158,7 +153,7 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused() {
-        let file = Encoder::default().encode(Format(Format::NEWEST.0 + 1), &Frame::End);
+        let file = format!("{MAGIC}{}\n", Format::NEWEST.0 + 1).into_bytes();
         assert!(read(&file).unwrap_err().to_string().contains("this release reads"));
     }
 

@@ -14,7 +14,7 @@ use crate::error::{Error, Result};
 use crate::tree::memory::MemoryParts;
 use crate::tree::{OldParts, PartId, id_of};
 use harbor_core::salvage::{Findings, SalvageError, Salvaged, Wreck};
-use harbor_core::{Format, NodeId, ObjectId, Value};
+use harbor_core::{NodeId, ObjectId, Value};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
@@ -124,7 +124,7 @@ impl Salvage {
         }
         let mut draft = Draft::create_new(file)?;
         let pages = self.entries.iter().map(|entry| Ok([entry.clone()]));
-        save::encode(pages, || Format::NEWEST, |bytes| draft.append(&bytes))?;
+        save::encode(pages, |bytes| draft.append(&bytes))?;
         draft.commit()
     }
 }

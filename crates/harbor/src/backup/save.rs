@@ -5,7 +5,6 @@ use super::file::Contents;
 use super::format::{Encoder, Frame};
 use crate::api::{Entry, Harbor};
 use crate::error::{Error, Result};
-use harbor_core::Format;
 use std::path::Path;
 
 /// How often a backup is begun before it is given up. A snapshot ends with a change of view, and the backup must
@@ -27,17 +26,15 @@ pub(crate) fn save(harbor: &Harbor, file: &Path) -> Result<Contents> {
 }
 
 pub(crate) fn write(harbor: &Harbor, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
-    // Asked once the snapshot has begun, so that no value in it has a newer format.
-    encode(harbor.admin().backup(), || harbor.inspect().format().unwrap_or_default(), sink)
+    encode(harbor.admin().backup(), sink)
 }
 
 pub(super) fn encode(
     pages: impl Iterator<Item = Result<impl IntoIterator<Item = Entry>>>,
-    format: impl Fn() -> Format,
     mut sink: impl FnMut(Vec<u8>) -> Result<()>,
 ) -> Result<()> {
     let mut encoder = Encoder::default();
-    let mut send = |frame| sink(encoder.encode(format(), &frame));
+    let mut send = |frame| sink(encoder.encode(&frame));
     let (mut entries, mut bytes) = (Vec::new(), 0);
     for page in pages {
         for entry in page.inspect_err(|error| _ = send(Frame::Failed(error.to_string())))? {

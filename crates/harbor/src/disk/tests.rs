@@ -201,8 +201,8 @@ fn a_directory_that_is_in_use_foreign_or_damaged_is_refused_and_left_alone() {
 
     let identity = path.join("identity.toml");
     let intact = std::fs::read(&identity).unwrap();
-    let (oldest, newest) = (crate::Format::OLDEST.0, crate::Format::NEWEST.0);
-    for (format, advice) in [(newest + 1, "a newer release"), (oldest - 1, "the release in between")] {
+    let (oldest, newest) = (crate::Format::FIRST.0, crate::Format::NEWEST.0);
+    for (format, advice) in [(newest + 1, "a newer release"), (oldest - 1, "the release that wrote it")] {
         std::fs::write(&identity, format!("disk_version = {format}\nnovelty = 1")).unwrap();
         assert!(refusal(&config, 0).contains(advice));
     }

@@ -271,7 +271,7 @@ impl Driver {
             && effects.iter().any(is_change)
             && let Ok(resources) = &self.resources
         {
-            match resources.disk.directory.set_format(&self.config, self.node.status().id, Format::NEWEST) {
+            match resources.disk.directory.set_format(&self.config, self.node.status().id) {
                 Ok(()) => self.disk_format = Format::NEWEST,
                 Err(error) => self.stop(Err(error.to_string())),
             }
