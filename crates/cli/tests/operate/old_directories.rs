@@ -169,5 +169,7 @@ fn is_whole(cluster: &Cluster, manifest: &Manifest) {
     cluster.wait_until_healthy();
     manifest.check(&address);
     manifest.check_typed(&harbor);
+    let view = serde_json::to_value(harbor.internal().view()).unwrap();
+    assert_eq!(view["previous"]["history"]["format"], Format::NEWEST.0, "the log was not written afresh");
     samples.check(&address);
 }

@@ -21,7 +21,7 @@ impl Format {
         let (first, newest) = (Format::FIRST, Format::NEWEST);
         let advice = match self {
             _ if self < first => "run the release that wrote it",
-            _ if self > newest => "run a newer release",
+            _ if self > newest => "run a newer release, or run the release that wrote it",
             _ => return Ok(()),
         };
         Err(format!("it is in format {self}, and this release reads {first} to {newest}; {advice}"))
