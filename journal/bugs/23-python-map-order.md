@@ -21,3 +21,5 @@ A third reader ran nine kinds of key against that repair, and found nothing.
 **Cost.** A map with floats in its keys must declare them. One that already holds both kinds is read in two ranges, through a handle of each type. Each key is walked once more.
 The need to declare floats stays. Stored keys sort by their bytes, so one order needs a third form of number, which neither Rust's `f64` keys nor the floats already stored have.
 Merging a range of ints with one of floats would do only for bare numbers: in tuples the kinds interleave at every field.
+
+**Later.** [Bug 323](323-python-map-misses-the-other-kind.md) merges the ranges in tuples too, and ends the need to declare floats.

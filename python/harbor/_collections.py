@@ -9,7 +9,8 @@ from typing import Any, Generic, TypeVar, overload
 
 from . import _native
 from ._codec import Codec, Upgrades
-from ._keys import KeyCodec, order
+from ._keys import KeyCodec
+from ._order import Bound, ByValue
 from ._tx import Tx
 from ._values import Named
 
@@ -116,8 +117,10 @@ class Map(_Collection, Generic[K, T]):
     """An ordered map under a key. Its keys are of `int`, `float`, `bool`, `str`, `bytes`, or tuples of those.
 
     Its values are of a type that an `Object` could have, and `upgrade_from` and `or_unchecked` are for them.
-    Numbers are of one kind, so that they have one order: floats where the type says `float`, and otherwise ints.
-    A range has no phantoms: it conflicts with whoever adds a key to it. In a large map, distant keys do not conflict.
+    Numbers go by value, as in a `dict`: `14` and `14.0` are one key.
+    A range has no phantoms: it conflicts with whoever adds a key to it. In a large map, distant keys do not conflict,
+    but for one case. Ints and floats are stored apart, so unless the type says `int`, the place of the other kind is
+    read too: just past the ints, or just before the floats.
     """
 
     __slots__ = ("_keys", "_values")
@@ -174,9 +177,14 @@ class Map(_Collection, Generic[K, T]):
 
     def insert(self, tx: Tx, key: K, value: T) -> bool:
         """Adds or replaces an entry. Returns whether the key is new."""
-        plain = self._keys.encode(key)
-        self._keys.refuse(self._keys.strays(plain))
-        return bool(self._ask(tx, "insert", plain, self._values.encode(value)))
+        plain, item = self._keys.encode(key), self._values.encode(value)
+        if not self._ask(tx, "insert", plain, item):
+            return False
+        if len(self._by_value(tx).spellings(plain)) < 2:
+            return True
+        # An entry keeps the spelling of its key, which a reader in Rust depends on.
+        self._ask(tx, "remove", plain)
+        return bool(self._ask(tx, "insert", self._by_value(tx).spellings(plain)[0], item))
 
     def remove(self, tx: Tx, key: K) -> T | None:
         """Returns the value that it had."""
@@ -201,8 +209,9 @@ class Map(_Collection, Generic[K, T]):
         """
         if start is not None and after is not None:
             raise TypeError("a range takes `start` or `after`, not both")
-        bounds = [None if key is None else self._keys.encode(key) for key in (start, after, end)]
-        return self._entries(self._range(tx, bounds, limit, reverse))
+        given = (start, operator.ge), (after, operator.gt), (end, operator.lt)
+        bounds: list[Bound] = [(self._keys.encode(key), admits) for key, admits in given if key is not None]
+        return self._entries(self._by_value(tx).range(bounds, limit, reverse))
 
     def first(self, tx: Tx) -> tuple[K, T] | None:
         return next(iter(self.range(tx, limit=1)), None)
@@ -222,36 +231,34 @@ class Map(_Collection, Generic[K, T]):
     def _look_up(self, tx: Tx, request: str, key: K) -> Any:
         plain = self._keys.encode(key)
         found = self._ask(tx, request, plain)
-        if not found:
-            # The map may have the same number as an int.
-            self._keys.refuse([stray for stray in self._keys.strays(plain) if stray.is_integer()])
+        if not found and (spellings := self._by_value(tx).spellings(plain)):
+            found = self._ask(tx, request, spellings[0])
         return found
 
-    def _range(self, tx: Tx, bounds: list[Any], limit: int | None, reverse: bool) -> list[Any]:
-        found: list[Any] = self._ask(tx, "range_rev" if reverse else "range", *bounds, limit)
-        strays = self._keys.strays(*bounds)
-        if not strays and not self._keys.strays(*(key for key, _ in found)):
-            return found
-        # The stored order is not that of the numbers, so only the whole map can say what is in the range.
-        whole = self._ask(tx, "range", None, None, None, None)
-        if not self._keys.strays(*(key for key, _ in whole)):
-            self._keys.refuse(strays)
-        found = sorted(whole, key=lambda entry: order(entry[0]), reverse=reverse)
-        for bound, admits in zip(bounds, [operator.ge, operator.gt, operator.lt]):
-            if bound is not None:
-                found = [entry for entry in found if admits(order(entry[0]), order(bound))]
-        return found[:limit]
+    def _by_value(self, tx: Tx) -> ByValue:
+        def read(start: Any, end: Any, limit: int | None, reverse: bool) -> Any:
+            return self._ask(tx, "range_rev" if reverse else "range", start, end, limit)
+
+        return ByValue(read, self._keys.takes_floats)
 
     def _pop(self, tx: Tx, end: str) -> tuple[K, T] | None:
         """An entry that cannot be read stays where it was."""
+        by_value, is_last = self._by_value(tx), end == "last"
 
         def pop() -> list[tuple[K, T]]:
             found = self._ask(tx, f"pop_{end}")
-            if found and self._keys.strays(found[0][0]):
-                # It may not be the one at that end, by the order of the numbers.
-                self._ask(tx, "insert", *found[0])
-                found = self._range(tx, [None] * 3, 1, reverse=end == "last")
-                self._ask(tx, "remove", found[0][0])
+            if found and by_value.has_numbers(key := found[0][0]):
+                if further := by_value.range([(key, operator.gt if is_last else operator.lt)], 1, is_last):
+                    raise _NotAtTheEnd(further[0][0])
             return self._entries(found)
 
-        return next(iter(tx._all_or_nothing(pop)), None)
+        try:
+            entries = tx._all_or_nothing(pop)
+        except _NotAtTheEnd as other:
+            (key,) = other.args
+            entries = tx._all_or_nothing(lambda: self._entries([(key, *self._ask(tx, "remove", key))]))
+        return next(iter(entries), None)
+
+
+class _NotAtTheEnd(Exception):
+    """Undoes a pop in the stored order, and names the key that is at that end by value."""

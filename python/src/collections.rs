@@ -71,8 +71,8 @@ fn of_map<'py>(
     let key = |index| to_key(from_python(&argument(index)?)?);
     let bound = |index| if argument(index)?.is_none() { Ok(None) } else { key(index).map(Some) };
     let range = || {
-        let start = bound(0)?.map(Included).or(bound(1)?.map(Excluded)).unwrap_or(Unbounded);
-        PyResult::Ok(((start, bound(2)?.map_or(Unbounded, Excluded)), at_most(argument(3)?)?))
+        let bounds = (bound(0)?.map_or(Unbounded, Included), bound(1)?.map_or(Unbounded, Excluded));
+        PyResult::Ok((bounds, at_most(argument(2)?)?))
     };
     match name {
         "get" => with(key(0)?, move |tx, key| map.get(tx, &key).map(list)),

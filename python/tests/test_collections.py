@@ -1,6 +1,7 @@
 """Queues and maps, beside Python's own, at sizes at which they are split."""
 
 import collections
+import operator
 import random
 from dataclasses import dataclass
 from datetime import datetime
@@ -111,16 +112,15 @@ def test_the_numbers_in_a_maps_keys_have_one_order(node: Harbor) -> None:
             slots.insert(tx, (1, hour), "free")
         assert [key[1] for key, _ in slots.range(tx, (1, 9), (1, 15))] == [9, 9.5, 14, 14.5]
         assert Map("slots").range(tx) == slots.range(tx)
-        Map("ints").insert(tx, 14, "free")
         misuses: list[Any] = [
-            lambda: Map("ints").insert(tx, 9.5, "free"),
-            lambda: Map("ints", object).insert(tx, 9.5, "free"),
-            lambda: Map("ints").contains(tx, 14.0),
-            lambda: Map("ints", int | float).range(tx, 9.5),
-            lambda: Map("ints", float).range(tx),
-            lambda: Map("slots", tuple[int, Any]).insert(tx, (1, 0.5), "free"),
+            lambda: Map("slots", tuple[int, int]).insert(tx, (1, 9.5), "free"),
+            lambda: Map("slots", tuple[int, int]).range(tx),
+            lambda: Map("slots").range(tx, (1, float("nan"))),
+            lambda: Map("slots").range(tx, (1, None)),
             lambda: slots.insert(tx, (1, 2**53 + 1), "free"),
         ]
+        Map("large").insert(tx, 2**53 + 1, "free")
+        misuses.append(lambda: Map("large", float).range(tx))
         for misuse in misuses:
             with pytest.raises(EncodingError):
                 misuse()
@@ -130,7 +130,7 @@ def test_the_numbers_in_a_maps_keys_have_one_order(node: Harbor) -> None:
 
 @pytest.mark.parametrize("keys", [Any, tuple, int | float])
 @pytest.mark.parametrize("hours", [[9.5, 14.0, 14.5], [9, 9.5, 14, 14.5, 18]])
-def test_a_handle_that_writes_ints_reads_stored_floats_in_order(
+def test_a_handle_that_names_no_kind_of_number_reads_both_in_order(
     node: Harbor, keys: Any, hours: list[Any]
 ) -> None:
     """The first release stored whichever kind of number it was given, as these two handles do."""
@@ -149,11 +149,90 @@ def test_a_handle_that_writes_ints_reads_stored_floats_in_order(
         assert (slots.get(tx, key(9.5)), slots.get(tx, key(7.5))) == ("9.5", None) and slots.contains(
             tx, key(14.5)
         )
-        with pytest.raises(EncodingError, match="floats where the type is `float`"):
-            slots.insert(tx, key(7.5), "free")
         assert (slots.pop_last(tx), slots.pop_first(tx)) == (entries[-1], entries[0])
         assert [slots.remove(tx, at) for at, _ in entries[1:-1]] == [text for _, text in entries[1:-1]]
         assert slots.is_empty(tx)
+
+    node.atomically(body)
+
+
+@pytest.mark.parametrize("stored, keys", [(float, Any), (int, float), (float, int | float)])
+def test_an_int_and_its_float_are_one_key(node: Harbor, stored: Any, keys: Any) -> None:
+    slots = Map("slots", keys)
+
+    def body(tx: Tx) -> None:
+        Map("slots", stored).insert(tx, 14, "free")
+        assert slots.get(tx, 14) == "free" and slots.contains(tx, 14)
+        assert slots.range(tx, 9, 15) == [(14, "free")]
+        assert not slots.insert(tx, 14, "taken")
+        assert Map("slots", stored).range(tx) == [(14, "taken")]
+        assert slots.remove(tx, 14) == "taken" and slots.is_empty(tx)
+
+    node.atomically(body)
+
+
+def test_two_stored_spellings_of_one_key_both_stay_readable(node: Harbor) -> None:
+    class Rust(Map[Any, Any]):
+        def put(self, tx: Tx, key: Any) -> None:
+            self._ask(tx, "insert", key, repr(key))
+
+    def body(tx: Tx) -> None:
+        slots = Rust("slots")
+        for key in 14, 14.0, 15:
+            slots.put(tx, key)
+        assert (slots.get(tx, 14), slots.get(tx, 14.0)) == ("14", "14.0")
+        assert [text for _, text in slots.range(tx, limit=2)] == ["14", "14.0"]
+        assert [slots.pop_first(tx) for _ in range(4)] == [(14, "14"), (14, "14.0"), (15, "15"), None]
+
+    node.atomically(body)
+
+
+NUMBERS = [-float("inf"), -(2**127), -1.5, -1, -1.0, 0, -0.0, 0.5, 1, 1.0, 2, 2.0, 2.5, 3]
+NUMBERS += [2**53 + 1, 2.0**53, 2**127 - 1, 2.0**127, float("inf")]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_map_with_both_kinds_of_number_acts_as_a_sorted_dict(node: Harbor, seed: int) -> None:
+    def rank(key: Any) -> Any:
+        return (2, [*map(rank, key)]) if isinstance(key, tuple) else (isinstance(key, str), key)
+
+    def body(tx: Tx) -> None:
+        rng, slots = random.Random(seed), Map("slots")
+        model: dict[Any, int] = {}
+        scalars = [*rng.sample(NUMBERS, 19 if seed < 3 else 4), 1, 1.0, "a"]
+
+        def draw(depth: int = seed % 3) -> Any:
+            if depth == 0 or rng.random() < 0.2:
+                return rng.choice(scalars)
+            return tuple(draw(depth - 1) for _ in range(rng.randrange(4)))
+
+        for step in range(400):
+            key = draw()
+            assert slots.insert(tx, key, step) == (key not in model)
+            model[key], key = step, draw()
+            assert slots.get(tx, key) == model.get(key)
+            if step % 5 == 0:
+                assert slots.remove(tx, key) == model.pop(key, None)
+            if step % 7 == 0 and model:
+                pop, end = rng.choice([(slots.pop_first, min), (slots.pop_last, max)])
+                assert pop(tx) == (key := end(model, key=rank), model.pop(key))
+            bounds = {name: draw() for name in (rng.choice(["start", "after"]), "end") if rng.random() < 0.7}
+            admits = {"start": operator.ge, "after": operator.gt, "end": operator.lt}
+            limit, reverse = rng.choice([None, 0, 1, 2, 5]), rng.random() < 0.5
+            keys = [it for it in model if all(admits[name](rank(it), rank(bounds[name])) for name in bounds)]
+            expected = [(it, model[it]) for it in sorted(keys, key=rank, reverse=reverse)[:limit]]
+            assert repr(slots.range(tx, **bounds, limit=limit, reverse=reverse)) == repr(expected).replace(
+                "-0.0", "0.0"
+            )
+
+    node.atomically(body)
+
+
+def test_a_key_of_many_numbers_is_not_looked_for_in_every_spelling(node: Harbor) -> None:
+    def body(tx: Tx) -> None:
+        wide = Map("wide")
+        assert wide.insert(tx, (1.0, 2) * 30, "found") and wide.get(tx, (1, 2.0) * 30) == "found"
+        assert len(wide.range(tx, (1, 2) * 30)) == 1
 
     node.atomically(body)
 
