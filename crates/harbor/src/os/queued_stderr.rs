@@ -26,6 +26,7 @@ static WRITING_PROCESS: AtomicU32 = AtomicU32::new(0);
 ///
 /// Each `write` is one line. Up to a megabyte of them wait for the reader. Past that the oldest are dropped, and a warning
 /// says how many. `flush` waits up to two seconds for them to be written, as does the process's exit.
+/// A child that is forked after the first line writes straight to stderr.
 #[derive(Clone, Copy, Debug)]
 pub struct QueuedStderr;
 
@@ -46,6 +47,10 @@ impl QueuedStderr {
 
 impl Write for QueuedStderr {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if ![0, std::process::id()].contains(&WRITING_PROCESS.load(Relaxed)) {
+            // The lock of `io::stderr` may have been copied too.
+            return Ok(rustix::io::write(io::stderr(), line)?);
+        }
         let mut queue = QUEUE.lock();
         queue.push(line);
         if WRITING_PROCESS.load(Relaxed) == 0 {
@@ -120,6 +125,25 @@ impl LineQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_forked_child_is_still_heard() {
+        QueuedStderr.write_all(b"\n").unwrap();
+        let (reader, writer) = io::pipe().unwrap();
+        // SAFETY: the child only writes, and ends itself if that hangs.
+        unsafe {
+            let child = libc::fork();
+            if child == 0 {
+                libc::alarm(10);
+                libc::dup2(std::os::fd::AsRawFd::as_raw_fd(&writer), libc::STDERR_FILENO);
+                _ = QueuedStderr.write_all(b"last words").and_then(|()| QueuedStderr.flush());
+                libc::_exit(0);
+            }
+            libc::waitpid(child, std::ptr::null_mut(), 0);
+        }
+        drop(writer);
+        assert_eq!(io::read_to_string(reader).unwrap(), "last words");
+    }
 
     #[test]
     fn a_full_queue_drops_its_oldest_lines_and_counts_them() {
