@@ -52,7 +52,7 @@ Finding each item a partner is the only hard part. A hash says where to look, an
 | Outlines that count null fields | The generator soon found sets that were refused because some items had an `Option` that others gained. **Nulls are left out** |
 | A fourth round that tries every pair | Not built: each read by `upgrade_from` begins with a refusal, and would pay for it |
 
-Only the third round can meet many wrong partners: the items must have a list that their type sorts, and differ only in the order of a tuple. So wasted work has a budget, in proportion to the value. Beyond it the value is refused until its old type is declared.
+A round that keeps the order of tuples alone has since come before the last ([bug 326](bugs/326-alike-items-are-refused.md)). Only those two can meet many wrong partners: the items must have a list that their type sorts, and differ only in the order of a tuple, at a place where another has a list. So wasted work has a budget, in proportion to the value. Beyond it the value is refused until its old type is declared.
 With a budget of 64 times the bytes, such a refusal of 10,000 items took 3 s. With 8 times, it takes 0.08 s.
 
 ## Our own reader and writer

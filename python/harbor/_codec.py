@@ -11,7 +11,7 @@ import dataclasses
 import operator
 import re
 import reprlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
@@ -26,6 +26,9 @@ T = TypeVar("T")
 # Older types, each with a function from it to the present one.
 Upgrades = Mapping[Any, Callable[[Any], T]]
 
+# How well a type fits, as `Stored.fit` ranks it. Changing the kind of a number comes after these.
+_EXACT, _ADDS_FIELDS = 0, 1
+_CURE = "if the type has changed, declare the old one with `upgrade_from`; if a newer program stored it, add its fields"
 _BINARY = (bytes, bytearray)
 # As for Redis's INCR, a number has one spelling.
 _DIGITS = re.compile("0|-?[1-9][0-9]{0,38}")
@@ -61,24 +64,24 @@ class Codec(Generic[T]):
         return value
 
     def _read_any_version(self, plain: Any) -> Any:
-        """By the first type that fits exactly, or else the first that adds fields. So a default cannot hide an upgrade."""
+        """By the first of the types that fit best. So neither a default nor a wider number can hide an upgrade."""
         if type(plain) is self._type and self._type in SCALARS:
             return plain
         stored = Stored(plain)
-        adding: list[tuple[Any, Callable[[Any], T] | None]] = []
+        fitting: list[tuple[int, Any, Callable[[Any], T] | None]] = []
         problems: list[Misfit] = []
         for version, upgrade in (self._type, None), *self._upgrades.items():
             try:
                 # A class's own code may have changed the data that it was given.
-                value, adds = self._read(stored, stored.plain() if adding or problems else plain, version)
+                value, fit = self._read(stored, stored.plain() if fitting or problems else plain, version)
             except Misfit as problem:
                 problems.append(problem)
                 continue
-            if not adds:
-                return self._upgraded(value, upgrade)
-            adding.append((value, upgrade))
-        if adding:
-            return self._upgraded(*adding[0])
+            fitting.append((fit, value, upgrade))
+            if fit == _EXACT:
+                break
+        if fitting:
+            return self._upgraded(*min(fitting, key=operator.itemgetter(0))[1:])
         if self._or_unchecked:
             with suppress(Misfit):
                 return convert(stored.plain(), self._type)
@@ -93,18 +96,21 @@ class Codec(Generic[T]):
                 raise Misfit(f"its upgrade returned {reprlib.repr(value)}: {problem}") from None
         return value
 
-    def _read(self, stored: Stored, plain: Any, kind: Any) -> tuple[Any, bool]:
-        """The value, and whether it has fields that are not stored."""
+    def _read(self, stored: Stored, plain: Any, kind: Any) -> tuple[Any, int]:
+        """The value, and how well it fits."""
         # Redis knows only strings, so these three are one to it.
         if kind is int and isinstance(plain, str) and _DIGITS.fullmatch(plain):
-            return int(plain), False
+            return int(plain), _EXACT
         if kind in (str, bytes) and type(plain) in (str, int):
-            return str(plain) if kind is str else str(plain).encode(), False
-        value = self._convert(plain, kind)
+            return str(plain) if kind is str else str(plain).encode(), _EXACT
+        value = convert(plain, kind)
         try:
-            return value, stored.is_added_to_by(to_plain(value))
+            again = to_plain(value)
+            fit = _EXACT if Stored(again) == stored else stored.fit(again, _sets_in_keys(value))
         except (EncodingError, TypeError) as loss:
-            raise Misfit(f"{loss}; declare the stored type with `upgrade_from`") from None
+            raise Misfit(f"{loss}; {_CURE}") from None
+        # Only the choice between versions needs this, and it costs a walk of the value.
+        return value, max(fit, _ADDS_FIELDS) if self._upgrades and _own_defaults(value) else fit
 
     def _write(self, value: Any) -> Any:
         kind = self._type
@@ -121,24 +127,18 @@ class Codec(Generic[T]):
             with suppress(TypeError, EncodingError):
                 return Stored(value)
         stored = store(value if kind is Any else to_plain(value))
-        back = unchanged(value, self._convert(fetch(stored), kind))
+        back = unchanged(value, convert(fetch(stored), kind))
         if kind is bytes:
             return self._write(back)
         # What is stored is what was read back. So an `int` in the place of a `float` becomes one, as Rust needs.
+        _own_defaults(back)
         again = store(to_plain(back))
         if again != stored:
-            back, adds = self._read(again, fetch(again), kind)
+            back, fit = self._read(again, fetch(again), kind)
             unchanged(value, back)
-            if adds:
-                raise Misfit("it would gain fields each time that it is read")
+            if fit != _EXACT:
+                raise Misfit("it would change each time that it is read")
         return again
-
-    def _convert(self, plain: Any, kind: Any) -> Any:
-        value = convert(plain, kind)
-        # Only the choice between versions needs this, and it costs a walk of the value.
-        if self._upgrades:
-            _own_defaults(value)
-        return value
 
     def _error(self, problem: object) -> EncodingError:
         what = self._what.decode(errors="replace") if isinstance(self._what, bytes) else self._what
@@ -153,22 +153,40 @@ def _checked(upgrades: Upgrades[T], type: Any) -> Upgrades[T]:
     return dict(upgrades)
 
 
-def _own_defaults(value: Any) -> None:
+def _compounds(value: Any) -> Iterator[Any]:
+    """The value, and all that it holds but for scalars and the keys of dicts."""
+    waiting, seen = [value], set()
+    while waiting:
+        if id(value := waiting.pop()) in seen:
+            continue
+        seen.add(id(value))
+        yield value
+        kind: Any = type(value)
+        parts: Iterable[Any] = ()
+        if (fields := field_getter(kind)) is not None:
+            parts = fields(value)
+        elif isinstance(value, (list, tuple, set, frozenset, dict)):
+            parts = value.values() if isinstance(value, dict) else value
+        waiting += [part for part in parts if type(part) not in SCALARS]
+
+
+def _own_defaults(value: Any) -> bool:
     """`msgspec` leaves a dataclass's constant defaults on its class, and does not write them. So the value would pass
-    for one of an older type."""
-    kind: Any = type(value)
-    parts: Iterable[Any] = ()
-    if (fields := field_getter(kind)) is not None:
-        parts = fields(value)
-        if dataclasses.is_dataclass(value) and hasattr(value, "__dict__"):
-            for field, part in zip(dataclasses.fields(value), parts):
-                if part is field.default:
-                    vars(value).setdefault(field.name, part)
-    elif isinstance(value, (list, tuple, set, frozenset, dict)):
-        parts = value.values() if isinstance(value, dict) else value
-    for part in parts:
-        if type(part) not in SCALARS:
-            _own_defaults(part)
+    for one of an older type. Returns whether there were any."""
+    found = False
+    for record in _compounds(value):
+        if dataclasses.is_dataclass(record) and hasattr(record, "__dict__"):
+            for field in dataclasses.fields(record):
+                part = getattr(record, field.name, msgspec.UNSET)
+                if part is field.default and part is not msgspec.UNSET and field.name not in vars(record):
+                    vars(record)[field.name], found = part, True
+    return found
+
+
+def _sets_in_keys(value: Any) -> set[Any]:
+    """In their plain form, which within a dict's key is a tuple."""
+    keys = [[*part] for part in _compounds(value) if isinstance(part, dict)]
+    return {*to_plain(dict.fromkeys(part for part in _compounds(keys) if isinstance(part, frozenset)))}
 
 
 def unchanged(value: T, back: T) -> T:

@@ -7,7 +7,7 @@ record is equal by its class and all its fields, though its own `==` may leave s
 import dataclasses
 import functools
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from datetime import datetime
 from typing import Any
 
@@ -56,15 +56,33 @@ def _partners(value: Any, back: Any) -> list[Any] | None:
         return None
     if SCALARS.issuperset(map(type, value)) and all(map(back.__contains__, value)):
         return [*value]
-    free, partners = dict(zip(back, back)), []
+    free: dict[int, list[Any]] = {}
+    for other in back:
+        free.setdefault(_outline(other), []).append(other)
+    partners = []
     for member in value:
-        # A member that holds a NaN cannot be looked up.
-        candidates = [free[member]] if member in free else free
-        partner = next((other for other in candidates if is_same(member, other)), _MISSING)
-        if partner is _MISSING:
+        alike = free.get(_outline(member), [])
+        at = next((at for at in reversed(range(len(alike))) if is_same(member, alike[at])), None)
+        if at is None:
             return None
-        partners.append(free.pop(partner))
+        partners.append(alike.pop(at))
     return partners
+
+
+def _outline(member: Any) -> int:
+    """A hash that members share if they are the same. Their own is by identity for a NaN, and for some records."""
+    kind: Any = type(member)
+    if (fields := field_getter(kind)) is not None:
+        return hash((*map(_outline, fields(member)),))
+    if isinstance(member, (list, tuple)):
+        return hash((*map(_outline, member),))
+    if isinstance(member, (set, frozenset, dict)):
+        return hash(frozenset(map(_outline, member)))
+    if isinstance(member, datetime):
+        return hash(member.replace(tzinfo=None))
+    if isinstance(member, bytearray):
+        return hash(bytes(member))
+    return hash(member) if isinstance(member, Hashable) and member == member else 0
 
 
 @functools.lru_cache

@@ -2,9 +2,9 @@
 
 use crate::values::{EncodingError, from_python, to_python};
 use ciborium::Value;
-use harbor::internal::{Fit, keeps};
+use harbor::internal::keeps;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyList, PyTuple};
+use pyo3::types::{PyDict, PyList, PySet, PyTuple};
 use serde::ser::{Error, Serialize, SerializeTuple, Serializer};
 
 /// A copy of some plain data, which no class's code can change. Two are equal if they would be stored alike.
@@ -24,30 +24,33 @@ impl Stored {
         to_python(py, &self.0)
     }
 
-    /// Whether `again` has more than this. It raises if `again` would not keep all of this.
-    fn is_added_to_by(&self, again: Bound<PyAny>) -> PyResult<bool> {
-        // The usual case. It also limits the depth.
-        if from_python(&again)? == self.0 {
-            return Ok(false);
-        }
-        let fit = keeps(&self.0, &WithTuples(again));
-        Ok(fit.map_err(|loss| EncodingError::new_err(format!("it {loss}")))? == Fit::AddsFields)
+    /// How well `again` fits this, with 0 for exactly. It raises if `again` would not keep all of this.
+    ///
+    /// `sets` are those of its tuples that stand for sets.
+    fn fit<'py>(&self, again: Bound<'py, PyAny>, sets: &Bound<'py, PySet>) -> PyResult<u8> {
+        let fit = keeps(&self.0, &WithTuples(again, sets));
+        Ok(fit.map_err(|loss| EncodingError::new_err(format!("it {loss}")))? as u8)
     }
 }
 
 /// A `Value` would not tell a tuple, which must keep its order, from a list, which may have been a set.
-struct WithTuples<'py>(Bound<'py, PyAny>);
+struct WithTuples<'a, 'py>(Bound<'py, PyAny>, &'a Bound<'py, PySet>);
 
-impl Serialize for WithTuples<'_> {
+impl Serialize for WithTuples<'_, '_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let inner = |part| WithTuples(part, self.1);
         if let Ok(fields) = self.0.cast::<PyTuple>() {
+            // One that cannot be hashed is in no key.
+            if !self.1.is_empty() && self.1.contains(fields).unwrap_or(false) {
+                return serializer.collect_seq(fields.iter().map(inner));
+            }
             let mut tuple = serializer.serialize_tuple(fields.len())?;
-            fields.iter().try_for_each(|field| tuple.serialize_element(&WithTuples(field)))?;
+            fields.iter().try_for_each(|field| tuple.serialize_element(&inner(field)))?;
             tuple.end()
         } else if let Ok(items) = self.0.cast::<PyList>() {
-            serializer.collect_seq(items.iter().map(WithTuples))
+            serializer.collect_seq(items.iter().map(inner))
         } else if let Ok(entries) = self.0.cast::<PyDict>() {
-            serializer.collect_map(entries.iter().map(|(key, item)| (WithTuples(key), WithTuples(item))))
+            serializer.collect_map(entries.iter().map(|(key, item)| (inner(key), inner(item))))
         } else {
             from_python(&self.0).map_err(S::Error::custom)?.serialize(serializer)
         }

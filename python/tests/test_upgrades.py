@@ -1,6 +1,7 @@
 """A type changes only as its user declares, and an older program erases nothing that a newer one wrote."""
 
 import asyncio
+import itertools
 import subprocess
 from dataclasses import dataclass, replace
 from datetime import datetime
@@ -149,6 +150,74 @@ def test_a_value_that_was_set_is_never_taken_for_an_old_one(node: Harbor) -> Non
         assert tx.get(seats) == {"a": [Newer(7)]}
 
     node.atomically(body)
+
+
+def test_a_number_of_another_kind_does_not_hide_an_upgrade(node: Harbor) -> None:
+    @dataclass
+    class Cents:
+        price: int
+
+    @dataclass
+    class Euros:
+        price: float
+        note: str = ""
+
+    assert read(node, 250, float, upgrade_from={int: lambda cents: cents / 100}) == 2.5
+    assert read(node, 250.0, float, upgrade_from={int: lambda cents: cents / 100}) == 250
+    assert read(node, 250, float) == 250
+    how = {"upgrade_from": {Cents: lambda old: Euros(old.price / 100)}}
+    assert read(node, {"price": 250}, Euros, **how) == Euros(2.5)
+    assert read(node, {"price": 250.0}, Euros, **how) == Euros(250)
+
+
+def test_a_set_writes_the_defaults_that_its_get_filled_in(node: Harbor) -> None:
+    @dataclass
+    class Job:
+        id: int
+        retries: int = 3
+
+    jobs = Object("jobs", list[Job])
+    node.atomically(lambda tx: tx.set("jobs", [{"id": 1}]))
+    node.atomically(lambda tx: tx.set(jobs, tx.get(jobs, [])))
+    assert node.atomically(lambda tx: tx.get("jobs")) == [{"id": 1, "retries": 3}]
+
+
+def test_a_declared_upgrade_refuses_nothing_that_the_present_type_reads(node: Harbor) -> None:
+    @dataclass(frozen=True)
+    class Job:
+        id: int
+        retries: int = 3
+
+    stored = [{"id": id, **({"retries": 5} if id % 2 else {})} for id in range(50)]
+    assert read(node, stored, set[Job], upgrade_from={int: set}) == read(node, stored, set[Job])
+
+
+def test_a_set_within_a_dicts_key_may_come_in_any_order_and_a_tuple_may_not(node: Harbor) -> None:
+    words = [f"w{n}" for n in range(50)]
+    crews = frozenset(words)
+    assert read(node, {tuple(words): 1}, dict[frozenset[str], int]) == {crews: 1}
+    nested = dict[tuple[int, frozenset[tuple[str, frozenset[str]]]], int]
+    stored = {(1, tuple((word, tuple(words)) for word in words)): 1}
+    assert read(node, stored, nested) == {(1, frozenset((word, crews) for word in words)): 1}
+    with pytest.raises(EncodingError):
+        read(node, {((0, 0), (0,)): 1}, dict[tuple[frozenset[int], Berth], int])
+
+
+def test_a_set_of_many_routes_with_a_set_in_each_is_read_by_its_own_type(node: Harbor) -> None:
+    crew, routes = [f"w{n}" for n in range(9)], [*itertools.permutations(range(7))]
+    node.atomically(lambda tx: tx.set("plans", [(route, crew) for route in routes]))
+    plans = Object("plans", set[tuple[tuple[int, ...], frozenset[str]]])
+    assert node.atomically(lambda tx: tx.get(plans)) == {(route, frozenset(crew)) for route in routes}
+
+
+def test_a_large_set_whose_items_hold_a_nan_is_stored_in_time(node: Harbor) -> None:
+    @dataclass(frozen=True)
+    class Reading:
+        gauge: int
+        level: float
+
+    readings = {Reading(gauge, float("nan")) for gauge in range(20_000)}
+    node.atomically(lambda tx: tx.set(Object("readings", set[Reading]), readings))
 
 
 def test_an_upgrade_that_fails_is_final(node: Harbor) -> None:

@@ -50,7 +50,8 @@ impl<T> Object<T> {
     /// Also reads what was stored as an `Old`, and makes a `T` of it. The stored value changes only at the next `set`.
     ///
     /// `Old` too must keep all that is stored. Call this once for each older type. The first type that fits exactly reads
-    /// the value, or else the first that only adds fields: `T` comes first, and then the others as they were declared.
+    /// the value, or else the first that only adds fields, or else the first that turns integers into floats or back. `T` comes
+    /// first, and then the others as they were declared.
     ///
     /// ```
     /// # let dir = tempfile::tempdir().unwrap();

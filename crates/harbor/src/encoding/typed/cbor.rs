@@ -85,6 +85,15 @@ impl<'a> Head<'a> {
         }
     }
 
+    #[inline]
+    pub fn integer<N: TryFrom<u128> + TryFrom<i128>>(self) -> Option<N> {
+        match self {
+            Head::Positive(number) => N::try_from(number).ok(),
+            Head::Negative(number) => N::try_from(!i128::try_from(number).ok()?).ok(),
+            _ => None,
+        }
+    }
+
     /// How many parts follow, with a map's keys and values counted apart. `None` if a break ends them.
     #[inline]
     pub fn parts(self) -> Option<usize> {

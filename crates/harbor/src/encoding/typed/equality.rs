@@ -30,28 +30,50 @@ pub fn check<T: PartialEq + Debug>(value: &T, back: &T) -> Checked<()> {
     ))
 }
 
-/// On one line, with the entries between each pair of braces sorted, since a `HashMap` has another order each time.
+/// With the entries between each pair of braces sorted, since a `HashMap` has another order each time.
+///
+/// The form with a line for each entry would be simpler to take apart, but costs the square of the depth for each.
 fn debug_form(value: &dyn Debug) -> String {
     // The entries so far within each open bracket, the innermost last.
     let (mut outer, mut entries, mut entry) = (Vec::new(), Vec::<String>::new(), String::new());
-    for line in format!("{value:#?}").lines().map(str::trim_start) {
-        if line.starts_with(['}', ']', ')'])
+    let form = format!("{value:?}");
+    let mut rest = form.as_str();
+    while let Some(letter) = rest.chars().next() {
+        let (token, after) = rest.split_at(quoted_length(rest).unwrap_or(letter.len_utf8()));
+        rest = after;
+        if matches!(letter, '}' | ']' | ')')
             && let Some((earlier, begun)) = outer.pop()
         {
-            if line.starts_with('}') {
+            entries.push(entry.trim().into());
+            if letter == '}' {
                 entries.sort_unstable();
             }
-            entry = [begun, std::mem::replace(&mut entries, earlier).join(", "), entry].concat();
+            entry = [begun, std::mem::replace(&mut entries, earlier).join(", ")].concat();
         }
-        entry.push_str(line);
-        if line.ends_with(['{', '[', '(']) {
-            outer.push((std::mem::take(&mut entries), std::mem::take(&mut entry)));
-        } else if line.ends_with(',') {
-            entry.pop();
-            entries.push(std::mem::take(&mut entry));
+        match letter {
+            ',' => entries.push(std::mem::take(&mut entry).trim().into()),
+            '{' | '[' | '(' => outer.push((std::mem::take(&mut entries), std::mem::take(&mut entry) + token)),
+            _ => entry.push_str(token),
         }
     }
     // Only a `Debug` that is written by hand leaves a bracket open.
     outer.push((entries, entry));
-    outer.into_iter().map(|(entries, entry)| entries.join(", ") + &entry).collect()
+    outer.into_iter().map(|(entries, entry)| [entries, vec![entry]].concat().join(", ")).collect()
+}
+
+/// Of the string or the letter in quotes with which this begins. One that never ends takes all the rest.
+fn quoted_length(form: &str) -> Option<usize> {
+    match form.as_bytes() {
+        [b'\'', _, b'\'', ..] => Some(3),
+        [b'"', inner @ ..] => {
+            let mut is_escaped = false;
+            let end = inner.iter().position(|&byte| {
+                let is_end = byte == b'"' && !is_escaped;
+                is_escaped = byte == b'\\' && !is_escaped;
+                is_end
+            });
+            Some(end.map_or(form.len(), |end| end + 2))
+        }
+        _ => None,
+    }
 }

@@ -17,11 +17,21 @@ const WRONG_PARTNER: usize = 32;
 /// A small value has the patience of one so long.
 const LEAST_BYTES: usize = 64 << 10;
 
-/// How a type that keeps all that is stored would write it.
+/// How a type that keeps all that is stored would write it, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fit {
     Exact,
     AddsFields,
+    /// An integer would become a float, or the reverse. So this type did not store it, as one with fewer fields may have.
+    ChangesNumbers,
+}
+
+impl Fit {
+    /// Of two heads that are equal by value.
+    pub(super) fn of_heads(old: Head, new: Head) -> Fit {
+        let [old, new] = [old, new].map(|head| matches!(head, Head::Float(_)));
+        if old == new { Fit::Exact } else { Fit::ChangesNumbers }
+    }
 }
 
 /// The first stored part that would not be kept.
@@ -64,25 +74,25 @@ impl Comparison<'_> {
     }
 
     fn keeps_each_part(&mut self, old: &[u8], new: &[u8]) -> Kept {
-        let offset = new.as_ptr().addr() - self.again.cbor.as_ptr().addr();
+        let item = new;
         let (Some((old_head, old)), Some((new_head, new))) = (&cbor::split(old), &cbor::split(new)) else {
             return Err(Loss::CHANGE);
         };
         let kept = match (old_head, new_head) {
             (Head::Map(_), Head::Map(_)) => self.keeps_entries(old, new)?,
             (Head::List(_), Head::List(_)) if new.len() < old.len() => Err(Loss::of("drop an item of"))?,
-            (Head::List(_), Head::List(_)) if self.again.tuples.binary_search(&offset).is_ok() => {
+            (Head::List(_), Head::List(_)) if self.again.is_tuple(item) => {
                 self.keeps_in_place(old, new, &mut Fits::new())?
             }
             (Head::List(_), Head::List(_)) if new.len() > old.len() => Err(Loss::of("add an item to"))?,
             (Head::List(_), Head::List(_)) => self.keeps_items(old, new)?,
             // Only a tag has a part.
             _ if old_head.by_value() == new_head.by_value() => {
-                self.keeps_in_place(old, new, &mut Fits::new())?
+                self.keeps_in_place(old, new, &mut Fits::new())?.max(Fit::of_heads(*old_head, *new_head))
             }
             _ => Err(Loss::CHANGE)?,
         };
-        Ok(if new.len() > old.len() { Fit::AddsFields } else { kept })
+        Ok(if new.len() > old.len() { kept.max(Fit::AddsFields) } else { kept })
     }
 
     /// It adds each item's fit to `fits`, up to the first that is not kept.
@@ -136,8 +146,15 @@ impl Comparison<'_> {
         // Those with no partner yet, each after its outline.
         let [mut alone, mut free] =
             [old, new].map(|items| Vec::from_iter((0..items.len()).map(|at| (0, at))));
-        for likeness in [Likeness::Bytes, Likeness::InOrder, Likeness::InAnyOrder] {
-            let mut outlines = Outlines { likeness, ..Outlines::default() };
+        for likeness in [Likeness::Bytes, Likeness::InOrder, Likeness::TuplesInOrder, Likeness::InAnyOrder] {
+            if alone.is_empty() {
+                break;
+            }
+            let mut outlines = Outlines::new(likeness, self.again);
+            if likeness == Likeness::TuplesInOrder {
+                // Only the new items can tell where the tuples are.
+                free.iter().for_each(|&(_, at)| _ = outlines.of(new[at], false));
+            }
             for (items, places, is_stored) in [(old, &mut alone, true), (new, &mut free, false)] {
                 places.iter_mut().for_each(|(outline, at)| *outline = outlines.of(items[*at], is_stored));
                 places.sort_unstable();
@@ -178,25 +195,32 @@ type Fits = SmallVec<[Fit; 16]>;
 type Indexes = SmallVec<[usize; 16]>;
 
 /// What two items must share to be compared. The strictest is tried first, so that no item takes another's twin.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Likeness {
-    #[default]
     Bytes,
     /// All that is stored, with each list in its order.
     InOrder,
+    TuplesInOrder,
     InAnyOrder,
 }
 
 /// Hashes of items, which leave out the fields that are null, or that no stored item has.
-#[derive(Default)]
-struct Outlines {
+struct Outlines<'a> {
     likeness: Likeness,
+    again: &'a Written,
     hasher: RandomState,
     /// Hashes of the paths to the stored fields. A list's items count as fields, by their places if those matter.
     fields: HashSet<u64>,
+    /// Hashes of the paths at which a new item has a list that is no tuple.
+    lists: HashSet<u64>,
 }
 
-impl Outlines {
+impl Outlines<'_> {
+    fn new(likeness: Likeness, again: &Written) -> Outlines<'_> {
+        let (hasher, fields, lists) = Default::default();
+        Outlines { likeness, again, hasher, fields, lists }
+    }
+
     /// The stored items come first.
     fn of(&mut self, mut item: &[u8], is_stored: bool) -> u64 {
         match self.likeness {
@@ -206,7 +230,15 @@ impl Outlines {
     }
 
     fn take(&mut self, rest: &mut &[u8], path: u64, is_stored: bool) -> u64 {
+        let start = *rest;
         let Some(head) = Head::take(rest) else { return 0 };
+        let is_in_order = match (self.likeness, head) {
+            (Likeness::TuplesInOrder, Head::List(_)) => {
+                self.lists.extend((!is_stored && !self.again.is_tuple(start)).then_some(path));
+                !self.lists.contains(&path)
+            }
+            _ => self.likeness == Likeness::InOrder,
+        };
         let (mut left, mut index, mut parts) = (head.parts(), 0, 0u64);
         while cbor::has_next(&mut left, rest) {
             let name = match head {
@@ -214,7 +246,7 @@ impl Outlines {
                     cbor::has_next(&mut left, rest);
                     self.take(rest, !path, is_stored)
                 }
-                _ if self.likeness == Likeness::InOrder => index,
+                _ if is_in_order => index,
                 _ => 0,
             };
             let field = self.hasher.hash_one((path, name));

@@ -43,7 +43,7 @@ pub(crate) fn encode<T: Storable>(value: &T) -> Checked<(Kind, Vec<u8>)> {
         let (back, fit) = back.map_err(|problem| format!("it could not be read back: {problem}"))?;
         equality::check(value, &back)?;
         // Or else a declared upgrade could take it for an older value.
-        (fit == Fit::Exact).then_some(()).ok_or_else(|| "it would read back with more fields".to_owned())
+        (fit == Fit::Exact).then_some(()).ok_or_else(|| "it would read back in another form".to_owned())
     };
     match string::of(&written) {
         Some((kind, bytes)) if is_equal(string::decode(kind, &bytes)).is_ok() => Ok((kind, bytes)),

@@ -138,6 +138,20 @@ macro_rules! requests {
     };
 }
 
+/// Methods that give a whole number in one form, if it fits, since a visitor that is written by hand may take no other.
+macro_rules! integers {
+    ($($method:ident $visit:ident),*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+            let head = self.take_untagged()?.by_value();
+            match head.integer() {
+                Some(number) => visitor.$visit(number),
+                None => self.visit(head, visitor),
+            }
+        }
+    )*};
+}
+
 impl<'de> de::Deserializer<'de> for &mut CborReader<'_> {
     type Error = Misfit;
 
@@ -154,10 +168,6 @@ impl<'de> de::Deserializer<'de> for &mut CborReader<'_> {
         deserialize_char() => |reader, visitor| {
             Head::Text(bytes) => visitor.visit_char(text(bytes)?.parse().map_err(Misfit::custom)?),
         }
-        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128() deserialize_u8()
-        deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128() => |reader, visitor| {
-            float @ Head::Float(_) => reader.visit(float.by_value(), visitor),
-        }
         deserialize_unit() deserialize_unit_struct(&str) => |reader, visitor| {
             Head::Null => visitor.visit_unit(),
         }
@@ -171,6 +181,12 @@ impl<'de> de::Deserializer<'de> for &mut CborReader<'_> {
         deserialize_identifier() => |reader, visitor| {
             Head::Positive(_) => Err(Misfit::invalid_type(Unexpected::Other("a number"), &visitor)),
         }
+    }
+
+    integers! {
+        deserialize_u8 visit_u64, deserialize_u16 visit_u64, deserialize_u32 visit_u64, deserialize_u64 visit_u64,
+        deserialize_i8 visit_i64, deserialize_i16 visit_i64, deserialize_i32 visit_i64, deserialize_i64 visit_i64,
+        deserialize_i128 visit_i128, deserialize_u128 visit_u128
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {

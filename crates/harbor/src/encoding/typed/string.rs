@@ -28,10 +28,12 @@ pub fn decode<T: Serialize + DeserializeOwned>(kind: Kind, stored: &[u8]) -> Che
     if [typeid::of::<Vec<u8>>(), typeid::of::<String>()].contains(&typeid::of::<T>()) {
         return Ok((value, Fit::Exact));
     }
-    if_kept(value, |again| match Head::take(&mut &again.cbor[..]).map(Head::by_value) {
+    if_kept(value, |again| match Head::take(&mut &again.cbor[..]) {
         Some(Head::Text(bytes) | Head::Bytes(bytes)) if bytes == stored => Ok(Fit::Exact),
         Some(Head::List(_)) => keeping::keeps(&writer::write(&stored).map_err(|_| Loss::CHANGE)?.cbor, again),
-        Some(other) if digits(other).is_some_and(|digits| digits.as_bytes() == stored) => Ok(Fit::Exact),
+        Some(other) if digits(other.by_value()).is_some_and(|digits| digits.as_bytes() == stored) => {
+            Ok(Fit::of_heads(other.by_value(), other))
+        }
         _ => Err(Loss::CHANGE),
     })
 }
@@ -41,11 +43,8 @@ pub fn read<T: DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
 }
 
 fn digits(integer: Head) -> Option<String> {
-    match integer {
-        Head::Positive(number) => Some(number.to_string()),
-        Head::Negative(number) => Some((!i128::try_from(number).ok()?).to_string()),
-        _ => None,
-    }
+    let unsigned = integer.integer::<u128>().map(|number| number.to_string());
+    unsigned.or_else(|| Some(integer.integer::<i128>()?.to_string()))
 }
 
 /// Gives the bytes as text, as a number or one by one, whichever the type asks for.

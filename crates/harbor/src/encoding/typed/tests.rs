@@ -91,6 +91,49 @@ fn a_visitor_gets_the_owned_form_for_which_it_asks() {
 }
 
 #[test]
+fn a_visitor_gets_the_kind_of_integer_for_which_it_asks() {
+    macro_rules! check {
+        ($($ask:ident $visit:ident $type:ty),*) => {$({
+            #[derive(Debug, PartialEq, Serialize)]
+            struct Cents($type);
+            impl serde::de::Visitor<'_> for Cents {
+                type Value = Cents;
+                fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                    f.write_str("cents")
+                }
+                fn $visit<E>(self, cents: $type) -> Result<Cents, E> {
+                    Ok(Cents(cents))
+                }
+            }
+            impl<'de> Deserialize<'de> for Cents {
+                fn deserialize<D: serde::Deserializer<'de>>(reader: D) -> Result<Cents, D::Error> {
+                    reader.$ask(Cents(0))
+                }
+            }
+            for cents in [0, 250, <$type>::MIN, <$type>::MAX, (0 as $type).saturating_sub(7)] {
+                assert_eq!(decode(Kind::Typed, &to_cbor(&cents)), Ok(Cents(cents)));
+            }
+        })*};
+    }
+    check!(deserialize_i32 visit_i64 i64, deserialize_i64 visit_i64 i64, deserialize_u64 visit_u64 u64);
+    check!(deserialize_i128 visit_i128 i128, deserialize_u128 visit_u128 u128);
+}
+
+#[test]
+fn a_list_of_bytes_that_was_stored_as_a_string_is_read_by_its_own_type() {
+    fn check<T: Storable>(list: T) {
+        for kind in [Kind::String, Kind::Bytes] {
+            assert_eq!(decode::<T>(kind, &[52, 255]).as_ref(), Ok(&list));
+        }
+    }
+    check(std::collections::VecDeque::from([52u8, 255]));
+    check(std::collections::LinkedList::from([52u8, 255]));
+    check(HashSet::from([52u8, 255]));
+    check(Some([52u8, 255]));
+    check((52u8, 255u8));
+}
+
+#[test]
 fn what_would_not_read_back_equal_is_not_written() {
     stored! {
         struct NoDefault { #[serde(skip_serializing_if = "Vec::is_empty")] stops: Vec<u32> }
@@ -162,7 +205,27 @@ fn a_nan_is_stored_wherever_another_float_is_and_excuses_nothing() {
     assert_eq!(back.by_place.values().filter(|gauge| gauge.field.is_nan()).count(), 25);
     is_refused(Gauges { cache: 1, ..gauges }, "cache: 1");
     is_refused((f64::NAN, Some(None::<u8>)), "Some(None)");
+    let marks = r#"'"\,{}[]() é"#.chars();
+    let marks =
+        marks.clone().flat_map(|one| marks.clone().map(move |other| (one, other, format!("{one}{other}"))));
+    assert!(encode(&(f64::NAN, HashSet::<_>::from_iter(marks))).is_ok());
     assert!(change::<Option<u32>>(&f64::NAN).is_err());
+}
+
+#[test]
+fn a_number_of_another_kind_does_not_hide_an_upgrade() {
+    stored! { struct Euros { field: f64, note: Option<u8> } }
+    let mut bare = Upgrades::NONE;
+    bare.add(|cents: i64| Ok(cents as f64 / 100.0));
+    assert_eq!((read_by(&bare, 250), read_by(&bare, 250.0)), (Ok(2.5), Ok(250.0)));
+    let mut same = Upgrades::NONE;
+    same.add(|cents: Field<i64>| Ok(Field { field: cents.field as f64 / 100.0 }));
+    assert_eq!(read_by(&same, Field { field: 250 }), Ok(Field { field: 2.5 }));
+    // A whole float that the present type wrote, before it gained a field, is no old integer.
+    let mut grown = Upgrades::NONE;
+    grown.add(|cents: Field<i64>| Ok(Euros { field: cents.field as f64 / 100.0, note: None }));
+    assert_eq!(read_by(&grown, Field { field: 250.0 }).map(|euros| euros.field), Ok(250.0));
+    assert_eq!(read_by(&grown, Field { field: 250 }).map(|euros| euros.field), Ok(2.5));
 }
 
 stored! {

@@ -58,22 +58,22 @@ impl<T> Upgrades<T> {
 }
 
 impl<T: Serialize + DeserializeOwned> Upgrades<T> {
-    /// By the first type that fits exactly, or else by the first that adds fields. So a default cannot hide an upgrade.
+    /// By the first of the types that fit best. So neither a default nor a wider number can hide an upgrade.
     pub(crate) fn decode(&self, kind: Kind, bytes: &[u8]) -> Checked<T> {
-        let current = match decode_with_fit(kind, bytes) {
-            Ok((value, Fit::Exact)) => return Ok(value),
-            current => current,
+        let (mut current, mut problems) = match decode_with_fit(kind, bytes) {
+            Ok(read) => (Some(read), Vec::new()),
+            Err(problem) => (None, vec![problem]),
         };
-        let exact = self.older.iter().find_map(|older| older(kind, bytes, Fit::Exact).ok()?);
-        let mut problems = match (exact, current) {
-            (Some(upgraded), _) => return upgraded,
-            (None, Ok((value, _))) => return Ok(value),
-            (None, Err(problem)) => vec![problem],
-        };
-        for older in &self.older {
-            match older(kind, bytes, Fit::AddsFields) {
-                Ok(Some(upgraded)) => return upgraded,
-                misfit => problems.extend(misfit.err()),
+        for worst in [Fit::Exact, Fit::AddsFields, Fit::ChangesNumbers] {
+            if let Some((value, _)) = current.take_if(|(_, fit)| *fit <= worst) {
+                return Ok(value);
+            }
+            for older in &self.older {
+                match older(kind, bytes, worst) {
+                    Ok(Some(upgraded)) => return upgraded,
+                    Err(problem) if worst == Fit::Exact => problems.push(problem),
+                    _ => {}
+                }
             }
         }
         let problems = problems.join("; ");

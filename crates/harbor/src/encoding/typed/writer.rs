@@ -12,7 +12,7 @@ use serde::ser::{self, Error as _, Serialize, SerializeSeq};
 pub struct Written {
     pub cbor: Vec<u8>,
     /// Where each tuple begins, in order.
-    pub tuples: Vec<usize>,
+    tuples: Vec<usize>,
     /// Whether the whole is a `Vec<u8>` or a `[u8]`, which serde passes on as any other list.
     pub is_list_of_bytes: bool,
     depth: usize,
@@ -35,6 +35,11 @@ pub fn write(value: &impl Serialize) -> Checked<Written> {
 }
 
 impl Written {
+    /// Of an item within this.
+    pub fn is_tuple(&self, item: &[u8]) -> bool {
+        self.tuples.binary_search(&(item.as_ptr().addr() - self.cbor.as_ptr().addr())).is_ok()
+    }
+
     #[inline(always)]
     fn head(&mut self, header: Header) -> &mut Written {
         Encoder::from(&mut self.cbor).push(header).expect("a `Vec` takes any write");

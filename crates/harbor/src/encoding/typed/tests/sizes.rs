@@ -43,12 +43,23 @@ fn the_items_of_a_large_set_gain_a_field_and_lose_nothing() {
     assert!(timed::<HashSet<Noted<BTreeSet<u32>>>>(&numbers).is_err());
 }
 
-/// Each has a list that its type sorts, so it is like all that have as many flags set.
+/// Each has a list that its type sorts, and one has a list where the rest have a tuple. So each is like all that have as
+/// many flags set.
 #[test]
 fn a_search_among_items_that_are_too_alike_ends_with_a_refusal() {
-    let old = |items| Vec::from_iter((0..items).map(|n| (flags(n), [2, 1])));
-    assert!(timed::<HashSet<([bool; 20], BTreeSet<u8>)>>(&old(100)).is_ok());
-    assert!(timed::<HashSet<([bool; 20], BTreeSet<u8>)>>(&old(ITEMS)).is_err());
+    type Items = HashSet<(Untagged<[bool; 20], Vec<bool>>, BTreeSet<u8>)>;
+    let old = |items| {
+        let flags = (0..items).map(|n| flags(n).to_vec()).chain([vec![]]);
+        Vec::from_iter(flags.map(|flags| (flags, [2, 1])))
+    };
+    assert!(timed::<Items>(&old(100)).is_ok());
+    assert!(timed::<Items>(&old(ITEMS)).is_err());
+}
+
+#[test]
+fn items_that_hold_a_set_are_told_apart_by_the_order_of_a_tuple() {
+    let old = Vec::from_iter((0..ITEMS).map(|n| (flags(n), [2, 1])));
+    assert!(timed::<HashSet<([bool; 20], BTreeSet<u8>)>>(&old).is_ok());
 }
 
 #[test]
@@ -68,4 +79,10 @@ fn sets_within_sets_do_not_double_the_work_at_each_level() {
     let chain = |end| (0..100).fold(end, |deep, _| json!({"rank": 0, "within": [deep, leaf(2), leaf(1)]}));
     assert!(timed::<Tree>(&chain(leaf(0))).is_ok());
     assert!(timed::<Tree>(&chain(json!({"rank": 0, "within": [leaf(1), leaf(1)]}))).is_err());
+}
+
+#[test]
+fn a_nan_costs_no_more_for_lying_deep() {
+    let nans = Value::Array(vec![f64::NAN.into(); ITEMS as usize]);
+    assert!(timed::<Value>(&(0..100).fold(nans, |deep, _| Value::Array(vec![deep]))).is_ok());
 }
