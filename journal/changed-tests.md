@@ -259,13 +259,16 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | Its two runs in format 27 went, with the hub's reminders and their planted bug. A new run holds the member's control lane, so that no new view can help | The run in the newest format has the same cut. Awaits a second reader |
 | `time_in_which_a_node_commits_without_a_leader_does_not_count`, `what_is_too_large_is_refused_and_changes_nothing` | The first used format 27 to keep a member leaderless, and holds its control lane instead. The second had a key that only format 27 refused, and has one of 1 MiB | The same assertions. Awaits a second reader |
 | `no_turn_is_extended_in_an_older_format`, `an_older_format_spills_nothing`, `a_member_on_a_disk_from_before_the_upgrade_finds_the_leader`, `a_command_that_comes_before_the_first_view_runs_in_the_format_of_that_view`, `the_library_forces_no_start_beside_a_peer_of_an_older_release` | They went with what they tested | Other tests show that turns are extended, and that receipts spill |
-| The tests of `encoding/typed`, with the expected failures of bugs 25, 172, 174, 217, 239, 240 and 247 | They tested guesses that have gone. Each kind of loss is a row of `tests/changes.rs`, read alone and in four settings, and must be refused with a named reason. What was read by an alias, a `from` or a dropped field must be refused, and read with `or_unchecked`. Counts of readings gave way to `tests/sizes.rs`. The generator and its seeds stay, with a second, naive copy of the rule as a judge | Not yet judged by a second reader |
-| `two_keys_of_a_map_do_not_become_one`, and the test of floats as integers in a tagged type, in `tests/library/values.rs` | A key that `#[serde(other)]` renames, and a float that becomes an integer in serde's buffer, were read. Both are refused by design until declared. The refusals that they asserted stay | Not yet judged by a second reader |
+| The tests of `encoding/typed`, with the expected failures of bugs 25, 172, 174, 217, 239, 240 and 247 | They tested guesses that have gone. Each kind of loss is a row of `tests/changes.rs`, read alone and in four settings, and must be refused with a named reason. What was read by an alias, a `from` or a dropped field must be refused, and read with `or_unchecked`. Counts of readings gave way to `tests/sizes.rs`. The generator and its seeds stay, with a second, naive copy of the rule as a judge | Second reader: as strict about losses, since each row is refused with a reason in five settings. It was weaker about values that are stored already: no row had a visitor of one integer, or a list of bytes that is no `Vec`. Both have tests now, and the first found bug 327 |
+| `two_keys_of_a_map_do_not_become_one`, and the test of floats as integers in a tagged type, in `tests/library/values.rs` | A key that `#[serde(other)]` renames, and a float that becomes an integer in serde's buffer, were read. Both are refused by design until declared. The refusals that they asserted stay | Second reader: as strict. Each keeps its refusals and one read that succeeds, and the changelog has both steps |
 | `bodies_that_wait_for_a_future_hold_no_thread` (bug 47) | That promise is withdrawn for Rust's bodies. It is now `bodies_that_wait_for_a_future_hold_no_seat_and_those_that_share_hold_no_thread` | The same steps and assertions for both kinds of body, and it counts the threads too. No second reader yet |
 | `a_body_whose_thread_is_taken_for_ever_starts_over_on_another` (bug 47) | No callback can take a paused Rust body's thread, so its body now shares its thread, as Redis's do | The same steps and assertions. No second reader yet |
-| Python's `test_a_read_is_refused_exactly_if_it_would_lose_something` (bug 308) | A dropped field counts as a loss, where every record used to have one that was let pass. It lost the word "exactly": a set whose items gain fields may be refused, as is an `array_like` struct that grows | Stricter about losses, and less strict about those two loud refusals, which the changelog lists. Not yet judged by a second reader |
-| Python's `test_a_type_may_add_to_what_it_reads`, `test_what_a_class_makes_of_its_fields_is_not_judged_and_hides_nothing`, and the dropped field in `test_a_value_is_not_changed_to_fit_the_type_that_reads_it` (bug 308) | They demanded reads that the rule refuses. `test_what_a_class_makes_of_its_fields_is_judged_too` and `test_upgrades.py` take their place | What a class changes is refused too. A sorted list and a growing `NamedTuple` are still read. Not yet judged by a second reader |
-| One case of Python's `test_the_numbers_in_a_maps_keys_have_one_order` (bug 309) | It demanded that a handle with no type be refused stored floats. That handle must now give the same entries, in the same order, as the typed one | The other seven refusals stay. Not yet judged by a second reader |
+| Python's `test_a_read_is_refused_exactly_if_it_would_lose_something` (bug 308) | A dropped field counts as a loss, where every record used to have one that was let pass. It lost the word "exactly": a set whose items gain fields may be refused, as is an `array_like` struct that grows | Stricter about losses, and less strict about those two loud refusals, which the changelog lists. Second reader: as strict about losses, and each read that succeeds must still give the expected value. The excuse covers only data in which a set of several items has a record that gains a field. It draws no set in a key and no large set, and so missed bugs 325 and 326, which have tests |
+| Python's `test_a_type_may_add_to_what_it_reads`, `test_what_a_class_makes_of_its_fields_is_not_judged_and_hides_nothing`, and the dropped field in `test_a_value_is_not_changed_to_fit_the_type_that_reads_it` (bug 308) | They demanded reads that the rule refuses. `test_what_a_class_makes_of_its_fields_is_judged_too` and `test_upgrades.py` take their place | What a class changes is refused too. A sorted list and a growing `NamedTuple` are still read. Second reader: stricter. Both refusals of the old test are still asserted, the duplicate in `test_a_set_drops_no_duplicate_beside_a_tuple_that_grows` |
+| One case of Python's `test_the_numbers_in_a_maps_keys_have_one_order` (bug 309) | It demanded that a handle with no type be refused stored floats. That handle must now give the same entries, in the same order, as the typed one | The other seven refusals stay. Second reader: not as strict. The refusal had kept that handle from giving a partial answer, and the new test tried no lookup or range of ints alone over stored floats. That was bug 323 |
+| The fuzzer's "what was read can be stored", in `targets/values.rs` | A `set` may fail if a raw write of that key fails too, as in a bucket whose other entries are mangled | Second reader: as strict about the value. A refusal by the typed rule still fails it, since the raw write then succeeds |
+| Six refusals in Python's `test_the_numbers_in_a_maps_keys_have_one_order`, and one in the test after it (bug 323) | They refused a number of the other kind, so that a map would have one order. Any number is taken, and `test_a_map_with_both_kinds_of_number_acts_as_a_sorted_dict` checks that order against a model. A float for an `int`, a NaN and a rounded int are still refused | Not yet judged by a second reader |
+| `a_search_among_items_that_are_too_alike_ends_with_a_refusal` (bug 326) | Its items differed in a tuple, and are read now, as a new test demands. It has the same data, sizes and limit, with one more item, which has a list in that place | Not yet judged by a second reader |
 | The simulator's `log/forced.rs`, and the tests of forced starts in `health.rs`, `found_at_random.rs`, `views/tests/cold_start.rs`, `operate/membership.rs` and `admin` | They went with the forced start. What it could recover is tested in `log/salvage.rs` and `operate/salvage.rs`. That a disk from its other side costs no write is tested in `views/tests/old_logs.rs`, on files that 7147bca1 wrote | The latter demands a refusal or a whole start for every pair of sides, where ten of the old tests were expected to fail. No second reader yet |
 | The forced start that ended a random run beyond the promises | It wanted only a cluster that works, whatever its data. A salvage of random disks and tables takes its place, and ends every other run too | Its result goes to the history checker, which the forced start's never did. That the new cluster works is tested in `operate/salvage.rs`. No second reader yet |
 | `a_cold_start_without_a_member_waits_for_the_operators_informed_word`, `a_node_that_was_removed_while_it_was_cut_off_has_no_say_in_a_start`, and two tests in `cold_start.rs`, of an order that lapses and of absent members' places | They give a write-off where they forced a start | The same faults, but that a majority runs. No second reader yet |

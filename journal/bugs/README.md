@@ -317,6 +317,14 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [309](309-python-map-with-stored-floats.md) | A Python `Map` with no key type cannot read the floats that it once stored | fixed |
 | [310](310-python-subclass-reads-back-unequal.md) | In Python, a subclass of `dict`, `list` or `str` can read back unequal | fixed |
 | [313](313-abandoned-request-runs-later.md) | A cut-off node runs the requests of Redis clients that have given up | fixed |
+| [323](323-python-map-misses-the-other-kind.md) | A Python `Map` does not see the keys of the other kind of number | fixed |
+| [324](324-a-wider-number-hides-an-upgrade.md) | A declared upgrade does not run if an integer has become a float | fixed |
+| [325](325-python-set-in-a-key.md) | A Python `dict` with sets in its keys is refused by its own type | fixed |
+| [326](326-alike-items-are-refused.md) | A set of items that differ in the order of a tuple, and hold a set, is refused by its own type | fixed |
+| [327](327-visitor-of-one-integer.md) | A visitor that takes only the integer for which it asks cannot read its stored values | fixed |
+| [328](328-nan-takes-too-long.md) | A value with a NaN takes far longer to store than its size warrants | fixed |
+| [329](329-python-default-is-not-written.md) | A Python `set` leaves out a field that its `get` had filled in | fixed |
+| [330](330-forked-child-logs-nothing.md) | A child that is forked after the first line logs nothing | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
