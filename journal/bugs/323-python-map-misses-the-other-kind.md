@@ -16,3 +16,4 @@ A handle could have remembered that its map had no floats, but another may add o
 **Test.** `test_an_int_and_its_float_are_one_key`, and `test_a_map_with_both_kinds_of_number_acts_as_a_sorted_dict`, which draws nested tuples and the extremes of both kinds. Without the fix, each fails.
 
 **Cost.** Unless the type says `int`, a range, a pop, a miss and a new key also read where the other kind would be: just past the ints, or just before the floats. So they conflict with writers there. Keys without numbers read nothing more.
+On a loaded machine, with no type, a new int key took 89 µs of processor time where it had taken 7, a short range 82 for 9, and a pop 60 for 10. A hit is as before. With `int`, only a range costs more: 34 µs for 15.

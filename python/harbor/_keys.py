@@ -11,6 +11,9 @@ from ._order import Path, order
 
 T = TypeVar("T")
 
+# `object`, like any class that `msgspec` does not know, takes its instances as they are.
+_OPEN = (inspect.AnyType, inspect.CustomType)
+
 
 class KeyCodec(Codec[T]):
     """Keys must be plain already: as text, a `datetime` would sort wrongly."""
@@ -50,7 +53,7 @@ class KeyCodec(Codec[T]):
         types = self._options
         for index in path:
             types = [option for type in types for field in _field(type, index) for option in _options(field)]
-        return any(isinstance(type, (inspect.FloatType, inspect.AnyType)) for type in types)
+        return any(isinstance(type, (inspect.FloatType, *_OPEN)) for type in types)
 
 
 def _options(type: inspect.Type) -> Iterator[inspect.Type]:
@@ -66,7 +69,7 @@ def _options(type: inspect.Type) -> Iterator[inspect.Type]:
 
 def _field(type: inspect.Type, index: int) -> Iterator[inspect.Type]:
     """One field's type, if `type` is that of a tuple."""
-    if isinstance(type, inspect.AnyType):
+    if isinstance(type, _OPEN):
         yield type
     elif isinstance(type, inspect.CollectionType):
         yield type.item_type

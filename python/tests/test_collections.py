@@ -128,7 +128,7 @@ def test_the_numbers_in_a_maps_keys_have_one_order(node: Harbor) -> None:
     node.atomically(body)
 
 
-@pytest.mark.parametrize("keys", [Any, tuple, int | float])
+@pytest.mark.parametrize("keys", [Any, object, tuple, int | float])
 @pytest.mark.parametrize("hours", [[9.5, 14.0, 14.5], [9, 9.5, 14, 14.5, 18]])
 def test_a_handle_that_names_no_kind_of_number_reads_both_in_order(
     node: Harbor, keys: Any, hours: list[Any]
@@ -156,7 +156,7 @@ def test_a_handle_that_names_no_kind_of_number_reads_both_in_order(
     node.atomically(body)
 
 
-@pytest.mark.parametrize("stored, keys", [(float, Any), (int, float), (float, int | float)])
+@pytest.mark.parametrize("stored, keys", [(float, Any), (float, object), (int, float), (float, int | float)])
 def test_an_int_and_its_float_are_one_key(node: Harbor, stored: Any, keys: Any) -> None:
     slots = Map("slots", keys)
 
