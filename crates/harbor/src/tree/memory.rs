@@ -1,7 +1,5 @@
 //! Parts in a plain table, for a salvage, tests and fuzzers.
 
-use super::collect::collect_some;
-use super::garbage;
 use super::parts::{PartId, Parts};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
@@ -33,8 +31,9 @@ impl MemoryParts {
     }
 
     /// Deletes all that is on the garbage list.
+    #[cfg(any(test, feature = "simulation"))]
     pub fn collect_garbage(&mut self) -> Result<()> {
-        while collect_some(self, garbage::MOST_AT_ONCE)? {}
+        while super::collect_some(self, super::garbage::MOST_AT_ONCE)? {}
         Ok(())
     }
 }
