@@ -22,6 +22,10 @@ The most advanced Raft log is the obvious choice, and is wrong for old disks: a 
 The highest view alone is wrong too, since a later leader may have passed over a recovery point that was never committed. So Raft's order decides within a line of descent, and the last view that opened decides between lines.
 Disks of another line are marked `apart`. Their fragments count only under a tag that the chosen history names, and what they say of the log's start is ignored. Naming only those disks gives their side.
 
+A history also forks if half the disks are put back and started, or founded anew ([333](bugs/333-salvage-mixes-two-histories.md)). So a disk or table is also `apart` if its Raft log has another lineage, if its view has a namesake in the history,
+or if it knows a durable epoch that the next recovery did not carry over. The history shows how far only the last recovery carried. For an earlier one the bound is the start of the view after it, so a short branch can go unmarked.
+What such a source says of the log's start is therefore believed only if its last durable epoch is plainly in the history, and tables are used only if the log is not whole.
+
 ## When it says "complete"
 A majority of the disks always has k fragments of every acknowledged epoch, so it is tempting to call that proof. But a disk cannot show that it is the newest copy of itself.
 Of three nodes, one missing and one old copy lose a write and show no gap. So it takes what [a cold start](cold-start.md) takes, without sparing one:
@@ -30,7 +34,7 @@ Of three nodes, one missing and one old copy lose a write and show no gap. So it
 - a majority that reach the last epoch known to be durable;
 - no gap, no disk apart, no forced start in the past, and no unfinished restore.
 
-Then a write can be missing only if half the disks or more are old and do not show it, and the verdict says that. So most real salvages need `--accept-data-loss`. The report tells "no gap" from "writes are lost", and says when the missing disks are only a minority.
+Then a write can be missing only if half the disks or more are old or damaged and do not show it, and the verdict says that. So most real salvages need `--accept-data-loss`. The report tells "no gap" from "writes are lost", and says when the missing disks are only a minority.
 
 ## What lies past a gap
 | Option | Verdict |
@@ -42,7 +46,7 @@ Then a write can be missing only if half the disks or more are old and do not sh
 
 An epoch is used whole or not at all, so each lost transaction is lost whole. But later ones may depend on it. After the last epoch that is known to be durable, the first that is missing ends the log, as in a recovery.
 
-A large collection's parts are then of different ages: counts disagree, and a split could reuse a name. So after any gap, every large collection is built anew.
+A large collection's parts are then of different ages: counts disagree, and a split could reuse a name. So after any gap, and in a cluster that was ever forced ([334](bugs/334-salvage-calls-a-broken-state-whole.md)), every large collection is built anew.
 **A wrong guess:** we first took only the leaves that the tree led to, unless a part was missing. One lost epoch that had split an inner node left a stale top with no part missing, and 2,462 fields of 4,000.
 A map now gets every leaf that is not on the garbage list. A queue's stray leaves are left out, since nothing says where they belong. Damaged collections are named.
 
@@ -68,3 +72,4 @@ Every random run of the simulator ends in a salvage, whose result goes to the hi
 - Nodes of older releases cannot save their tables.
 - A collection whose own key is lost is lost whole, and is not named.
 - Clients of an old cluster that is only cut off are not fenced. The operator must stop it.
+- An old forced start that kept its Raft group, as a lone node's did, leaves no trace. What it lost or broke passes into the backup unnamed, as it does into any other.

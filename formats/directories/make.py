@@ -228,6 +228,23 @@ def split(cluster: Cluster) -> None:
     force(cluster)
 
 
+def holed(cluster: Cluster) -> None:
+    """The same, but both disks have lost one of the transactions that filled the hash `holed`, so its parts disagree."""
+    client = Client(0)
+    for batch in range(10):
+        client.ask("MULTI")
+        client.ask("HSET", "holed", *(word for number in range(200) for word in (f"{batch} {number:060}", number)))
+        client.ask("SET", f"batch:{batch}", f"the mark of batch {batch}")
+        client.ask("EXEC")
+    time.sleep(2)
+    cluster.kill(cluster.processes)
+    for node in (0, 2, 4):
+        shutil.rmtree(cluster.folder / f"node-{node}")
+    for segment in cluster.folder.glob("node-*/segment-*"):
+        segment.write_bytes(segment.read_bytes().replace(b"the mark of batch 6", b"no  mark of batch 6"))
+    force(cluster)
+
+
 def force(cluster: Cluster) -> None:
     cluster.start([1, 3])
     time.sleep(5)
@@ -267,6 +284,7 @@ CLUSTERS: dict[str, tuple[int, int, Callable[[Cluster], None] | None]] = {
     "28-forced": (28, 5, forced),
     "27-split": (27, 5, split),
     "28-split": (28, 5, split),
+    "28-holed": (28, 5, holed),
     "28-changed": (28, 4, changed),
     "28-upgraded": (26, 5, upgraded),
 }
@@ -278,11 +296,13 @@ def make(programs: Path, name: str, archive: Path) -> None:
         cluster = Cluster(programs, Path(folder), number, nodes)
         try:
             cluster.found()
-            cluster.write("first")
+            # What that story loses is left to chance, so its manifest could promise no answer.
+            write = cluster.write if story is not holed else lambda _: None
+            write("first")
             if story:
                 story(cluster)
                 cluster.await_health()
-                cluster.write("last")
+                write("last")
             cluster.kill_under_load()
         finally:
             cluster.kill(cluster.processes)

@@ -134,9 +134,9 @@ fn verdict(salvage: &Salvage) -> Vec<String> {
     let mut lines = Vec::new();
     if salvage.is_complete() {
         lines.push(format!(
-            "Complete: every acknowledged write, through epoch {last}, unless half these disks or more are older copies."
+            "Complete: every acknowledged write, through epoch {last}, unless the disks of half the members or more are older copies, or damaged."
         ));
-    } else if findings.gaps.is_empty() {
+    } else if salvage.is_one_state() {
         lines.push(format!(
             "No gap: this is the whole state as of epoch {last}. But acknowledged writes may be missing:"
         ));
@@ -192,12 +192,12 @@ fn doubt(doubt: &Doubt) -> String {
             "Half the disks or more are behind, so they may have lost the newest writes.".into()
         }
         Doubt::OtherBranch => {
-            "The sources marked `apart` may hold writes that this history lacks, as from the other side \
-                               of a forced start. To see what they hold, salvage them by themselves."
+            "The sources marked `apart` may hold writes that this history lacks, as after old copies were started in \
+             their place. To see what they hold, salvage them by themselves."
                 .into()
         }
         Doubt::Forced => {
-            "An older release forced this cluster to start. What it lost then is not here.".into()
+            "An older release forced this cluster to start. What it lost then is not here, so keys that were written together before it may disagree.".into()
         }
     }
 }

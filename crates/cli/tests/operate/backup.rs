@@ -253,6 +253,25 @@ fn a_restore_is_refused_if_it_cannot_fit_and_otherwise_finishes_whatever_the_mem
 }
 
 #[test]
+fn a_salvage_does_not_take_half_a_restore_for_a_whole_state() {
+    let (source, target) = (Cluster::up("--nodes 1"), Cluster::up("--nodes 1"));
+    let file = source.scratch("backup");
+    load_ships(&source);
+    source.run(&format!("backup {file}"));
+    let objects = || target.json("status")["objects"].as_u64().unwrap();
+    let mut restore = run_until(&target, &format!("restore {file}"), || objects() > 5);
+    restore.kill().and_then(|()| restore.wait()).unwrap();
+    target.run("cluster down");
+
+    let mut salvage = std::process::Command::new(env!("CARGO_BIN_EXE_harbor"));
+    salvage.args(["salvage", "--config", "cluster.toml", "--out", &target.scratch("salvaged")]);
+    let output = salvage.arg(&target.config().nodes[0].data_dir).current_dir(target.dir()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("Writes are lost") && said.contains("A restore had not ended"), "{said}");
+    assert!(!output.status.success());
+}
+
+#[test]
 fn an_aborted_restore_lets_clients_in_to_what_is_there() {
     let (source, target) = (Cluster::up("--nodes 1"), Cluster::up("--nodes 3"));
     let file = source.scratch("backup");

@@ -62,6 +62,26 @@ fn any_node_may_die_in_the_first_start() {
     }
 }
 
+/// Every pair in turn, so a home and its standby are among them.
+#[test]
+fn a_minority_may_lose_its_disks_in_the_first_start() {
+    for victims in (1..=5).flat_map(|one| (1..one).map(move |other| [one, other])) {
+        let (cluster, manifest) = Cluster::old("28-changed");
+        let mut processes = start_by_hand(&cluster);
+        let log = BufReader::new(processes[victims[0] - 1].stderr.take().unwrap());
+        assert!(log.lines().any(|line| line.unwrap().contains("entered a view")));
+        victims.iter().for_each(|victim| processes[victim - 1].kill().unwrap());
+        for victim in victims {
+            processes[victim - 1].wait().unwrap();
+            fs::remove_dir_all(cluster.dir().join(format!("node-{victim}"))).unwrap();
+            cluster.run(&format!("cluster start --node {victim}"));
+        }
+        cluster.wait_until_healthy();
+        manifest.check(&cluster.resp_address(1));
+        kill_all(processes);
+    }
+}
+
 /// So the operator who has replaced one program by mistake can put the old one back.
 #[test]
 fn a_node_that_meets_no_other_changes_nothing() {

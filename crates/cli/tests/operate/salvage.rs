@@ -125,6 +125,7 @@ fn the_directories_of_every_older_format_are_salvaged_whole() {
         let was_forced = name.ends_with("forced");
         let (new, said) = salvage_and_restore(&old, &all_disks(&old), if was_forced { ACCEPT } else { "" });
         assert_eq!(said.contains("forced this cluster to start"), was_forced, "{name}: {said}");
+        assert!(!said.contains("was damaged"), "{name}: {said}");
         manifest.check(&new.resp_address(0));
         new.run("cluster down");
         manifest.check_typed(&Harbor::start(new.config(), NodeId(0)).unwrap());
@@ -148,6 +149,16 @@ fn disks_from_both_sides_of_a_forced_start_are_never_mixed_and_each_side_can_be_
         let found: [Option<String>; 3] = new.redis(0, "MGET side first:text last:text").unwrap();
         assert_eq!(found, [Some("majority".into()), Some("Aurora".into()), None]);
     }
+}
+
+#[test]
+fn a_collection_that_a_forced_start_has_broken_is_named_and_works() {
+    let (old, _) = Cluster::old("28-holed");
+    let (new, said) = salvage_and_restore(&old, &all_disks(&old), ACCEPT);
+    let fields: Vec<String> = new.redis(0, "HKEYS holed").unwrap();
+    assert_eq!(new.redis::<usize>(0, "HLEN holed").unwrap(), fields.len());
+    assert!(fields.len() >= 1800, "{}", fields.len());
+    assert!(said.contains("The collection holed was damaged") && !said.contains("No gap"), "{said}");
 }
 
 #[test]

@@ -36,7 +36,7 @@ pub(crate) use epochs::Epochs;
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::{Holdings, LogStatus};
-use crate::types::messages::LogMessage;
+use crate::types::messages::{Lineage, LogMessage};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
 use crate::types::view::View;
@@ -311,10 +311,10 @@ impl Log {
     }
 
     /// `None` if it has no table that a salvage could use.
-    pub fn save_tables(&self) -> Option<SavedTables> {
+    pub fn save_tables(&self, lineage: &Lineage) -> Option<SavedTables> {
         let recovery_point = self.server.recovery_point()?.clone();
         let tables = self.replicas.save(&recovery_point.history);
-        (!tables.is_empty()).then_some(SavedTables { recovery_point, tables })
+        (!tables.is_empty()).then_some(SavedTables { recovery_point, lineage: lineage.clone(), tables })
     }
 
     pub fn holdings(&self) -> Holdings {

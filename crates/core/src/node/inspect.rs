@@ -86,7 +86,7 @@ impl Node {
 
     /// A copy of all its tables, for a [salvage](crate::salvage). It needs no other node, and walks every object.
     pub fn save_tables(&self) -> Option<SavedTables> {
-        self.log.save_tables()
+        self.log.save_tables(self.views.lineage())
     }
 
     /// The size of its log, without the segments that are free.

@@ -45,7 +45,7 @@ pub(crate) use condition::LogCondition;
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::ViewStatus;
-use crate::types::messages::{Complaint, ControlMessage, Order, RaftLog};
+use crate::types::messages::{Complaint, ControlMessage, Lineage, Order, RaftLog};
 use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::trouble::{Halt, Trouble};
@@ -309,6 +309,10 @@ impl Views {
 
     pub fn is_leader(&self) -> bool {
         self.control.leader(self.me, self.clock.last_read()) == Some(self.me)
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.control.state().lineage
     }
 
     pub fn status(&self) -> ViewStatus {

@@ -1,14 +1,14 @@
 //! What a stopped node's Raft file says, for a [salvage](crate::salvage).
 
 use super::consensus::decode;
-use crate::types::messages::Position;
+use crate::types::messages::{Lineage, Position};
 use crate::types::recovery_point::RecoveryPoint;
-use crate::types::{Incarnation, NodeId, ViewId};
+use crate::types::{NodeId, ViewId};
 use std::collections::BTreeSet;
 
 pub(crate) struct SavedLog {
     pub end: Position,
-    pub cluster_id: Option<Incarnation>,
+    pub lineage: Lineage,
     pub last_view: ViewId,
     /// The newest, with its members.
     pub recovery_point: Option<RecoveryPoint>,
@@ -29,7 +29,7 @@ impl SavedLog {
         let voters = state.voter_config.voters.iter().chain(&state.voter_config.outgoing);
         Ok(Some(SavedLog {
             end: log.end(),
-            cluster_id: state.lineage.cluster_id,
+            lineage: state.lineage.clone(),
             last_view: state.last_view,
             recovery_point: state.recovery_point().or(earlier),
             involved: members.map(|member| member.id).chain(voters.map(|voter| voter.node())).collect(),

@@ -13,7 +13,7 @@ use crate::encoding::keys;
 use crate::error::{Error, Result};
 use crate::tree::memory::MemoryParts;
 use crate::tree::{OldParts, PartId, id_of};
-use harbor_core::salvage::{Findings, SalvageError, Salvaged, Wreck};
+use harbor_core::salvage::{Doubt, Findings, SalvageError, Salvaged, Wreck};
 use harbor_core::{NodeId, ObjectId, Value};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -92,8 +92,9 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         ),
     })?;
     let (mut entries, was_restoring) = entries_of(objects)?;
-    let is_one_state = findings.gaps.is_empty() && !was_restoring;
-    let damaged_collections = if is_one_state { Vec::new() } else { mend_collections(&mut entries)? };
+    // A forced start went on over its gaps, and mended nothing.
+    let parts_fit = findings.gaps.is_empty() && !was_restoring && !findings.doubts.contains(&Doubt::Forced);
+    let damaged_collections = if parts_fit { Vec::new() } else { mend_collections(&mut entries)? };
     Ok(Salvage { findings, directories, table_files, empty, damaged_collections, was_restoring, entries })
 }
 
@@ -101,6 +102,11 @@ impl Salvage {
     /// Whether it has every acknowledged write. See [`Findings::is_complete`].
     pub fn is_complete(&self) -> bool {
         self.findings.is_complete() && !self.was_restoring
+    }
+
+    /// Whether nothing is known to be missing from the midst of it. Later writes may be.
+    pub fn is_one_state(&self) -> bool {
+        self.findings.gaps.is_empty() && !self.was_restoring && self.damaged_collections.is_empty()
     }
 
     /// Writes the backup, to a file that does not exist yet. Unless it [is complete](Salvage::is_complete), that takes

@@ -4,11 +4,12 @@
 
 use super::garbage;
 use super::map::RawMap;
+use super::memory::MemoryParts;
 use super::node::Node;
 use super::parts::{PartId, Parts, TALLIES, TOP};
 use super::path::End;
 use super::queue::RawQueue;
-use super::root::Root;
+use super::root::{Holding, Root};
 use super::sorted::{BY_NAME, BY_SCORE, by_name};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
@@ -21,7 +22,7 @@ pub(crate) struct OldParts(BTreeMap<PartId, Node>);
 pub(crate) struct Mended {
     /// `None` if nothing is left of it.
     pub root: Option<Bytes>,
-    /// Whether its tree led to a part that was not there, or did not lead to one that was.
+    /// Whether its tree led to a part that was not there, did not lead to one that was, or had miscounted its items.
     pub was_damaged: bool,
 }
 
@@ -37,11 +38,13 @@ impl OldParts {
     /// Writes the collection `id` to `new`. A map gets the entries of every leaf. A queue gets only those that its tree
     /// leads to, for nothing else says where they belong.
     pub fn mend(&mut self, new: &mut dyn Parts, key: &[u8], kind: Kind, id: u64) -> Result<Mended> {
+        let (root, counted) = (Root::open(key, kind, None, None)?, self.stored_len(key, kind, id).ok());
         let tops = if kind == Kind::List { &[End::Back as u64, TOP, End::Front as u64][..] } else { &[TOP] };
         let (leaves, lacks_parts) = self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
         let strays = self.0.range(PartId::new(id, TALLIES + 1)..=PartId::new(id, u64::MAX));
         let strays = Vec::from_iter(strays.map(|(_, node)| node).filter(|node| node.is_leaf()));
-        let (root, was_damaged) = (Root::open(key, kind, None, None)?, lacks_parts || !strays.is_empty());
+        let was_damaged =
+            lacks_parts || !strays.is_empty() || counted != Some(leaves.iter().map(Node::len).sum());
         if kind == Kind::List {
             let mut queue = RawQueue::new(root);
             for leaf in leaves.iter().filter(|leaf| leaf.len() > 0) {
@@ -58,6 +61,19 @@ impl OldParts {
             entries.into_iter().try_for_each(|(key, value)| map.insert(new, key, value).map(drop))?;
         }
         Ok(Mended { root: map.root().bytes(), was_damaged })
+    }
+
+    /// How many entries the collection `id` says that it has.
+    fn stored_len(&self, key: &[u8], kind: Kind, id: u64) -> Result<usize> {
+        let (mut root, mut counts) = (Root::open(key, kind, None, None)?, MemoryParts::default());
+        root.set(Holding::Large(id));
+        let parts = self.0.range(PartId::new(id, TOP)..=PartId::new(id, TALLIES));
+        counts.parts.extend(parts.map(|(&part, node)| (part, node.bytes.clone())));
+        if kind == Kind::List {
+            RawQueue::new(root).len(&mut counts)
+        } else {
+            RawMap::new(root).len(&mut counts)
+        }
     }
 
     /// Removes all below these parts, the last of them first. Returns the leaves in order, and whether any part was missing.

@@ -4,13 +4,14 @@ use super::dice::Dice;
 use crate::World;
 use crate::clients::{Clients, Job, id_of};
 use fastrand::Rng;
-use harbor_core::salvage::Salvaged;
+use harbor_core::salvage::{Doubt, Salvaged};
 use harbor_core::{NodeId, Time, Value};
 
 /// While the promises hold, the disks alone have every acknowledged write.
 pub(super) fn check_whole(world: &World<Job>, clients: &mut Clients, living: &[NodeId], objects: u32) {
     let salvaged = world.salvage(&world.save_disks(living), Vec::new()).expect("the cluster has served");
     assert!(salvaged.findings.gaps.is_empty(), "a salvage finds gaps: {:?}", salvaged.findings);
+    assert!(!salvaged.findings.doubts.contains(&Doubt::OtherBranch), "one history: {:?}", salvaged.findings);
     reveal(world, clients, &salvaged, objects, world.now());
 }
 

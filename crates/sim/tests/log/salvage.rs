@@ -1,10 +1,12 @@
 //! A salvage gets out all that is left, and never claims more than it has.
 
-use crate::{cut_all_power, fill, grow, hub_and_others, power_cycle, small_log, start_all, three_cells};
+use crate::{
+    await_members, cut_all_power, fill, grow, hub_and_others, power_cycle, small_log, start_all, three_cells,
+};
 use fastrand::Rng;
 use harbor_core::NodeId;
 use harbor_core::disk::File;
-use harbor_core::salvage::{Doubt, Salvaged};
+use harbor_core::salvage::{Doubt, Salvaged, SavedTables};
 use harbor_core::views::Command;
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, Ticket, ms, named, txn};
 use rayon::prelude::*;
@@ -177,6 +179,89 @@ fn a_majority_of_the_disks_proves_nothing_since_one_may_be_an_older_copy() {
     let salvaged = story.salvage(&[old, story.save_disks(&others[1..])].concat(), Vec::new()).unwrap();
     assert_eq!(number(&salvaged, "berth"), 0);
     assert!(!salvaged.findings.is_complete());
+}
+
+/// Two of three disks are put back to older copies, and serve without the third. Each side writes so often to a key of its
+/// own. The old side may have had a further view, and so may the new. Returns the old side's tables too.
+fn forked(writes: [usize; 2], further_views: [bool; 2]) -> (Story, Vec<SavedTables>) {
+    // This is beyond the promises, of which the thorough checks would complain.
+    let mut story = Story::with(small_log(Setup { thorough: false, ..Setup::new(3) }));
+    fill(&mut story, NodeId(0), 200);
+    let copies = story.save_disks(&[NodeId(0), NodeId(1)]);
+    let go_on = |story: &mut Story, side: usize| {
+        for write in 0..writes[side] {
+            if further_views[side] && write == 5 {
+                story.nodes().into_iter().take(3 - side).for_each(|node| story.restart(node));
+                if side == 1 {
+                    story.run_for(ms(5_000));
+                    story.command(NodeId(0), Command::WriteOff(vec![NodeId(2)]));
+                }
+                story.run_until("it serves", |story| story.is_serving(NodeId(0)));
+            }
+            story.commit(NodeId(0), txn().add(["old", "new"][side], 1).padded_to(300));
+        }
+        story.run_for(ms(100));
+    };
+    go_on(&mut story, 0);
+    let tables = story.save_tables(&story.nodes());
+    cut_all_power(&mut story);
+    for (node, copy) in copies {
+        story.rewind(node, copy);
+        story.start(node);
+    }
+    story.run_for(ms(5_000));
+    story.command(NodeId(0), Command::WriteOff(vec![NodeId(2)]));
+    go_on(&mut story, 1);
+    (story, tables)
+}
+
+#[test]
+fn a_disk_or_table_that_old_copies_have_left_behind_is_apart_and_changes_nothing() {
+    let sizes = [[600, 20], [20, 600], [300, 300]];
+    for (writes, further_views) in
+        sizes.into_iter().flat_map(|it| [(it, [false, false]), (it, [false, true])])
+    {
+        let (story, tables) = forked(writes, further_views);
+        let with_tables = story.salvage(&story.save_disks(&[NodeId(0), NodeId(1)]), tables).unwrap();
+        for salvaged in [from_all_disks(&story), with_tables] {
+            let (case, findings) = (format!("{writes:?}, {further_views:?}"), &salvaged.findings);
+            assert!(findings.doubts.contains(&Doubt::OtherBranch), "{case}: {findings:?}");
+            expect_stacks(&salvaged, 200);
+            assert_eq!([number(&salvaged, "old"), number(&salvaged, "new")], [0, writes[1] as i64], "{case}");
+        }
+        assert_eq!(number(&from_disks(&story, &[NodeId(2)]), "old"), writes[0] as i64);
+    }
+}
+
+#[test]
+fn two_views_that_have_one_id_are_not_mixed() {
+    for writes in [[600, 20], [20, 600]] {
+        let (story, tables) = forked(writes, [true, false]);
+        let with_tables = story.salvage(&story.save_disks(&[NodeId(0), NodeId(1)]), tables).unwrap();
+        for salvaged in [from_all_disks(&story), with_tables] {
+            assert!(salvaged.findings.doubts.contains(&Doubt::OtherBranch), "{:?}", salvaged.findings);
+            expect_stacks(&salvaged, 200);
+            let found = [number(&salvaged, "old"), number(&salvaged, "new")].map(|it| it as usize);
+            assert!([[writes[0], 0], [0, writes[1]]].contains(&found), "{found:?}");
+        }
+    }
+}
+
+#[test]
+fn a_disk_or_table_of_a_second_founding_is_apart() {
+    let mut story = Story::new(4);
+    story.command(NodeId(0), Command::Remove(vec![NodeId(3)]));
+    await_members(&mut story, 3);
+    fill(&mut story, NodeId(0), 200);
+    let first = story.save_disks(&story.nodes()[..3]);
+    let mut second = Story::with(Setup::new(3).seed(1));
+    second.commit(NodeId(0), txn().set("berth", 7));
+    let mixed = [&first[..2], &second.save_disks(&[NodeId(2)])].concat();
+    for (disks, tables) in [(mixed, Vec::new()), (first, second.save_tables(&second.nodes()))] {
+        let salvaged = story.salvage(&disks, tables).unwrap();
+        assert!(salvaged.findings.doubts.contains(&Doubt::OtherBranch), "{:?}", salvaged.findings);
+        expect_stacks(&salvaged, 200);
+    }
 }
 
 #[test]

@@ -52,16 +52,17 @@ pub enum Doubt {
     MissingDisks { nodes: Vec<NodeId>, is_minority: bool },
     /// Half the disks or more lack an epoch that was acknowledged, so they may have lost later ones too.
     OldDisks,
-    /// Some source is [apart](SourcePosition::is_apart): from the other side of a forced start, or from a later view than
-    /// any that the cluster's own record shows.
+    /// Some source is [apart](SourcePosition::is_apart): it has gone another way than the history that was salvaged, or
+    /// further than the cluster's own record shows.
     OtherBranch,
-    /// An older release forced this cluster to start, which may have lost writes or left them on another side.
+    /// An older release forced this cluster to start, which may have lost writes from the midst of its history, or left
+    /// them on another side.
     Forced,
 }
 
 impl Findings {
     /// Whether every acknowledged write was found. That takes the disk of every member, and the trust that fewer than
-    /// half of them are older copies.
+    /// half of them are older copies, or damaged.
     pub fn is_complete(&self) -> bool {
         self.gaps.is_empty() && self.doubts.is_empty()
     }

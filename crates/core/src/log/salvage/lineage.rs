@@ -3,8 +3,12 @@
 //! Of Raft logs that descend from one another, the one that ends last has all that was committed. But formats 26 to 28
 //! had forced starts, each of which began a line of its own. Between lines, the latest view that opened decides. So a
 //! forced start that has served wins over what it left behind, and one that has failed wins nothing.
+//!
+//! Old copies that were started, or disks that were founded anew, have another history too. A source that shows one is
+//! *apart*, and nothing that it says of the log is believed.
 
-use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
+use crate::types::messages::Lineage;
+use crate::types::recovery_point::{History, Progress, RecoveryPoint, ViewTag};
 use crate::types::{Format, Incarnation, NodeId, ViewId};
 use crate::views::saved::SavedLog;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,28 +20,35 @@ const VIEWS_IN_AN_ERA: u64 = 1_000_000;
 #[derive(Default)]
 pub(super) struct Lines(BTreeMap<(Option<Incarnation>, u64), SavedLog>);
 
+/// The history that is salvaged.
+pub(super) struct Chosen {
+    pub point: RecoveryPoint,
+    lineage: Lineage,
+}
+
 impl Lines {
     pub fn add(&mut self, log: SavedLog) {
-        let line = (log.cluster_id, era(log.last_view));
+        let line = (log.lineage.cluster_id, era(log.last_view));
         if self.0.get(&line).is_none_or(|best| best.end < log.end) {
             self.0.insert(line, log);
         }
     }
 
-    /// The recovery point to follow, and every node whose disk may know of a later one.
+    /// The history to follow, and every node whose disk may know of a later one.
     pub fn choose<'a>(
         &'a self,
-        committed: impl Iterator<Item = &'a RecoveryPoint>,
+        committed: impl Iterator<Item = (&'a RecoveryPoint, &'a Lineage)>,
         listed: &[NodeId],
-    ) -> Option<(RecoveryPoint, BTreeSet<NodeId>)> {
-        let logged = self.0.values().filter_map(|log| Some((log.recovery_point.as_ref()?, Some(log))));
-        let committed = committed.filter(|point| point.fits(point.members.len()));
-        let candidates = committed.map(|point| (point, None)).chain(logged);
-        let (point, log) = candidates.max_by_key(|(point, _)| rank(&point.history))?;
+    ) -> Option<(Chosen, BTreeSet<NodeId>)> {
+        let logged =
+            self.0.values().filter_map(|log| Some((log.recovery_point.as_ref()?, &log.lineage, Some(log))));
+        let committed = committed.filter(|(point, _)| point.fits(point.members.len()));
+        let candidates = committed.map(|(point, lineage)| (point, lineage, None)).chain(logged);
+        let (point, lineage, log) = candidates.max_by_key(|(point, ..)| rank(&point.history))?;
         let mut nodes = BTreeSet::from_iter(point.members.iter().map(|member| member.id));
         nodes.extend(listed.iter().filter(|node| !log.is_some_and(|log| log.seen_off.contains(node))));
         nodes.extend(log.iter().flat_map(|log| &log.involved));
-        Some((point.clone(), nodes))
+        Some((Chosen { point: point.clone(), lineage: lineage.clone() }, nodes))
     }
 }
 
@@ -46,11 +57,34 @@ fn rank(history: &History) -> (bool, ViewId) {
     (history.format == Format::NEWEST, history.tag().view)
 }
 
-/// Whether one who has seen `view` open, in the log `log_id`, may hold writes that `history` does not descend from.
-pub(super) fn is_apart(history: &History, view: ViewId, log_id: ViewTag) -> bool {
-    let last = history.tag().view;
-    let has_other_log = log_id != history.log_id && view >= history.log_id.view;
-    view > last || has_other_log || view > ViewId(0) && era(view) != era(last)
+impl Chosen {
+    /// Whether a source may hold writes that this history does not descend from. It has `seen` so much, and holds
+    /// something of the views with these `tags`.
+    pub fn is_apart(&self, lineage: &Lineage, seen: Progress, tags: &BTreeSet<ViewTag>) -> bool {
+        let (history, Progress { view, log_id, durable, .. }) = (&self.point.history, seen);
+        let (last, spans) = (history.tag().view, history.view_spans.iter());
+        let has_other_log =
+            log_id != history.log_id && (view >= history.log_id.view || lineage.is_foreign_to(&self.lineage));
+        let is_namesake = |ours: ViewTag| tags.iter().any(|tag| tag.view == ours.view && *tag != ours);
+        let has_namesake = spans.clone().any(|span| span.tag.view == view && is_namesake(span.tag));
+        // The next recovery carries over all that was durable. Only the last one still says how far it carried.
+        let after_next = spans.filter(|span| span.tag.view > view).nth(1);
+        let has_run_on =
+            view < last && durable >= after_next.map_or(self.point.first_epoch, |span| span.first);
+        view > last
+            || has_other_log
+            || has_namesake
+            || has_run_on
+            || view > ViewId(0) && era(view) != era(last)
+    }
+
+    /// Whether all that a source has `seen` to be durable lies in this history, if it is not apart. A later view may have
+    /// carried the last of it over, or have put other writes in its place.
+    pub fn has_all_of(&self, seen: Progress) -> bool {
+        let history = &self.point.history;
+        seen.log_id == history.log_id
+            && history.view_span_of(seen.durable).is_none_or(|span| span.tag.view <= seen.view)
+    }
 }
 
 pub(super) fn was_forced(point: &RecoveryPoint) -> bool {
@@ -80,14 +114,14 @@ mod tests {
             let history = History::begun_by(tag(opened), 1, 1);
             lineage.add(SavedLog {
                 end: Position { group_number, ..Position::default() },
-                cluster_id: None,
+                lineage: Lineage::default(),
                 last_view: ViewId(assigned),
                 recovery_point: Some(RecoveryPoint { members: Vec::new(), first_epoch: Epoch(1), history }),
                 involved: BTreeSet::new(),
                 seen_off: BTreeSet::new(),
             });
         }
-        lineage.choose([].into_iter(), &[]).unwrap().0.history.tag().view.0
+        lineage.choose([].into_iter(), &[]).unwrap().0.point.history.tag().view.0
     }
 
     #[test]
@@ -114,7 +148,12 @@ mod tests {
     #[test]
     fn a_disk_is_apart_unless_it_is_merely_behind() {
         let history = History::begun_by(tag(FORCED + 5), 1, 1);
-        let is_apart = |view, log_id| is_apart(&history, ViewId(view), tag(log_id));
+        let point = RecoveryPoint { members: Vec::new(), first_epoch: Epoch(1), history };
+        let chosen = Chosen { point, lineage: Lineage::default() };
+        let is_apart = |view, log_id| {
+            let seen = Progress { view: ViewId(view), log_id: tag(log_id), ..Progress::default() };
+            chosen.is_apart(&chosen.lineage, seen, &BTreeSet::new())
+        };
         assert!(!is_apart(0, 0) && !is_apart(FORCED + 4, FORCED + 1) && !is_apart(FORCED + 5, FORCED + 5));
         assert!(is_apart(12, 1) && is_apart(FORCED + 5, FORCED + 1) && is_apart(FORCED + 6, FORCED + 5));
     }

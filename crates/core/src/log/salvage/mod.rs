@@ -6,7 +6,7 @@
 //! 3. [`replay`]: each shard is brought from its best table, or from nothing, to the last epoch that all can reach.
 //!
 //! Invariant: if the [`Findings`] have no gap, the objects are one state that the cluster was in, or could have gone on to.
-//! If they have no doubt either, it has every acknowledged write, unless half the disks or more are old and do not show it.
+//! If they have no doubt either, it has every acknowledged write, unless half the disks or more are old or damaged, and do not show it.
 //! `journal/salvage.md` has the reasons.
 
 mod findings;
@@ -18,6 +18,7 @@ pub use findings::{Doubt, Findings, Gap, SourcePosition};
 
 use super::replica::SavedTable;
 use crate::types::disk::File;
+use crate::types::messages::Lineage;
 use crate::types::quorum::largest_minority;
 use crate::types::recovery_point::{Progress, RecoveryPoint};
 use crate::types::{NodeId, ObjectId, Value};
@@ -44,6 +45,7 @@ pub struct Wreck {
 pub struct SavedTables {
     /// A committed one, to whose history they belong.
     pub(super) recovery_point: RecoveryPoint,
+    pub(super) lineage: Lineage,
     pub(super) tables: Vec<SavedTable>,
 }
 
@@ -68,34 +70,33 @@ impl Wreck {
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
     ) -> Result<Salvaged, SalvageError> {
         let on = |disk| move |why| SalvageError::Unreadable(disk, why);
-        let (mut lineage, mut has_log) = (Lines::default(), vec![false; self.disks.len()]);
+        let (mut lines, mut lineages) = (Lines::default(), vec![None; self.disks.len()]);
         for (disk, (node, files)) in self.disks.iter().enumerate() {
             for &file in files.iter().filter(|file| matches!(file, File::Views(_))) {
                 let log = read(disk, file).and_then(|bytes| SavedLog::read(*node, &bytes));
                 if let Some(log) = log.map_err(on(disk))? {
-                    lineage.add(log);
-                    has_log[disk] = true;
+                    lineages[disk] = Some(log.lineage.clone());
+                    lines.add(log);
                 }
             }
         }
-        let from_tables = self.tables.iter().map(|saved| &saved.recovery_point);
-        let (point, expected) = lineage.choose(from_tables, &self.listed).ok_or(SalvageError::NoHistory)?;
+        let from_tables = self.tables.iter().map(|saved| (&saved.recovery_point, &saved.lineage));
+        let (chosen, expected) = lines.choose(from_tables, &self.listed).ok_or(SalvageError::NoHistory)?;
 
-        let (mut survey, mut disks) = (Survey::new(&point, self.disk_salt), Vec::new());
+        let (mut survey, mut disks) = (Survey::new(&chosen, self.disk_salt), Vec::new());
         for (disk, (node, files)) in self.disks.iter().enumerate() {
             let segments = files.iter().filter(|file| matches!(file, File::Segment(_)));
-            let position =
-                survey.read_disk(*node, segments.map(|&file| read(disk, file))).map_err(on(disk))?;
-            disks.push(SourcePosition { was_emptied: position.was_emptied || !has_log[disk], ..position });
+            let segments = segments.map(|&file| read(disk, file));
+            disks.push(survey.read_disk(*node, lineages[disk].take(), segments).map_err(on(disk))?);
         }
-        let mut replay = Merger::new(&point, survey.progress);
+        let mut replay = Merger::new(&chosen, survey.progress);
         let tables = Vec::from_iter(self.tables.drain(..).map(|saved| replay.offer(saved)));
         let (gaps, last, objects) = replay.run(survey.epochs);
 
-        let mut doubts = self.doubts(&point, expected, &disks, &survey.progress);
+        let mut doubts = self.doubts(&chosen.point, expected, &disks, &survey.progress);
         doubts.extend(disks.iter().chain(&tables).any(|it| it.is_apart).then_some(Doubt::OtherBranch));
         let findings =
-            Findings { members: point.members.len(), disks, tables, last_epoch: last.0, gaps, doubts };
+            Findings { members: chosen.point.members.len(), disks, tables, last_epoch: last.0, gaps, doubts };
         Ok(Salvaged { findings, objects })
     }
 

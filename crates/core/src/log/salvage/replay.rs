@@ -5,13 +5,13 @@
 
 use super::SavedTables;
 use super::findings::{Gap, SourcePosition};
-use super::lineage::is_apart;
+use super::lineage::Chosen;
 use crate::log::block;
 use crate::log::fragments::Fragments;
 use crate::log::replica::SavedTable;
 use crate::table::Map;
 use crate::types::messages::{ShardUpdate, Write};
-use crate::types::recovery_point::{Progress, RecoveryPoint, before};
+use crate::types::recovery_point::{Progress, before};
 use crate::types::{Epoch, ObjectId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const BYTES_AT_ONCE: usize = 8 << 20;
 
 pub(super) struct Merger<'a> {
-    point: &'a RecoveryPoint,
+    chosen: &'a Chosen,
     progress: Progress,
     shards: Vec<ShardSources>,
 }
@@ -37,17 +37,22 @@ struct ShardSources {
 struct Latest(Map<ObjectId, (Epoch, Value)>);
 
 impl<'a> Merger<'a> {
-    pub fn new(point: &'a RecoveryPoint, progress: Progress) -> Merger<'a> {
+    pub fn new(chosen: &'a Chosen, progress: Progress) -> Merger<'a> {
         Merger {
-            point,
+            chosen,
             progress,
-            shards: (0..point.history.shards).map(|_| ShardSources::default()).collect(),
+            shards: (0..chosen.point.history.shards).map(|_| ShardSources::default()).collect(),
         }
     }
 
-    pub fn offer(&mut self, SavedTables { recovery_point, mut tables }: SavedTables) -> SourcePosition {
-        let (ours, theirs) = (&self.point.history, &recovery_point.history);
-        let is_apart = is_apart(ours, theirs.tag().view, theirs.log_id);
+    pub fn offer(
+        &mut self,
+        SavedTables { recovery_point, lineage, mut tables }: SavedTables,
+    ) -> SourcePosition {
+        let (ours, theirs) = (&self.chosen.point.history, &recovery_point.history);
+        let durable = tables.iter().map(|table| table.through).max().unwrap_or_default();
+        let seen = Progress { durable, ..recovery_point.progress() };
+        let is_apart = self.chosen.is_apart(&lineage, seen, &[theirs.tag()].into());
         tables.retain(|table| !is_apart && theirs.log_id == ours.log_id && table.shard < ours.shards);
         let mut epochs: Option<(u64, u64)> = None;
         for SavedTable { shard, through, objects, later } in tables {
@@ -86,8 +91,7 @@ impl<'a> Merger<'a> {
 
         let (mut latest, mut firsts) = (Latest::default(), Vec::new());
         for sources in &mut self.shards {
-            let table =
-                sources.table.take().filter(|(through, _)| through.next() >= log_start || !log_is_whole);
+            let table = sources.table.take().filter(|_| !log_is_whole);
             let (through, objects) = table.unwrap_or((before(log_start), Vec::new()));
             objects.into_iter().for_each(|(object, value)| latest.note(object, through.next(), value));
             for (&epoch, writes) in
@@ -100,7 +104,7 @@ impl<'a> Merger<'a> {
         let first = firsts.iter().copied().min().unwrap_or(log_start);
         epochs.retain(|epoch, _| (first..=last).contains(epoch));
         for (numbers, fragments) in batches(epochs) {
-            let mut decoded = fragments.decode(self.point.members.len()).into_iter().flatten();
+            let mut decoded = fragments.decode(self.chosen.point.members.len()).into_iter().flatten();
             for epoch in numbers {
                 if decoded.next().and_then(|blocks| latest.replay(epoch, blocks, &firsts)).is_none() {
                     rebuilt.remove(&epoch);

@@ -1,16 +1,17 @@
 //! Reading the disks. It keeps no more than k fragments of an epoch, so its memory is about that of one whole log.
 
 use super::findings::SourcePosition;
-use super::lineage::is_apart;
+use super::lineage::Chosen;
 use crate::log::fragments::Fragments;
 use crate::log::store::Remains;
-use crate::types::recovery_point::{Coverage, Progress, RecoveryPoint};
+use crate::types::messages::Lineage;
+use crate::types::recovery_point::{Coverage, Progress};
 use crate::types::{Epoch, NodeId};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct Survey<'a> {
-    point: &'a RecoveryPoint,
+    chosen: &'a Chosen,
     salt: u32,
     /// The most that any disk knows of this history.
     pub progress: Progress,
@@ -18,20 +19,23 @@ pub(super) struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(point: &'a RecoveryPoint, salt: u32) -> Survey<'a> {
-        Survey { point, salt, progress: point.progress(), epochs: BTreeMap::new() }
+    pub fn new(chosen: &'a Chosen, salt: u32) -> Survey<'a> {
+        Survey { chosen, salt, progress: chosen.point.progress(), epochs: BTreeMap::new() }
     }
 
+    /// It has no `lineage` if it has lost Raft's files.
     pub fn read_disk(
         &mut self,
         node: NodeId,
+        lineage: Option<Lineage>,
         segments: impl Iterator<Item = Result<Vec<u8>, String>>,
     ) -> Result<SourcePosition, String> {
-        let history = &self.point.history;
-        let index = self.point.members.binary_search_by_key(&node, |member| member.id).ok();
-        let (mut remains, mut held) = (Remains::default(), BTreeSet::new());
+        let history = &self.chosen.point.history;
+        let index = self.chosen.point.members.binary_search_by_key(&node, |member| member.id).ok();
+        let (mut remains, mut held, mut tags) = (Remains::default(), BTreeSet::new(), BTreeSet::new());
         for segment in segments {
             for ((tag, epoch), batch) in remains.read(self.salt, &segment?)? {
+                tags.insert(tag);
                 let span = history.view_span_of(epoch).filter(|span| span.tag == tag);
                 let Some((index, span)) = index.zip(span) else { continue };
                 let Some(fragments) = Fragments::of(index, span.k, [batch]) else { continue };
@@ -43,9 +47,12 @@ impl<'a> Survey<'a> {
             }
         }
         let (progress, mut log_start) = (remains.progress(), history.log_start);
-        let is_apart = is_apart(history, progress.view, progress.log_id);
-        if !is_apart && progress.log_id == history.log_id {
+        let has_log = lineage.is_some();
+        let is_apart = self.chosen.is_apart(&lineage.unwrap_or_default(), progress, &tags);
+        if !is_apart && self.chosen.has_all_of(progress) {
             self.progress.merge(progress);
+        }
+        if progress.log_id == history.log_id {
             log_start = log_start.max(progress.log_start);
         }
         let coverage =
@@ -53,7 +60,7 @@ impl<'a> Survey<'a> {
         Ok(SourcePosition {
             view: progress.view.0,
             epochs: held.first().zip(held.last()).map(|(first, last)| (first.0, last.0)),
-            was_emptied: !is_apart && coverage != Some(Coverage::Complete),
+            was_emptied: !has_log || !is_apart && coverage != Some(Coverage::Complete),
             is_apart,
         })
     }
