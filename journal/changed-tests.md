@@ -254,10 +254,10 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | The set-up of the tests of upgrades (`Cluster::unfounded`) | Once, a node of the previous build found its port taken at its first start. The test's process had just tried that port by listening on it, and another test's child may keep a copy of such a listener until its `exec`. That cause is inferred. The set-up now waits until nothing listens on the ports | The same steps and assertions. A second reader agreed, by reading |
 | `a_latecomer_with_later_writes_is_kept_though_it_restarts` (bug 235) | It was expected to fail, and is an ordinary test now | A second reader found it as strict, by reading |
 | `even_if_the_first_has_changed_its_members` (bug 257) | It was expected to fail, and is an ordinary test now | The same steps and assertion. A second reader found it as strict |
-| `a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised`, the other two tests that ran two builds, and the simulator's `log/upgrades.rs` | They went with rolling changes of format. In their place are `nodes_of_one_format_are_replaced_one_by_one_and_no_other_refuses_anything`, and `old_directories.rs` | The first has the same load and assertions, with one program. The others open the disks of three real builds, with their tokens, through power cuts, with a minority of the disks emptied, and with each node killed in turn. No test runs an old program. Awaits a second reader |
-| The runs in format 26 or 27 of seven stories, in `catching_up.rs`, `health.rs` and `partial_partitions.rs` | Those runs went. `a_leader_that_is_ignored_hands_over_to_another`, which had no other, runs in today's format as `a_leader_that_stops_passes_over_any_node_that_is_behind` | The runs in the newest format are unchanged. Awaits a second reader |
-| `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | Its two runs in format 27 went, with the hub's reminders and their planted bug. A new run holds the member's control lane, so that no new view can help | The run in the newest format has the same cut. Awaits a second reader |
-| `time_in_which_a_node_commits_without_a_leader_does_not_count`, `what_is_too_large_is_refused_and_changes_nothing` | The first used format 27 to keep a member leaderless, and holds its control lane instead. The second had a key that only format 27 refused, and has one of 1 MiB | The same assertions. Awaits a second reader |
+| `a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised`, the other two tests that ran two builds, and the simulator's `log/upgrades.rs` | They went with rolling changes of format. In their place are `nodes_of_one_format_are_replaced_one_by_one_and_no_other_refuses_anything`, and `old_directories.rs` | The first has the same load and assertions, with one program. The others open the disks of three real builds, with their tokens, through power cuts, with a minority of the disks emptied, and with each node killed in turn. No test runs an old program. A second reader found one fault missing: a home and its standby losing their disks meanwhile. `a_minority_may_lose_its_disks_in_the_first_start` has it. By hand, with the three old programs, nothing was lost with one node left behind, or with the old program on half-upgraded disks, and format 26's tokens were forgotten in time. No test guards those three |
+| The runs in format 26 or 27 of seven stories, in `catching_up.rs`, `health.rs` and `partial_partitions.rs` | Those runs went. `a_leader_that_is_ignored_hands_over_to_another`, which had no other, runs in today's format as `a_leader_that_stops_passes_over_any_node_that_is_behind` | The runs in the newest format are unchanged. **Was weaker,** a second reader found: only format 27 had shown that a successor assigns again, and `partial_partitions.rs` and `relays.rs` passed without that code. That test has new cuts, and fails without it. Its old ones stay as `routes_reach_the_absentees_of_a_leader_with_a_bare_majority`. The rest is as strict, by reading |
+| `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | Its two runs in format 27 went, with the hub's reminders and their planted bug. A new run holds the member's control lane, so that no new view can help | The run in the newest format has the same cut. As strict, by a second reader's reading |
+| `time_in_which_a_node_commits_without_a_leader_does_not_count`, `what_is_too_large_is_refused_and_changes_nothing` | The first used format 27 to keep a member leaderless, and holds its control lane instead. The second had a key that only format 27 refused, and has one of 1 MiB | The same assertions. As strict, by a second reader's reading |
 | `no_turn_is_extended_in_an_older_format`, `an_older_format_spills_nothing`, `a_member_on_a_disk_from_before_the_upgrade_finds_the_leader`, `a_command_that_comes_before_the_first_view_runs_in_the_format_of_that_view`, `the_library_forces_no_start_beside_a_peer_of_an_older_release` | They went with what they tested | Other tests show that turns are extended, and that receipts spill |
 | The tests of `encoding/typed`, with the expected failures of bugs 25, 172, 174, 217, 239, 240 and 247 | They tested guesses that have gone. Each kind of loss is a row of `tests/changes.rs`, read alone and in four settings, and must be refused with a named reason. What was read by an alias, a `from` or a dropped field must be refused, and read with `or_unchecked`. Counts of readings gave way to `tests/sizes.rs`. The generator and its seeds stay, with a second, naive copy of the rule as a judge | Second reader: as strict about losses, since each row is refused with a reason in five settings. It was weaker about values that are stored already: no row had a visitor of one integer, or a list of bytes that is no `Vec`. Both have tests now, and the first found bug 327 |
 | `two_keys_of_a_map_do_not_become_one`, and the test of floats as integers in a tagged type, in `tests/library/values.rs` | A key that `#[serde(other)]` renames, and a float that becomes an integer in serde's buffer, were read. Both are refused by design until declared. The refusals that they asserted stay | Second reader: as strict. Each keeps its refusals and one read that succeeds, and the changelog has both steps |
@@ -269,12 +269,12 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | The fuzzer's "what was read can be stored", in `targets/values.rs` | A `set` may fail if a raw write of that key fails too, as in a bucket whose other entries are mangled | Second reader: as strict about the value. A refusal by the typed rule still fails it, since the raw write then succeeds |
 | Six refusals in Python's `test_the_numbers_in_a_maps_keys_have_one_order`, and one in the test after it (bug 323) | They refused a number of the other kind, so that a map would have one order. Any number is taken, and `test_a_map_with_both_kinds_of_number_acts_as_a_sorted_dict` checks that order against a model. A float for an `int`, a NaN and a rounded int are still refused | Not yet judged by a second reader |
 | `a_search_among_items_that_are_too_alike_ends_with_a_refusal` (bug 326) | Its items differed in a tuple, and are read now, as a new test demands. It has the same data, sizes and limit, with one more item, which has a list in that place | Not yet judged by a second reader |
-| The simulator's `log/forced.rs`, and the tests of forced starts in `health.rs`, `found_at_random.rs`, `views/tests/cold_start.rs`, `operate/membership.rs` and `admin` | They went with the forced start. What it could recover is tested in `log/salvage.rs` and `operate/salvage.rs`. That a disk from its other side costs no write is tested in `views/tests/old_logs.rs`, on files that 7147bca1 wrote | The latter demands a refusal or a whole start for every pair of sides, where ten of the old tests were expected to fail. No second reader yet |
-| The forced start that ended a random run beyond the promises | It wanted only a cluster that works, whatever its data. A salvage of random disks and tables takes its place, and ends every other run too | Its result goes to the history checker, which the forced start's never did. That the new cluster works is tested in `operate/salvage.rs`. No second reader yet |
-| `a_cold_start_without_a_member_waits_for_the_operators_informed_word`, `a_node_that_was_removed_while_it_was_cut_off_has_no_say_in_a_start`, and two tests in `cold_start.rs`, of an order that lapses and of absent members' places | They give a write-off where they forced a start | The same faults, but that a majority runs. No second reader yet |
-| Three tests that a cluster refuses to serve with too many disks gone, or with holes in its log | They end at the refusal, and no longer force a start | The refusal is checked as before |
-| `views/tests/upgrades.rs`, and the runs in format 27 of `failover.rs` and `founding.rs` | They went with the raising of a format in service | The runs in the newest format are unchanged |
-| `holds_only_without`, in the log's `shared_flushes.rs` | `JoinFlushUnderWay` shows in 17 seeds of 600, so 30 seeds found it by luck, and stopped once Raft's messages had other sizes. It takes 300 | The sound code must pass ten times as many seeds. The planted bug has ten times as many in which to show. No second reader yet |
+| The simulator's `log/forced.rs`, and the tests of forced starts in `health.rs`, `found_at_random.rs`, `views/tests/cold_start.rs`, `operate/membership.rs` and `admin` | They went with the forced start. What it could recover is tested in `log/salvage.rs` and `operate/salvage.rs`. That a disk from its other side costs no write is tested in `views/tests/old_logs.rs`, on files that 7147bca1 wrote | The latter demands a refusal or a whole start for every pair of sides, where ten of the old tests were expected to fail. A second reader found it as strict about data, and weaker by design about starting: a disk of the other side stops every cold start until it is moved aside. The deleted tests also forked a history with old copies, which no test of a salvage did. That hid [bug 333](bugs/333-salvage-mixes-two-histories.md), and has three tests |
+| The forced start that ended a random run beyond the promises | It wanted only a cluster that works, whatever its data. A salvage of random disks and tables takes its place, and ends every other run too | Its result goes to the history checker, which the forced start's never did. That the new cluster works is tested in `operate/salvage.rs`. Stricter, by a second reader's reading |
+| `a_cold_start_without_a_member_waits_for_the_operators_informed_word`, `a_node_that_was_removed_while_it_was_cut_off_has_no_say_in_a_start`, and two tests in `cold_start.rs`, of an order that lapses and of absent members' places | They give a write-off where they forced a start | The same faults, but that a majority runs. As strict for what is left, by a second reader's reading. A minority's start, which two of them had, must be refused |
+| Three tests that a cluster refuses to serve with too many disks gone, or with holes in its log | They end at the refusal, and no longer force a start | The refusal is checked as before. A second reader agreed, and found what they kept of the data tested in `log/salvage.rs` |
+| `views/tests/upgrades.rs`, and the runs in format 27 of `failover.rs` and `founding.rs` | They went with the raising of a format in service | The runs in the newest format are unchanged. A second reader agreed, by reading |
+| `holds_only_without`, in the log's `shared_flushes.rs` | `JoinFlushUnderWay` shows in 17 seeds of 600, so 30 seeds found it by luck, and stopped once Raft's messages had other sizes. It takes 300 | The sound code must pass ten times as many seeds. The planted bug has ten times as many in which to show. A second reader agreed, by reading: the first 30 seeds stay, and the bug must still show |
 | `old_disks_with_old_files_do_not_serve_alone` (bug 101) | It grew 1 to 3, and was expected to fail. It orders every growth of 1 to 6 nodes to up to twice as many and one more, puts back a minority, and must pass | The same check of the harness, with the old case among them. It fails without the bound. No second reader yet |
 | `old_disks_heed_the_file_of_any_one_of_them`, and the model's `heeds_all_files` | They went with the exchange of files. The first has the newest file on all old members. The model passes with no file heeded | Within the bound no file is needed, which is stricter. After a broken word, one newer file among old ones may no longer be enough. No second reader yet |
 | Tests that grow past the bound, and the audit's `add`s | They give the operator's word. Those that then put back an old disk still do | The same faults and assertions |

@@ -68,6 +68,10 @@ Each disk is read once, and at most k fragments of an epoch are kept. Keys of 12
 Every random run of the simulator ends in a salvage, whose result goes to the history checker as a read of all objects: of that moment within the promises, and of some moment beyond them if there is no gap.
 `crates/sim/tests/log/salvage.rs` strikes clusters under load, and salvages subsets, old copies and tables. `crates/cli/tests/operate/salvage.rs` does it with real processes, with the directories of formats 26 to 28, and with both sides of a real forced start.
 
+A second reader wrecked real clusters of 3 to 15 nodes under load, and gave each wreck to a salvage and to the forced start of 7147bca1. In all 20, the salvage had every lasting key right that the forced start had, and in three it had more.
+That reader also killed over 80 clusters of formats 26 to 29 under load, with nodes behind, wiped, put back, joining or leaving. Their disks gave every acknowledged write, both to a salvage and to a start of this format.
+A million keys on 33 nodes of format 28 were opened in 3.7 s. With four disks left they were salvaged from tables in 2.1 s, and restored in 8.4 s. That review found bugs 333 and 334.
+
 ## Limits
 - Nodes of older releases cannot save their tables.
 - A collection whose own key is lost is lost whole, and is not named.

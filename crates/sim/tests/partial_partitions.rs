@@ -354,6 +354,21 @@ fn with_a_wiped_root(mut story: Story) -> (Story, NodeId) {
 
 #[test]
 fn a_successor_that_reaches_the_absentees_assigns_again_though_it_misses_another_node() {
+    for nodes in [9, 11] {
+        let (mut story, root) = port_with_a_wiped_root(nodes);
+        let others = all_but(&story, &[story.leader().unwrap(), root]);
+        let (between, missed, far) = (others[0], others[1], &others[nodes / 2 - 1..]);
+        let near = all_but(&story, &[far, &[between]].concat());
+        story.partition(&near, far);
+        story.partition(&[missed], &[between]);
+        expect_all_serve(&mut story, 2, ms(4500));
+        assert!(story.reached(Rare::RecoveryWaitsForAbsentees) > 0);
+        assert_eq!(story.reached(Rare::HandedOverLeadership), 1);
+    }
+}
+
+#[test]
+fn routes_reach_the_absentees_of_a_leader_with_a_bare_majority() {
     let setup = Setup::new(7).spread(3, 1);
     let (mut story, root) = with_a_wiped_root(Story::with(setup));
     let leader = story.leader().unwrap();
