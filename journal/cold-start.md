@@ -43,7 +43,7 @@ Harbor serves with a bare majority, so that is one if N is even, and none if it 
 - **The last member gets 4 s.** One that is left out misses epochs, and a checkpoint must then be hurried for it.
 - **It waits for all if any cluster file lists other members than the log,** or a change is under way. Removed nodes' disks are outside the promise, so the missing member might be the change's only witness.
 
-A write-off is an entry in the Raft log, or part of a new group's first state, and lasts until the next recovery point. It is refused if those written off and those with empty disks are more than f.
+A write-off is an entry in the Raft log, or part of a new group's first state, and lasts until the next recovery point. A later cold start [does not heed it](bugs/355-remembered-write-off.md), since it may be reading an old copy. It is refused if those written off and those with empty disks are more than f.
 The operator may be wrong, and the node alive: then it is like a frozen process with a stand-in, which the promise covers.
 
 ## How we know

@@ -65,6 +65,8 @@ grow 3 to 6, remove node 0, put back the disks of 1 and 2, and write off 0, for 
 | Any rule on growth | **None is enough.** The model needs one removal and no growth: 4 become 3, the removed node is started empty, one disk is put back, and one member is spared |
 | **Count the removed node against f** | It takes an old cluster file and the operator's own act. Those written off were always counted, and the command can check its file |
 
+The model takes a write-off for the operator's act at the start in question. The code at first also heeded one that it found in the log, so two old disks [could start by themselves](bugs/355-remembered-write-off.md).
+
 ## `replace`
 A dead member cannot store the order. We meant to remove it first, but 3 would then pass through 2, and could later grow only to 4.
 So rule 3 spares those that leave. `replace` orders the add, waits until the joiner is ready, and orders the removal. Both then take effect in one change, with one pause.

@@ -327,6 +327,8 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [330](330-forked-child-logs-nothing.md) | A child that is forked after the first line logs nothing | fixed |
 | [333](333-salvage-mixes-two-histories.md) | A salvage believes a disk or table of another history | fixed |
 | [334](334-salvage-calls-a-broken-state-whole.md) | A salvage says "No gap" of a state that is known to be broken | fixed |
+| [355](355-remembered-write-off.md) | Old disks remember a write-off, and start a second cluster on it | fixed |
+| [356](356-replace-waits-for-a-removed-node.md) | `replace` waits for a member that has been removed | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

@@ -55,6 +55,7 @@ impl<'a> Admin<'a> {
 
     /// Lets a cluster that waits for these members start without them. Their disks count as lost, among the
     /// minority that may be. It does nothing to a cluster that serves. Call it on a node that is to stay.
+    /// It holds for one start, so call it again if the cluster waits again.
     pub fn write_off(self, nodes: &[NodeId]) {
         self.0.runtime().command(Command::WriteOff(nodes.to_vec()));
     }

@@ -281,7 +281,8 @@ impl BootstrapCoordinator {
         let ask_around = is_worth_asking_around(cx, leaderless)
             || self.orders != Orders::default()
             || self.present.len() > 1;
-        let written_off = Vec::from_iter(state.written_off.iter().chain(&self.orders.written_off).copied());
+        // Not those of the log: it may be an old copy, and they may have come back since.
+        let written_off = self.orders.written_off.clone();
         let here = best.needed.iter().filter_map(|node| Some((*node, self.present.get(node)?.0.clone())));
         let mut here: BTreeMap<NodeId, Presence> = here.collect();
         // A node in a crash loop may never confirm. So it counts as missing, if it can be spared with no loss.
@@ -408,7 +409,11 @@ impl BootstrapCoordinator {
         );
         state.refound(voter_id_of);
         state.write_off(&attempt.written_off);
-        // Those that are here are not lost, whatever was said of them before.
+        assert!(
+            state.written_off.iter().all(|node| attempt.written_off.contains(node)),
+            "a write-off has outlasted its start"
+        );
+        // Those that are here are not lost, whatever was said of them.
         state.count_on(&Vec::from_iter(&attempt.called & &state.written_off));
         for (&node, presence) in
             attempt.pledges.iter().filter(|(_, p)| state.voter_config.contains(p.voter_id))

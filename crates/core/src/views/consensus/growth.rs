@@ -36,9 +36,8 @@ impl ClusterState {
     pub(super) fn forget_settled_joiners(&mut self) {
         let is_joining = |node: &NodeId| Member::find(&self.joining, *node).is_some();
         self.growth.vouched_for.retain(is_joining);
-        if self.joining.is_empty() {
-            self.growth.unaware.clear();
-        }
+        let is_awaited = |node: &NodeId| !self.joining.is_empty() && self.expects(*node);
+        self.growth.unaware = self.growth.unaware.iter().copied().filter(is_awaited).collect();
     }
 }
 

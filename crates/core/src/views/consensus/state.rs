@@ -297,7 +297,7 @@ impl ClusterState {
         nodes.iter().copied().filter(|&node| self.is_member(node))
     }
 
-    /// It holds until the next recovery point. Being numbered, a late copy of the order does not hold again.
+    /// It holds until the next recovery point or cold start. Being numbered, a late copy of the order does not hold again.
     pub fn write_off(&mut self, nodes: &[NodeId]) {
         if !self.is_live() {
             let nodes: Vec<NodeId> = self.members_among(nodes).collect();
@@ -313,7 +313,8 @@ impl ClusterState {
         self.note_order(nodes);
     }
 
-    /// Starts a new Raft group with the voter ids of those who are here. The absent keep their places.
+    /// Starts a new Raft group with the voter ids of those who are here. The absent keep their places, and earlier
+    /// write-offs end.
     pub fn refound(&mut self, voter_id_of: impl Fn(NodeId) -> Option<VoterId>) {
         let members = || self.members().iter().map(|member| member.id);
         assert!(
@@ -322,6 +323,7 @@ impl ClusterState {
         );
         let voter_ids = members().map(|node| voter_id_of(node).unwrap_or(VoterId::vacant(node)));
         (self.voter_config, self.resizing) = (VoterConfig::of_voters(voter_ids.collect()), false);
+        self.written_off.clear();
         if let Some(newest) = &mut self.newest {
             newest.void = true;
         }

@@ -128,3 +128,33 @@ fn a_lone_joiner_is_waited_for_if_it_may_have_replaced_a_member_whose_disk_is_go
         assert_eq!(cluster.view().members, members(4, 1, 1)[1..]);
     }
 }
+
+/// The disks are copied in the middle of a start that does without node 2. It comes back, and then the cluster grows.
+#[test]
+fn old_disks_do_not_start_on_a_write_off_that_they_remember() {
+    let mut cluster = founded(3, 5);
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..2).for_each(|node| cluster.start(node));
+    cluster.command(0, Command::WriteOff(vec![NodeId(2)]));
+    while cluster.views.len() == 1 {
+        cluster.run(ms(1) / 20);
+    }
+    let old = disks(&cluster);
+    cluster.run(ms(1000));
+    cluster.start(2);
+    cluster.settle(ms(3000));
+    assert_eq!(order(&mut cluster, add(3..5)).len(), 5);
+    let views = cluster.views.len();
+    put_back_a_minority(&mut cluster, old, 2, false);
+    assert_eq!((cluster.views.len(), cluster.awaited(0)), (views, vec![2]));
+}
+
+#[test]
+fn a_member_that_is_removed_is_no_longer_awaited_by_joiners() {
+    let mut cluster = founded(5, 6);
+    (3..5).for_each(|node| cluster.kill(node));
+    cluster.run(ms(2000));
+    order(&mut cluster, add(5..6));
+    assert_eq!(order(&mut cluster, Command::Remove(vec![NodeId(4)])), [0, 1, 2, 3]);
+    assert_eq!(cluster.status(cluster.leader()).growth.unaware, [NodeId(3)].into());
+}
