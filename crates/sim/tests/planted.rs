@@ -43,7 +43,7 @@ macro_rules! caught {
         /// named here, so skewed ones, `log/shared_flushes.rs`,
         /// `cancelled_handoffs.rs`, `large_values.rs`, `procedures.rs` and `waiting.rs` hunt those.
         const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::JoinFlushUnderWay | Bug::ReportBeforeFlushing | Bug::HostExpiredCall | Bug::KeepEveryRun
-            | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::AnswerWaiterEarly
+            | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::NeverPingHub | Bug::AnswerWaiterEarly
             | Bug::ServeWithoutMajority | Bug::HideLoad | Bug::HideHungDisk | Bug::CallAllSound
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart => {} };
     };

@@ -8,6 +8,7 @@ use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
 use harbor_core::{Lane, MessageKind, NodeId, Rare, Settings};
 use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, ms, named, reader, txn};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -258,8 +259,9 @@ fn trap_59_the_one_waiter_that_is_woken_does_not_take_the_item() {
 #[test]
 fn trap_60_a_waiter_is_fenced_and_the_news_is_lost() {
     // The member finds out by itself. It does so in the same view too, if nobody hears it complain.
-    for is_heard in [true, false] {
+    for (is_heard, bug) in [(true, None), (false, None), (true, Some(Bug::NeverPingHub))] {
         let mut story = Story::with(port().with(|settings| {
+            settings.planted = bug;
             if !is_heard {
                 settings.timing.give_up_after = 5 * MINUTE;
             }
@@ -275,8 +277,43 @@ fn trap_60_a_waiter_is_fenced_and_the_news_is_lost() {
         story.commit(ship, txn().add("jobs", 1));
         story.run_for(MINUTE);
         story.mend(cut);
-        story.expect_commit(job);
+        assert_eq!(story.happens_within(MINUTE, |story| story.outcome(job).is_some()), bug.is_none());
+        if bug.is_none() {
+            story.expect_commit(job);
+        }
     }
+}
+
+#[test]
+fn no_waiter_sleeps_for_ever_after_a_cut_from_its_hub_whatever_its_role() {
+    let mut fencings = 0;
+    let cast = Story::with(port());
+    let one_of_each = BTreeMap::from_iter(cast.nodes().into_iter().map(|node| (cast.roles(node), node)));
+    for node in one_of_each.into_values() {
+        for (span, way) in
+            [1500, 5000, 30_000].into_iter().flat_map(|span| (0..4).map(move |way| (span, way)))
+        {
+            let mut story = Story::with(port());
+            let hub = story.hub_of(node);
+            let job = suspend_one(&mut story, node, txn().take("jobs"));
+            story.run_for(ms(3000));
+            match way {
+                0 if hub != node => _ = story.partition(&[node], &[hub]),
+                1 if hub != node => _ = story.partition_one_way(&[hub], &[node]),
+                2 => _ = story.isolate(&[node]),
+                _ => story.pause(node),
+            }
+            let ship = story.plain_members().into_iter().rfind(|&other| other != node).unwrap();
+            story.submit(ship, txn().add("jobs", 1));
+            story.run_for(ms(span));
+            fencings += story.counters().fencings;
+            story.heal();
+            story.resume(node);
+            let ends = story.happens_within(MINUTE, |story| story.outcome(job).is_some());
+            assert!(ends, "{node:?}, {:?}, sleeps on after fault {way} of {span} ms", story.roles(node));
+        }
+    }
+    assert!(fencings > 0);
 }
 
 #[test]

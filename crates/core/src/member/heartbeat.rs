@@ -5,6 +5,7 @@
 
 use crate::context::Context;
 use crate::types::messages::ControlMessage;
+use crate::types::planted::Bug;
 use crate::types::{NodeId, Time};
 
 /// The last of these has only just been sent, and one may be lost.
@@ -22,7 +23,7 @@ pub(super) struct HubHeartbeat {
 
 impl HubHeartbeat {
     pub fn new(cx: &Context, hub: Option<NodeId>) -> HubHeartbeat {
-        let hub = hub.filter(|&hub| hub != cx.me);
+        let hub = hub.filter(|&hub| hub != cx.me && !cx.planted(Bug::NeverPingHub));
         HubHeartbeat { hub, due: None, unanswered: 0 }
     }
 

@@ -48,6 +48,7 @@ pub enum Bug {
     LoseWatchedCopy,
     WakeOnlyOne,
     SleepThroughLostSession,
+    NeverPingHub,
     /// A woken transaction that writes nothing is acknowledged with no record.
     AnswerWaiterEarly,
     // Snapshots

@@ -28,6 +28,12 @@ impl<B: Body> World<B> {
         self.for_each_disk_of_device(id, |disk| disk.flush_staged(began));
     }
 
+    /// Every node on this one's device loses power, and nothing in the device's cache is saved by luck.
+    pub fn cut_power_and_cache_of_device(&mut self, id: NodeId) {
+        self.for_each_disk_of_device(id, Disk::lose_all_staged);
+        self.sharers(id).into_iter().for_each(|sharer| self.cut_power(sharer));
+    }
+
     /// A device keeps its cache for as long as any process on it is alive.
     pub(super) fn cut_power_of_device(&mut self, id: NodeId) {
         if !self.sharers(id).into_iter().any(|other| self.is_up(other) || self.twin_is_alive(other)) {

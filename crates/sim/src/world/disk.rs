@@ -219,6 +219,12 @@ impl Disk {
         staged.for_each(|contents| contents.tear(rng));
     }
 
+    /// The worst that [`Disk::lose_staged`] may do.
+    pub fn lose_all_staged(&mut self) {
+        let staged = self.files.0.values_mut().filter(|contents| contents.staged_at.is_some());
+        staged.for_each(|contents| contents.unsynced.clear());
+    }
+
     /// A flush of the device, which began at that time, has ended.
     pub fn flush_staged(&mut self, began: Time) {
         let is_covered = |contents: &&mut Contents| contents.staged_at.is_some_and(|at| at <= began);

@@ -3,12 +3,16 @@
 use crate::*;
 use harbor_core::planted::Bug;
 use harbor_core::{Lane, MessageKind, Rare};
-use harbor_sim::{DiskModel, ms};
+use harbor_sim::{DiskModel, DiskTrouble, ms};
 use std::panic::catch_unwind;
 
 /// Five nodes on one device. Their writes end at different times, so some end while a flush is under way.
 fn one_device(seed: u64, planted: Option<Bug>) -> Story {
-    let disk = DiskModel { sync: ms(10), access: ms(1), jitter: 2.0, ..DiskModel::default() };
+    on_one_device(seed, planted, 2.0)
+}
+
+fn on_one_device(seed: u64, planted: Option<Bug>, jitter: f64) -> Story {
+    let disk = DiskModel { sync: ms(10), access: ms(1), jitter, ..DiskModel::default() };
     let setup = Setup { shared_devices: true, disk, ..Setup::new(5).seed(seed) };
     let mut story = Story::with(setup.with(|settings| settings.planted = planted));
     let (hub, _) = hub_and_others(&story);
@@ -18,17 +22,32 @@ fn one_device(seed: u64, planted: Option<Bug>) -> Story {
 }
 
 fn holds_only_without(bug: Bug, story: fn(u64, Option<Bug>)) {
-    // A planted bug shows in as few as 3 seeds of 100, and the size of any message decides in which.
-    const SEEDS: u64 = 300;
-    (0..SEEDS).for_each(|seed| story(seed, None));
-    let failure = (0..SEEDS).find_map(|seed| catch_unwind(|| story(seed, Some(bug))).err());
-    assert!(failure.is_some(), "{bug:?} went unnoticed");
+    for seed in 0..30 {
+        story(seed, None);
+        assert!(catch_unwind(|| story(seed, Some(bug))).is_err(), "{bug:?} went unnoticed in seed {seed}");
+    }
 }
 
 #[test]
 fn trap_70_a_flush_does_not_cover_a_write_that_ends_after_it_began() {
     holds_only_without(Bug::JoinFlushUnderWay, |seed, planted| {
-        let mut story = one_device(seed, planted);
+        let mut story = on_one_device(seed, planted, 0.0);
+        let (hub, mut late) = hub_and_others(&story);
+        // This one's write begins the flush, and the others' end in the middle of it.
+        let early = late.remove(seed as usize % late.len());
+        late.iter().for_each(|&node| story.set_disk_trouble(node, Some(DiskTrouble::Slow(ms(5)))));
+        story.commit(hub, txn().set("berth", 2));
+        story.cut_power_and_cache_of_device(hub);
+        [hub, early].into_iter().for_each(|node| story.wipe(node));
+        start_all(&mut story);
+        story.expect("berth", 2);
+    });
+}
+
+#[test]
+fn a_write_outlasts_a_power_cut_whenever_the_members_end_theirs() {
+    for seed in 0..300 {
+        let mut story = one_device(seed, None);
         let (hub, others) = hub_and_others(&story);
         story.commit(hub, txn().set("berth", 2));
         cut_all_power(&mut story);
@@ -36,7 +55,7 @@ fn trap_70_a_flush_does_not_cover_a_write_that_ends_after_it_began() {
         story.wipe(others[seed as usize % others.len()]);
         start_all(&mut story);
         story.expect("berth", 2);
-    });
+    }
 }
 
 #[test]
