@@ -40,6 +40,8 @@ pub struct Counters {
     /// Packets that came by a reroute before they came by their own link.
     pub rerouted: u64,
     pub parked: u64,
+    /// Requests that its schedulers admitted at once, and kept track of until their turns were over.
+    pub counted: u64,
     pub revocations: u64,
     pub fencings: u64,
     /// Messages that broke the protocol. Each is a bug, here or in the sender.

@@ -236,6 +236,7 @@ pub(super) fn add_counters(total: &mut Counters, more: &Counters) {
     total.rerouted += more.rerouted;
     total.handoffs += more.handoffs;
     total.parked += more.parked;
+    total.counted += more.counted;
     total.revocations += more.revocations;
     total.fencings += more.fencings;
     more.rare.iter().for_each(|(path, count)| *total.rare.entry(path).or_default() += count);

@@ -239,6 +239,7 @@ pub fn counters(counters: &harbor_core::inspect::Counters) -> BTreeMap<String, u
         ("rerouted", counters.rerouted),
         ("handoffs", counters.handoffs),
         ("parked", counters.parked),
+        ("counted", counters.counted),
         ("revocations", counters.revocations),
         ("fencings", counters.fencings),
     ];

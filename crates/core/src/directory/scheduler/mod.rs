@@ -29,6 +29,8 @@ mod parking;
 mod resting;
 mod ring;
 mod scales;
+#[cfg(test)]
+mod tests;
 mod wait_queues;
 
 use crate::context::Context;
@@ -50,9 +52,6 @@ use wait_queues::{QueueEstimate, QueueEstimates};
 
 /// A body that has lost this many runs to conflicts no longer parks: each lap would cost it another.
 const URGENT_PRIORITY: u8 = 4;
-/// Counting a turn costs table entries and a message, so of those with no hot object most are not counted. Up to this
-/// many under way all are, and so is whoever meets one. That finds the objects that have queues though they are seldom written.
-const ALWAYS_COUNTED: usize = 128;
 
 pub(crate) struct TourScheduler {
     /// Under a rival it admits every request at once, and counts none.
@@ -117,9 +116,7 @@ impl TourScheduler {
             || request.priority >= URGENT_PRIORITY
             || request.is_urgent && !would_break_a_tour;
         let may_park = !is_exempt && self.ring.has_cell(request.ticket.cell);
-        let is_counted = meets_a_cold_writer
-            || request.reserved.is_some()
-            || self.wait_queues.cold_turns() < ALWAYS_COUNTED;
+        let is_counted = meets_a_cold_writer || self.wait_queues.samples(&request);
         cx.counters.parked += u64::from(may_park && obstacle.is_some());
         match obstacle {
             Some(Obstacle { is_full: false, is_hot: false, .. }) if may_park => {
@@ -133,6 +130,7 @@ impl TourScheduler {
             }
             None if !is_counted => Offer::Uncounted(request),
             _ => {
+                cx.counters.counted += 1;
                 self.wait_queues.join(&request, None, false);
                 Offer::Admit(request)
             }
@@ -148,6 +146,7 @@ impl TourScheduler {
                 || queue.is_some_and(|queue| queue.is_contended(claim.mode, member));
         }
         if !request.wants_hot_object() || request.is_urgent {
+            cx.counters.counted += 1;
             self.wait_queues.join(&request, None, true);
             return Offer::Admit(request);
         }

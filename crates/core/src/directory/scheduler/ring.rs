@@ -195,15 +195,8 @@ mod tests {
         let (mut ring, mut wait_queues) = (Ring::new(1), QueueEstimates::default());
         let scales = Scales::new(&cx.settings.timing, 1, Level::Root);
         let requests = [1, 2].map(|number| Request {
-            ticket: Ticket { cell: 0, number },
-            member: NodeId(0),
-            claims: Vec::new(),
-            priority: 0,
             age_us: 500,
-            lag_us: 0,
-            token_id: None,
-            reserved: None,
-            is_urgent: false,
+            ..Request::plain(Ticket { cell: 0, number }, NodeId(0), Vec::new())
         });
         let seniorities = requests.each_ref().map(|request| request.seniority(cx.now));
         requests.into_iter().for_each(|request| ring.park(Parked::follower(cx.now, request.into(), false)));

@@ -15,6 +15,9 @@ const LONG_BODY_US: u32 = 1000;
 /// A turn that wants a hot object keeps its others for a lap. So many on one of those hold it all the time. Unless it is
 /// then hot too, the followers' other objects link all work into one convoy.
 const LONG_TOURING_QUEUE: u32 = 3;
+/// Counting a turn costs table entries and a message, so of those with no hot object only a *sample* is counted: up to
+/// this many under way. Whoever meets one is counted too, which finds the objects that have queues though they are seldom written.
+const SAMPLE: usize = 128;
 
 #[derive(Default)]
 pub(super) struct QueueEstimates {
@@ -72,8 +75,9 @@ impl QueueEstimates {
         self.turns.get(&ticket).inspect(|turn| self.prefetch(&turn.claims));
     }
 
-    pub fn cold_turns(&self) -> usize {
-        self.cold_turns
+    /// Whether it counts that request even if it meets nobody.
+    pub fn samples(&self, request: &Request) -> bool {
+        self.cold_turns < SAMPLE || request.reserved.is_some()
     }
 
     /// How long the counted turns would take at the least, one after another.
@@ -108,9 +112,16 @@ impl QueueEstimates {
     }
 
     /// Counts a request that is admitted, and was parked `under` that object. At a slow member it `is_late` from the start.
+    ///
+    /// One that has merely met somebody is counted only where others are. If it opened entries for its other objects,
+    /// the count would spread to ever more turns as they took longer, and a backlog would make each request dearer.
     pub fn join(&mut self, request: &Request, under: Option<ObjectId>, is_late: bool) {
-        let claims = SmallVec::from_slice(&request.claims);
-        let turn = CountedTurn { claims, is_touring: request.wants_hot_object(), is_late };
+        let is_touring = request.wants_hot_object();
+        let mut claims = SmallVec::<[Claim; 8]>::from_slice(&request.claims);
+        if !(is_touring || is_late || under.is_some() || self.samples(request)) {
+            claims.retain(|claim| self.queues.get(claim.object).is_some());
+        }
+        let turn = CountedTurn { claims, is_touring, is_late };
         for claim in &turn.claims {
             let queue = self.queues.get_or_insert_with(claim.object, QueueEstimate::default);
             queue.count(claim.mode, &turn, 1);

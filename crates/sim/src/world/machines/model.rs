@@ -91,6 +91,8 @@ pub(super) mod price {
     pub const OBJECT_MOVED: f64 = 1.0;
     /// The scheduler holds a request back, and admits it later.
     pub const PARKED: f64 = 4.0;
+    /// It admits one at once, and keeps track of its turn.
+    pub const COUNTED: f64 = 4.0;
     /// The client's and the library's work, when a transaction is submitted, run, and answered.
     pub const SUBMIT: f64 = 8.0;
     pub const RUN: f64 = 5.0;
@@ -110,4 +112,5 @@ pub(super) fn price_of(counters: &Counters) -> f64 {
         + counters.messages_sent as f64 * price::MESSAGE_SENT
         + counters.object_hops as f64 * price::OBJECT_MOVED
         + counters.parked as f64 * price::PARKED
+        + counters.counted as f64 * price::COUNTED
 }
