@@ -4,8 +4,7 @@
 use super::Roles;
 use crate::directory::Vertex;
 use crate::types::messages::{DirectoryMessage, Down, Level, Message, Up};
-
-const READ_AHEAD: usize = 24;
+use crate::types::prefetch::READ_AHEAD;
 
 impl Roles {
     /// Moves the next few messages to `ahead`, if prefetching for them would be of any use.

@@ -2,6 +2,9 @@
 //!
 //! Every method that is named `prefetch` ends here. `journal/cache-misses.md` has the measurements.
 
+/// For how many messages at a time a role holder prefetches.
+pub(crate) const READ_AHEAD: usize = 24;
+
 /// The index may be out of bounds.
 #[inline]
 pub(crate) fn element<T>(items: &[T], index: usize) {

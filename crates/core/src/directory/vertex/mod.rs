@@ -65,8 +65,12 @@ impl Vertex {
 
     /// Admits whatever the scheduler lets go, and returns when it next needs a call.
     pub fn tick(&mut self, cx: &mut Context) -> Time {
-        while let Some(message) = self.put_off.pop_front_if(|_| self.quota.has_room_for_any(cx)) {
-            self.handle(cx, message);
+        while !self.put_off.is_empty() && self.quota.has_room_for_any(cx) {
+            for _ in 0..self.prefetch_put_off() {
+                if let Some(message) = self.put_off.pop_front_if(|_| self.quota.has_room_for_any(cx)) {
+                    self.handle(cx, message);
+                }
+            }
         }
         let is_root = self.parent.is_none();
         while let Some(decision) = self.gate.release(cx, |claim| is_root || self.fork.arrows.covers(claim)) {
