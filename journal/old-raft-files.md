@@ -31,6 +31,7 @@ which stops every recovery; or, if the log id is the same on both sides, of a la
 ## What it costs
 - A node that is only behind is refused, if the cluster was once forced, and the best log shows none of its views. Nearly every forced start began a new log id, which all later views share, so that takes two changes of membership without it, or a missed forced start. Emptying its disk ends the stop.
 - A disk of the other side stops a cold start for as long as its node runs, as one of another cluster does. It does not disturb a cluster that serves.
+- A disk of an undone forced start that has lost its Raft files shows no lineage, and its segments speak of a later view. That stops the first start until the disk is emptied. In five runs on real processes, of either side, no write was lost.
 - A minority that was forced to start alone still starts alone. The rest neither get its vote nor lose their disks, but if the operator writes it off there are two clusters, as there were.
 - A disk that was empty in a start that was undone, and has not caught up since under 7147bca1, keeps a birth mark from a view that never comes. It counts as lost in every recovery until it is emptied. That is safe, and the code that renewed such marks has gone.
 

@@ -53,7 +53,7 @@ A map now gets every leaf that is not on the garbage list. A queue's stray leave
 ## Tables
 With fewer than k disks left, the homes' and standbys' memory is the only copy. `harbor save-tables` asks each node for it over the HTTP port, which needs no quorum.
 A node clones its tables in one step, sharing the values, and streams them. It adds the updates that wait beside a table, since those may have been acknowledged, and its recovery point, so that tables alone are enough.
-Paging would spare a serving node that one step, but a table that moves meanwhile is no single state.
+Paging would spare a serving node that one step, but a table that moves meanwhile is no single state. With 2 million keys on three serving nodes, the longest commit meanwhile took 251 ms, against 23 ms before, in one run on a busy machine.
 
 ## Cost
 Each disk is read once, and at most k fragments of an epoch are kept. Keys of 12 bytes and values of 100; an optimized development build, on a busy 32-core machine; one run each, in processor time and peak memory.
