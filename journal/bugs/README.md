@@ -281,6 +281,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [249](249-change-of-membership-keeps-failing.md) | A change of membership that cannot be stored stops a sound majority | fixed |
 | [250](250-tries-at-a-change-of-membership.md) | Tries at a change of membership fail requests while the new members' data links are dead | open |
 | [251](251-up-waits-for-a-removed-node.md) | `cluster up` waits for a node that has been removed | fixed |
+| [357](357-joiner-with-no-http-port.md) | `add` cannot admit an embedded joiner that has no HTTP port | fixed |
 | [252](252-failed-forced-start-drops-later-writes.md) | A forced start that has failed drops the later writes of nodes that turn up | fixed |
 | [253](253-write-off-is-not-taken-back.md) | A forced start does without a node that it names, if that was written off before | fixed |
 | [254](254-large-record-is-called-a-standstill.md) | The simulator calls it a standstill while a large record crosses a tiny window | fixed |

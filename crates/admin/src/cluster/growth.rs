@@ -29,10 +29,17 @@ impl Cluster {
         let fresh = self.nodes_on(hosts, self.unused_ids(|_| false)?)?;
         let joiners = self.list_joiners(fresh, how)?;
         Cluster::ask_operator_to_start(&joiners);
-        self.wait_for(&joiners, |_| true, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
+        let polled = self.with_http_ports(&joiners);
+        self.wait_for(&polled, |_| true, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
         self.admit_joiners(&joiners, how)?;
-        self.wait_for(&joiners, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
+        self.wait_for(&polled, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
         Ok(joiners)
+    }
+
+    /// The others are embedded in programs, and only the members can say how they do.
+    pub fn with_http_ports(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let has_port = |id: &NodeId| self.config().node(*id).is_ok_and(|node| node.metrics.is_some());
+        nodes.iter().copied().filter(has_port).collect()
     }
 
     pub fn ask_operator_to_start(joiners: &[NodeId]) {

@@ -4,7 +4,7 @@ use super::{LocalCluster, layout, preflight};
 use anyhow::{Result, ensure};
 use harbor::{NodeConfig, NodeId};
 use harbor_admin::cluster::{Addition, Cluster, addresses};
-use harbor_admin::monitor::NodeReport;
+use harbor_admin::monitor::{ClusterPoll, NodeReport};
 
 impl LocalCluster {
     /// As [`Cluster::add`].
@@ -34,17 +34,23 @@ impl LocalCluster {
     fn join(&mut self, fresh: Vec<NodeConfig>, how: Addition) -> Result<Vec<NodeId>> {
         let joiners = self.cluster.list_joiners(fresh, how)?;
         self.local = layout::local_nodes(self.config());
-        if self.among_local(&joiners) != joiners {
+        let polled = self.with_http_ports(&joiners);
+        if self.among_local(&polled) != joiners {
             Cluster::ask_operator_to_start(&joiners);
         }
-        self.start(&joiners)?;
-        self.wait_for(&joiners, |_| true, Cluster::CHANGE_TIMEOUT, |nodes| self.check_running(nodes))?;
+        // One that answers with no process of ours is embedded in a program.
+        let poll = self.block_on(ClusterPoll::take(self.client()));
+        let mut ours = polled.clone();
+        ours.retain(|&node| self.process(node).is_some() || !poll.reports.contains_key(&node));
+        self.start(&ours)?;
+        self.wait_for(&ours, |_| true, Cluster::CHANGE_TIMEOUT, |nodes| self.check_running(nodes))?;
         self.cluster.admit_joiners(&joiners, how)?;
-        self.wait_for(&joiners, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |nodes| {
+        self.wait_for(&ours, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |nodes| {
             self.check_running(nodes)
         })?;
+        self.wait_for(&polled, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
         if self.config().test_cluster {
-            self.save_disks(&joiners)?;
+            self.save_disks(&ours)?;
         }
         Ok(joiners)
     }

@@ -119,3 +119,17 @@ fn a_member_that_the_file_still_calls_a_joiner_can_be_written_off() {
     cluster.run("cluster write-off --node 4");
     assert_eq!(eventually(|| cluster.redis::<String>(0, "GET berth:1")), "Aurora");
 }
+
+#[test]
+fn an_embedded_joiner_is_added_with_or_without_an_http_port() {
+    let cluster = Cluster::up("--nodes 3");
+    let _joiners = [(3, false), (4, true)].map(|(id, has_port)| {
+        list_joiner(&cluster, id);
+        edit_file(&cluster, |config| _ = config.nodes[usize::from(id)].metrics.take_if(|_| !has_port));
+        let joiner = Harbor::start(cluster.config(), NodeId(id)).unwrap();
+        assert!(cluster.run("cluster add").contains(&format!("Added node {id}")));
+        joiner
+    });
+    assert!(cluster.config().nodes.iter().all(|node| !node.joiner));
+    cluster.wait_until_healthy();
+}
