@@ -194,6 +194,7 @@ impl Driver {
                 (Input::Disk(batch), Ok(resources)) => resources.disk.finish(batch),
                 (Input::Resolved(answer), Ok(resources)) => resources.net.resolved(now, answer),
                 (Input::Disk(_) | Input::Resolved(_), Err(_)) => {}
+                (Input::Report(report), _) => self.take_report(now, report),
             }
         }
         self.inputs = inputs;
@@ -381,6 +382,7 @@ impl Driver {
         self.fail_open_transactions();
         for input in self.inbox.close() {
             match input {
+                Input::Report(report) => self.take_report(self.clock.now(), report),
                 Input::Submit(submission) => self.refuse(submission, Failure::Unavailable),
                 Input::Timer { callback, .. } => self.workers.dispose(callback),
                 Input::Withdraw(_)

@@ -3,7 +3,7 @@
 //! Posting makes a system call only if the loop is asleep, so it is free for code that the loop is running.
 
 use super::submission::Submission;
-use super::workers::Callback;
+use super::workers::{Callback, Report};
 use crate::os::{EACH_SIGNAL, Epoll, EventFd};
 use crate::{disk, net};
 use harbor_core::Time;
@@ -34,6 +34,7 @@ pub(crate) enum Input {
     Wake(RunId),
     Disk(disk::Finished),
     Resolved(net::Resolved),
+    Report(Report),
 }
 
 #[derive(Default)]
@@ -70,6 +71,17 @@ impl Inbox {
             state.inputs.push(input);
             self.wake(state);
         }
+    }
+
+    /// Hands the report back if the node has stopped.
+    pub(super) fn report(&self, report: Report) -> Option<Report> {
+        let mut state = self.state.lock();
+        if state.closed {
+            return Some(report);
+        }
+        state.inputs.push(Input::Report(report));
+        self.wake(state);
+        None
     }
 
     /// Makes the loop look at the driver again before it sleeps on.

@@ -4,12 +4,13 @@
 //! All state is in one [`Driver`](driver::Driver) behind one lock. One thread at a time is the *poller*: it runs the
 //! event loop, which waits for events, feeds them to the node and carries out the effects. [`workers`] says which
 //! thread that is, and [`threads`] has the loop. User code never runs under the lock, and neither do the destructors
-//! of user values: both become [jobs](workers::Job).
+//! of user values: both become [jobs](workers::Job). Most workers never take the lock, but are sent [`errands`].
 
 mod cancel;
 mod capacity;
 mod charging;
 mod driver;
+mod errands;
 mod inbox;
 mod procedures;
 mod runs;

@@ -1,7 +1,7 @@
 //! Open transactions: their bodies and callbacks, and the runs that the node has asked for.
 
 use super::cancel::Subscription;
-use super::submission::{Body, Outcome, Submission};
+use super::submission::{Outcome, Submission};
 use super::workers::{Demand, WorkerId, WorkerPool};
 use crate::body::handle::RunHandle;
 use harbor_core::Time;
@@ -71,12 +71,6 @@ pub(super) struct Account {
     /// For how long it has had a thread for free since that was last looked at. Pauses do not reset it, or a body that
     /// pauses often would never be looked at.
     pub unseen: Duration,
-}
-
-/// What a worker needs to start a run, or to resume it.
-pub(super) struct Task {
-    pub start: Option<(Body, Arc<RunHandle>)>,
-    pub objects: Objects,
 }
 
 impl Runs {

@@ -2,10 +2,10 @@
 
 use super::driver::Driver;
 use super::inbox::Input;
-use super::runs::{Account, Open, Running, Task};
+use super::runs::{Account, Open, Running};
 use super::submission::{Returned, Submission};
 use super::waiting::subscribe;
-use super::workers::{Demand, WorkerId};
+use super::workers::{Demand, Task, WorkerId};
 use crate::body::alert::Alert;
 use crate::body::handle::{Pause, RunHandle};
 use crate::body::run::Progress;
@@ -91,8 +91,9 @@ impl Driver {
         let inbox = self.inbox.clone();
         let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
         let Submission { shares_thread: shares, is_rationed, .. } = open.submission;
-        let will_keep = !shares && !id.is_hosted() && open.will_pause;
-        let demand = Demand { shares, will_keep, is_rationed, has_token: thread == Thread::Own };
+        let may_keep = !shares && !id.is_hosted();
+        let will_keep = may_keep && open.will_pause;
+        let demand = Demand { shares, may_keep, will_keep, is_rationed, has_token: thread == Thread::Own };
         handle.set_has_token(demand.has_token);
         let run = Running {
             id,

@@ -7,9 +7,8 @@
 //! the objects of one that has none. So that run is *set aside*, and gives its objects up at once. The oldest such
 //! transaction then *claims* the next free worker, which waits while it fetches them again. Nobody loses a run.
 
-use super::{Demand, Worker, WorkerId, WorkerPool, WorkerState};
+use super::{Demand, Letter, Mailbox, Worker, WorkerId, WorkerPool, WorkerState};
 use harbor_core::client::{MAX_BUSY_BODIES, RunId, TxnId};
-use parking_lot::Condvar;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -25,8 +24,8 @@ const RATIONED_SEATS: usize = MAX_BUSY_BODIES * 3 / 4;
 
 static WORKERS_IN_PROCESS: AtomicUsize = AtomicUsize::new(0);
 
-/// Starts a thread for a worker, and says whether it could.
-type Spawn<'a> = &'a mut dyn FnMut(WorkerId) -> bool;
+/// Starts a thread for a worker, which waits on this mailbox. Says whether it could.
+type Spawn<'a> = &'a mut dyn FnMut(WorkerId, Arc<Mailbox>) -> bool;
 
 impl WorkerPool {
     /// Gives workers the jobs that the poller may not do, and makes another thread the poller if its own next job
@@ -60,7 +59,7 @@ impl WorkerPool {
 
     /// The holder of the token may have one seat more than there are.
     fn place_waiting_runs(&mut self, spawn: Spawn) {
-        while let Some(&run) = self.dedicated.first().filter(|_| self.seated() <= self.seats())
+        while let Some(&run) = self.dedicated.first().filter(|_| self.seats_taken() <= self.seats())
             && let Some(id) = self.spare_worker(spawn).or(self.free_poller())
         {
             self.withdraw(run);
@@ -83,7 +82,7 @@ impl WorkerPool {
     /// Runs that each took the poller with them would start one wake-up after another, and the loop would leave its
     /// allocations on every thread. One alone costs nothing, since its thread goes on polling.
     pub(super) fn is_handed_out(&self, demand: Demand) -> bool {
-        demand.will_keep && self.keeps_any()
+        (demand.will_keep || demand.may_keep && self.wariness > 0) && self.keeps_any()
     }
 
     /// Whether the worker may start such a run.
@@ -117,15 +116,16 @@ impl WorkerPool {
 
     fn add_worker(&mut self, spawn: Spawn) -> Option<WorkerId> {
         let id = self.vacant.last().copied().unwrap_or(self.slots.len());
-        if self.refused_until.is_some() || !spawn(id) {
+        let worker = Worker { state: WorkerState::Asleep, ..Worker::default() };
+        if self.refused_until.is_some() || !spawn(id, worker.mailbox.clone()) {
             return None;
         }
         match self.vacant.pop() {
-            Some(_) => self.slots[id] = Worker::default(),
-            None => self.slots.push(Worker::default()),
+            Some(_) => self.slots[id] = worker,
+            None => self.slots.push(worker),
         }
         WORKERS_IN_PROCESS.fetch_add(1, Relaxed);
-        self.awake.push(id);
+        self.idle.insert((0, id));
         Some(id)
     }
 
@@ -183,8 +183,8 @@ impl WorkerPool {
         }
     }
 
-    /// Marks the worker as asleep, and returns what it is to wait on.
-    pub(in crate::runtime) fn go_to_sleep(&mut self, id: WorkerId) -> Arc<Condvar> {
+    /// It waits on its mailbox from here on.
+    pub(in crate::runtime) fn go_to_sleep(&mut self, id: WorkerId) {
         self.awake.retain(|&other| other != id);
         let worker = &mut self.slots[id];
         worker.state = WorkerState::Asleep;
@@ -192,11 +192,24 @@ impl WorkerPool {
             self.idle.insert((worker.paused, id));
         }
         self.fill_seats();
-        self.slots[id].wakeup.clone()
     }
 
-    pub(in crate::runtime) fn is_awake(&self, id: WorkerId) -> bool {
-        self.slots[id].state == WorkerState::Awake
+    /// The next worker that waits for an errand, and the run that it is to go on with.
+    pub(in crate::runtime) fn next_seated(&mut self) -> Option<(WorkerId, RunId)> {
+        self.seated.pop_front().map(|id| (id, self.slots[id].ready[0]))
+    }
+
+    pub(in crate::runtime) fn send(&self, id: WorkerId, letter: Letter) {
+        self.slots[id].mailbox.send(letter);
+    }
+
+    pub(in crate::runtime) fn end_errand(&mut self, id: WorkerId, paused: usize) {
+        self.end_job(id, paused);
+        match self.slots[id].ready.is_empty() {
+            _ if self.stopped => {}
+            true => self.go_to_sleep(id),
+            false => self.seated.push_back(id),
+        }
     }
 
     /// Whether it sleeps, and nothing needs it.
@@ -215,7 +228,11 @@ impl WorkerPool {
 
     pub(in crate::runtime) fn stop(&mut self) {
         (self.stopped, self.poller) = (true, None);
-        (0..self.slots.len()).for_each(|id| self.wake_up(id));
+        for id in 0..self.slots.len() {
+            self.wake_up(id);
+            self.send(id, Letter::Summons);
+        }
+        self.seated.clear();
     }
 
     fn fill_seats(&mut self) {
@@ -235,15 +252,18 @@ impl WorkerPool {
             }
         }
         self.awake.push(id);
-        worker.wakeup.notify_one();
+        match worker.is_kept() && !self.stopped {
+            true => self.seated.push_back(id),
+            false => worker.mailbox.send(Letter::Summons),
+        }
     }
 
     pub(super) fn has_seat(&self) -> bool {
-        self.awake.len() < MAX_BUSY_BODIES || self.seated() < self.seats()
+        self.awake.len() < MAX_BUSY_BODIES || self.seats_taken() < self.seats()
     }
 
     /// The poller needs none between its jobs.
-    fn seated(&self) -> usize {
+    fn seats_taken(&self) -> usize {
         let has_seat = |id: WorkerId| match &self.slots[id].job {
             Some(job) => !job.is_replaced,
             None => self.poller != Some(id),

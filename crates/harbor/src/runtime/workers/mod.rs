@@ -13,11 +13,12 @@
 //!   is a function which it has called, and so its scopes nest.
 
 mod assign;
+mod mailbox;
 
 pub use assign::MAX_KEPT_THREADS;
 use harbor_core::Time;
 use harbor_core::client::{MAX_BUSY_BODIES, RunId, TxnId};
-use parking_lot::Condvar;
+pub(super) use mailbox::{Errand, Letter, Mailbox, Report, Task};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -27,6 +28,8 @@ use std::time::Duration;
 const MOST_REPLACED: usize = 256;
 /// An abandoned run that has had its thread for this long is not merely being wound up.
 const STUCK_AFTER: Duration = Duration::from_millis(40);
+/// After a run that declared its keys has paused all the same, so many more of them must not, before the poller risks another.
+const WARY_FOR: u8 = 32;
 
 pub(crate) type Callback = Box<dyn FnOnce() + Send>;
 pub(super) type WorkerId = usize;
@@ -43,7 +46,9 @@ pub(super) enum Job {
 pub(super) struct Demand {
     /// Other jobs may use its thread while it is paused.
     pub shares: bool,
-    /// It does not share, and has declared no key or has paused before. So it will most likely keep its worker.
+    /// It does not share, and is allowed to pause.
+    pub may_keep: bool,
+    /// It may, and has declared no key or has paused before. So it will most likely keep its worker.
     pub will_keep: bool,
     /// It starts only while fewer than [`MAX_BUSY_BODIES`] of its kind are on threads.
     pub is_rationed: bool,
@@ -67,6 +72,8 @@ pub(crate) struct WorkerPool {
     /// How many of those, at the front, are the node's own.
     own_calls: usize,
     turns: Turns,
+    /// Counts down from [`WARY_FOR`].
+    wariness: u8,
     /// By [`WorkerId`].
     slots: Vec<Worker>,
     /// The slots that have no thread.
@@ -75,6 +82,8 @@ pub(crate) struct WorkerPool {
     awake: Vec<WorkerId>,
     /// The sleepers that have a run to go on with, in the order in which they get seats.
     unseated: VecDeque<WorkerId>,
+    /// Those that have just got seats, and wait for the poller to send them [errands](super::errands).
+    seated: VecDeque<WorkerId>,
     /// The other sleepers that are not kept, each after its number of paused runs.
     idle: BTreeSet<(usize, WorkerId)>,
     /// `None` while the watchdog polls.
@@ -118,7 +127,7 @@ struct Worker {
     is_claimed: bool,
     /// Whoever keeps it has the priority token.
     has_token: bool,
-    wakeup: Arc<Condvar>,
+    mailbox: Arc<Mailbox>,
 }
 
 struct JobUnderWay {
@@ -196,7 +205,7 @@ impl WorkerPool {
     /// Whether a run waits for a thread, or for a seat.
     pub(super) fn has_unstarted(&self) -> bool {
         let lengths = [self.unstarted.len(), self.rationed.len(), self.dedicated.len(), self.set_aside.len()];
-        lengths != [0; 4] || !self.unseated.is_empty()
+        lengths != [0; 4] || !self.unseated.is_empty() || !self.seated.is_empty()
     }
 
     /// The poller's next job. Runs and callbacks take turns: others may wait for a run's objects, and neither
@@ -230,12 +239,11 @@ impl WorkerPool {
         (self.poller, self.slice_ends_at, self.handovers) = (None, None, self.handovers + 1);
     }
 
-    /// Lets a worker that is not the poller start another run, if it has nothing else to do. That saves a wake-up if the run
-    /// would need a worker of its own anyway, or if this one holds [an interpreter's lock](crate::body::interpreter_lock).
-    pub(super) fn give_next_run_to(&mut self, id: WorkerId, holds_lock: bool) {
+    /// Lets a worker that is not the poller start another run, if it has nothing else to do. That is for one that holds
+    /// [an interpreter's lock](crate::body::interpreter_lock).
+    pub(super) fn give_next_run_to(&mut self, id: WorkerId) {
         let is_wanted = !self.set_aside.is_empty() || !self.dedicated.is_empty() || !self.unseated.is_empty();
-        let saves = holds_lock || self.next_unstarted().is_some_and(|(_, demand)| demand.will_keep);
-        if saves && !is_wanted && self.slots[id].ready.is_empty() {
+        if !is_wanted && self.slots[id].ready.is_empty() {
             let run = self.take_unstarted(id);
             self.slots[id].ready.extend(run);
         }
@@ -281,6 +289,9 @@ impl WorkerPool {
         let keeps = worker.is_kept_by_run || demand.is_some_and(|it| !it.shares || it.has_token);
         (worker.paused, worker.is_kept_by_run) = (paused, keeps && paused > 0);
         worker.has_token &= worker.is_kept();
+        if demand.is_some_and(|it| it.may_keep && !it.will_keep) {
+            self.wariness = if paused > 0 { WARY_FOR } else { self.wariness.saturating_sub(1) };
+        }
     }
 
     pub(super) fn busy_since(&self, worker: WorkerId) -> Option<Time> {
