@@ -5,31 +5,42 @@
 //! that was freed last is still in it.
 //! `journal/process-profile.md` and `journal/processor-time.md` have the measurements.
 //!
+//! Both cost a thread up to some megabytes, and a node may have thousands, each with a paused body. So only
+//! [`MOST_TENANTS`] threads at a time are *tenants*. The others use the C library's allocator, which shares its pages.
+//!
 //! ```
 //! #[global_allocator]
 //! static ALLOCATOR: harbor_alloc::Allocator = harbor_alloc::Allocator;
 //! ```
 //!
-//! Invariant: a small block always comes from mimalloc with its class's layout, so it fits any request of that class.
+//! Invariant: a small block is always allocated with its class's layout, so it fits any request of that class.
 
 use mimalloc::MiMalloc;
-use std::alloc::{GlobalAlloc, Layout};
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ptr::NonNull;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// Small sizes are rounded up to a multiple of this, and aligned to it.
 const STEP: usize = 16;
 const CLASSES: usize = 64;
 /// A stack is full at this many bytes. So a thread holds back about 4 MB at the very most.
 const STACK_BYTES: usize = 64 << 10;
+/// Enough for all the threads that a node keeps at work.
+pub const MOST_TENANTS: usize = 48;
+
+static TENANTS: AtomicUsize = AtomicUsize::new(0);
 
 pub struct Allocator;
 
 thread_local! {
-    static STACKS: Stacks = const { Stacks([const { Stack::empty() }; CLASSES]) };
+    static STACKS: Stacks = const { Stacks { is_tenant: Cell::new(false), classes: [const { Stack::empty() }; CLASSES] } };
 }
 
-struct Stacks([Stack; CLASSES]);
+struct Stacks {
+    is_tenant: Cell<bool>,
+    classes: [Stack; CLASSES],
+}
 
 /// The free blocks of one class. Each begins with the address of the next.
 struct Stack {
@@ -42,7 +53,7 @@ type Link = Option<NonNull<u8>>;
 #[derive(Clone, Copy, PartialEq)]
 struct Class(usize);
 
-// SAFETY: every block comes from mimalloc, and is either with one caller or on one thread's stack.
+// SAFETY: every block goes back to the heap that it came from, and is meanwhile either with one caller or on one thread's stack.
 unsafe impl GlobalAlloc for Allocator {
     // Inlined into every caller, the thread-local crashes rustc 1.95 in incremental builds.
     #[inline(never)]
@@ -50,7 +61,7 @@ unsafe impl GlobalAlloc for Allocator {
         let class = Class::of(layout);
         let reused = class.and_then(|class| class.with_stack(|stack| stack.pop(class))).flatten();
         // SAFETY: neither layout is empty.
-        reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
+        reused.unwrap_or_else(|| unsafe { Heap::of_thread().alloc(class.map_or(layout, Class::layout)) })
     }
 
     #[inline(never)]
@@ -60,13 +71,13 @@ unsafe impl GlobalAlloc for Allocator {
         let push = |class: Class| class.with_stack(|stack| unsafe { stack.push(class, block) });
         if class.and_then(push) != Some(true) {
             // SAFETY: it was allocated with this layout.
-            unsafe { MiMalloc.dealloc(block, class.map_or(layout, Class::layout)) }
+            unsafe { Heap::of(block).dealloc(block, class.map_or(layout, Class::layout)) }
         }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: neither layout is empty.
-        unsafe { MiMalloc.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
+        unsafe { Heap::of_thread().alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
     }
 
     #[inline(never)]
@@ -75,8 +86,10 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new = Layout::from_size_align_unchecked(size, old.align());
             match (Class::of(old), Class::of(new)) {
-                (None, None) => MiMalloc.realloc(block, old, size),
-                (before, after) if before == after => block,
+                (None, None) if Heap::of(block) == Heap::of_thread() => {
+                    Heap::of(block).realloc(block, old, size)
+                }
+                (Some(before), Some(after)) if before == after => block,
                 _ => {
                     let moved = self.alloc(new);
                     if !moved.is_null() {
@@ -86,6 +99,45 @@ unsafe impl GlobalAlloc for Allocator {
                     moved
                 }
             }
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Heap {
+    Mimalloc,
+    System,
+}
+
+impl Heap {
+    /// Makes the thread a tenant, if there is a vacancy.
+    fn of_thread() -> Heap {
+        let move_in =
+            || TENANTS.fetch_update(Relaxed, Relaxed, |n| (n < MOST_TENANTS).then_some(n + 1)).is_ok();
+        let is_tenant = STACKS.try_with(|stacks| {
+            stacks.is_tenant.update(|is_tenant| is_tenant || move_in());
+            stacks.is_tenant.get()
+        });
+        if is_tenant == Ok(true) { Heap::Mimalloc } else { Heap::System }
+    }
+
+    fn of(block: *mut u8) -> Heap {
+        // SAFETY: it looks the address up, and does not follow it.
+        if unsafe { libmimalloc_sys::mi_any_heap_contains(block.cast()) } {
+            Heap::Mimalloc
+        } else {
+            Heap::System
+        }
+    }
+}
+
+impl std::ops::Deref for Heap {
+    type Target = dyn GlobalAlloc;
+
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Heap::Mimalloc => &MiMalloc,
+            Heap::System => &System,
         }
     }
 }
@@ -101,9 +153,11 @@ impl Class {
         unsafe { Layout::from_size_align_unchecked((self.0 + 1) * STEP, STEP) }
     }
 
-    /// `None` while the thread is ending.
+    /// `None` unless the thread is a tenant.
     fn with_stack<T>(self, action: impl FnOnce(&Stack) -> T) -> Option<T> {
-        STACKS.try_with(|Stacks(stacks)| stacks.get(self.0).map(action)).ok()?
+        STACKS
+            .try_with(|stacks| stacks.classes.get(self.0).filter(|_| stacks.is_tenant.get()).map(action))
+            .ok()?
     }
 }
 
@@ -137,12 +191,13 @@ impl Stack {
 
 impl Drop for Stacks {
     fn drop(&mut self) {
-        for (class, stack) in (0..).map(Class).zip(&self.0) {
+        for (class, stack) in (0..).map(Class).zip(&self.classes) {
             while let Some(block) = stack.pop(class) {
-                // SAFETY: it came from mimalloc with that layout, and nobody else has it.
-                unsafe { MiMalloc.dealloc(block, class.layout()) };
+                // SAFETY: it was allocated with that layout, and nobody else has it.
+                unsafe { Heap::of(block).dealloc(block, class.layout()) };
             }
         }
+        TENANTS.fetch_sub(usize::from(self.is_tenant.get()), Relaxed);
     }
 }
 
