@@ -62,20 +62,55 @@ fn runs_beyond_the_bound_on_threads_wait_to_start_and_hold_no_object() {
     eventually(|| harbor.inspect().usage().threads <= 2);
 }
 
-/// The allowance of mappings stands in for a limit on tasks, which does not bind root. A refusal takes the same path.
 #[test]
 #[cfg(feature = "simulation")]
 fn every_body_commits_though_only_a_few_threads_can_be_had() {
-    use harbor::internal::simulation::Stack;
     let _alone = ONE_AT_A_TIME.lock();
     for workers in [1, 2, 20] {
         let dir = tempfile::tempdir().unwrap();
         let harbor = Harbor::open(dir.path()).unwrap();
-        eventually(|| harbor.inspect().usage().threads <= 2);
-        let mut taken = Vec::from_iter(std::iter::from_fn(|| Stack::new().ok()));
-        // A worker takes as much as three stacks.
-        taken.truncate(taken.len() - 3 * (workers + 1 - harbor.inspect().usage().threads));
+        let _taken = leave_threads_for(&harbor, workers);
         contend(&harbor, 400);
         assert!(harbor.inspect().usage().threads <= workers + 2);
     }
+}
+
+/// A large writer that has dropped its run gets its share of the write budget, and then needs a thread again.
+#[test]
+#[cfg(feature = "simulation")]
+fn a_run_that_has_no_thread_keeps_no_budget_from_those_that_have_the_threads() {
+    let (_alone, dir) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
+    let harbor = Harbor::open(dir.path()).unwrap();
+    let _taken = leave_threads_for(&harbor, 2);
+    let ended = Arc::new(AtomicUsize::new(0));
+    let submit = |key: String, is_large: bool| {
+        let ended = ended.clone();
+        let body = move |tx: &mut Tx| {
+            tx.get_raw(&key)?;
+            if is_large {
+                return (0..8).try_for_each(|part| tx.set_raw(format!("{key}/{part}"), vec![1; 1_000_000]));
+            }
+            tx.set_raw(&key, vec![1; 20_000])?;
+            tx.commit_retaining()
+        };
+        harbor
+            .transaction()
+            .submit(body, move |result, _| _ = ended.fetch_add(result.is_ok().into(), SeqCst));
+    };
+    (0..30).for_each(|number| submit(format!("ship{number}"), true));
+    for number in 0..1000 {
+        submit(format!("crate{number}"), false);
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    eventually(|| ended.load(SeqCst) == 1030);
+}
+
+/// The allowance of mappings stands in for a limit on tasks, which does not bind root. A refusal takes the same path.
+#[cfg(feature = "simulation")]
+fn leave_threads_for(harbor: &Harbor, workers: usize) -> impl Sized + use<> {
+    eventually(|| harbor.inspect().usage().threads <= 2);
+    let mut taken = Vec::from_iter(std::iter::from_fn(|| harbor::internal::simulation::Stack::new().ok()));
+    // A worker takes as much as three stacks.
+    taken.truncate(taken.len() - 3 * (workers + 1 - harbor.inspect().usage().threads));
+    taken
 }

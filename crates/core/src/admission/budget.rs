@@ -4,7 +4,7 @@
 //! share. A *holder*, whose body has kept to its declared objects, waits with them, so that no rival costs it its run. Any
 //! other is a *sleeper*: it gives its objects back, and asks for them again once it has a share. Those near the front keep
 //! their finished runs, which stand if nothing has changed. The rest drop theirs and sleep, so that memory is bounded too.
-//! Either way the wait costs one retry at most, because a transaction keeps its share until it ends.
+//! Either way the wait costs one retry at most, because a transaction keeps its share until it ends, or finds no thread.
 //!
 //! Invariant: a holder waits for nothing but the log. Those who have the shares may be queued behind it, so it goes
 //! without room if none of them has a record out.
@@ -62,9 +62,7 @@ impl Budget {
             return BudgetVerdict::Go;
         }
         // A holder that has lost its objects is back with them.
-        if let Some(place) = self.holders.waiters.iter().position(|holder| holder.txn == txn) {
-            self.holders.remove(place);
-        }
+        self.holders.leave(txn);
         let is_first = self.holders.is_empty() && self.sleepers.is_empty();
         if self.shares.contains_key(&txn) || is_first && self.has_room(limits) {
             self.take(txn, bytes);
@@ -108,6 +106,12 @@ impl Budget {
         }
     }
 
+    /// It can write nothing before others have, so it must not keep them waiting.
+    pub fn give_up(&mut self, txn: TxnId) {
+        self.holders.leave(txn);
+        self.release(txn);
+    }
+
     fn take(&mut self, txn: TxnId, bytes: usize) {
         self.spent = self.spent + bytes - self.shares.insert(txn, bytes).unwrap_or(0);
     }
@@ -126,6 +130,12 @@ impl Line {
     fn push(&mut self, waiter: BudgetWaiter) {
         self.kept += if waiter.keeps_run { waiter.bytes } else { 0 };
         self.waiters.push_back(waiter);
+    }
+
+    fn leave(&mut self, txn: TxnId) {
+        if let Some(place) = self.waiters.iter().position(|waiter| waiter.txn == txn) {
+            self.remove(place);
+        }
     }
 
     fn remove(&mut self, place: usize) -> Option<BudgetWaiter> {

@@ -68,7 +68,9 @@ impl LocalMember {
         }
     }
 
+    /// Those that have the threads may be waiting for its objects, or for its share of the budget.
     pub fn body_has_no_thread(&mut self, cx: &mut Context, id: RunId) {
+        self.budget.give_up(id.txn);
         if self.run(id).is_some_and(|run| matches!(run.state, RunState::Queued)) {
             self.stand_aside(cx, id.txn);
         }
@@ -119,6 +121,10 @@ impl LocalMember {
         cx.reached(Rare::BodyWithNoThreadGivesUpObjects);
         self.let_go(cx, id);
         self.release_token(cx, id);
+        // The token's holder needs no share.
+        if self.txn(id).uses_token {
+            self.budget.give_up(id);
+        }
         let txn = self.txn(id);
         // It will never begin, so one with no values keeps its place in the driver's queue as well.
         if txn.run.as_ref().is_some_and(|run| run.given_bytes() > cx.settings.limits.light_bytes()) {
