@@ -447,3 +447,15 @@ fn a_link_that_carries_calls_but_no_data_costs_one_end_its_role() {
     story.commit(view.cells[2].hub, txn().add("berth", 1));
     assert_eq!(story.view().id.0, view.id.0 + 2);
 }
+
+#[test]
+fn a_node_that_commits_is_in_touch_though_it_hears_no_leader() {
+    let mut story = Story::new(5);
+    let (member, leader) = (story.plain_members()[0], story.leader().unwrap());
+    story.partition(&[member], &[leader]);
+    for _ in 0..100 {
+        story.commit(member, txn().add("berth", 1));
+        assert!(story.node(member).unwrap().is_in_touch());
+        story.run_for(ms(30));
+    }
+}

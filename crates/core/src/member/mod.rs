@@ -107,6 +107,8 @@ pub(crate) struct LocalMember {
     /// Transactions whose runs had long waited for their first thread, at the last check. Oldest first.
     threadless: BTreeSet<(Time, TxnId)>,
     memory_full: bool,
+    /// When its hub last told it of a durable epoch.
+    acknowledged_at: Option<Time>,
     /// As of the last tick.
     is_led: bool,
     /// `None` while there is nothing to watch.
@@ -184,6 +186,7 @@ impl LocalMember {
             }
             ToMember::Recall(object) => self.cached.give_back(cx, &self.session, object),
             ToMember::Durable(durable) => {
+                self.acknowledged_at = Some(cx.now);
                 self.lease.note_progress();
                 self.acknowledge(cx, &durable);
             }

@@ -106,6 +106,10 @@ impl LocalMember {
         self.lease.has_missed_test(cx.settings.timing.give_up_after)
     }
 
+    pub fn has_just_committed(&self, cx: &Context) -> bool {
+        self.acknowledged_at.is_some_and(|at| cx.now - at < cx.settings.timing.turn_deadline)
+    }
+
     /// Each transaction gets the whole time: it may have been submitted just as the fault ended.
     pub(super) fn give_up(&mut self, cx: &mut Context) {
         let (now, limit) = (cx.now, cx.settings.timing.give_up_after);

@@ -43,7 +43,8 @@ impl Node {
 
     /// Whether it serves, and nothing suggests otherwise. This tells of a cut sooner, and also of one that will be brief.
     pub fn is_in_touch(&self) -> bool {
-        self.is_serving() && self.views.is_led() && !self.client.member.is_stalled(&self.client.cx)
+        let (member, cx) = (&self.client.member, &self.client.cx);
+        self.is_serving() && (self.views.is_led() || member.has_just_committed(cx)) && !member.is_stalled(cx)
     }
 
     pub fn status(&self) -> Status {

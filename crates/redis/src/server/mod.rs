@@ -113,7 +113,8 @@ impl Listener {
                 runtime.block_on(async {
                     let socket = tokio::net::TcpListener::from_std(socket)?;
                     let _ = started.send(Ok(()));
-                    self.run(socket, stopped).await;
+                    let service = self.shared.service.clone();
+                    service.watch_clients().or(self.run(socket, stopped)).await;
                     Ok(())
                 })
             });
@@ -123,8 +124,7 @@ impl Listener {
     }
 
     async fn run(mut self, socket: tokio::net::TcpListener, stopped: oneshot::Receiver<()>) {
-        let service = self.shared.service.clone();
-        async { _ = stopped.await }.or(service.watch_clients()).or(self.listen(socket)).await;
+        async { _ = stopped.await }.or(self.listen(socket)).await;
         self.slots.stop_reading();
         let _ = timeout(SHUTDOWN_GRACE, self.slots.fewer_than(1)).await;
     }

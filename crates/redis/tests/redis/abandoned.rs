@@ -161,3 +161,24 @@ fn a_node_that_serves_runs_all_that_a_client_sent_before_it_closed_however_long_
     settle(&mut witness);
     assert_eq!(witness.ask("INCRBY fees 0"), ":20002");
 }
+
+/// A server that stops shuts its sockets for reading, which looks like a close.
+#[test]
+fn a_healthy_server_that_stops_takes_no_client_for_gone() {
+    let cluster = Cluster::start(1);
+    let (node, (began, has_begun)) = (&cluster.nodes[0], std::sync::mpsc::channel());
+    let server = harbor_redis::serve(node).unwrap();
+    let _holder = node.transaction().writes(["fees"]).run_async(move |_| {
+        _ = began.send(());
+        sleep(Duration::from_millis(800));
+        Ok(())
+    });
+    has_begun.recv().unwrap();
+    let mut client = Client::connect(server.address());
+    send(&mut client, &["INCR fees"]);
+    eventually("it is held", || node.internal().status().open_txns != 1);
+    drop(server);
+    // On a slow machine, the time for stopping may run out first.
+    let reply = client.reply();
+    assert!(reply == ":1" || reply == "closed", "{reply}");
+}
