@@ -17,7 +17,7 @@ But `echo INCR n | nc` also hangs up before its reply, and Redis serves it. On t
 Only the last was built (`crates/redis/src/session/presence.rs`).
 
 ## How it works
-- One task asks the node ten times a second whether it is in touch: it serves, hears a leader, and has not waited for a quarter of its lease with no sign of a commit. After 500 ms of no, the node is out of service.
+- One task asks the node ten times a second whether it is in touch: it serves, hears a leader or has just committed, and has not waited for a quarter of its lease with no sign of a commit. After 500 ms of no, the node is out of service.
   That is a guess: a brief change of view should cost a client that sends and closes nothing, and most clients wait for seconds.
 - The task then asks the kernel every 20 ms which connections are closed (`POLLRDHUP`). That sees a close behind unread input, and under TLS. It cancels those connections' transactions, and their `WATCH` turns.
   The cancelling is for a run that has ended, whose record would be sent again in the next session.
@@ -28,6 +28,18 @@ Only the last was built (`crates/redis/src/session/presence.rs`).
 On five processes, go-redis 9.24 at its defaults, with 12 callers and a cut of 12 s, had 12 of 1,060 calls applied twice before, and 0 of 1,069 after. None failed in either run.
 
 The simulator's Redis servers run the same task, and its clients hang up when they time out. So its histories are checked with withdrawals among them. It does not check that a request is dropped, and it does not pause sessions with their node.
+
+## A second reader's trials
+On five processes, a client sent `INCR` and closed, some 40 times a second on each node. The leader was killed and paused, and one node was slowed and parted from the leader. Nodes that were up lost one request, which was [bug 346](bugs/346-committing-node-seems-cut-off.md).
+Pipelines of 300 blocks were sent and closed all through a cut and a pause of 4 s. Only the first ran, in whole blocks and with no gap.
+
+Processor time for each command, in µs, on one node with 200 clients of `redis-benchmark`. These are test builds, three runs each in turn, at a load of about 80. Other changes since 7147bca1 are in the difference too, and the ranges are wide.
+
+| | 7147bca1 | With this rule |
+|---|--:|--:|
+| `SET` | 62, 70, 87 | 63, 75, 80 |
+| `GET` | 42, 44, 50 | 45, 50, 52 |
+| `SET`, 16 in a pipeline | 8.3, 9.9, 9.9 | 10.1, 10.6, 11.8 |
 
 ## What is left
 [The Redis page](../docs/redis.md#a-client-that-hangs-up) lists what can still be applied. A record that has been sent cannot be taken back. After a pause, a run that had passed its check races with the sweep.

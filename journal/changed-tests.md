@@ -261,8 +261,8 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `no_turn_is_extended_in_an_older_format`, `an_older_format_spills_nothing`, `a_member_on_a_disk_from_before_the_upgrade_finds_the_leader`, `a_command_that_comes_before_the_first_view_runs_in_the_format_of_that_view`, `the_library_forces_no_start_beside_a_peer_of_an_older_release` | They went with what they tested | Other tests show that turns are extended, and that receipts spill |
 | The tests of `encoding/typed`, with the expected failures of bugs 25, 172, 174, 217, 239, 240 and 247 | They tested guesses that have gone. Each kind of loss is a row of `tests/changes.rs`, read alone and in four settings, and must be refused with a named reason. What was read by an alias, a `from` or a dropped field must be refused, and read with `or_unchecked`. Counts of readings gave way to `tests/sizes.rs`. The generator and its seeds stay, with a second, naive copy of the rule as a judge | Second reader: as strict about losses, since each row is refused with a reason in five settings. It was weaker about values that are stored already: no row had a visitor of one integer, or a list of bytes that is no `Vec`. Both have tests now, and the first found bug 327 |
 | `two_keys_of_a_map_do_not_become_one`, and the test of floats as integers in a tagged type, in `tests/library/values.rs` | A key that `#[serde(other)]` renames, and a float that becomes an integer in serde's buffer, were read. Both are refused by design until declared. The refusals that they asserted stay | Second reader: as strict. Each keeps its refusals and one read that succeeds, and the changelog has both steps |
-| `bodies_that_wait_for_a_future_hold_no_thread` (bug 47) | That promise is withdrawn for Rust's bodies. It is now `bodies_that_wait_for_a_future_hold_no_seat_and_those_that_share_hold_no_thread` | The same steps and assertions for both kinds of body, and it counts the threads too. No second reader yet |
-| `a_body_whose_thread_is_taken_for_ever_starts_over_on_another` (bug 47) | No callback can take a paused Rust body's thread, so its body now shares its thread, as Redis's do | The same steps and assertions. No second reader yet |
+| `bodies_that_wait_for_a_future_hold_no_thread` (bug 47) | That promise is withdrawn for Rust's bodies. It is now `bodies_that_wait_for_a_future_hold_no_seat_and_those_that_share_hold_no_thread` | The same steps and assertions for both kinds of body, and it counts the threads too. A second reader finds it as strict: the half that shares is the old test and more, and `thread_limits.rs` guards the bound that took the promise's place |
+| `a_body_whose_thread_is_taken_for_ever_starts_over_on_another` (bug 47) | No callback can take a paused Rust body's thread, so its body now shares its thread, as Redis's do | The same steps and assertions. A second reader finds it as strict: only a shared thread can be taken, and `neither_a_callback_nor_a_body_that_shares_threads_enters_a_paused_body_s_scope` shows that a kept one is not |
 | Python's `test_a_read_is_refused_exactly_if_it_would_lose_something` (bug 308) | A dropped field counts as a loss, where every record used to have one that was let pass. It lost the word "exactly": a set whose items gain fields may be refused, as is an `array_like` struct that grows | Stricter about losses, and less strict about those two loud refusals, which the changelog lists. Second reader: as strict about losses, and each read that succeeds must still give the expected value. The excuse covers only data in which a set of several items has a record that gains a field. It draws no set in a key and no large set, and so missed bugs 325 and 326, which have tests |
 | Python's `test_a_type_may_add_to_what_it_reads`, `test_what_a_class_makes_of_its_fields_is_not_judged_and_hides_nothing`, and the dropped field in `test_a_value_is_not_changed_to_fit_the_type_that_reads_it` (bug 308) | They demanded reads that the rule refuses. `test_what_a_class_makes_of_its_fields_is_judged_too` and `test_upgrades.py` take their place | What a class changes is refused too. A sorted list and a growing `NamedTuple` are still read. Second reader: stricter. Both refusals of the old test are still asserted, the duplicate in `test_a_set_drops_no_duplicate_beside_a_tuple_that_grows` |
 | One case of Python's `test_the_numbers_in_a_maps_keys_have_one_order` (bug 309) | It demanded that a handle with no type be refused stored floats. That handle must now give the same entries, in the same order, as the typed one | The other seven refusals stay. Second reader: not as strict. The refusal had kept that handle from giving a partial answer, and the new test tried no lookup or range of ints alone over stored floats. That was bug 323 |

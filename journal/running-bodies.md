@@ -106,7 +106,7 @@ Wake-ups are dear on so busy a machine. At a load of about 40, an earlier draft 
 **Wrong guesses.**
 - *Let each run start on the poller, and pass the loop on when it pauses.* Runs then start one wake-up after another: 3,000 on keys of their own took 0.59 to 0.66 s, against 0.26 to 0.32 s when the poller hands them out.
   So while any worker is kept, a run that has declared nothing, or has paused before, goes to a spare worker.
-- *Let a worker poll after its run, to save waking the poller.* At 1,000 chains a second that took 171 MB a node against 116, in one run side by side. Only a shared run's worker still does.
+- *Let a worker poll after its run, to save waking the poller.* At 1,000 chains a second that took 171 MB a node against 116, in one run side by side. A worker that is on an errand does not.
   The first version of that lost the poller's wake-up, which three of the library's tests showed by hanging.
 
 **`chase`** on 9 processes (`harbor bench workloads/chase.toml --nodes 9 --objects 20000 --duration 6 --warmup 2 --seed 1`), with the two builds side by side on that machine, one run each:
@@ -120,9 +120,41 @@ Wake-ups are dear on so busy a machine. At a load of about 40, an earlier draft 
 | The same, with `MIMALLOC_ALLOW_THP=0` | Shared | 65% | 9.6 s | never | 418 µs | 116 MB |
 | | A thread each | 11% | never | never | 654 µs | 541 MB |
 
-So overload by undeclared bodies is far worse than it was. The gigabytes are the benchmark's own: mimalloc gives each thread a page for every size, and on a role holder those are huge pages.
-Clearing them took 56% of all processor time. A program on the C library's allocator pays about 20 KB a thread, as in the first table.
-The slowness stays without them, and no node then uses even half a core. Our guess is that each hot turn, and the driver's lock, waits for a thread to get a core. A quiet machine was not tried. Bodies that are `async` would be sound and keep no thread; they are not built.
+That was [bug 343](bugs/343-overload-of-paused-bodies.md). Bodies that are `async` would be sound and keep no thread; they are not built.
+
+## Overload of paused bodies
+At 4,000 chains a second each node had some 2,200 threads. They ran for 3.5 s in all, and waited for cores for 20 s. We changed three things.
+
+- **Only 48 threads have heaps of their own** (`crates/alloc`). mimalloc gives each thread a page for every size, and on a role holder those lie in huge pages: 2 MB a thread, and clearing them took 56% of the processor. The other threads use the C library's allocator.
+- **Errands** (`runtime/errands.rs`). A worker took the driver's lock before and after each step. A lock wakes its waiters one by one, so 32 seats should do little more than one. The poller now leaves the step in the worker's mailbox, and gets a report back.
+- **The poller grows wary.** `chase` declares its first key. So its runs began on the poller and then paused, and each took the event loop to a new thread. After one such surprise, runs are handed out until 32 in a row have not paused.
+
+The command above, with `--rate-scale 2` and `5`. These are test builds on a quiet 32-core EPYC, three runs of each in turn. Each transaction has a deadline of 10 s, and the stream `plan` declares its keys.
+
+| Chains a second | | Chains committed | Their p50 | `plan` committed | Processor time a commit, µs | Memory a node, MB |
+|--:|---|--:|--:|--:|--:|--:|
+| 4,000 | Shared (7147bca1) | all | 51 to 68 ms | all | 809 to 833 | 61 to 74 |
+| | A thread each | 32, 98, 98% | 4.6 s to never | 90% to all | 862 to 1,513 | 2,375 to 3,277 |
+| | **With all three** | all | 79 to 98 ms | all | 1,012 to 1,027 | 108 to 111 |
+| 10,000 | Shared | 47 to 58% | 9.9 s to never | over 99% | 362 to 378 | 144 to 173 |
+| | A thread each | 7% | never | 53 to 61% | 849 to 1,078 | 4,527 to 6,090 |
+| | **With all three** | 27 to 37% | never | 99% | 526 to 538 | 314 to 341 |
+
+The three were not measured apart. On a machine at a load of 80 to 180, they cured the memory and little else:
+
+| On that machine | Shared | A thread each | With all three |
+|---|--:|--:|--:|
+| 1,000 chains a second, two runs: committed | 99%, all | 86%, 99.8% | 94%, 97% |
+| Their p50 | 1.0, 1.0 s | 8.9, 2.2 s | 8.2, 7.6 s |
+| Processor time a commit, µs | 582, 473 | 983, 662 | 576, 543 |
+| Memory a node, MB | 156, 147 | 868, 668 | 149, 154 |
+| 4,000 a second, two runs: committed | 20%, 32% | 8% in an earlier run, beside 42% for Shared | 10%, 11% |
+| 3,000 bodies on one key, three runs | 0.35 to 0.47 s, by `share_thread` | 2.0 to 2.9 s | 1.6 to 2.4 s |
+| Their processor time | 0.24 to 0.30 s | 0.93 to 1.04 s | 0.88 to 1.08 s |
+
+**What is left.** Past its limit even 7147bca1 commits fewer chains than at it, since chains that are begun and then miss their deadlines are work in vain. Threads make that worse: half as many as at 4,000 a second.
+Nine overloaded nodes also have 20,000 threads, and two such clusters used up a machine's 32,768 process ids. Letting fewer runs in helps with both. On the busy machine, `open_txns` of 48, 128 and 400 committed 43, 39 and 21% of the chains where the default committed 8%, though fewer of `plan`.
+But a fixed bound is the capped pool that failed above, on slow links and with a hot key. One that adapts is not built.
 
 ## A run cannot change threads
 Its stack may refer to thread-locals, so moving it would be unsound. A long body therefore holds up all that share its thread.

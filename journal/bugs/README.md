@@ -328,6 +328,10 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [330](330-forked-child-logs-nothing.md) | A child that is forked after the first line logs nothing | fixed |
 | [333](333-salvage-mixes-two-histories.md) | A salvage believes a disk or table of another history | fixed |
 | [334](334-salvage-calls-a-broken-state-whole.md) | A salvage says "No gap" of a state that is known to be broken | fixed |
+| [343](343-overload-of-paused-bodies.md) | An overload of undeclared Rust bodies takes gigabytes, and commits little | fixed |
+| [344](344-threadless-run-keeps-the-budget.md) | With every thread kept, large writes and `commit_retaining` wait for each other for ever | fixed |
+| [345](345-stopping-server-seems-paused.md) | A healthy Redis server that stops refuses the commands that it holds | fixed |
+| [346](346-committing-node-seems-cut-off.md) | A node that commits, but hears no leader, drops the requests of clients that send and close | fixed |
 | [355](355-remembered-write-off.md) | Old disks remember a write-off, and start a second cluster on it | fixed |
 | [356](356-replace-waits-for-a-removed-node.md) | `replace` waits for a member that has been removed | fixed |
 
