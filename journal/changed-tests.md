@@ -267,8 +267,8 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Python's `test_a_type_may_add_to_what_it_reads`, `test_what_a_class_makes_of_its_fields_is_not_judged_and_hides_nothing`, and the dropped field in `test_a_value_is_not_changed_to_fit_the_type_that_reads_it` (bug 308) | They demanded reads that the rule refuses. `test_what_a_class_makes_of_its_fields_is_judged_too` and `test_upgrades.py` take their place | What a class changes is refused too. A sorted list and a growing `NamedTuple` are still read. Second reader: stricter. Both refusals of the old test are still asserted, the duplicate in `test_a_set_drops_no_duplicate_beside_a_tuple_that_grows` |
 | One case of Python's `test_the_numbers_in_a_maps_keys_have_one_order` (bug 309) | It demanded that a handle with no type be refused stored floats. That handle must now give the same entries, in the same order, as the typed one | The other seven refusals stay. Second reader: not as strict. The refusal had kept that handle from giving a partial answer, and the new test tried no lookup or range of ints alone over stored floats. That was bug 323 |
 | The fuzzer's "what was read can be stored", in `targets/values.rs` | A `set` may fail if a raw write of that key fails too, as in a bucket whose other entries are mangled | Second reader: as strict about the value. A refusal by the typed rule still fails it, since the raw write then succeeds |
-| Six refusals in Python's `test_the_numbers_in_a_maps_keys_have_one_order`, and one in the test after it (bug 323) | They refused a number of the other kind, so that a map would have one order. Any number is taken, and `test_a_map_with_both_kinds_of_number_acts_as_a_sorted_dict` checks that order against a model. A float for an `int`, a NaN and a rounded int are still refused | Not yet judged by a second reader |
-| `a_search_among_items_that_are_too_alike_ends_with_a_refusal` (bug 326) | Its items differed in a tuple, and are read now, as a new test demands. It has the same data, sizes and limit, with one more item, which has a list in that place | Not yet judged by a second reader |
+| Six refusals in Python's `test_the_numbers_in_a_maps_keys_have_one_order`, and one in the test after it (bug 323) | They refused a number of the other kind, so that a map would have one order. Any number is taken, and `test_a_map_with_both_kinds_of_number_acts_as_a_sorted_dict` checks that order against a model. A float for an `int`, a NaN and a rounded int are still refused | Second reader: stricter. The refusals guarded one order and one entry for each number, which the model checks at every step, and it passed 60 more seeds. It draws only with a handle of no type; typed handles have fixed cases |
+| `a_search_among_items_that_are_too_alike_ends_with_a_refusal` (bug 326) | Its items differed in a tuple, and are read now, as a new test demands. It has the same data, sizes and limit, with one more item, which has a list in that place | Second reader: as strict, by reading. The same kind of data is read at 100 items, so the refusal still comes from the budget, within the same time |
 | The simulator's `log/forced.rs`, and the tests of forced starts in `health.rs`, `found_at_random.rs`, `views/tests/cold_start.rs`, `operate/membership.rs` and `admin` | They went with the forced start. What it could recover is tested in `log/salvage.rs` and `operate/salvage.rs`. That a disk from its other side costs no write is tested in `views/tests/old_logs.rs`, on files that 7147bca1 wrote | The latter demands a refusal or a whole start for every pair of sides, where ten of the old tests were expected to fail. A second reader found it as strict about data, and weaker by design about starting: a disk of the other side stops every cold start until it is moved aside. The deleted tests also forked a history with old copies, which no test of a salvage did. That hid [bug 333](bugs/333-salvage-mixes-two-histories.md), and has three tests |
 | The forced start that ended a random run beyond the promises | It wanted only a cluster that works, whatever its data. A salvage of random disks and tables takes its place, and ends every other run too | Its result goes to the history checker, which the forced start's never did. That the new cluster works is tested in `operate/salvage.rs`. Stricter, by a second reader's reading |
 | `a_cold_start_without_a_member_waits_for_the_operators_informed_word`, `a_node_that_was_removed_while_it_was_cut_off_has_no_say_in_a_start`, and two tests in `cold_start.rs`, of an order that lapses and of absent members' places | They give a write-off where they forced a start | The same faults, but that a majority runs. As strict for what is left, by a second reader's reading. A minority's start, which two of them had, must be refused |

@@ -72,7 +72,7 @@ The whole takes 1,400 lines, where we had hoped for 1,000. The two rules and the
 | **Compare the `Debug` forms, with maps and sets in any order** | A derived `Debug` shows every variant and field that a derived `==` sees, and prints all NaNs alike |
 
 So stored types need `Debug` too, which comes in the same step as `PartialEq`, and lets a refusal quote what would differ. Rule 1 is checked as well, so the stored data is whole in any case.
-A hand-written `Debug` is trusted as a hand-written `==` is: beside a NaN, a twin or a skipped field that it hides is not seen. A value with a NaN costs about four times as much to `set`.
+A hand-written `Debug` is trusted as a hand-written `==` is: beside a NaN, a twin or a skipped field that it hides is not seen, [nor can it be](bugs/332-debug-hides-a-difference-beside-a-nan.md). A value with a NaN costs about four times as much to `set`.
 
 ## What it costs
 The best of up to 41 batches, in a release build, on 32 cores with a load of 60 to 80, so a figure may be off by half. [`experiments/typed-values`](../experiments/typed-values/timing.rs) has the program.
@@ -116,6 +116,6 @@ Only a `Vec<u8>` or a slice of bytes is such a list. A tuple, an array, a set or
 ## What is not caught
 - The same data with a new meaning, such as seconds that become milliseconds.
 - The order of a list that is read as a set.
-- As in Redis, the text "7" is also the integer 7, and the byte 55.
+- As in Redis, the text "7" is also the integer 7, and the byte 55, unless a declared type [fits better](bugs/331-digits-hide-an-upgrade.md).
 - A `set` with no `get` before it replaces whatever was there, as it should.
 - A type that holds nothing but itself, such as `struct N(Option<Box<N>>)`, recurses without end if it reads from serde's buffer ([bug 102](bugs/102-endless-type-in-serdes-buffer.md)).

@@ -17,3 +17,4 @@ A handle could have remembered that its map had no floats, but another may add o
 
 **Cost.** Unless the type says `int`, a range, a pop, a miss and a new key also read where the other kind would be: just past the ints, or just before the floats. So they conflict with writers there. Keys without numbers read nothing more.
 On a loaded machine, with no type, a new int key took 89 µs of processor time where it had taken 7, a short range 82 for 9, and a pop 60 for 10. A hit is as before. With `int`, only a range costs more: 34 µs for 15.
+A new key and a miss have since become cheap again ([bug 374](374-python-new-key-is-slow.md)).

@@ -8,6 +8,6 @@
 
 **Cause.** Numbers go by value, so both types fitted exactly.
 
-**Fix.** A third and worst fit, `Fit::ChangesNumbers`. It comes after added fields, since a type's own older values may lack a field, but never have the other kind of number.
+**Fix.** A third and worst fit, `Fit::ChangesKind`. It comes after added fields, since a type's own older values may lack a field, but never have the other kind of number.
 
 **Test.** `a_number_of_another_kind_does_not_hide_an_upgrade`, in both languages. Without the fix, each fails.

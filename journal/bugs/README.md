@@ -326,6 +326,8 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [328](328-nan-takes-too-long.md) | A value with a NaN takes far longer to store than its size warrants | fixed |
 | [329](329-python-default-is-not-written.md) | A Python `set` leaves out a field that its `get` had filled in | fixed |
 | [330](330-forked-child-logs-nothing.md) | A child that is forked after the first line logs nothing | fixed |
+| [331](331-digits-hide-an-upgrade.md) | A declared upgrade does not run between an integer, its digits and a list of bytes | fixed |
+| [332](332-debug-hides-a-difference-beside-a-nan.md) | Beside a NaN, a `set` does not see what a hand-written `Debug` hides | limit |
 | [333](333-salvage-mixes-two-histories.md) | A salvage believes a disk or table of another history | fixed |
 | [334](334-salvage-calls-a-broken-state-whole.md) | A salvage says "No gap" of a state that is known to be broken | fixed |
 | [343](343-overload-of-paused-bodies.md) | An overload of undeclared Rust bodies takes gigabytes, and commits little | fixed |
@@ -334,6 +336,8 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [346](346-committing-node-seems-cut-off.md) | A node that commits, but hears no leader, drops the requests of clients that send and close | fixed |
 | [355](355-remembered-write-off.md) | Old disks remember a write-off, and start a second cluster on it | fixed |
 | [356](356-replace-waits-for-a-removed-node.md) | `replace` waits for a member that has been removed | fixed |
+| [373](373-python-int-default-of-a-float.md) | A Python `set` refuses a `float` field whose default is an int | fixed |
+| [374](374-python-new-key-is-slow.md) | A new key or a miss in a Python `Map` with no key type takes seven times as long | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

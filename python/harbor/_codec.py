@@ -26,8 +26,8 @@ T = TypeVar("T")
 # Older types, each with a function from it to the present one.
 Upgrades = Mapping[Any, Callable[[Any], T]]
 
-# How well a type fits, as `Stored.fit` ranks it. Changing the kind of a number comes after these.
-_EXACT, _ADDS_FIELDS = 0, 1
+# How well a type fits, as `Stored.fit` ranks it.
+_EXACT, _ADDS_FIELDS, _CHANGES_KIND = range(3)
 _CURE = "if the type has changed, declare the old one with `upgrade_from`; if a newer program stored it, add its fields"
 _BINARY = (bytes, bytearray)
 # As for Redis's INCR, a number has one spelling.
@@ -64,7 +64,7 @@ class Codec(Generic[T]):
         return value
 
     def _read_any_version(self, plain: Any) -> Any:
-        """By the first of the types that fit best. So neither a default nor a wider number can hide an upgrade."""
+        """By the first of the types that fit best. So neither a default nor another kind of data can hide an upgrade."""
         if type(plain) is self._type and self._type in SCALARS:
             return plain
         stored = Stored(plain)
@@ -100,9 +100,10 @@ class Codec(Generic[T]):
         """The value, and how well it fits."""
         # Redis knows only strings, so these three are one to it.
         if kind is int and isinstance(plain, str) and _DIGITS.fullmatch(plain):
-            return int(plain), _EXACT
+            return int(plain), _CHANGES_KIND
         if kind in (str, bytes) and type(plain) in (str, int):
-            return str(plain) if kind is str else str(plain).encode(), _EXACT
+            fit = _CHANGES_KIND if type(plain) is int else _EXACT
+            return str(plain) if kind is str else str(plain).encode(), fit
         value = convert(plain, kind)
         try:
             again = to_plain(value)
@@ -131,7 +132,8 @@ class Codec(Generic[T]):
         if kind is bytes:
             return self._write(back)
         # What is stored is what was read back. So an `int` in the place of a `float` becomes one, as Rust needs.
-        _own_defaults(back)
+        if _own_defaults(back):
+            back = unchanged(value, convert(fetch(store(to_plain(back))), kind))
         again = store(to_plain(back))
         if again != stored:
             back, fit = self._read(again, fetch(again), kind)
@@ -148,7 +150,7 @@ class Codec(Generic[T]):
 def _checked(upgrades: Upgrades[T], type: Any) -> Upgrades[T]:
     if not isinstance(upgrades, Mapping) or not all(map(callable, upgrades.values())):
         raise TypeError("`upgrade_from` maps each older type to a function, as in {SeatV1: to_seat}")
-    if (type is Any and upgrades) or any(old == type for old in upgrades):
+    if (type is Any and upgrades) or any(old == type or (old, type) == (str, bytes) for old in upgrades):
         raise TypeError("that upgrade would never run: the present type reads all that it does")
     return dict(upgrades)
 

@@ -180,11 +180,11 @@ class Map(_Collection, Generic[K, T]):
         plain, item = self._keys.encode(key), self._values.encode(value)
         if not self._ask(tx, "insert", plain, item):
             return False
-        if len(self._by_value(tx).spellings(plain)) < 2:
+        if (twin := self._stored_twin(tx, plain)) is None:
             return True
         # An entry keeps the spelling of its key, which a reader in Rust depends on.
         self._ask(tx, "remove", plain)
-        return bool(self._ask(tx, "insert", self._by_value(tx).spellings(plain)[0], item))
+        return bool(self._ask(tx, "insert", twin, item))
 
     def remove(self, tx: Tx, key: K) -> T | None:
         """Returns the value that it had."""
@@ -231,9 +231,16 @@ class Map(_Collection, Generic[K, T]):
     def _look_up(self, tx: Tx, request: str, key: K) -> Any:
         plain = self._keys.encode(key)
         found = self._ask(tx, request, plain)
-        if not found and (spellings := self._by_value(tx).spellings(plain)):
-            found = self._ask(tx, request, spellings[0])
+        if not found and (twin := self._stored_twin(tx, plain)) is not None:
+            found = self._ask(tx, request, twin)
         return found
+
+    def _stored_twin(self, tx: Tx, plain: Any) -> Any:
+        """Another spelling of this key that is stored, or `None`."""
+        for spelling in self._by_value(tx).other_spellings(plain):
+            if self._ask(tx, "contains", spelling):
+                return spelling
+        return None
 
     def _by_value(self, tx: Tx) -> ByValue:
         def read(start: Any, end: Any, limit: int | None, reverse: bool) -> Any:

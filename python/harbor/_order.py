@@ -46,11 +46,16 @@ class ByValue:
         """If not, it has one spelling, and the same keys come before it in both orders."""
         return next(self._numbers(key, ()), None) is not None
 
-    def spellings(self, key: Any) -> list[Any]:
-        """The stored keys that equal this one."""
-        if not self.has_numbers(key):
-            return []
-        return [entry[0] for entry in self.range([(key, operator.ge), (key, operator.le)], None, False)]
+    def other_spellings(self, key: Any) -> list[Any]:
+        """Other keys that equal this one. None that is stored is left out."""
+        spellings, numbers = [key], [*self._numbers(key, ())]
+        for path, number in numbers:
+            if (twin := _twin(number)) is not None:
+                is_last = path == numbers[-1][0]
+                spellings += [
+                    _replace(it, path, twin) for it in spellings if is_last or self._any(it, path, twin)
+                ]
+        return spellings[1:]
 
     def range(self, bounds: list[Bound], limit: int | None, reverse: bool) -> list[Any]:
         found = self._merge(bounds, limit, reverse)
@@ -82,13 +87,15 @@ class ByValue:
         (path, number), *later = numbers
         yield _prefix(key, path, -math.inf)
         for nearest in _at_or_above(number):
-            start, end = _prefix(key, path, nearest), _prefix(key, path, _next(nearest))
-            yield from (start, end)
-            # To follow a spelling that no stored key has would double the work at each number.
+            yield from (_prefix(key, path, nearest), _prefix(key, path, _next(nearest)))
             if nearest == number and (
-                not later or type(nearest) is type(number) or self._read(start, end, 1, False)
+                not later or type(nearest) is type(number) or self._any(key, path, nearest)
             ):
                 yield from self._cuts(_replace(key, path, nearest), later)
+
+    def _any(self, key: Any, path: Path, number: float) -> bool:
+        """Whether a stored key begins so. To follow a spelling that none has would double the work at each number."""
+        return bool(self._read(_prefix(key, path, number), _prefix(key, path, _next(number)), 1, False))
 
     def _numbers(self, key: Any, path: Path) -> Iterator[tuple[Path, float]]:
         if isinstance(key, (list, tuple)):
@@ -96,6 +103,13 @@ class ByValue:
                 yield from self._numbers(field, (*path, index))
         elif type(key) in (int, float) and self._takes_floats(path):
             yield path, key
+
+
+def _twin(number: float) -> float | None:
+    """The equal number of the other kind, if a key can hold it."""
+    if isinstance(number, int):
+        return float(number) if float(number) == number else None
+    return int(number) if number.is_integer() and int(number) in _INTS else None
 
 
 def _at_or_above(number: float) -> Iterator[float]:

@@ -228,6 +228,23 @@ def test_a_map_with_both_kinds_of_number_acts_as_a_sorted_dict(node: Harbor, see
     node.atomically(body)
 
 
+@pytest.mark.parametrize("key", [14, 14.0, ("north", 14)])
+def test_a_new_key_or_a_miss_costs_one_more_lookup_and_no_range(node: Harbor, key: Any) -> None:
+    asked = []
+
+    class Watched(Map[Any, Any]):
+        def _ask(self, tx: Tx, *request: object) -> Any:
+            asked.append(request[0])
+            return super()._ask(tx, *request)
+
+    def body(tx: Tx) -> None:
+        asked.clear()
+        assert Watched("slots").get(tx, key) is None and Watched("slots").insert(tx, key, "free")
+
+    node.atomically(body)
+    assert asked == ["get", "contains", "insert", "contains"]
+
+
 def test_a_key_of_many_numbers_is_not_looked_for_in_every_spelling(node: Harbor) -> None:
     def body(tx: Tx) -> None:
         wide = Map("wide")

@@ -170,6 +170,20 @@ def test_a_number_of_another_kind_does_not_hide_an_upgrade(node: Harbor) -> None
     assert read(node, {"price": 250.0}, Euros, **how) == Euros(250)
 
 
+def test_digits_and_their_int_do_not_hide_an_upgrade(node: Harbor) -> None:
+    to_label = {int: lambda berth: f"berth {berth}"}
+    assert [read(node, it, str, upgrade_from=to_label) for it in (7, "7")] == ["berth 7", "7"]
+    assert read(node, 7, bytes, upgrade_from={int: lambda byte: bytes([byte])}) == b"\x07"
+    for old in str, bytes:
+        assert [read(node, it, int, upgrade_from={old: lambda it: int(it, 16)}) for it in ("10", 10)] == [
+            16,
+            10,
+        ]
+    assert (read(node, "10", int, upgrade_from={float: round}), read(node, 10, str)) == (10, "10")
+    with pytest.raises(TypeError, match="never run"):
+        Object("key", bytes, upgrade_from={str: bytes.fromhex})
+
+
 def test_a_set_writes_the_defaults_that_its_get_filled_in(node: Harbor) -> None:
     @dataclass
     class Job:
@@ -180,6 +194,18 @@ def test_a_set_writes_the_defaults_that_its_get_filled_in(node: Harbor) -> None:
     node.atomically(lambda tx: tx.set("jobs", [{"id": 1}]))
     node.atomically(lambda tx: tx.set(jobs, tx.get(jobs, [])))
     assert node.atomically(lambda tx: tx.get("jobs")) == [{"id": 1, "retries": 3}]
+
+
+def test_a_float_whose_default_is_an_int_is_set_after_a_get_fills_it_in(node: Harbor) -> None:
+    @dataclass
+    class Job:
+        id: int
+        price: float = 0
+
+    job = Object("job", Job)
+    node.atomically(lambda tx: tx.set("job", {"id": 1}))
+    node.atomically(lambda tx: tx.set(job, tx.get(job, Job(2))))
+    assert repr(node.atomically(lambda tx: tx.get("job"))) == "{'id': 1, 'price': 0.0}"
 
 
 def test_a_declared_upgrade_refuses_nothing_that_the_present_type_reads(node: Harbor) -> None:

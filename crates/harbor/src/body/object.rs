@@ -50,8 +50,9 @@ impl<T> Object<T> {
     /// Also reads what was stored as an `Old`, and makes a `T` of it. The stored value changes only at the next `set`.
     ///
     /// `Old` too must keep all that is stored. Call this once for each older type. The first type that fits exactly reads
-    /// the value, or else the first that only adds fields, or else the first that turns integers into floats or back. `T` comes
-    /// first, and then the others as they were declared.
+    /// the value, or else the first that only adds fields, or else the first that takes one kind for another:
+    /// an integer for a float or for its digits, text for a `Vec<u8>`, or the reverse. `T` comes first, and then the others as
+    /// they were declared. What Redis's `SET` wrote is text, and what `INCR` wrote is an integer.
     ///
     /// ```
     /// # let dir = tempfile::tempdir().unwrap();

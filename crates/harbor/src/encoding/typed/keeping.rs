@@ -22,15 +22,16 @@ const LEAST_BYTES: usize = 64 << 10;
 pub enum Fit {
     Exact,
     AddsFields,
-    /// An integer would become a float, or the reverse. So this type did not store it, as one with fewer fields may have.
-    ChangesNumbers,
+    /// An integer would become a float, or a string would have another [kind](crate::Kind), as with 7 and "7".
+    /// So this type did not store it, as one with fewer fields may have.
+    ChangesKind,
 }
 
 impl Fit {
     /// Of two heads that are equal by value.
     pub(super) fn of_heads(old: Head, new: Head) -> Fit {
         let [old, new] = [old, new].map(|head| matches!(head, Head::Float(_)));
-        if old == new { Fit::Exact } else { Fit::ChangesNumbers }
+        if old == new { Fit::Exact } else { Fit::ChangesKind }
     }
 }
 

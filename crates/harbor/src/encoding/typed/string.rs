@@ -22,17 +22,23 @@ pub fn of(written: &Written) -> Option<(Kind, Vec<u8>)> {
     }
 }
 
-/// The string is kept if the type would write the same bytes, in whichever form.
+/// The string is kept if the type would write the same bytes, in whichever form. It fits exactly only in the stored form.
 pub fn decode<T: Serialize + DeserializeOwned>(kind: Kind, stored: &[u8]) -> Checked<(T, Fit)> {
     let value = read(kind, stored)?;
-    if [typeid::of::<Vec<u8>>(), typeid::of::<String>()].contains(&typeid::of::<T>()) {
-        return Ok((value, Fit::Exact));
+    let fit_as = |written| if written == kind { Fit::Exact } else { Fit::ChangesKind };
+    for (known, written) in [(typeid::of::<Vec<u8>>(), Kind::Bytes), (typeid::of::<String>(), Kind::String)] {
+        if known == typeid::of::<T>() {
+            return Ok((value, fit_as(written)));
+        }
     }
     if_kept(value, |again| match Head::take(&mut &again.cbor[..]) {
-        Some(Head::Text(bytes) | Head::Bytes(bytes)) if bytes == stored => Ok(Fit::Exact),
-        Some(Head::List(_)) => keeping::keeps(&writer::write(&stored).map_err(|_| Loss::CHANGE)?.cbor, again),
+        Some(Head::Text(bytes) | Head::Bytes(bytes)) if bytes == stored => Ok(fit_as(Kind::String)),
+        Some(Head::List(_)) => {
+            let list = writer::write(&stored).map_err(|_| Loss::CHANGE)?;
+            Ok(keeping::keeps(&list.cbor, again)?.max(fit_as(Kind::Bytes)))
+        }
         Some(other) if digits(other.by_value()).is_some_and(|digits| digits.as_bytes() == stored) => {
-            Ok(Fit::of_heads(other.by_value(), other))
+            Ok(Fit::of_heads(other.by_value(), other).max(fit_as(Kind::Integer)))
         }
         _ => Err(Loss::CHANGE),
     })

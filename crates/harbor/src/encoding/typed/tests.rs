@@ -212,6 +212,24 @@ fn a_nan_is_stored_wherever_another_float_is_and_excuses_nothing() {
     assert!(change::<Option<u32>>(&f64::NAN).is_err());
 }
 
+/// The hidden one and its stored twin answer serde, `==` and `Debug` alike, so no rule can take one and refuse the other.
+#[test]
+fn beside_a_nan_only_what_debug_shows_can_be_told_apart() {
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Gauge(f64, #[serde(skip)] u8);
+    impl Debug for Gauge {
+        fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            self.0.fmt(f)
+        }
+    }
+    let pair = [Gauge(f64::NAN, 0), Gauge(f64::NAN, 1)];
+    let [plain, hidden] = pair
+        .each_ref()
+        .map(|gauge| (to_cbor(gauge), format!("{gauge:?}"), pair.each_ref().map(|other| gauge == other)));
+    assert_eq!(plain, hidden);
+    assert!(encode(&pair[0]).is_ok() && encode(&Gauge(1.0, 1)).is_err());
+}
+
 #[test]
 fn a_number_of_another_kind_does_not_hide_an_upgrade() {
     stored! { struct Euros { field: f64, note: Option<u8> } }
@@ -226,6 +244,30 @@ fn a_number_of_another_kind_does_not_hide_an_upgrade() {
     grown.add(|cents: Field<i64>| Ok(Euros { field: cents.field as f64 / 100.0, note: None }));
     assert_eq!(read_by(&grown, Field { field: 250.0 }).map(|euros| euros.field), Ok(250.0));
     assert_eq!(read_by(&grown, Field { field: 250 }).map(|euros| euros.field), Ok(2.5));
+}
+
+#[test]
+fn a_string_of_another_kind_does_not_hide_an_upgrade() {
+    let mut label = Upgrades::NONE;
+    label.add(|berth: u32| Ok(format!("berth {berth}")));
+    label.add(|bytes: Vec<u8>| Ok(hex::encode(bytes)));
+    assert_eq!(read_by(&label, 7).as_deref(), Ok("berth 7"));
+    assert_eq!(read_by(&label, b"7".to_vec()).as_deref(), Ok("37"));
+    assert_eq!(read_by(&label, "7".to_owned()).as_deref(), Ok("7"));
+    let mut number = Upgrades::NONE;
+    number.add(|text: String| Ok(i64::from_str_radix(&text, 16)?));
+    assert_eq!((read_by(&number, "10".to_owned()), read_by(&number, 10)), (Ok(16), Ok(10)));
+    let mut bytes = Upgrades::NONE;
+    bytes.add(|text: String| Ok(hex::decode(text)?));
+    assert_eq!(read_by(&bytes, "37".to_owned()), Ok(vec![0x37]));
+    assert_eq!(read_by(&bytes, b"37".to_vec()), Ok(b"37".to_vec()));
+    let mut class = Upgrades::NONE;
+    class.add(|_: u8| Ok(Some("old".to_owned())));
+    assert_eq!(read_by(&class, 1), Ok(Some("old".to_owned())));
+    // What Redis's `SET` wrote is still the present type's, if no older one fits better.
+    let mut wider = Upgrades::<i64>::NONE;
+    wider.add(|_: u8| Ok(0));
+    assert_eq!(wider.decode(Kind::String, b"10"), Ok(10));
 }
 
 stored! {

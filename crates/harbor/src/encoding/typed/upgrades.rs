@@ -58,13 +58,13 @@ impl<T> Upgrades<T> {
 }
 
 impl<T: Serialize + DeserializeOwned> Upgrades<T> {
-    /// By the first of the types that fit best. So neither a default nor a wider number can hide an upgrade.
+    /// By the first of the types that fit best. So neither a default nor another kind of number or string can hide an upgrade.
     pub(crate) fn decode(&self, kind: Kind, bytes: &[u8]) -> Checked<T> {
         let (mut current, mut problems) = match decode_with_fit(kind, bytes) {
             Ok(read) => (Some(read), Vec::new()),
             Err(problem) => (None, vec![problem]),
         };
-        for worst in [Fit::Exact, Fit::AddsFields, Fit::ChangesNumbers] {
+        for worst in [Fit::Exact, Fit::AddsFields, Fit::ChangesKind] {
             if let Some((value, _)) = current.take_if(|(_, fit)| *fit <= worst) {
                 return Ok(value);
             }
