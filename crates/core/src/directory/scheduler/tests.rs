@@ -105,7 +105,7 @@ impl Root {
 
 impl Request {
     /// A first try, from a member on a quick link.
-    pub(super) fn plain(ticket: Ticket, member: NodeId, claims: Vec<Claim>) -> Request {
+    pub(in crate::directory) fn plain(ticket: Ticket, member: NodeId, claims: Vec<Claim>) -> Request {
         Request {
             ticket,
             member,

@@ -2,6 +2,8 @@
 //! nothing durable.
 
 mod prefetch;
+#[cfg(test)]
+mod tests;
 
 use super::fork::Fork;
 use super::gate::{Decision, Gate};
