@@ -17,12 +17,18 @@ use std::time::Duration;
 /// turn. That is forgotten after this many turn deadlines without a fencing.
 const FORGIVE_AFTER: u32 = 100;
 const MAX_DOUBLINGS: u32 = 5;
+/// On a machine that is short of processor time, a sound member's round trip is often this many times the usual one.
+const SPREAD_UNDER_LOAD: u32 = 6;
 
 pub(super) struct SessionTable {
     /// Sorted by id.
     members: Vec<MemberSession>,
     /// `None` until the homes have been heard in this view. Members meanwhile go by what they were last told.
     memory_full: Option<bool>,
+    /// A round trip of up to this is put down to the load, and not to the link.
+    excused: Duration,
+    /// One that needs longer deadlines is slow, whatever the cause.
+    most_excused: Duration,
 }
 
 #[derive(Default)]
@@ -57,16 +63,23 @@ pub(super) struct Debts {
 }
 
 impl MemberSession {
-    fn lag_us(&self) -> u32 {
-        self.link.round_trip().as_micros().try_into().unwrap_or(u32::MAX)
+    /// Its round trip, or zero if that is no longer than `excused`.
+    fn lag_us(&self, excused: Duration) -> u32 {
+        let lag = self.link.round_trip();
+        if lag > excused { lag.as_micros().try_into().unwrap_or(u32::MAX) } else { 0 }
     }
 
     /// A slow link's round trip, to be added to each deadline. Otherwise every turn would be revoked, and
     /// taken again.
     fn slowness(&self, timing: &Timing) -> Duration {
         let lag = self.link.round_trip();
-        if lag > timing.turn_deadline / 2 { lag.min(timing.longest_round_trip()) } else { Duration::ZERO }
+        if lag > longest_plain_lag(timing) { lag.min(timing.longest_round_trip()) } else { Duration::ZERO }
     }
+}
+
+/// The longest round trip that the plain deadlines allow for.
+fn longest_plain_lag(timing: &Timing) -> Duration {
+    timing.turn_deadline / 2
 }
 
 impl Debts {
@@ -83,6 +96,8 @@ impl SessionTable {
                 .map(|&id| MemberSession { id, link: cx.outbox.health.speed(id), ..MemberSession::default() })
                 .collect(),
             memory_full: cx.settings.memory_limit.is_none().then_some(false),
+            excused: Duration::ZERO,
+            most_excused: longest_plain_lag(&cx.settings.timing),
         }
     }
 
@@ -206,11 +221,20 @@ impl SessionTable {
         }
     }
 
-    /// The members whose requests may be resting, though their links are slow no longer.
+    /// Compares the links with each other. Returns the members whose requests may be resting, though their links are
+    /// slow no longer.
+    ///
+    /// Load delays every member, so only one that stands out is slow. But only the quick ones say what is usual: links
+    /// that are all slow do not excuse each other.
     pub fn take_recovered(&mut self, is_slow: impl Fn(u32) -> bool) -> Vec<MemberIndex> {
+        let lags_us = self.members.iter().map(|member| member.lag_us(Duration::ZERO));
+        let mut quick = Vec::from_iter(lags_us.filter(|&lag_us| !is_slow(lag_us)));
+        quick.sort_unstable();
+        let usual_us = quick.get(quick.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        self.excused = (Duration::from_micros(usual_us.into()) * SPREAD_UNDER_LOAD).min(self.most_excused);
         let mut recovered = Vec::new();
         for (index, member) in self.members.iter_mut().enumerate() {
-            if member.may_rest && !is_slow(member.lag_us()) {
+            if member.may_rest && !is_slow(member.lag_us(self.excused)) {
                 member.may_rest = false;
                 recovered.push(MemberIndex(index as u16));
             }
@@ -219,7 +243,7 @@ impl SessionTable {
     }
 
     pub fn lag_us(&self, member_index: MemberIndex) -> u32 {
-        self.at(member_index).lag_us()
+        self.at(member_index).lag_us(self.excused)
     }
 
     /// The member found its link slow when it attached. That is enough, so that its backlog of requests finds it
