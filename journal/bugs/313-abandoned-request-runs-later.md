@@ -13,4 +13,4 @@ With go-redis at its defaults and a cut of 12 s, each of 12 callers had one call
 
 **Test.** `crates/redis/tests/redis/abandoned.rs`, and `a_node_that_was_paused_runs_nothing_for_a_client_that_has_hung_up_meanwhile` in `crates/cli/tests/operate/abandoned.rs`. Those of a cut, of a lost record, of a start and of a pause were seen to fail without the fix.
 
-**Cost.** A client that sends and closes loses its requests if it meets an outage of over half a second. A Redis server wakes ten times a second, and each transaction can be withdrawn, which takes two allocations.
+**Cost.** A client that sends and closes loses its requests if it meets an outage of over half a second. A Redis server that has clients wakes ten times a second, and each transaction can be withdrawn, which takes two allocations.

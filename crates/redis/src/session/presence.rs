@@ -6,6 +6,7 @@
 
 use super::Service;
 use super::host::Clock;
+use event_listener::Event;
 use harbor::Cancel;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -23,10 +24,17 @@ const SWEEP_EVERY: Duration = Duration::from_millis(20);
 /// The clients of one node.
 #[derive(Default)]
 pub(super) struct Clients {
-    /// By session.
-    open: Mutex<BTreeMap<usize, Arc<Presence>>>,
+    open: Mutex<Open>,
+    first_has_come: Event,
     /// By the clock, in microseconds: when the node last looked at itself, and found that it had not been paused of late.
     calm_at: Arc<AtomicU64>,
+}
+
+#[derive(Default)]
+struct Open {
+    by_session: BTreeMap<usize, Arc<Presence>>,
+    /// Since when the node has been looking at itself. It does not while it has no client.
+    watched_since: Option<Duration>,
 }
 
 /// Whether one client still wants its requests run.
@@ -48,22 +56,61 @@ impl Clients {
         is_closed: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Arc<Presence> {
         let (is_closed, calm_at) = (Box::new(is_closed), self.calm_at.clone());
+        let (mut open, now) = (self.open.lock(), clock.now());
+        if open.watched_since.is_none() {
+            open.watched_since = Some(now);
+            self.calm_at.store(now.as_micros() as u64, SeqCst);
+            self.first_has_come.notify(1);
+        }
         let presence =
             Arc::new(Presence { is_closed, clock, calm_at, gone: Cancel::new(), turn: None.into() });
-        self.open.lock().insert(id, presence.clone());
+        open.by_session.insert(id, presence.clone());
         presence
     }
 
+    /// For a new client. A pause of a node that had none shows only in how long its input has `waited`.
+    pub fn note_wait(&self, client: &Presence, waited: impl FnOnce() -> Duration) {
+        let since = self.open.lock().watched_since;
+        if since.is_some_and(|since| client.clock.now() < since + OUTAGE) && waited() > OUTAGE {
+            client.give_up_if_closed();
+        }
+    }
+
+    /// Returns since when the node has been looking at itself.
+    async fn wait_for_first(&self) -> Duration {
+        loop {
+            let has_come = self.first_has_come.listen();
+            if let Some(since) = self.open.lock().watched_since {
+                return since;
+            }
+            has_come.await;
+        }
+    }
+
+    /// Returns whether there is no client, and the node has so stopped looking.
+    fn rest_if_none(&self) -> bool {
+        let mut open = self.open.lock();
+        if open.by_session.is_empty() {
+            open.watched_since = None;
+        }
+        open.watched_since.is_none()
+    }
+
     pub fn remove(&self, id: usize) {
-        self.open.lock().remove(&id);
+        self.open.lock().by_session.remove(&id);
     }
 }
 
 impl Service {
     /// What must go on for as long as the node has sessions whose clients can hang up. It never ends.
     pub async fn watch_clients(&self) {
-        let (mut looked_at, mut served_at, mut calm_from) =
-            (self.clock.now(), self.clock.now(), Duration::ZERO);
+        loop {
+            self.watch_until_none_is_left(self.clients.wait_for_first().await).await;
+        }
+    }
+
+    async fn watch_until_none_is_left(&self, since: Duration) {
+        let (mut looked_at, mut served_at, mut calm_from) = (since, since, Duration::ZERO);
         loop {
             let (is_serving, now) = (self.host.is_serving(), self.clock.now());
             if now - std::mem::replace(&mut looked_at, now) > OUTAGE {
@@ -77,8 +124,10 @@ impl Service {
             }
             let is_out = now < calm_from || now - served_at > OUTAGE;
             if is_out {
-                let clients = Vec::from_iter(self.clients.open.lock().values().cloned());
+                let clients = Vec::from_iter(self.clients.open.lock().by_session.values().cloned());
                 clients.iter().for_each(|client| client.give_up_if_closed());
+            } else if is_serving && self.clients.rest_if_none() {
+                return;
             }
             self.clock.sleep(if is_out { SWEEP_EVERY } else { LOOK_EVERY }).await;
         }
