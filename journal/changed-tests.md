@@ -283,3 +283,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: growth beside members that are dead for good | 14 seeds of 2,000 waited for an `add` that must wait. The operator removes those members beside it, as the runbook says, and gives the word past the bound | The change must still end, with exactly those members. A second reader agreed, by reading |
 | `nobody_is_told_to_kill_a_node_that_a_standing_view_needs` (bug 295) | It demanded the advice to give up a hung disk with 2 of 3, and 4 of 5, down. That loses data | Its other checks stay, and `a_disk_is_given_up_only_if_the_others_hold_every_write` has every state. A second reader agreed that the old test was wrong, and found the new ones stricter, by reading |
 | Tests that searched the core's English | They match on `Trouble` and `Halt` | The same states, with the nodes and counts that they named. A second reader found them as strict, by reading |
+| `skipping_a_sync` (bug 348) | It searched for two sentences that have left the core | It searches for the two `Trouble`s that they stood for, with the same seeds. No second reader yet |

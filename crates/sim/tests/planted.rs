@@ -13,7 +13,7 @@ const APPLIED_TWICE: &[&str] = &["a value that no transaction committed"];
 const MISSING_WRITE: &[&str] = &["lost write", "stale read"];
 const WRONG_ANSWER: &[&str] = &[APPLIED_TWICE[0], "lost write", "stale read", "read from the future"];
 const WRONG_SNAPSHOT: &[&str] = &["cycle", "an inconsistent state"];
-const LOST_LOG: &[&str] = &["cannot be rebuilt", "have lost their disks", TOO_FEW_COPIES[0]];
+const LOST_LOG: &[&str] = &["Gap {", "DisksLost {", TOO_FEW_COPIES[0]];
 const NO_ORDER: &[&str] = &["no order explains what the Redis clients saw"];
 const TOO_FEW_COPIES: &[&str] = &["a minority could lose"];
 
