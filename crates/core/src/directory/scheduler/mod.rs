@@ -131,7 +131,7 @@ impl TourScheduler {
             None if !is_counted => Offer::Uncounted(request),
             _ => {
                 cx.counters.counted += 1;
-                self.wait_queues.join(&request, None, false);
+                self.wait_queues.join(&request, None, false, &self.scales);
                 Offer::Admit(request)
             }
         }
@@ -147,7 +147,7 @@ impl TourScheduler {
         }
         if !request.wants_hot_object() || request.is_urgent {
             cx.counters.counted += 1;
-            self.wait_queues.join(&request, None, true);
+            self.wait_queues.join(&request, None, true, &self.scales);
             return Offer::Admit(request);
         }
         cx.reached(Rare::SlowMemberRequestRests);
@@ -182,7 +182,10 @@ impl TourScheduler {
         if self.visit.is_empty() && cx.now >= self.resting.next_visit() {
             self.visit = self.resting.visit(cx.now, &self.wait_queues);
         }
-        let slow = self.visit.pop_front().inspect(|request| self.wait_queues.join(request, None, true));
+        let slow = self
+            .visit
+            .pop_front()
+            .inspect(|request| self.wait_queues.join(request, None, true, &self.scales));
         slow.map(|request| Released { request, is_counted: true })
             .or_else(|| self.ring.release(cx, &mut self.wait_queues, &self.scales))
     }

@@ -157,7 +157,7 @@ impl Ring {
                 cell.awaited.insert(request.ticket);
             }
             if is_counted {
-                wait_queues.join(&request, under.map(|under| under.object), false);
+                wait_queues.join(&request, under.map(|under| under.object), false, scales);
             }
             under.inspect(|under| wait_queues.unpark(under.object));
             self.leaving.push_back((Released { request, is_counted }, since));

@@ -45,6 +45,11 @@ impl Scales {
         }
     }
 
+    /// Whether a few counted turns will find the long queues. Where two or three writers make one, there are too many.
+    pub fn is_sample_enough(&self) -> bool {
+        self.long_queue > 3
+    }
+
     /// Whether its member is on a slow link.
     pub fn lags(&self, request: &Request) -> bool {
         self.is_slow_link(request.lag_us)

@@ -115,10 +115,12 @@ impl QueueEstimates {
     ///
     /// One that has merely met somebody is counted only where others are. If it opened entries for its other objects,
     /// the count would spread to ever more turns as they took longer, and a backlog would make each request dearer.
-    pub fn join(&mut self, request: &Request, under: Option<ObjectId>, is_late: bool) {
+    /// Only between distant sites is that worth its price.
+    pub fn join(&mut self, request: &Request, under: Option<ObjectId>, is_late: bool, scales: &Scales) {
         let is_touring = request.wants_hot_object();
         let mut claims = SmallVec::<[Claim; 8]>::from_slice(&request.claims);
-        if !(is_touring || is_late || under.is_some() || self.samples(request)) {
+        let is_watched = is_touring || is_late || under.is_some() || self.samples(request);
+        if !is_watched && scales.is_sample_enough() {
             claims.retain(|claim| self.queues.get(claim.object).is_some());
         }
         let turn = CountedTurn { claims, is_touring, is_late };
