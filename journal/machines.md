@@ -22,7 +22,7 @@ own cores. So only the cluster could judge a design, and its sets of machines di
 The code is in `crates/sim/src/world/machines/`, and the prices are in its `model.rs`.
 
 - **Cores.** A thread that is woken can run about 55 µs later, and then waits for a core: role holders first, then the rest. It takes all its inputs, runs its bodies, pays, and sends.
-- **Prices** are for wake-ups, packets, bytes, messages, objects moved, requests parked, bodies and disk operations. None names a message or a role, so they should outlast a new log or scheduler. They are estimates, fitted to the totals below.
+- **Prices** are for wake-ups, packets, bytes, messages, objects moved, requests parked or counted, bodies and disk operations. None names a message or a role, so they should outlast a new log or scheduler. They are estimates, fitted to the totals below.
 - **A tunnel** at each end carries what leaves a machine, at 36 µs a packet, on the same cores. Inside a rack there is no delay, as on the reference cluster.
 - **The policy is the real one.** Intervals, the poll delay and the client's slack come from the code that real nodes use (`Timing::for_cluster`, `pacer.rs`, `submit_slack`). Only the three priorities and the order of the loop are written again.
 - Machines differ by up to a quarter, in the same way for every seed. Loading and the census are free.

@@ -1,6 +1,6 @@
 # Slow members: rests and visits
 
-**Decision.** One rule at the root replaced the hubs' throttle. A member is slow if its last two round trips to its hub each took over 30 ms (more between distant sites).
+**Decision.** One rule at the root replaced the hubs' throttle. A member is slow if its last two round trips to its hub each took over 30 ms (more between distant sites, and [under load](cliff.md#load-is-taken-for-slowness)).
 If its request would meet anybody, it *rests*. Now and then all resting requests have a *visit*: those that can run within one round trip are admitted, the oldest first, and the others rest on.
 
 Visits are at least 8 round trips apart. Within that, each member should have one every 32 round trips, or every 3 s. A hub does three small things for this:

@@ -336,6 +336,9 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [346](346-committing-node-seems-cut-off.md) | A node that commits, but hears no leader, drops the requests of clients that send and close | fixed |
 | [347](347-idle-redis-server-wakes.md) | A Redis server with no client wakes ten times a second | fixed |
 | [348](348-planted-sync-looks-for-old-words.md) | The test of a skipped sync looks for words that the simulator no longer says | fixed |
+| [351](351-counting-spreads.md) | A backlog at the root makes it count ever more turns | fixed |
+| [352](352-put-off-messages-are-not-prefetched.md) | A request that the root has put off costs it over twice as much | fixed |
+| [353](353-load-is-taken-for-a-slow-link.md) | On a starved machine, sound members are taken for slow | fixed |
 | [355](355-remembered-write-off.md) | Old disks remember a write-off, and start a second cluster on it | fixed |
 | [356](356-replace-waits-for-a-removed-node.md) | `replace` waits for a member that has been removed | fixed |
 | [373](373-python-int-default-of-a-float.md) | A Python `set` refuses a `float` field whose default is an int | fixed |
