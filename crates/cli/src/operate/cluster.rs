@@ -127,7 +127,10 @@ fn announce_added(nodes: Vec<NodeId>) {
 
 fn remove(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<()> {
     cluster.remove(nodes)?;
-    println!("Removed {}. A removed node may be stopped, and its disk erased.", words::nodes(nodes.to_vec()));
+    println!(
+        "Removed {}. Stop a removed node for good, and then erase its data and its cluster file.",
+        words::nodes(nodes.to_vec())
+    );
     Ok(())
 }
 
