@@ -1204,3 +1204,77 @@ Each workload ran once, with the seed and the options used at 0122f20. All verif
 | `role-fails` | 600 | 1,058,292 | 0.9 s |
 | `shift-change`, `shift-peak` | 600 | 307,635 each | |
 | `thousand` | 1,000 | 307,265 | |
+
+## At c44b50fc, and with the tick
+**No history had a wrong answer or a lost write.** One staged case has a stale read, as it has at `7147bca1`: [a removed node that is started again](#a-removed-node). No new bug was found.
+These were test builds, which are optimized, on a machine with a load of 10 to 170. So the runs judge answers, and say little of waits. Nothing ran on over 40 nodes or on two machines.
+No power was cut: a blackout kills every process, in one episode while all disks hang. A copy of the scripts that predate `harbor found` or the bound on growth was given those steps.
+
+### What the documents promise, against `7147bca1`
+| | Promise | Id |
+|---|---|---|
+| New | A node that is out of service runs nothing more of a connection that it finds closed. One that serves runs all that was sent | N1 |
+| New | A salvage only reads, and its verdict says what the backup has | N2 |
+| New | Growth past twice the smallest size is refused without the operator's word. A disk may be emptied when `status` says so | N3 |
+| New | A stalled reader of the log stops no node. Names may have IPv6 addresses. A clock that is behind fails no certificate | N4 |
+| Stronger | A typed `get` drops and changes nothing, and a `set` reads back equal. A change of type is declared | D41 |
+| Withdrawn on purpose | `force-start`. Mixed formats, and the way back from an upgrade; disks and backups of formats 26 to 28 still open whole | D13, D65 |
+| Weaker on purpose | An `add` needs every member. Past the bound, promise 1 rests on the operator's word | D11, B1 |
+| Weaker on purpose | A paused Rust body keeps a thread, and beyond 4,096 of them others wait to start | D70 |
+| Weaker | A removed node must not be started on its old disk, and counts against f on an empty one | B1, B10 |
+| Weaker | A write-off holds for one start, which is the cost of [bug 355](bugs/355-remembered-write-off.md) | D6 |
+| Reworded | Starting a node on an old or empty disk was "always safe", short of half the nodes. The runbook says to ask `status` first. The bound is the same | D10 |
+| Reworded | Data needs memory "several times over", where it was "about three times" | |
+| Open bugs that are listed as limits | 70, 131, 168 and 186 (`WATCH` loops); 88 and 234 (a majority that waits); 233 (names that collide); 102 (a type that never ends). Each still behaves as it did | B5, D5, D20, D34, D41, D46, D49 |
+
+The shorter README dropped no promise: each is in `docs/` or the changelog. Its example still calls a `WATCH` loop one that "cannot lose for ever", with no word of the conditions.
+
+### A removed node
+Of four nodes, node 1 is down while node 3 is removed, and a write is acknowledged. All stop, and node 0's disk is put back. Nodes 0 and 1 start with the old cluster file, and so does node 3, on an empty disk. Node 2 is late.
+**They serve, and a read misses the write,** though only one disk of three has failed. With the new file on nodes 0 and 1, they refuse. `7147bca1` does the same in both cases.
+
+So the hole is old, and the condition is new. The promises of `7147bca1` made an exception only for a cluster that had grown. They did count a write-off against f.
+Their runbook said to erase a removed machine's cluster file and never to use its id again, and the journal put its disk outside the promise. This case breaks those instructions, but no condition of that page.
+It is a second place where promise 1 rests on the operator. `remove` said that such a node "may be stopped", and we changed that to an instruction.
+
+### The runs at c44b50fc
+| Run | Seeds | Verdict |
+|---|---|---|
+| `harbor-audit local`: 3 nodes, with rude clients; 4; 9, with the library; 5, `--hard` | 461403, 461404, 461409, 461405 | All kept: 186,406 acknowledged, and the longest wait was 8.9 s |
+| Rust members; Python members; scans | 461445, 461415, 461425 | Passed: 58,485 commits, and 73 faults in all |
+| One-way cuts | 461455 | Kept: 28,103 acknowledged |
+| From `7147bca1` to format 29 under load, with three kills of all in the first start | 461465 | Kept: 28,235 acknowledged |
+| Answers against Redis; limits; the memory limit; single checks of Redis and Python; a holder of 24,000 objects or more | 461435 | Passed |
+| 3,000 `WATCH` loops on one key, twice | | **Failed** both times: one loop lost twice. That is limit 186 |
+| Security | | **Failed** the same 2 checks as before, which ask more than D72 promises. Its check of D13 proves nothing, since the command has gone |
+| The removed node, with all files old, and with one | | **Failed,** and passed: see above |
+| 73 scripts of bugs 1 to 32, 40, 41, 50, 57, 65 and 74 to 97 | | **88 shows.** Those of 2, 3 and 4 were refused their growth, and pass with `--old-copies-destroyed`. That of 81 gave **no verdict:** a variable of ours made it run too long. In 51,000 writes its log stayed under 93 MB |
+| Runs that never began | | Two audits had `library_node` in the wrong folder. Three scripts lacked `harbor found`, and one its arguments. Each was then run once, and is counted above |
+
+### The runs with the tick
+The build was `791d213f`, which has the day's later fixes, with the first form of the tick, before that was committed. `link_interval_ms` turned it on, and the hubs' counters show that it was at work.
+They start again with each process, so the ticks below are a lower bound. The faults were kills, pauses, cuts, wipes, rewinds, blackouts, bad disks and changes of membership.
+
+| Run | Tick | Seed | Ticks | Verdict |
+|---|--:|---|--:|---|
+| `harbor-audit local`: 3 nodes, with rude clients | 5 ms | 461603 | 5,217 | Kept: 58,637 acknowledged |
+| 5 nodes, with the library, and eight hard episodes | 5 ms | 461605 | 3,689 | Kept: 99,100 |
+| 5 nodes, with blocking pops | 20 ms | 461615 | 2,174 | Kept: 33,494 |
+| 9 nodes, with the library, and partial partitions | 8 ms | 461609 | 23,009 | Kept: 99,221 |
+| 40 nodes, 200 clients | 8 ms | 461640 | 29,324 | Kept: 95,096. The longest wait was 11.1 s |
+| One-way cuts | 5 ms | 461655 | 39,325 | Kept: 86,727 |
+| Rust members; Python members | 5 ms | 461645, 461625 | 11,749; 18,696 | Passed: 76,935 commits, and 34 faults |
+| 66 scripts of bugs 1 to 38, 40 to 42, 45, 46, 50, 52, 57, 58, 61, 65, 69 to 72 and 81 | Default | | | None shows |
+
+We also read the tick for a wait that never ends, and found none. A member sleeps for at most three ticks past its hub's last promise, by its own timer. A message that the hub holds has a time of its own, a tick and a half at most.
+A tick renews no lease, a new view drops what was held as it always did, and a stop wakes the loop. A node that loses its role keeps the intervals that it last had, which costs only time.
+
+### Verdicts
+| Verdict | Ids |
+|---|---|
+| **Broken,** by the removed node, as the frozen list words them. Held under the conditions of `docs/promises.md` | B1, B2, B3, B9, B10, D10 |
+| **Broken,** by a limit that showed | B5, D5 (88); D49 (186) |
+| Still broken by an open bug or a limit, which was not staged | B6, D18, D20, D34, D41, D44, D45, D46, D52, D53, D66, D78, D79; D11 (250). D27's two small differences were not looked for |
+| Withdrawn | D13; D65, whose successor held in one run |
+| Not checked | B7, D59, D62 beyond the audit's backups, D63, D70 beyond 4,096 paused bodies; the second half of D30's ten minutes; a real loss of power for D2; N1 beyond the audit's hang-ups, N2, N3 but for its refusal, and N4; builds of one format mixed; every reproduction in Rust |
+| Held, as far as these runs go | The rest |
