@@ -200,7 +200,7 @@ impl SimArgs {
         setup.fixed_intervals |= tuning.link_interval_us.or(tuning.epoch_interval_us).is_some();
         let timing = &mut settings.timing;
         timing.link_interval = tuning.link_interval_us.map_or(timing.link_interval, Duration::from_micros);
-        timing.cell_interval = tuning.link_interval_us.map_or(timing.cell_interval, Duration::from_micros);
+        timing.tick = tuning.link_interval_us.map_or(timing.tick, Duration::from_micros);
         timing.longest_epoch_interval =
             tuning.epoch_interval_us.map_or(timing.longest_epoch_interval, Duration::from_micros);
         timing.epoch_interval = tuning.epoch_interval_us.map_or(timing.epoch_interval, Duration::from_micros);

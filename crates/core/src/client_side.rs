@@ -115,6 +115,12 @@ impl Client {
         self.member.end_snapshot(&mut self.cx, cursor);
     }
 
+    /// Until then a packet from the hub is on its way, and a new transaction should wait for that wake-up. If none has
+    /// come by then, it should wait no longer.
+    pub fn tick_by(&self) -> Time {
+        self.cx.in_drivers_time(self.member.tick_by())
+    }
+
     /// For each of its open transactions, the size of the values that it holds.
     pub fn held_values(&self) -> impl Iterator<Item = usize> {
         self.member.held_values()

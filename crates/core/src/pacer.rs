@@ -15,13 +15,13 @@ const WAKEUPS: u64 = 30;
 const COMFORTABLE: f64 = 0.82;
 const FULL: f64 = 0.97;
 const MOST_STRETCH: f64 = 4.0;
-const POLLS_IN_AN_INTERVAL: u32 = 7;
+const POLLS_IN_A_TICK: u32 = 7;
 
 /// A driver keeps one beside its node.
 pub struct Pacer {
     /// `None` if there is no batching, or the operator has set the intervals.
     usual: Option<Timing>,
-    cell_interval: Duration,
+    tick: Duration,
     stretch: f64,
     /// When it last looked, with the node's wake-ups until then.
     looked: (Time, u64),
@@ -30,7 +30,7 @@ pub struct Pacer {
 impl Pacer {
     pub fn new(timing: &Timing, fixed: bool) -> Pacer {
         let usual = (!fixed && !timing.link_interval.is_zero()).then(|| timing.clone());
-        Pacer { usual, cell_interval: timing.cell_interval, stretch: 1.0, looked: Default::default() }
+        Pacer { usual, tick: timing.tick, stretch: 1.0, looked: Default::default() }
     }
 
     /// How long a role holder lets packets gather between two looks at its sockets.
@@ -38,11 +38,7 @@ impl Pacer {
     /// On a crowded machine each wake-up finds the caches cold, and costs more than the packet that caused
     /// it. Unchecked, a hub would have thousands a second.
     pub fn poll_delay(&self) -> Duration {
-        self.cell_interval / POLLS_IN_AN_INTERVAL
-    }
-
-    pub fn cell_interval(&self) -> Duration {
-        self.cell_interval
+        self.tick / POLLS_IN_A_TICK
     }
 
     /// Returns new intervals, now and then. `busy` reads the share of the machine's time in use since its
@@ -54,7 +50,7 @@ impl Pacer {
         // Only half way, or the relief that it brings would make it oscillate.
         self.stretch = f64::midpoint(self.stretch, stretch_for(busy()?));
         let timing = usual.stretched(self.stretch);
-        self.cell_interval = timing.cell_interval;
+        self.tick = timing.tick;
         Some(timing)
     }
 }

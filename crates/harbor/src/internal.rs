@@ -9,7 +9,6 @@ use crate::runtime::Input;
 use parking_lot::MutexGuard;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 pub use crate::api::retention::{Retention, Stamp};
@@ -212,17 +211,11 @@ impl Internal<'_> {
 
 /// For the benchmark, and for tests.
 impl Internal<'_> {
-    /// Calls `callback` on one of the node's threads, the first time that it is awake from `when` on, and wakes it
-    /// at `when + slack` if need be. If the node stops first, the callback is dropped.
-    pub fn at(self, when: Instant, slack: Duration, callback: impl FnOnce() + Send + 'static) {
+    /// Calls `callback` on one of the node's threads from `when` on. Like a submission, it waits for the hub's tick if one
+    /// is coming. If the node stops first, the callback is dropped.
+    pub fn at(self, when: Instant, callback: impl FnOnce() + Send + 'static) {
         let runtime = self.0.runtime();
-        let from = runtime.clock.time_of(when);
-        runtime.inbox.post(Input::Timer { from, until: from + slack, callback: Box::new(callback) });
-    }
-
-    /// How often a busy node wakes anyway, just now. A `slack` a little longer makes [`Self::at`] nearly free.
-    pub fn cell_interval(self) -> Duration {
-        Duration::from_micros(self.0.runtime().cell_interval_us.load(Ordering::Relaxed))
+        runtime.inbox.post(Input::Timer(runtime.clock.time_of(when), Box::new(callback)));
     }
 
     /// Only a cluster with `test_cluster = true` obeys.

@@ -44,9 +44,3 @@ fn mix(a: u64, b: u64) -> u64 {
 
 /// Named, so that a seed gives the same traffic on every platform.
 type Random = rand_pcg::Pcg64Mcg;
-
-/// How late a client may submit a transaction, to share a wake-up with other work. It counts toward the latency.
-/// It is a little more than a link's batch interval, so that the hub's packet usually comes first.
-pub fn submit_slack(cell_interval: std::time::Duration) -> std::time::Duration {
-    cell_interval.mul_f64(1.3)
-}

@@ -25,7 +25,6 @@ use hosts::{Hosts, Place};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 #[derive(clap::Args)]
 pub struct BenchArgs {
@@ -46,9 +45,6 @@ pub struct BenchArgs {
     /// Leave the nodes' data and logs in place
     #[arg(long)]
     keep_data: bool,
-    /// How long a due transaction may wait for its node's next wake-up [default: 1.3 cell intervals]
-    #[arg(long, value_name = "MICROSECONDS")]
-    slack_us: Option<u64>,
     #[command(flatten)]
     size: WorkloadFlags,
     #[command(flatten)]
@@ -90,7 +86,6 @@ pub struct Plan {
     pub prefer_roles: Vec<harbor::NodeId>,
     pub tls: bool,
     pub inject_delay: bool,
-    pub slack: Option<Duration>,
     /// Empty on one machine.
     pub hosts: Vec<String>,
     /// For the report.
@@ -108,7 +103,6 @@ impl Plan {
             prefer_roles: Vec::new(),
             tls: false,
             inject_delay: true,
-            slack: None,
             hosts: Vec::new(),
             overrides: BTreeMap::new(),
         }
@@ -161,7 +155,6 @@ impl BenchArgs {
             ("tls", self.tls.then(|| "true".into())),
             ("injected_delay", no_delay.then(|| "false".into())),
             ("hosts", (!hosts.is_empty()).then(|| hosts.len().to_string())),
-            ("slack_us", self.slack_us.map(|us| us.to_string())),
             ("set", (!self.set.is_empty()).then(|| self.set.join(" "))),
         ];
         overrides.extend(more.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
@@ -170,7 +163,6 @@ impl BenchArgs {
             prefer_roles: self.tuning.prefer_roles.iter().copied().map(harbor::NodeId).collect(),
             tls: self.tls,
             inject_delay: !no_delay,
-            slack: self.slack_us.map(Duration::from_micros),
             hosts: hosts.clone(),
             overrides,
             ..plan

@@ -8,6 +8,7 @@
 //! | [`waiters`] | requests that are kept until something that their body read is different |
 //! | [`roll_calls`] | acknowledging reads while nobody writes, with no sync |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
+//! | [`tick`] | when a busy cell's members are sent their packets |
 //! | [`postponed`] | turns and records that wait for room in an epoch |
 //! | [`abandoned`] | requests whose transactions have given up |
 //! | [`rebuilding`] | requests that wait for a shard to be rebuilt |
@@ -35,6 +36,7 @@ mod rebuilding;
 mod roll_calls;
 mod sessions;
 mod snapshots;
+mod tick;
 mod turns;
 mod waiters;
 
@@ -65,6 +67,7 @@ use sessions::SessionTable;
 use snapshots::Snapshots;
 use std::sync::Arc;
 use std::time::Duration;
+use tick::Tick;
 use turns::Turns;
 use waiters::Waiters;
 
@@ -80,6 +83,7 @@ pub(crate) struct Hub {
     roll_calls: RollCalls,
     head_count: HeadCount,
     sessions: SessionTable,
+    tick: Tick,
     epochs: Epochs,
     first_epoch: Epoch,
     postponed: Postponed,
@@ -108,6 +112,7 @@ impl Hub {
             roll_calls: RollCalls::new(view.clone()),
             head_count: HeadCount::new(view.clone(), cell),
             sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
+            tick: Tick::new(view.cells[usize::from(cell)].members.len()),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
             first_epoch,
             postponed: Postponed::default(),
@@ -169,6 +174,9 @@ impl Hub {
         }
         if !self.sessions.is_attached(member_index) && !cx.planted(Bug::AcceptFencedRecord) {
             return cx.send(from, ToMember::Fenced);
+        }
+        if message.begins_transaction() {
+            self.tick.note_transaction(cx, member_index);
         }
         match message {
             ToHub::Request(request) if !request.wants.is_sorted_by(|a, b| a.object < b.object) => {
@@ -302,6 +310,7 @@ impl Hub {
         let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         self.next_check
+            .min(self.tick.advance(cx, (log.dealt(), acknowledged), &self.sessions))
             .min(admissions)
             .min(supplies)
             .min(self.turns.next_extension_due())

@@ -169,7 +169,7 @@ impl SessionTable {
     pub fn tell_durable(&mut self, cx: &mut Context, member_index: MemberIndex, records: AcceptedRecords) {
         let member = self.at_mut(member_index);
         if member.attached {
-            cx.send_now(member.id, ToMember::Durable(Box::new(records.clone())));
+            cx.send(member.id, ToMember::Durable(Box::new(records.clone())));
         }
         member.durable = records;
     }

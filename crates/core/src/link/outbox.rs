@@ -194,6 +194,13 @@ impl Outbox {
         link.count += 1;
     }
 
+    /// Whatever waits for that link leaves at once.
+    pub fn hurry(&mut self, to: NodeId) {
+        if let Some(link) = self.outgoing.get_mut(&to) {
+            link.due = Time(0);
+        }
+    }
+
     /// Sends a packet outside the link's order, or drops it if the link has no room.
     pub(super) fn send_aside(&mut self, now: Time, to: NodeId, packet: Packet, effects: &mut Vec<Effect>) {
         let bytes = wire::size(&packet);

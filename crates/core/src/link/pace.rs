@@ -20,7 +20,9 @@ pub(crate) struct Pace {
     /// Of the widest vertex that has hubs below it.
     hub_siblings: u32,
     /// On a hub: how often it is closing epochs now.
-    pub tick: Duration,
+    pub epoch: Duration,
+    /// On a hub: by when its cell's next tick will have gone. Long past, if the cell has none.
+    pub tick_by: Time,
 }
 
 impl Pace {
@@ -29,7 +31,7 @@ impl Pace {
         let root_children = if view.sites.len() > 1 { view.sites.len() } else { widest };
         let [root_children, hub_siblings] =
             [root_children, widest].map(|count| count.min(MOST_CHILDREN) as u32);
-        Pace { root_children, hub_siblings, tick: Duration::ZERO }
+        Pace { root_children, hub_siblings, ..Pace::default() }
     }
 
     /// When the message must leave, on a link that last carried a packet at `last_sent`.
@@ -44,12 +46,12 @@ impl Pace {
                 match timing.transfer_interval {
                     Some(interval) => interval,
                     // It rides on the packet that closes the next epoch. But that may be waiting for this object.
-                    None => return last_sent + self.tick * 5 / 4,
+                    None => return last_sent + self.epoch * 5 / 4,
                 }
             }
             // A member speaks only when it is awake anyway. Holding its words back would cost another wake-up.
             Message::Hub(_) => Duration::ZERO,
-            Message::Member(_) => timing.cell_interval,
+            Message::Member(_) => return self.tick_by,
             _ => timing.link_interval,
         };
         // Busy links share a grid of times, so one wake-up serves all.

@@ -156,8 +156,8 @@ impl Epochs {
             // then durable one wide hop sooner.
             let site = self.view.cells[usize::from(self.cell)].site;
             if self.view.cells.iter().any(|cell| cell.hub == from && cell.site != site) {
-                let tick = cx.outbox.pace.tick;
-                self.next_close = cx.now + (tick - cx.settings.timing.widest_rtt.min(tick) / 2);
+                let span = cx.outbox.pace.epoch;
+                self.next_close = cx.now + (span - cx.settings.timing.widest_rtt.min(span) / 2);
             }
         }
     }
@@ -226,8 +226,8 @@ impl Epochs {
         }
         self.timed.get_or_insert((self.open, cx.now));
         (self.open, self.calls, self.bytes, self.wanted) = (self.open.next(), 0, 0, false);
-        cx.outbox.pace.tick = self.interval(&cx.settings.timing);
-        self.next_close = cx.now + cx.outbox.pace.tick;
+        cx.outbox.pace.epoch = self.interval(&cx.settings.timing);
+        self.next_close = cx.now + cx.outbox.pace.epoch;
     }
 
     /// Epochs are slow when some machine is short of time, and then there must be fewer. Every hub sees that

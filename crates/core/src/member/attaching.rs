@@ -10,6 +10,7 @@ use super::session::SessionStage;
 use super::txn::Hold;
 use crate::context::Context;
 use crate::types::Rare;
+use crate::types::Time;
 use crate::types::client::{Mode, Want};
 use crate::types::messages::{AcceptedRecords, Allowance, Ask, Grant, OWN_BUSINESS, ToHub, TurnRequest};
 use crate::types::planted::Bug;
@@ -74,7 +75,7 @@ impl LocalMember {
         if !cx.planted(Bug::SleepThroughLostSession) {
             self.suspended.ring_all_alarms();
         }
-        self.cached = Cache::default();
+        (self.cached, self.tick_by) = (Cache::default(), Time(0));
         self.asking.release_all();
         self.grants.clear();
         self.stray_handoffs.clear();

@@ -67,8 +67,12 @@ use scans::Asker;
 use session::{Session, SessionStage};
 use stalls::Stalls;
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 use txn::{Hold, Txn};
 use waiting::Suspended;
+
+/// On a full machine ticks are often late, and waking without one would fill it more.
+const LATE_TICKS: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct LocalMember {
@@ -109,6 +113,8 @@ pub(crate) struct LocalMember {
     memory_full: bool,
     /// When its hub last told it of a durable epoch.
     acknowledged_at: Option<Time>,
+    /// Until when it counts on the tick that its hub has promised.
+    tick_by: Time,
     /// As of the last tick.
     is_led: bool,
     /// `None` while there is nothing to watch.
@@ -189,6 +195,10 @@ impl LocalMember {
                 self.acknowledged_at = Some(cx.now);
                 self.lease.note_progress();
                 self.acknowledge(cx, &durable);
+            }
+            ToMember::Tick { next_us } => {
+                let patience = |us: u32| cx.now + Duration::from_micros(us.into()) * LATE_TICKS;
+                self.tick_by = next_us.map_or(Time(0), patience);
             }
             ToMember::MemoryFull(full) => self.memory_full = full,
             ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
@@ -276,6 +286,10 @@ impl LocalMember {
 impl LocalMember {
     pub fn is_serving(&self) -> bool {
         self.places.is_open && self.session.stage() == SessionStage::Serving && !self.lease.has_run_out()
+    }
+
+    pub fn tick_by(&self) -> Time {
+        self.tick_by
     }
 
     /// Including those that wait for room.

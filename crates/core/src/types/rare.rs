@@ -37,6 +37,7 @@ rare_events! {
     ReaderWaitsForRoomOnMemberLink: "hub: a reader waits for room on its member's link",
     RequestMissesDeadlineInAdmissionQueue: "hub: a request misses its deadline in the admission queue",
     RequestWaitsForObjectShare: "hub: a request waits for its object's share",
+    CellTicks: "hub: a busy cell ticks",
     RequestWaitsInAdmissionQueue: "hub: a request waits in the admission queue",
     WaiterFindsNothingChanged: "hub: a waiter finds nothing changed",
     WatchedObjectFetchedAgain: "hub: a watched object is fetched again",

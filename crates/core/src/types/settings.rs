@@ -103,9 +103,9 @@ pub struct Timing {
     /// A busy link carries one packet per this span, unless something urgent is in it. The directory's links
     /// take a tenth of it for each child of their vertex.
     pub link_interval: Duration,
-    /// The same from a hub to its members.
-    pub cell_interval: Duration,
-    /// The same for objects that go from hub to hub. If `None`, they ride on the packets that close epochs.
+    /// A busy cell's hub sends each member one packet in this span. If it is zero, no cell has a tick.
+    pub tick: Duration,
+    /// As `link_interval`, for objects that go from hub to hub. If `None`, they ride on the packets that close epochs.
     pub transfer_interval: Option<Duration>,
     /// A busy cluster closes one epoch, and so syncs each disk once, per this span. While epochs are slow to
     /// become durable the span grows, up to the second.
@@ -130,7 +130,7 @@ impl Default for Timing {
     fn default() -> Timing {
         Timing {
             link_interval: Duration::ZERO,
-            cell_interval: Duration::ZERO,
+            tick: Duration::ZERO,
             transfer_interval: Some(Duration::ZERO),
             longest_epoch_interval: Duration::ZERO,
             epoch_interval: Duration::ZERO,
@@ -184,7 +184,7 @@ impl Timing {
         Timing {
             link_interval,
             // Beyond that, members' wake-ups fill the machine, and each epoch waits for some hub to get a core.
-            cell_interval: interval_for(crowding - ROOMY, 700, 7500),
+            tick: interval_for(crowding - ROOMY, 700, 7500),
             transfer_interval: (!is_spread || link_interval.is_zero()).then(|| link_interval * 4 / 3),
             epoch_interval,
             longest_epoch_interval,
@@ -200,7 +200,7 @@ impl Timing {
         let between_epochs = more * 2;
         Timing {
             link_interval,
-            cell_interval: self.cell_interval + more,
+            tick: self.tick + more,
             transfer_interval: self.transfer_interval.map(|interval| interval + more),
             longest_epoch_interval: self.longest_epoch_interval + between_epochs,
             epoch_interval: self.epoch_interval + between_epochs,

@@ -19,7 +19,7 @@ const PAUSE: Duration = Duration::from_secs(5);
 pub(super) fn schedule(node: &Arc<LocalNode>) {
     let (from, weak) = (node.runtime.clock.now() + PAUSE, Arc::downgrade(node));
     let callback = Box::new(move || step(weak, 0));
-    node.runtime.inbox.post(Input::Timer { from, until: from + PAUSE / 5, callback });
+    node.runtime.inbox.post(Input::Timer(from, callback));
 }
 
 /// Deletes so many parts. With 0 it only looks, by a snapshot, which costs an idle cluster no sync.

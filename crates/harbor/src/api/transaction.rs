@@ -272,6 +272,7 @@ impl<'a> Transaction<'a> {
             declared: self.declared,
             reads: self.reads,
             names: self.names,
+            since: self.node.runtime.clock.now(),
             deadline: self.deadline.map(|deadline| self.node.runtime.clock.time_of(deadline)),
             id,
             permit: Some(self.node.capacity.take()),
@@ -322,12 +323,13 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
     let receipt = Want { object: node.runtime.hasher.id(list.key()), mode: Mode::Write };
     let (body, done, deadline, cancels) =
         (first.body.clone(), first.done, first.deadline, first.cancels.clone());
-    let shares_thread = first.shares_thread;
+    let (shares_thread, since) = (first.shares_thread, first.since);
     let look_again = move |outcome: Outcome, trace| {
         if !matches!(outcome, Err(Error::Failed(Failure::TooLarge))) {
             return done(outcome, trace);
         }
         inbox.submit(Submission {
+            since,
             call: None,
             restore_alert: None,
             declared: [receipt].into_iter().collect(),

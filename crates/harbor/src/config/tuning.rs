@@ -107,7 +107,7 @@ impl Tuning {
         let mut timing = Timing::for_cluster(nodes, neighbours, cores);
         for (span, ms) in [
             (&mut timing.link_interval, self.link_interval_ms),
-            (&mut timing.cell_interval, self.link_interval_ms),
+            (&mut timing.tick, self.link_interval_ms),
             (&mut timing.epoch_interval, self.epoch_interval_ms),
             (&mut timing.longest_epoch_interval, self.epoch_interval_ms),
             (&mut timing.widest_rtt, self.widest_rtt_ms.or(network.map(Network::widest_rtt_ms))),

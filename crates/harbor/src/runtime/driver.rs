@@ -189,7 +189,7 @@ impl Driver {
                 (Input::Submit(submission), _) => self.submit(now, submission),
                 (Input::Withdraw(id), _) => unwanted.extend(id.get()),
                 (Input::Cancel(txn), _) => cancelled.push(txn),
-                (Input::Timer { from, until, callback }, _) => self.timers.insert(from, until, callback),
+                (Input::Timer(due, callback), _) => self.timers.insert(due, callback),
                 (Input::Wake(run), _) => self.wake(now, run),
                 (Input::Disk(batch), Ok(resources)) => resources.disk.finish(batch),
                 (Input::Resolved(answer), Ok(resources)) => resources.net.resolved(now, answer),
@@ -334,26 +334,34 @@ impl Driver {
         disk.start(|task| self.workers.call_first(task));
     }
 
-    /// Adapts the batch intervals to the load on the machine.
-    pub(super) fn review_intervals(&mut self, cell_interval_us: &AtomicU64, now: Time) {
+    fn holds_role(&self) -> bool {
+        self.resources.as_ref().is_ok_and(|resources| resources.net.holds_role)
+    }
+
+    /// Adapts the batch intervals to the load on the machine. A plain member keeps to its hub's.
+    pub(super) fn review_intervals(&mut self, now: Time) {
+        if !self.holds_role() {
+            return;
+        }
         let busy = || self.cpu_load.read(now);
         if let Some(timing) = self.pacer.review(now, self.workers.wakeups, busy) {
-            cell_interval_us.store(timing.cell_interval.as_micros() as u64, Ordering::Relaxed);
             self.node.set_timing(timing);
         }
     }
 
-    /// A role holder lets packets gather between two waits on its sockets, so as to wake less often.
+    /// A role holder lets packets gather between two waits on its sockets, so as to wake less often. It does not if
+    /// it has put work off.
     pub(super) fn earliest_next_wait(&self, last_wait: Time) -> Time {
-        let holds_role = self.resources.as_ref().is_ok_and(|resources| resources.net.holds_role);
-        if holds_role && !self.workers.has_job() { last_wait + self.pacer.poll_delay() } else { Time(0) }
+        let gathers = self.holds_role() && !self.workers.has_job() && self.clock.now() < self.poll_at;
+        if gathers { last_wait + self.pacer.poll_delay() } else { Time(0) }
     }
 
     /// When the poller must next be awake.
     pub(super) fn deadline(&self) -> Time {
+        let timers = self.timers.next_due().max(self.node.client().tick_by());
         match &self.resources {
             Ok(resources) if !self.workers.has_job() && resources.net.events.is_empty() => {
-                self.poll_at.min(resources.net.next_tick()).min(self.timers.deadline())
+                self.poll_at.min(resources.net.next_tick()).min(timers)
             }
             _ => Time(0),
         }
@@ -384,7 +392,7 @@ impl Driver {
             match input {
                 Input::Report(report) => self.take_report(self.clock.now(), report),
                 Input::Submit(submission) => self.refuse(submission, Failure::Unavailable),
-                Input::Timer { callback, .. } => self.workers.dispose(callback),
+                Input::Timer(_, callback) => self.workers.dispose(callback),
                 Input::Withdraw(_)
                 | Input::Cancel(_)
                 | Input::Wake(_)

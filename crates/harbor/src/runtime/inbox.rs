@@ -1,6 +1,7 @@
 //! How work reaches the loop from any thread, without the driver's lock.
 //!
 //! Posting makes a system call only if the loop is asleep, so it is free for code that the loop is running.
+//! A submission makes none while a tick is coming.
 
 use super::submission::Submission;
 use super::workers::{Callback, Report};
@@ -25,11 +26,7 @@ pub(crate) enum Input {
     Withdraw(Arc<OnceLock<TxnId>>),
     /// This one is to wait for no more changes.
     Cancel(TxnId),
-    Timer {
-        from: Time,
-        until: Time,
-        callback: Callback,
-    },
+    Timer(Time, Callback),
     /// A waker of this run has been called.
     Wake(RunId),
     Disk(disk::Finished),
@@ -41,6 +38,8 @@ pub(crate) enum Input {
 struct InboxState {
     inputs: Vec<Input>,
     asleep: bool,
+    /// The loop will soon be woken by its hub's tick, or else by its own timeout.
+    awaits_tick: bool,
     /// The node is shutting down, and takes no new transactions.
     draining: bool,
     closed: bool,
@@ -58,7 +57,10 @@ impl Inbox {
         let mut state = self.state.lock();
         if !state.draining && !state.closed {
             state.inputs.push(Input::Submit(submission));
-            return self.wake(state);
+            if !state.awaits_tick {
+                self.wake(state);
+            }
+            return;
         }
         drop(state);
         (submission.done)(Err(Failure::Unavailable.into()), Default::default());
@@ -97,9 +99,9 @@ impl Inbox {
     }
 
     /// Returns false if there is work. Call it under the driver's lock, or a `wake_up` could slip past.
-    pub fn fall_asleep(&self) -> bool {
+    pub fn fall_asleep(&self, awaits_tick: bool) -> bool {
         let mut state = self.state.lock();
-        state.asleep = state.inputs.is_empty();
+        (state.asleep, state.awaits_tick) = (state.inputs.is_empty(), awaits_tick);
         state.asleep
     }
 

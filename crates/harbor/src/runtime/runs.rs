@@ -18,7 +18,6 @@ pub(crate) struct Runs {
 
 pub(super) struct Open {
     pub submission: Submission,
-    pub since: Time,
     /// The run that has begun and neither ended nor been abandoned.
     pub running: Option<Running>,
     /// Of the last run that ended.
@@ -30,10 +29,10 @@ pub(super) struct Open {
 }
 
 impl Open {
-    pub fn new(submission: Submission, since: Time) -> Box<Open> {
+    pub fn new(submission: Submission) -> Box<Open> {
         let will_pause = submission.names.iter().next().is_none();
         let (running, outcome, waiter, withdrawal) = Default::default();
-        Box::new(Open { submission, since, running, outcome, waiter, withdrawal, will_pause })
+        Box::new(Open { submission, running, outcome, waiter, withdrawal, will_pause })
     }
 
     pub fn is_cancelled(&self) -> bool {

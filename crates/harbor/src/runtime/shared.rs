@@ -15,7 +15,6 @@ use harbor_core::settings::Timing;
 use harbor_core::views::{Command, View};
 use harbor_core::{NodeId, Settings, Time};
 use parking_lot::{Condvar, Mutex};
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 pub(crate) struct Runtime {
@@ -23,8 +22,6 @@ pub(crate) struct Runtime {
     pub config: Arc<Config>,
     /// As configured, before any stretching by the pacer.
     pub timing: Timing,
-    /// As the pacer has it now.
-    pub cell_interval_us: AtomicU64,
     pub hasher: Hasher,
     pub clock: Clock,
     pub driver: Mutex<Driver>,
@@ -50,7 +47,6 @@ impl Runtime {
         Ok(Runtime {
             id: settings.id,
             timing: settings.timing.clone(),
-            cell_interval_us: AtomicU64::new(settings.timing.cell_interval.as_micros() as u64),
             hasher: Hasher::new(&config.secret),
             directory: Arc::downgrade(&directory),
             driver: Mutex::new(Driver::new(

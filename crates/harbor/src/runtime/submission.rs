@@ -24,6 +24,8 @@ pub(crate) struct Submission {
     pub call: Option<ProcedureCall>,
     /// If this is raised, the call is not sent: a hub would not look for a restore's marker.
     pub restore_alert: Option<Alert>,
+    /// When its caller handed it over. It may then have waited for a tick.
+    pub since: Time,
     pub deadline: Option<Time>,
     /// Where to put its id, if it may be withdrawn.
     pub id: Option<Arc<OnceLock<TxnId>>>,
@@ -42,7 +44,7 @@ pub(crate) struct Submission {
 
 impl Submission {
     /// Another node's call, for which nobody here waits.
-    pub(super) fn hosted(body: Body) -> Submission {
+    pub(super) fn hosted(now: Time, body: Body) -> Submission {
         let (declared, names, call, deadline, id, permit, cancels) = Default::default();
         Submission {
             reads: Reads::Locked,
@@ -50,6 +52,7 @@ impl Submission {
             names,
             call,
             restore_alert: None,
+            since: now,
             deadline,
             id,
             permit,

@@ -25,7 +25,7 @@ impl Driver {
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {
                 submission.id.take().inspect(|id| _ = id.set(txn));
-                let mut open = Open::new(submission, now);
+                let mut open = Open::new(submission);
                 if open.submission.is_withdrawable {
                     open.withdrawal =
                         open.submission.cancels[0].clone().map(|it| subscribe(it, &self.inbox, txn));
@@ -37,7 +37,7 @@ impl Driver {
     }
 
     pub(super) fn refuse(&mut self, submission: Submission, failure: Failure) {
-        self.finish(*Open::new(submission, Time(0)), Err(failure.into()), Trace::default());
+        self.finish(*Open::new(submission), Err(failure.into()), Trace::default());
     }
 
     pub(super) fn handle_call(&mut self, now: Time, call: Call) {
@@ -45,7 +45,7 @@ impl Driver {
             Call::Run(id, objects, thread) => self.start_run(id, objects, thread),
             Call::Host(id, call, objects) => match self.procedures.host(call) {
                 Some(body) => {
-                    self.runs.open.insert(id.txn, Open::new(Submission::hosted(body), now));
+                    self.runs.open.insert(id.txn, Open::new(Submission::hosted(now, body)));
                     self.start_run(id, objects, Thread::Shared);
                 }
                 None => self.node_mut().hosted_run_ended(now, id, HostedRun::Refused),
@@ -72,7 +72,7 @@ impl Driver {
             Call::Done(txn, result, trace) => {
                 let open = self.runs.open.remove(&txn).expect("a transaction ends once");
                 self.workers.drop_claim(txn);
-                let took = if open.waiter.is_some() { trace.total() } else { now - open.since };
+                let took = if open.waiter.is_some() { trace.total() } else { now - open.submission.since };
                 self.stats.record(now, took, trace, result.err(), &open.submission.names);
                 let result = result.map_err(|failure| match (failure, &open.waiter) {
                     (Failure::DeadlineMissed, _) if open.is_cancelled() => Error::Cancelled,

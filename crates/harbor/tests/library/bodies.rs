@@ -51,7 +51,7 @@ fn bodies_that_block_take_few_threads_and_those_go_away() {
     pending.extend((MAX_BUSY_BODIES..700).map(block));
     eventually(|| blocked.load(SeqCst) == MAX_BUSY_BODIES);
     let (fired, timer) = mpsc::channel();
-    harbor.internal().at(Instant::now(), Duration::ZERO, move || fired.send(()).unwrap());
+    harbor.internal().at(Instant::now(), move || fired.send(()).unwrap());
     timer.recv_timeout(TIMEOUT).unwrap();
     assert_eq!(harbor.inspect().usage().threads, MAX_BUSY_BODIES + 1);
 
@@ -149,7 +149,7 @@ fn paused_bodies_go_on_only_as_seats_come_free() {
     door.open();
     eventually(|| blocked.load(SeqCst) >= MAX_BUSY_BODIES);
     let (fired, timer) = mpsc::channel();
-    harbor.internal().at(Instant::now(), Duration::ZERO, move || fired.send(()).unwrap());
+    harbor.internal().at(Instant::now(), move || fired.send(()).unwrap());
     timer.recv_timeout(TIMEOUT).unwrap();
     // The poller may have had one of its own.
     assert!(blocked.load(SeqCst) <= MAX_BUSY_BODIES + 1);
@@ -188,7 +188,7 @@ fn a_body_whose_thread_is_taken_for_ever_starts_over_on_another() {
         });
         eventually(|| door.waiters() == 1);
         let (home, gate, (tell, told)) = (threads.lock().unwrap()[before], gate.clone(), mpsc::channel());
-        harbor.internal().at(Instant::now(), Duration::ZERO, move || {
+        harbor.internal().at(Instant::now(), move || {
             let shares = std::thread::current().id() == home;
             tell.send(shares).unwrap();
             drop(shares.then(|| gate.read()));
@@ -241,7 +241,7 @@ fn a_callback_may_hold_the_last_handle() {
     let dir = tempfile::tempdir().unwrap();
     let (harbor, (let_go, dropped)) = (Harbor::open(dir.path()).unwrap(), mpsc::channel());
     let (last, (go, ready)) = (harbor.clone(), mpsc::channel());
-    harbor.internal().at(Instant::now(), Duration::ZERO, move || {
+    harbor.internal().at(Instant::now(), move || {
         ready.recv().map(|()| drop(last)).unwrap();
         let_go.send(()).unwrap();
     });

@@ -6,7 +6,7 @@ use harbor::internal::Fault;
 use harbor::{Config, Error, Failure, Harbor, NodeId, Object, tls};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[test]
 fn transfers_over_tls_and_delay_keep_their_sum_through_a_restart() {
@@ -190,4 +190,34 @@ fn an_isolated_hub_serves_no_stale_scan() {
     assert!(matches!(stale, Err(Error::Failed(Failure::Unavailable))), "{stale:?}");
     alone.internal().inject(Fault::Heal).unwrap();
     eventually(|| alone.scan(0, 100).is_ok_and(|page| page.entries[0].value == b"Borealis"));
+}
+
+#[test]
+fn submissions_wake_nobody_while_a_tick_is_coming_and_do_not_wait_for_one_that_is_lost() {
+    const TICK: Duration = Duration::from_millis(20);
+    let cluster = Cluster::start(3, |config, _| {
+        config.test_cluster = true;
+        (config.settings.link_interval_ms, config.settings.epoch_interval_ms) = (Some(20.0), Some(80.0));
+    });
+    let is_hub = |node: &&Harbor| node.internal().view().unwrap().is_hub(node.id());
+    let member = cluster.nodes.iter().find(|node| !is_hub(node)).unwrap();
+    let keep_busy = |numbers: std::ops::Range<u32>| {
+        Vec::from_iter(numbers.map(|number| {
+            std::thread::sleep(Duration::from_micros(250));
+            let key = number.to_string();
+            member.transaction().writes([&key]).run_async(move |tx| add(tx, &key, 1))
+        }))
+    };
+    let mut pending = keep_busy(0..500);
+    let (began, wakeups) = (Instant::now(), member.inspect().usage().wakeups);
+    pending.extend(keep_busy(500..3500));
+    let (ticks, wakeups) =
+        (began.elapsed().div_duration_f64(TICK), member.inspect().usage().wakeups - wakeups);
+    assert!((wakeups as f64) < 8.0 * ticks, "{wakeups} wake-ups in {ticks} ticks");
+
+    member.internal().inject(Fault::Isolate { nodes: vec![member.id()] }).unwrap();
+    let cut_off = member.transaction().writes(["berth"]).deadline(Instant::now() + TICK * 5);
+    assert!(matches!(cut_off.run(|tx| add(tx, "berth", 1)), Err(Error::Failed(Failure::DeadlineMissed))));
+    member.internal().inject(Fault::Heal).unwrap();
+    pending.into_iter().for_each(|pending| assert_eq!(pending.wait().unwrap(), 1));
 }

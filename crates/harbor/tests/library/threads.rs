@@ -262,7 +262,7 @@ fn a_node_hears_and_answers_while_each_poller_in_turn_is_lost_to_a_slow_body() {
         // The one needs the sockets, and the other a callback. Neither has a body.
         while node.scan(0, 1).is_err() && left.load(SeqCst) > 0 {}
         let (fired, timer) = mpsc::channel();
-        node.internal().at(Instant::now(), Duration::ZERO, move || fired.send(()).unwrap());
+        node.internal().at(Instant::now(), move || fired.send(()).unwrap());
         timer.recv_timeout(TIMEOUT).unwrap();
     }
     assert!(left.swap(0, SeqCst) > 0, "the node was deaf until its slow bodies had run out");
@@ -310,7 +310,7 @@ fn bodies_that_were_given_up_leave_the_pool_and_a_node_that_has_too_many_says_so
     let closed = gate.write().unwrap();
     for _ in 0..=MAX_BUSY_BODIES {
         let gate = gate.clone();
-        node.internal().at(Instant::now(), Duration::ZERO, move || drop(gate.read()));
+        node.internal().at(Instant::now(), move || drop(gate.read()));
     }
     eventually(|| !passes("/health") && !passes("/ready"));
     drop(closed);

@@ -160,9 +160,7 @@ fn timers_fire_and_never_early() {
     let ((fired, log), start) = (mpsc::channel(), Instant::now());
     for micros in [30_000, 10_000, 10_200, 20_000] {
         let (when, fired) = (start + Duration::from_micros(micros), fired.clone());
-        cluster.nodes[0]
-            .internal()
-            .at(when, Duration::ZERO, move || fired.send((micros, Instant::now() >= when)).unwrap());
+        cluster.nodes[0].internal().at(when, move || fired.send((micros, Instant::now() >= when)).unwrap());
     }
     let log: Vec<_> = log.iter().take(4).collect();
     assert!(log.iter().all(|(_, on_time)| *on_time), "{log:?}");

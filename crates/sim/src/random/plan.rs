@@ -198,7 +198,7 @@ fn timing(rng: &mut Rng, setup: &Setup, severity: Severity) -> Timing {
     // As in a cluster with cores to spare, where only the tree's links are paced.
     let is_roomy = link_interval.as_micros() % 4 < 2;
     Timing {
-        cell_interval: if is_roomy { Duration::ZERO } else { link_interval },
+        tick: if is_roomy { Duration::ZERO } else { link_interval },
         transfer_interval: link_interval.as_micros().is_multiple_of(2).then_some(link_interval),
         longest_epoch_interval: epoch_interval + link_interval * if is_roomy { 5 } else { 1 },
         reroute_after: rng.one_in(2).then(|| epoch_interval + rng.span(100 * MICRO..=ms(20))),

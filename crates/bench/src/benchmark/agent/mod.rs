@@ -41,7 +41,7 @@ pub enum Request {
     Load(Range<u32>),
     /// Submits transactions as they fall due. A node that `restarted` first waits until it serves, and then
     /// leaves out what it has missed.
-    Generate { clock: Clock, slack: Option<Duration>, restarted: bool },
+    Generate { clock: Clock, restarted: bool },
     /// Answered with a [`Progress`].
     Progress,
     /// Reads these objects, into the history.
@@ -109,9 +109,7 @@ impl Agent {
                 }
             }
             Request::Load(objects) => bulk::load(client()?, objects)?,
-            Request::Generate { clock, slack, restarted } => {
-                self.generate(client()?, clock, slack, restarted)?
-            }
+            Request::Generate { clock, restarted } => self.generate(client()?, clock, restarted)?,
             Request::Progress => return Ok(postcard::to_stdvec(&self.progress(client()?))?),
             Request::Census(objects) => {
                 let clock = self.clock.get().context("this node is not serving yet")?;
@@ -121,22 +119,15 @@ impl Agent {
         Ok(Vec::new())
     }
 
-    fn generate(
-        &self,
-        client: &Arc<Client>,
-        clock: Clock,
-        slack: Option<Duration>,
-        restarted: bool,
-    ) -> Result<()> {
+    fn generate(&self, client: &Arc<Client>, clock: Clock, restarted: bool) -> Result<()> {
         if restarted && self.harbor.wait_until_serving(Duration::from_secs(1)).is_err() {
             bail!("this node is not serving yet");
         }
         if self.clock.set(clock).is_err() {
             return Ok(());
         }
-        // A busy hub wakes its member once in each cell interval, so most transactions can ride on that.
         let from = if restarted { clock.now() } else { Micros::MIN };
-        traffic::start(client.clone(), clock, slack, from);
+        traffic::start(client.clone(), clock, from);
 
         // The node reads its own counters: asking hundreds of nodes at second 0 would disturb that second.
         let (harbor, readings, end) = (self.harbor.clone(), self.readings.clone(), client.workload.end());

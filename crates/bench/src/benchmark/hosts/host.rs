@@ -159,7 +159,7 @@ impl Host {
     }
 
     fn generate(&mut self, clock: Clock) -> Result<()> {
-        let request = |_| Request::Generate { clock, slack: self.plan.slack, restarted: false };
+        let request = |_| Request::Generate { clock, restarted: false };
         let answers = agent::ask_all::<()>(&self.cluster, self.cluster.local_nodes(), request, TIMEOUT);
         self.meter = Some(Meter::start(self.cluster.clone(), clock, self.plan.workload.end()));
         answers.into_iter().collect()
@@ -180,7 +180,7 @@ impl Host {
                     |node| preparation(&plan, paths[&node].clone()),
                     TIMEOUT / 10,
                 );
-                let request = |_| Request::Generate { clock, slack: plan.slack, restarted: true };
+                let request = |_| Request::Generate { clock, restarted: true };
                 let mut answers = agent::ask_all::<()>(&cluster, &nodes, request, TIMEOUT / 10).into_iter();
                 nodes.retain(|_| answers.next().is_some_and(|answer| answer.is_err()));
             }

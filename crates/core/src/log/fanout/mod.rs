@@ -13,7 +13,7 @@ use crate::types::Rare;
 use crate::types::disk::OpId;
 use crate::types::messages::{CellFragments, CellState, Complaint, ToFanout, ToLoader, ToLogServer, ToRoot};
 use crate::types::planted::Bug;
-use crate::types::recovery_point::Progress;
+use crate::types::recovery_point::{Progress, before};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
 use flusher::Flusher;
@@ -104,6 +104,12 @@ impl Fanout {
 
     fn log_start(&self) -> Epoch {
         self.progress.map_or(Epoch(0), |progress| progress.log_start)
+    }
+
+    /// The last epoch of which every hub's fragments have come, and so gone on to the cell.
+    pub fn dealt(&self) -> Epoch {
+        let whole = self.slots.iter().take_while(|slot| slot.missing == 0).count();
+        before(Epoch(self.first.unwrap_or_default().0 + whole as u64))
     }
 
     pub fn flush_began(&self) -> Option<Time> {
@@ -434,5 +440,5 @@ impl EpochSlot {
 
 /// How long to hold back counts that are unlikely to make an epoch durable, so that more can join them.
 fn linger(cx: &Context) -> Duration {
-    (cx.outbox.pace.tick.max(cx.settings.timing.epoch_interval) / 3).max(Duration::from_micros(250))
+    (cx.outbox.pace.epoch.max(cx.settings.timing.epoch_interval) / 3).max(Duration::from_micros(250))
 }

@@ -143,9 +143,18 @@ pub(crate) enum ToMember {
     MemoryFull(bool),
     /// Is the member still in this view?
     HeadCount(u64),
+    /// This packet is one of the cell's tick. Unless it is the last, the next follows after about so long.
+    Tick {
+        next_us: Option<u32>,
+    },
 }
 
 impl ToHub {
+    /// Whether it is the first that a hub hears of a run. One on cached objects asks for nothing.
+    pub fn begins_transaction(&self) -> bool {
+        matches!(self, ToHub::Request(_)) || matches!(self, ToHub::Report(report) if report.grant.is_none())
+    }
+
     pub(super) fn value_bytes(&self) -> usize {
         let objects = match self {
             ToHub::Report(report) => report.record.as_ref().map_or(&[][..], |record| &record.writes),

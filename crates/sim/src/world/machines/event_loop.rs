@@ -74,17 +74,17 @@ impl<B: Body> World<B> {
     }
 
     pub(in crate::world) fn queue_input(&mut self, id: NodeId, input: Input<B>) {
-        let now = self.now;
+        let (now, clock) = (self.now, self.clock(id));
         let Some(process) = self.process_mut(id) else { return };
         let (event_loop, is_submit) = (&mut process.event_loop, matches!(input, Input::Submit(_)));
         event_loop.inbox.push(input);
         if !is_submit {
             return self.rouse(id);
         }
-        // A transaction may wait a little for a wake-up that comes anyway.
-        let slack = harbor_workload::submit_slack(event_loop.pacer.cell_interval());
-        if now + slack < process.poll_at {
-            process.poll_at = now + slack;
+        // A transaction waits for the hub's tick, if one is coming.
+        let latest = now + (process.node.client().tick_by() - clock);
+        if latest < process.poll_at {
+            process.poll_at = latest;
             self.set_alarm(id);
         }
     }
@@ -181,6 +181,10 @@ impl<B: Body> World<B> {
             }
         }
         self.hosts.pass.node = None;
+        if let Some(process) = self.process_mut(id).filter(|process| process.poll_at <= process.busy_until) {
+            // It has put work off.
+            process.event_loop.next_poll = now;
+        }
         self.pay_and_send(id)
     }
 
@@ -261,6 +265,9 @@ impl<B: Body> World<B> {
         // The pacer has the timing from when the process started, and a run may have changed this since.
         let give_up_after = self.setup.settings.timing.give_up_after;
         let process = self.process_mut(id).expect("the node is up");
+        if !holds_role(&process.node, id) {
+            return;
+        }
         let EventLoop { pacer, gauge, wakeups, .. } = &mut process.event_loop;
         let busy = || {
             let (then, before) = gauge.replace((now, held))?;

@@ -1,0 +1,105 @@
+//! A busy cell's tick.
+
+use harbor_core::{NodeId, Rare, Time};
+use harbor_sim::{Setup, Story, ms, txn};
+use std::time::Duration;
+
+const TICK: Duration = ms(8);
+const TICKS_IN_AN_EPOCH: u32 = 4;
+
+fn one_cell(tick: Duration) -> Story {
+    let mut story = Story::with(Setup::new(7).with(|settings| {
+        let (timing, epoch) = (&mut settings.timing, TICK * TICKS_IN_AN_EPOCH);
+        (timing.tick, timing.epoch_interval, timing.longest_epoch_interval) = (tick, epoch, epoch);
+    }));
+    story.settle();
+    assert_eq!(story.view().cells.len(), 1);
+    story
+}
+
+/// Each of the nodes begins a transaction every millisecond, on an object of its own.
+fn keep_busy(story: &mut Story, nodes: &[NodeId], ticks: u32) {
+    for _ in 0..(TICK * ticks).as_millis() {
+        for &node in nodes {
+            let stack = format!("stack {node} at {:?}", story.now());
+            story.submit(node, txn().add(&stack, 1));
+        }
+        story.run_for(ms(1));
+    }
+}
+
+fn awaits_tick(story: &Story, node: NodeId) -> bool {
+    story.node(node).unwrap().client().tick_by() != Time(0)
+}
+
+fn packets_sent(story: &Story, node: NodeId) -> u64 {
+    story.node(node).unwrap().counters().packets_sent
+}
+
+#[test]
+fn with_little_load_nothing_waits_for_a_tick() {
+    let waits = [Duration::ZERO, TICK].map(|tick| {
+        let mut story = one_cell(tick);
+        let (_, member) = story.hub_and_member();
+        let waits = Vec::from_iter((0..20).map(|number| {
+            let ended = story.commit(member, txn().add(&format!("stack {number}"), 1));
+            ended.ended_at - ended.submitted_at
+        }));
+        assert_eq!(story.reached(Rare::CellTicks), 0);
+        waits
+    });
+    assert_eq!(waits[0], waits[1]);
+}
+
+#[test]
+fn a_busy_hub_sends_each_member_one_packet_a_tick_with_its_fragments_among_them() {
+    let mut story = one_cell(TICK);
+    let ((hub, _), nodes) = (story.hub_and_member(), story.nodes());
+    keep_busy(&mut story, &nodes, 10);
+    let (packets, ticks) = (packets_sent(&story, hub), story.reached(Rare::CellTicks));
+    keep_busy(&mut story, &nodes, 100);
+    let (packets, ticks) = (packets_sent(&story, hub) - packets, story.reached(Rare::CellTicks) - ticks);
+    // Each epoch brings a tick forward twice.
+    assert!((100..=100 + 2 * 100 / u64::from(TICKS_IN_AN_EPOCH)).contains(&ticks), "{ticks} ticks");
+    // The standby is also sent each epoch's writes.
+    let most = ticks * (nodes.len() as u64 - 1) + ticks / u64::from(TICKS_IN_AN_EPOCH) + 1;
+    assert!(packets <= most, "{packets} packets in {ticks} ticks");
+}
+
+#[test]
+fn an_idle_member_is_promised_no_tick_and_an_idle_cell_has_none() {
+    let mut story = one_cell(TICK);
+    let (busy, idle) = (story.plain_members()[0], story.plain_members()[1]);
+    keep_busy(&mut story, &[busy], 10);
+    assert!(awaits_tick(&story, busy) && !awaits_tick(&story, idle));
+    story.commit(idle, txn().add("berth", 1));
+    story.run_for(TICK * 12);
+    let ticks = story.reached(Rare::CellTicks);
+    story.run_for(TICK * 100);
+    assert_eq!(story.reached(Rare::CellTicks), ticks);
+    assert!(!awaits_tick(&story, busy) && !awaits_tick(&story, idle));
+}
+
+#[test]
+fn a_member_that_does_not_answer_delays_nobody_s_tick() {
+    let mut story = one_cell(TICK);
+    let (mut nodes, late) = (story.nodes(), story.plain_members()[0]);
+    keep_busy(&mut story, &nodes, 10);
+    story.pause(late);
+    nodes.retain(|&node| node != late);
+    let ticks = story.reached(Rare::CellTicks);
+    keep_busy(&mut story, &nodes, 20);
+    assert!(story.reached(Rare::CellTicks) - ticks >= 19);
+}
+
+#[test]
+fn a_member_that_has_lost_its_hub_counts_on_no_tick() {
+    let mut story = one_cell(TICK);
+    let (hub, member) = story.hub_and_member();
+    keep_busy(&mut story, &[member], 10);
+    assert!(awaits_tick(&story, member));
+    story.kill(hub);
+    story.run_for(TICK);
+    assert!(!awaits_tick(&story, member));
+    story.commit(member, txn().add("berth", 1));
+}
