@@ -53,8 +53,9 @@ Later promises added these checks.
 | `COPY`, `RENAME` and `DEL` work on large ones | A collection is often replaced by its own copy, under its writers. Another copy is renamed, and read later |
 | Their parts are hidden | `KEYS` and `SCAN` list every collection and nothing else. In the end both agree with `DBSIZE` |
 | While a node restarts, no other refuses anything | `rolling` |
+| Every promise holds while a busy cell ticks | `--tick-ms`, since a small cluster has no tick by default. The run fails if the hubs' counters show none |
 
-**It does not check** `HSCAN` and its like, whether the memory of a deleted collection comes back, what idle waiters cost, the library's waiting, scans and collections, Python, expiry, the limits on sizes, the second half of a token's 10 minutes, an aborted restore, a forced start, one-way cuts, or a loss of power.
+**It does not check** `HSCAN` and its like, whether the memory of a deleted collection comes back, what idle waiters cost, the library's waiting, scans and collections, Python, expiry, the limits on sizes, the second half of a token's 10 minutes, an aborted restore, a salvage, one-way cuts, or a loss of power.
 Throwaway scripts covered some of those in [the runs](audit-runs.md); they are not in this repository. It judges the bound on retries from 3 s of calm a run. `harbor-audit remote` judges answers, but not how long they took, or who may be in doubt.
 
 ## The method

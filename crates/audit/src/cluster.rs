@@ -1,6 +1,8 @@
 //! A local cluster, worked through the `harbor` command as an operator would.
 
 use std::fs::File;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -17,6 +19,7 @@ use crate::process::Process;
 use crate::shim::Shim;
 
 const STOPS_WITHIN: Duration = Duration::from_secs(60);
+const TICKS_METRIC: &str = r#"harbor_rare_events_total{event="hub: a busy cell ticks"} "#;
 
 pub struct Cluster {
     pub program: PathBuf,
@@ -58,12 +61,22 @@ pub struct Node {
     pub state: String,
     pub roles: Vec<String>,
     pub resp: String,
+    pub metrics: String,
     pub data_dir: PathBuf,
 }
 
 impl Node {
     pub fn server(&self) -> Server {
         Server { id: self.id, address: self.resp.clone() }
+    }
+
+    /// How many ticks its process has sent as a hub.
+    fn ticks(&self) -> Result<u64> {
+        let (mut stream, mut page) = (TcpStream::connect(&self.metrics)?, String::new());
+        stream.set_read_timeout(Some(STOPS_WITHIN))?;
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        stream.read_to_string(&mut page)?;
+        Ok(page.lines().find_map(|line| line.strip_prefix(TICKS_METRIC)).map_or(Ok(0), str::parse)?)
     }
 }
 
@@ -78,6 +91,19 @@ impl Cluster {
         let cluster = Cluster { program: program.into(), dir: dir.into(), shim, undertaker };
         cluster.run(&format!("cluster up --nodes {nodes} --sites {sites}"))?;
         Ok(cluster)
+    }
+
+    /// Restarts all nodes with that tick, which only a crowded machine would have by default.
+    pub fn set_tick(&self, ms: u16) -> Result<()> {
+        self.run("cluster down")?;
+        let mut file = File::options().append(true).open(self.dir.join("cluster.toml"))?;
+        writeln!(file, "\n[settings]\nlink_interval_ms = {ms}")?;
+        self.run("cluster up").map(drop)
+    }
+
+    /// How many ticks the running processes have sent. All nodes must be up.
+    pub fn ticks(&self) -> Result<u64> {
+        self.status()?.nodes.iter().map(Node::ticks).sum()
     }
 
     pub fn run(&self, arguments: &str) -> Result<Vec<u8>> {

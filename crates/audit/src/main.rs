@@ -38,6 +38,9 @@ struct Local {
     /// A running node must answer within this: the published 8 s, and some slack
     #[arg(long, default_value_t = 12)]
     answer_within_s: u64,
+    /// Give busy cells a tick of this length, as on a crowded machine. It takes some 5 clients for each node
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    tick_ms: Option<u16>,
     /// The program to audit; by default, the `harbor` beside this one
     #[arg(long)]
     harbor: Option<PathBuf>,
@@ -114,6 +117,7 @@ impl Local {
             seed,
             episodes,
             answer_within: Duration::from_secs(self.answer_within_s),
+            tick_ms: self.tick_ms,
         })
     }
 }

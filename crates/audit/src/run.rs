@@ -34,6 +34,8 @@ pub struct Plan {
     pub seed: u64,
     pub episodes: Vec<Episode>,
     pub answer_within: Duration,
+    /// Gives busy cells a tick of so many milliseconds. The load must then be enough to make them tick.
+    pub tick_ms: Option<u16>,
 }
 
 pub struct Verdict {
@@ -48,9 +50,11 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
     let shim = plan.episodes.iter().any(|episode| episode.needs_shim()).then(|| Shim::build(&plan.dir));
     let sites = if rng.bool() { 3 } else { 1 };
     let cluster = Cluster::up(&plan.program, &plan.dir, plan.nodes, sites, shim.transpose()?)?;
+    plan.tick_ms.map(|ms| cluster.set_tick(ms)).transpose()?;
     let load =
         Load::new(cluster.status()?.nodes.iter().map(Node::server).collect(), Login::default(), TIMEOUT);
     let mut injector = FaultInjector::new(&cluster, &load, rng.fork());
+    let mut ticks = None;
     let played = load.during(plan.clients, rng, || {
         injector.recover()?;
         plan.episodes.iter().try_for_each(|&episode| injector.play(episode))?;
@@ -58,6 +62,9 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
         sleep(CALM / 3);
         let calm_from = load.now();
         sleep(CALM);
+        if plan.tick_ms.is_some() {
+            eprintln!("The running nodes have sent {} ticks.", ticks.insert(cluster.ticks()?));
+        }
         Ok(calm_from)
     });
     let finished = played.and_then(|calm_from| {
@@ -73,6 +80,9 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
         verdict
             .violations
             .push(Promise::CommitsOnceFaultsStop.broken("the library committed nothing".into()));
+    }
+    if ticks == Some(0) {
+        verdict.violations.push(Promise::CommitsOnceFaultsStop.broken("too few clients for a tick".into()));
     }
     if verdict.violations.is_empty() {
         fs::remove_dir_all(&plan.dir)?;

@@ -50,21 +50,33 @@ fn three_nodes_keep_every_promise_to_rude_clients_with_wrong_clocks_and_bad_disk
     run_with(3, further, &[WrongClocks, AllDisksHung, FullDisks]);
 }
 
+/// The tick is long, so that the cell is busy by its measure on a slow machine too.
+#[test]
+fn five_nodes_keep_every_promise_while_their_cell_ticks() {
+    let clients = Clients { mixed: 48, queues: 2, ..Clients::default() };
+    run_ticking(5, clients, Some(20), &[Minority, Flurry, Lull, Rolling, Blackout, Membership]);
+}
+
 fn run(nodes: usize, episodes: &[Episode]) {
     run_with(nodes, Clients::default(), episodes);
 }
 
 fn run_with(nodes: usize, further: Clients, episodes: &[Episode]) -> History {
+    run_ticking(nodes, Clients { mixed: 8, ..further }, None, episodes)
+}
+
+fn run_ticking(nodes: usize, clients: Clients, tick_ms: Option<u16>, episodes: &[Episode]) -> History {
     let dir = tempfile::tempdir().unwrap();
     let plan = Plan {
         program: env!("CARGO_BIN_EXE_harbor").into(),
         dir: dir.path().join("cluster"),
         nodes,
-        clients: Clients { mixed: 8, ..further },
+        clients,
         seed: nodes as u64,
         episodes: episodes.to_vec(),
         // This catches a node that never answers. The long audit, on a machine of its own, is strict.
         answer_within: Duration::from_secs(60),
+        tick_ms,
     };
     let verdict = audit(&plan).unwrap();
     assert!(verdict.violations.is_empty(), "{verdict}\nLogs and history: {}", dir.keep().display());
