@@ -28,7 +28,7 @@ intervals of 600 nodes on one machine (3.55 ms a link), on the same machine, ver
 
 We had expected more than this tenth, and the effect on the whole latency was lost in the noise. Later, two
 clusters run side by side showed another tenth at **1.3 intervals**, where the hub's next packet nearly always comes
-first. That is the default, and `--slack-us` changes it.
+first. That was the default, until [the tick](tick.md) gave every submission the same wait.
 
 ## Offered load comes from the seed
 
