@@ -256,9 +256,9 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `even_if_the_first_has_changed_its_members` (bug 257) | It was expected to fail, and is an ordinary test now | The same steps and assertion. A second reader found it as strict |
 | `a_cluster_is_upgraded_under_load_and_can_go_back_until_its_format_is_raised`, the other two tests that ran two builds, and the simulator's `log/upgrades.rs` | They went with rolling changes of format. In their place are `nodes_of_one_format_are_replaced_one_by_one_and_no_other_refuses_anything`, and `old_directories.rs` | The first has the same load and assertions, with one program. The others open the disks of three real builds, with their tokens, through power cuts, with a minority of the disks emptied, and with each node killed in turn. No test runs an old program. A second reader found one fault missing: a home and its standby losing their disks meanwhile. `a_minority_may_lose_its_disks_in_the_first_start` has it. By hand, with the three old programs, nothing was lost with one node left behind, or with the old program on half-upgraded disks, and format 26's tokens were forgotten in time. No test guards those three |
 | The runs in format 26 or 27 of seven stories, in `catching_up.rs`, `health.rs` and `partial_partitions.rs` | Those runs went. `a_leader_that_is_ignored_hands_over_to_another`, which had no other, runs in today's format as `a_leader_that_stops_passes_over_any_node_that_is_behind` | The runs in the newest format are unchanged. **Was weaker,** a second reader found: only format 27 had shown that a successor assigns again, and `partial_partitions.rs` and `relays.rs` passed without that code. That test has new cuts, and fails without it. Its old ones stay as `routes_reach_the_absentees_of_a_leader_with_a_bare_majority`. The rest is as strict, by reading |
-| `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | Its two runs in format 27 went, with the hub's reminders and their planted bug. A new run holds the member's control lane, so that no new view can help | The run in the newest format has the same cut. As strict, by a second reader's reading. A second reader found it weaker without a planted bug, and gave it one again: `NeverPingHub`. That reader also cut off or paused each of 60 nodes, with a waiter on it, in four ways and for four spans. None slept on, and `no_waiter_sleeps_for_ever_after_a_cut_from_its_hub_whatever_its_role` keeps one node of each kind |
+| `trap_60_a_waiter_is_fenced_and_the_news_is_lost` | Its two runs in format 27 went, with the hub's reminders and their planted bug. A new run holds the member's control lane, so that no new view can help | The run in the newest format has the same cut. As strict, by a second reader's reading. A second reader found it weaker without a planted bug, and gave it one again: `NeverPingHub`. That reader also cut off or paused each of 60 nodes, with a waiter on it, in four ways and for four spans. None slept on, and `no_waiter_sleeps_for_ever_after_a_cut_from_its_hub_whatever_its_role` keeps one node of each kind. A third reader found the planted run as strict as that of 7147bca1, and ran it: the same cut and limits, and it must stay asleep. It does not ask why, but only the bug differs from the first run. The run that nobody hears has no planted twin |
 | `time_in_which_a_node_commits_without_a_leader_does_not_count`, `what_is_too_large_is_refused_and_changes_nothing` | The first used format 27 to keep a member leaderless, and holds its control lane instead. The second had a key that only format 27 refused, and has one of 1 MiB | The same assertions. As strict, by a second reader's reading |
-| `no_turn_is_extended_in_an_older_format`, `an_older_format_spills_nothing`, `a_member_on_a_disk_from_before_the_upgrade_finds_the_leader`, `a_command_that_comes_before_the_first_view_runs_in_the_format_of_that_view`, `the_library_forces_no_start_beside_a_peer_of_an_older_release` | They went with what they tested | Other tests show that turns are extended, and that receipts spill |
+| `no_turn_is_extended_in_an_older_format`, `an_older_format_spills_nothing`, `a_member_on_a_disk_from_before_the_upgrade_finds_the_leader`, `a_command_that_comes_before_the_first_view_runs_in_the_format_of_that_view`, `the_library_forces_no_start_beside_a_peer_of_an_older_release` | They went with what they tested | Other tests show that turns are extended, and that receipts spill. A second reader agreed for four. The third leaves it **weaker:** a disk from before the upgrade can still be put back in a cluster that serves, and that reader found no test of it. It [worked by hand](promise-checks.md#repeated-at-36d57543), without the old test's partition |
 | The tests of `encoding/typed`, with the expected failures of bugs 25, 172, 174, 217, 239, 240 and 247 | They tested guesses that have gone. Each kind of loss is a row of `tests/changes.rs`, read alone and in four settings, and must be refused with a named reason. What was read by an alias, a `from` or a dropped field must be refused, and read with `or_unchecked`. Counts of readings gave way to `tests/sizes.rs`. The generator and its seeds stay, with a second, naive copy of the rule as a judge | Second reader: as strict about losses, since each row is refused with a reason in five settings. It was weaker about values that are stored already: no row had a visitor of one integer, or a list of bytes that is no `Vec`. Both have tests now, and the first found bug 327 |
 | `two_keys_of_a_map_do_not_become_one`, and the test of floats as integers in a tagged type, in `tests/library/values.rs` | A key that `#[serde(other)]` renames, and a float that becomes an integer in serde's buffer, were read. Both are refused by design until declared. The refusals that they asserted stay | Second reader: as strict. Each keeps its refusals and one read that succeeds, and the changelog has both steps |
 | `bodies_that_wait_for_a_future_hold_no_thread` (bug 47) | That promise is withdrawn for Rust's bodies. It is now `bodies_that_wait_for_a_future_hold_no_seat_and_those_that_share_hold_no_thread` | The same steps and assertions for both kinds of body, and it counts the threads too. A second reader finds it as strict: the half that shares is the old test and more, and `thread_limits.rs` guards the bound that took the promise's place |
@@ -274,7 +274,7 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | `a_cold_start_without_a_member_waits_for_the_operators_informed_word`, `a_node_that_was_removed_while_it_was_cut_off_has_no_say_in_a_start`, and two tests in `cold_start.rs`, of an order that lapses and of absent members' places | They give a write-off where they forced a start | The same faults, but that a majority runs. As strict for what is left, by a second reader's reading. A minority's start, which two of them had, must be refused |
 | Three tests that a cluster refuses to serve with too many disks gone, or with holes in its log | They end at the refusal, and no longer force a start | The refusal is checked as before. A second reader agreed, and found what they kept of the data tested in `log/salvage.rs` |
 | `views/tests/upgrades.rs`, and the runs in format 27 of `failover.rs` and `founding.rs` | They went with the raising of a format in service | The runs in the newest format are unchanged. A second reader agreed, by reading |
-| Trap 70, and `holds_only_without`, in the log's `shared_flushes.rs` | `JoinFlushUnderWay` showed in 17 seeds of 600, so 30 seeds found it by luck, and stopped once Raft's messages had other sizes. They were raised to 300. A second reader undid that, since it still rested on luck. The story now has three writes end inside the flush, and the power cut saves nothing from the device's cache | Stricter: the same 30 seeds, and the planted bug must show in every one, for trap 71 too. The old story stays, on the sound code with 300 seeds. The new story has had no second reader |
+| Trap 70, and `holds_only_without`, in the log's `shared_flushes.rs` | `JoinFlushUnderWay` showed in 17 seeds of 600, so 30 seeds found it by luck, and stopped once Raft's messages had other sizes. They were raised to 300. A second reader undid that, since it still rested on luck. The story now has three writes end inside the flush, and the power cut saves nothing from the device's cache | Stricter: the same 30 seeds, and the planted bug must show in every one, for trap 71 too. The old story stays, on the sound code with 300 seeds. Another reader found it stricter, and ran it at 36d57543: in all 30 seeds, of both traps, the planted bug fails the final read of `berth`, and no step of the set-up |
 | `old_disks_with_old_files_do_not_serve_alone` (bug 101) | It grew 1 to 3, and was expected to fail. It orders every growth of 1 to 6 nodes to up to twice as many and one more, puts back a minority, and must pass | The same check of the harness, with the old case among them. It fails without the bound. A second reader found it stricter, by reading. No test or model had a copy that remembers a write-off: that was bug 355, which has its own |
 | `old_disks_heed_the_file_of_any_one_of_them`, and the model's `heeds_all_files` | They went with the exchange of files. The first has the newest file on all old members. The model passes with no file heeded | Within the bound no file is needed, which is stricter. After a broken word, one newer file among old ones may no longer be enough. A second reader agreed that it is **weaker** there, and for copies from before a growth under an older format: only the coordinator's file counts. The first promise leaves out both cases |
 | Tests that grow past the bound, and the audit's `add`s | They give the operator's word. Those that then put back an old disk still do | The same faults and assertions. A second reader agreed, by reading |
@@ -283,4 +283,4 @@ fuzzer gained a number of slices, which is 0 for the old ones. `crawl` leaves th
 | Random runs: growth beside members that are dead for good | 14 seeds of 2,000 waited for an `add` that must wait. The operator removes those members beside it, as the runbook says, and gives the word past the bound | The change must still end, with exactly those members. A second reader agreed, by reading |
 | `nobody_is_told_to_kill_a_node_that_a_standing_view_needs` (bug 295) | It demanded the advice to give up a hung disk with 2 of 3, and 4 of 5, down. That loses data | Its other checks stay, and `a_disk_is_given_up_only_if_the_others_hold_every_write` has every state. A second reader agreed that the old test was wrong, and found the new ones stricter, by reading |
 | Tests that searched the core's English | They match on `Trouble` and `Halt` | The same states, with the nodes and counts that they named. A second reader found them as strict, by reading |
-| `skipping_a_sync` (bug 348) | It searched for two sentences that have left the core | It searches for the two `Trouble`s that they stood for, with the same seeds. No second reader yet |
+| `skipping_a_sync` (bug 348) | It searched for two sentences that have left the core | It searches for the two `Trouble`s that they stood for, with the same seeds. A second reader found it as strict about the bug, though the signs are a little wider: a cold start's `DisksLost` and a salvage's `Gap` match too. Each means a lost log, and the seed must still pass without the bug. At 36d57543, seed 23 caught it by a recovery's `Gap` |

@@ -1278,3 +1278,23 @@ A tick renews no lease, a new view drops what was held as it always did, and a s
 | Withdrawn | D13; D65, whose successor held in one run |
 | Not checked | B7, D59, D62 beyond the audit's backups, D63, D70 beyond 4,096 paused bodies; the second half of D30's ten minutes; a real loss of power for D2; N1 beyond the audit's hang-ups, N2, N3 but for its refusal, and N4; builds of one format mixed; every reproduction in Rust |
 | Held, as far as these runs go | The rest |
+
+## Repeated at 36d57543
+**Every history kept every promise that the audit checks.** This build has the last fixes, and the tick's final form. The checker wrote none of them.
+It was a test build, on one machine, with at most 9 nodes. The runs were short, and no power was cut. Each was `harbor-audit local --tick-ms`, run once. The ticks are a lower bound, as above.
+
+| Nodes at first, and further clients | Episodes | Tick | Seed | Ticks | Acknowledged | Longest wait |
+|---|---|--:|---|--:|--:|--:|
+| 5, blocking pops | `minority`, `flurry`, `blackout`, `membership` | 5 ms | 461705 | 8,204 | 39,778 | 1.0 s |
+| 3, quitters and repeaters | `blackout`, `old-files`, `partition`, `rolling` | 20 ms | 461703 | 3,674 | 19,427 | 8.2 s |
+| 4, blocking pops | `hung-disks`, `blackout`, `interrupted-change` | 5 ms | 461704 | 10,244 | 68,207 | 0.8 s |
+| 9, the library and long bodies | `minority`, `relay`, `stand-in`, `lull`, `dead-link` | 8 ms | 461709 | 93,925 | 59,982 | 7.8 s |
+| 7, blocking pops, chasers and lockers | The default 19 | 5 ms | 461707 | 64,544 | 187,132 | 10.0 s |
+| 3 | `blackout` thrice, `membership` twice, `old-files`, `majority-wiped` | 5 ms | 461713 | 3,851 | 22,617 | 8.1 s |
+
+The audit allows a wait of 12 s: the published 8, and slack. We did not trace the one of 10.0 s.
+The first try of 461709 **failed** before it had any load or fault, since we had put `library_node` in the wrong folder.
+
+By hand, with no load and no tick: nine nodes of `7147bca1` were started on this build, and node 8 was twice put back to its disk from before that, the second time with nodes 0 and 1 down. Both times it joined, and counted on from the newest value.
+
+Not repeated: the scripts of single bugs, Python's members, one-way cuts, and salvage. We read the fixes of bugs 333, 334 and 355, the stopwatch and the tick, which left [three suspicions](suspicions.md#from-the-reading-at-36d57543).
