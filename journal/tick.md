@@ -61,6 +61,19 @@ So it is no worse, and may be a little better. We did not measure what it saves 
 ### For the whole 60 s
 In turn with 7147bca1 and the floor, on a slow host. [Performance](../docs/performance.md) has these runs. Neither build held the flat rate there: both gave up 3 to 28%.
 
+## The window is too wide for a full machine
+In a fallen run all 24 windows are full, with 14,000 to 21,000 requests that hold warm objects, and so meet each other. A request also leaves its window after 200 ms, which lets more in.
+Three rounds in turn, of 7 s on 22 cores, which cannot hold the rate ([the patch](../experiments/tick/window.patch)). The host took at most one core-second in each, and got quicker as they went.
+
+| Requests in a window | Acknowledged a second, thousands | p99, ms | Mean travel, ms |
+|---|--:|--:|--:|
+| 600, as it is | 50; 99; 108 | 7,855; 3,231; 2,500 | 899; 251; 199 |
+| **300** | **113; 128; 123** | **2,244; 1,495; 1,689** | 46; 39; 46 |
+| 300, for up to 1 s | 89; 111; 125 | 3,962; 2,449; 1,627 | 50; 44; 41 |
+| 180, for up to 1 s | 94; 114; 121 | 3,689; 2,228; 1,906 | 24; 21; 21 |
+
+So half the window ends the chains, and an overloaded cluster commits more. The longer stay adds nothing. **We have not changed it yet:** its cost to the peak, to distant sites and to twice the rate is unmeasured.
+
 ## Where a member's time goes
 A profile of plain members, among 75 processes with the main job's rate and intervals, on a busy machine. Shares include what is called, and overlap.
 
@@ -82,5 +95,5 @@ No function of Harbor's own has over 2% but the allocator. The profile also foun
 ## What is next
 1. The member's and the hub's short paths, and hubs that write for their members. Those are what frees the processor.
 2. Then fixed steps between hubs and the root, and a lane that wakes, which take away `link/pace.rs`, the poll delay and the pacer. A finished write can then wait for the tick too, which is worth about 3 µs.
-3. The window. In a fallen run all 24 are full, with 14,000 to 21,000 requests that hold warm objects, and travel takes 100 to 340 ms. A request also leaves the window after 200 ms, which then lets more in. A smaller window without that expiry is untried where it would fill.
+3. A smaller window, as above.
 4. The report does not yet count system calls.
