@@ -28,6 +28,7 @@ At least 300 of 600 directories must change durably before each acknowledgement.
 | Once the next segment has been lent, the member adds nothing to the last | 76 | `WriteBehindLateListing` |
 | After a loan, the member writes one record itself, if need be an empty one, before it lends again | 78 | `LendOverLateRecord` |
 | A free segment that may hold a needed batch is made anew before it is lent | 79 | `LendOverStray` |
+| An open segment whose rest may hold one is closed, not lent | 79 | `LendRestOverStray` |
 | Of two copies of a batch, a start lists the later | 79 | `ListOlderCopy` |
 | A lender counts for an epoch only if the hub has heard it since that epoch was whole | 77 | `CountUnheardLender` |
 
@@ -48,9 +49,9 @@ A quarter of the random runs lend, and there a paused hub's round stands still w
 | A restart | What the last process knew to suspect | Every segment that a start finds is suspected. The open one is read whole, and lent from behind its last record |
 | A hub writes a batch that the member holds | The first copy | Its segment is suspected |
 | Any other reuse | Only batches that the log has dropped | They do not count |
-| The member itself opens a suspected segment, and lends the rest | Nothing | A start skips what is older than the opening record, which is not lent. [One doubt](suspicions.md#lending) is left |
+| The member itself opens a suspected segment | A stray beyond its end, if the opening rots | Once it lends, it opens no such segment. One that was open before is closed, as is one in which a start saw leftovers ([bug 520](bugs/520-rest-of-a-segment-holds-a-stray.md)) |
 
-`crates/core/src/log/store/tests.rs` walks the real store and pens at random through all of these, with torn writes, and checks the rule at each write. It catches five weakened rules, bug 450's in one seed of 70.
+`crates/core/src/log/store/tests.rs` walks the real store and pens at random through all of these, with torn writes, and checks the rule at each write. It also checks that no needed batch lies ahead of a pen, listed or not. It catches six weakened rules.
 250,000 seeds passed, and CI runs 2,000 in 2 s. It has one view's tag, and no rot.
 
 ### What it assumes of Linux

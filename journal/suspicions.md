@@ -134,5 +134,5 @@ Only the first was reproduced.
 | Suspected | Verdict |
 |---|---|
 | A record with no receipt survives in a free segment, and a restart lists it just before a hub writes over it | Real: [bug 452](bugs/452-lent-segment-holds-a-stray.md). The search for it also found [453](bugs/453-start-lists-the-older-copy.md) |
-| The same, in the rest of a segment that the member opened itself | **Not excluded, and not reproduced.** Only the opening record's serial number hides such a record. So the opening must rot, or a torn write must have left a later number that no start saw; and then the member must restart under the very write that covers it. It would cost one fragment. Making these segments anew too would exclude it, but put a removal and a sync of the directory into each failover |
+| The same, in the rest of a segment that the member opened itself | Real: [bug 520](bugs/520-rest-of-a-segment-holds-a-stray.md) |
 | ext4 does not flush at every `fdatasync` | **True by reading, without a journal on older kernels.** Their `ext4_fsync_nojournal` returns early if the inode needs no writing. Those that call `generic_buffers_fsync_noflush` always flush. A member's own overwrites would go unflushed too, so it is not lending's alone. Harbor does not detect it, and we have not tried it |

@@ -45,7 +45,7 @@ macro_rules! caught {
         const _: fn(Bug) = |bug| match bug { $(Bug::$bug)|* | Bug::HearReplacedProcess | Bug::SpareFollowers | Bug::HostExpiredCall | Bug::KeepEveryRun
             | Bug::CountWithoutReceipt | Bug::CountUnheardLender | Bug::LeaveLoanOpen | Bug::ReportBeforeRecalling | Bug::ReuseBorrowedSegment
             | Bug::TrustLateWrite | Bug::WriteBehindLateListing | Bug::LendOverLateRecord | Bug::LendOverStray | Bug::ListOlderCopy
-            | Bug::SkipFlushOfLoans | Bug::LoanOutlivesLender
+            | Bug::LendRestOverStray | Bug::SkipFlushOfLoans | Bug::LoanOutlivesLender
             | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::NeverPingHub | Bug::AnswerWaiterEarly
             | Bug::ServeWithoutMajority | Bug::HideLoad | Bug::HideHungDisk | Bug::CallAllSound
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart

@@ -18,6 +18,7 @@ pub enum Bug {
     WriteBehindLateListing,
     LendOverLateRecord,
     LendOverStray,
+    LendRestOverStray,
     ListOlderCopy,
     /// These two are a driver's.
     SkipFlushOfLoans,

@@ -59,6 +59,7 @@ impl FragmentStore {
     pub fn lend(&mut self, cx: &mut Context, hub: Incarnation) {
         let segment = match &self.lending.loans[..] {
             [] if self.writing.is_none() && cx.now >= self.lending.not_before => {
+                self.label_is_due |= self.segments.shun_strays(cx);
                 // A record that has no receipt may lie where the next will go. The member itself writes over that.
                 let may_have_late = self.synced.is_some_and(|(synced, _)| synced.serial < self.label.serial);
                 self.label_is_due |= may_have_late && !cx.planted(Bug::LendOverLateRecord);

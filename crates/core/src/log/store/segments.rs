@@ -20,6 +20,10 @@ pub(super) struct Segments {
     prepare_at: Option<u64>,
     /// When the next surplus segment is due to go.
     remove_at: Option<Time>,
+    /// The open segment may hold a stray beyond its end, left over from an earlier use.
+    rest_may_have_strays: bool,
+    /// This member lends, so it opens no segment that may hold a stray.
+    shuns_strays: bool,
 }
 
 #[derive(Default)]
@@ -69,7 +73,8 @@ impl Segments {
     /// Moves on to that segment, whose first record has this serial number.
     pub fn open_at(&mut self, cx: &mut Context, segment: u32, serial: u64) {
         self.file(segment).serial = serial;
-        self.resume(cx, segment, 0);
+        let may_have_strays = self.file(segment).may_have_strays;
+        self.resume(cx, segment, 0, may_have_strays);
     }
 
     /// The next record opens another.
@@ -86,25 +91,30 @@ impl Segments {
         self.file(segment).may_have_strays = true;
     }
 
+    /// Call it before a loan: a start could list a stray, and the hub's write could land on it afterwards. Returns
+    /// whether the open segment had to be closed.
+    pub fn shun_strays(&mut self, cx: &Context) -> bool {
+        self.shuns_strays = !cx.planted(Bug::LendOverStray);
+        let must_close =
+            self.shuns_strays && self.rest_may_have_strays && !cx.planted(Bug::LendRestOverStray);
+        self.end.take_if(|_| must_close).is_some()
+    }
+
     /// [`Segments::prepare`] for a lender, which hears late how full its segment is. Returns the next one, once that
     /// should be lent too. The rest of the open one may then go unused, so not before half of it is written.
     pub fn next_to_lend(&mut self, cx: &mut Context) -> Option<u32> {
         let (_, offset) = self.end?;
         let is_due = self.prepare_at.take_if(|&mut at| offset > at * 6 / 7).is_some();
         let is_time = self.prepare_at.is_none() && offset >= cx.settings.limits.segment_bytes / 2;
-        let next = (is_due || is_time).then(|| self.next())?;
-        // A start would list a stray, and the hub's write could land on it afterwards.
-        if self.file(next).may_have_strays && !cx.planted(Bug::LendOverStray) {
-            self.remove(cx, next);
-            self.found(next, 0, 0);
-        }
+        let next = (is_due || is_time).then(|| self.next(cx))?;
         self.allocate(cx, next);
         is_time.then_some(next)
     }
 
     /// The next record goes here.
-    pub fn resume(&mut self, cx: &mut Context, segment: u32, offset: u64) {
+    pub fn resume(&mut self, cx: &mut Context, segment: u32, offset: u64, rest_may_have_strays: bool) {
         self.end = Some((segment, offset));
+        self.rest_may_have_strays = rest_may_have_strays;
         self.prepare_at = Some(cx.rng.u64(..=cx.settings.limits.segment_bytes * 7 / 8));
     }
 
@@ -122,7 +132,7 @@ impl Segments {
         let Some((segment, offset)) = self.end else { return };
         self.allocate(cx, segment);
         if self.prepare_at.take_if(|&mut at| offset > at).is_some() {
-            let next = self.next();
+            let next = self.next(cx);
             self.allocate(cx, next);
         }
     }
@@ -181,11 +191,16 @@ impl Segments {
         free
     }
 
-    pub fn next(&mut self) -> u32 {
-        self.free()
-            .into_iter()
-            .find(|segment| !self.files[segment].is_given_up)
-            .unwrap_or_else(|| self.create())
+    /// The segment to open next. If each free one may hold a stray, a lender makes the oldest anew.
+    pub fn next(&mut self, cx: &mut Context) -> u32 {
+        let is_shunned = |segment: &u32| self.shuns_strays && self.files[segment].may_have_strays;
+        let usable = self.free().into_iter().filter(|segment| !self.files[segment].is_given_up);
+        let Some(next) = usable.min_by_key(is_shunned) else { return self.create() };
+        if is_shunned(&next) {
+            self.remove(cx, next);
+            self.found(next, 0, 0);
+        }
+        next
     }
 
     fn create(&mut self) -> u32 {

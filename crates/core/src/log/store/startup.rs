@@ -35,6 +35,8 @@ pub(super) struct StartupFindings {
     pub listings: Vec<Listing>,
     /// The segments whose listings were taken on trust.
     pub unaudited: BTreeSet<u32>,
+    /// The segments in which records of an earlier use were seen.
+    pub with_leftovers: BTreeSet<u32>,
     /// The newest label, and its segment.
     pub label: Option<(Label, u32)>,
 }
@@ -79,6 +81,9 @@ impl StartupScan {
                 // What is older than its opening record is left over from an earlier use.
                 let serial = self.serials.get(&segment).copied().unwrap_or(0);
                 let current = records.iter().filter(|record| record.label.serial >= serial);
+                if records.iter().any(|record| record.label.serial < serial) {
+                    self.findings.with_leftovers.insert(segment);
+                }
                 let records = current.map(DiskRecord::entry).collect();
                 self.findings.listings.push(Listing { segment, serial, records });
             }

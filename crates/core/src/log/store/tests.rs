@@ -8,13 +8,16 @@ use crate::types::settings::Settings;
 use crate::types::{Incarnation, NodeId};
 
 /// The first seed in which each shows. Some take too long to search for in every run.
-const CATCHES: [(Bug, u64); 5] = [
-    (Bug::ReuseBorrowedSegment, 3),
-    (Bug::LendOverLateRecord, 13),
-    (Bug::WriteBehindLateListing, 1147),
-    (Bug::ListOlderCopy, 11_889),
-    (Bug::LendOverStray, 38_095),
+const CATCHES: [(Bug, u64); 6] = [
+    (Bug::ReuseBorrowedSegment, 4),
+    (Bug::LendOverLateRecord, 1),
+    (Bug::WriteBehindLateListing, 12_219),
+    (Bug::ListOlderCopy, 4848),
+    (Bug::LendOverStray, 2),
+    (Bug::LendRestOverStray, 188),
 ];
+/// These showed one each in an earlier form of the walk.
+const OLD_CATCHES: [u64; 2] = [11_889, 38_095];
 const SEEDS: u64 = 2000;
 const STEPS: usize = 1500;
 
@@ -33,6 +36,8 @@ struct Walk {
     next: u64,
     progress: Progress,
     counted: Vec<Key>,
+    /// For so many more steps a restarted member catches up, and lends nothing.
+    catching_up: u32,
 }
 
 fn walk(seed: u64, plant: impl Fn(&mut Settings)) {
@@ -52,6 +57,7 @@ fn walk(seed: u64, plant: impl Fn(&mut Settings)) {
         next: 1,
         progress: Progress::default(),
         counted: Vec::new(),
+        catching_up: 0,
     };
     for _ in 0..STEPS {
         walk.step();
@@ -76,7 +82,10 @@ impl Walk {
 
     fn poll(&mut self) {
         if self.store.is_loaded() {
-            self.store.lend(&mut self.cx, Incarnation::default());
+            match self.catching_up {
+                0 => self.store.lend(&mut self.cx, Incarnation::default()),
+                _ => self.catching_up -= 1,
+            }
             self.store.write(&mut self.cx);
             self.counted.retain(|&(_, epoch)| epoch >= self.progress.log_start);
             let unread =
@@ -102,7 +111,10 @@ impl Walk {
         let batches = Vec::from_iter(epochs.map(|epoch| ((ViewTag::default(), Epoch(epoch)), batch.clone())));
         if let Some(pen) = &mut self.pen {
             match pen.write(self.cx.settings.disk_salt, Some(self.progress), &batches) {
-                Some(write) => self.rounds.push((write, false)),
+                Some(write) => {
+                    self.check_lent_pages(&write);
+                    self.rounds.push((write, false));
+                }
                 None => {
                     self.store.take_back(&mut self.cx, pen.loan);
                     (self.pen, self.cx.now) = (None, self.cx.now + self.cx.settings.timing.suspect_after);
@@ -161,6 +173,15 @@ impl Walk {
         }
     }
 
+    /// If its segment's opening rots, a start lists any intact record. So none that is needed may lie ahead of a pen.
+    fn check_lent_pages(&self, write: &LentWrite) {
+        let Some(file) = self.lent.get(&write.loan) else { return };
+        let pages = &self.files[file][write.offset as usize..];
+        let records = record::read_all(self.cx.settings.disk_salt, pages).unwrap();
+        let mut batches = records.iter().flat_map(|record| &record.batches);
+        assert!(batches.all(|&((_, epoch), _)| epoch < self.progress.log_start), "a stray has been lent");
+    }
+
     /// The hub will send again whatever is not yet durable.
     fn forget_member(&mut self) {
         self.pen = None;
@@ -184,6 +205,7 @@ impl Walk {
             _ => None,
         }));
         self.cx.incarnation.0 += 1;
+        self.catching_up = self.rng.u32(..120).saturating_sub(80);
         self.store = FragmentStore::new(&mut self.cx, &files, &borrowed);
     }
 
@@ -255,7 +277,7 @@ impl Walk {
 
 #[test]
 fn trap_79_nobody_writes_over_a_batch_that_a_member_lists() {
-    (0..SEEDS).chain(CATCHES.map(|(_, seed)| seed)).for_each(|seed| walk(seed, |_| {}));
+    (0..SEEDS).chain(OLD_CATCHES).chain(CATCHES.map(|(_, seed)| seed)).for_each(|seed| walk(seed, |_| {}));
 }
 
 #[test]
