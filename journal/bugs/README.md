@@ -371,7 +371,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [488](488-refused-records-have-no-total.md) | Guests' lists of refused records have no limit for all together | fixed |
 | [489](489-member-is-taken-for-a-guest.md) | A member whose id is 32,768 or more is taken for a guest | fixed |
 | [506](506-bursts-collapse-between-near-sites.md) | Bursts of undeclared bodies collapse between sites that are under 5 ms apart | fixed |
-| [507](507-guest-outlives-a-rollback.md) | A guest that outlives a rollback of all disks may take another's outcome | open |
+| [507](507-guest-outlives-a-rollback.md) | A guest that outlives a rollback of all disks may take another's outcome | fixed |
 | [508](508-slow-link-below-a-site-vertex.md) | Below a site's vertex, a link that turns slow may hold up others for too long | open |
 | [520](520-rest-of-a-segment-holds-a-stray.md) | The rest of a segment that the member opened is lent with a stray in it | fixed |
 

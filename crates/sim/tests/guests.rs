@@ -139,6 +139,30 @@ fn a_guest_in_doubt_says_unknown_in_a_cluster_that_was_founded_again() {
     }
 }
 
+#[test]
+fn a_guest_that_outlives_a_rollback_of_all_disks_takes_no_outcome_of_anothers() {
+    let mut story = story(|_| {});
+    let disks = Vec::from_iter((0..5).map(|id| (NodeId(id), story.save_disk(NodeId(id)))));
+    let first_guest_after_rollback = |story: &mut Story| {
+        story.roll_back(&disks);
+        story.heal();
+        story.settle();
+        let (guest, hub) = new_guest(story);
+        (guest, hub, (story.view().id, story.guest(guest).unwrap().status().id))
+    };
+    let (sleeper, hub, place) = first_guest_after_rollback(&mut story);
+    let booking = unsent_booking(&mut story, sleeper, hub);
+    story.pause(sleeper);
+    let (other, _, same_place) = first_guest_after_rollback(&mut story);
+    assert_eq!(place, same_place);
+    // Its record has the same number as the sleeper's.
+    story.commit(other, txn().add("crane", 1));
+    end_view(&mut story);
+    story.resume(sleeper);
+    assert_eq!(story.wait_for(booking).outcome, UNKNOWN);
+    assert_eq!(story.read_on(sleeper, "berth"), 0);
+}
+
 /// The guest gives up on its line, while its record is still on the way.
 fn knock_at_a_second_hub(planted: Option<Bug>) -> i64 {
     let mut story = story(|settings| (settings.cell_size, settings.planted) = (Some(1), planted));

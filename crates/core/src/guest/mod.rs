@@ -17,7 +17,7 @@ use crate::types::line::{Content, Frame, Knock, LineId, LineOp, News};
 use crate::types::messages::Message;
 use crate::types::packet::Packet;
 use crate::types::planted::Bug;
-use crate::types::seats::Tenancy;
+use crate::types::seats::{Tenancy, Tenant};
 use crate::types::settings::Settings;
 use crate::types::{Effect, Incarnation, NodeId, Rare, Time, ViewId};
 use std::time::Duration;
@@ -30,6 +30,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 pub struct Guest {
     client: Client,
     key: u128,
+    tenant: Tenant,
     /// The last that it has dialled.
     line: LineId,
     stage: Whereabouts,
@@ -54,13 +55,15 @@ enum Whereabouts {
 }
 
 impl Guest {
-    /// Nobody else must be able to guess the `key`.
+    /// Nobody else must be able to guess the `key`, and no other guest may have the same `seed`.
     pub fn new(now: Time, settings: Settings, key: u128, seed: u64) -> Guest {
         let mut client = Client::new(Context::new(now, settings, Incarnation::default(), seed));
-        client.member.begin_as_guest(seed);
+        let tenant = Tenant(seed);
+        client.member.begin_as_guest(tenant);
         Guest {
             client,
             key,
+            tenant,
             line: LineId(0),
             stage: Whereabouts::Resting(now, None),
             tries: 0,
@@ -203,7 +206,8 @@ impl Guest {
 
     fn knock(&mut self, member: NodeId) {
         let (ticket, is_in_doubt) = (self.client.member.ticket(), self.client.member.is_in_doubt());
-        let knock = Knock { key: self.key, ticket, cluster_id: self.cluster_id, is_in_doubt };
+        let knock =
+            Knock { key: self.key, tenant: self.tenant, ticket, cluster_id: self.cluster_id, is_in_doubt };
         self.stage = Whereabouts::Knocking(member, knock);
         self.on_line(Content::Knock(knock));
     }

@@ -9,6 +9,7 @@ use crate::link::LinkSpeed;
 use crate::table::{Map, Set};
 use crate::types::client::TxnId;
 use crate::types::messages::{AcceptedRecords, Ticket, ToMember};
+use crate::types::seats::{Tenancy, Tenant};
 use crate::types::settings::Timing;
 use crate::types::{Incarnation, MemberIndex, NodeId, ObjectId, Time};
 use std::time::Duration;
@@ -125,10 +126,12 @@ impl SessionTable {
         member_index
     }
 
-    /// The seat has a new tenant.
-    pub fn forget_link(&mut self, member_index: MemberIndex) {
+    /// The seat has a new tenant, or is lent to nobody.
+    pub fn begin_tenancy(&mut self, member_index: MemberIndex, tenancy: Tenancy, tenant: Option<Tenant>) {
         let member = self.at_mut(member_index);
         (member.link, member.doublings, member.durable) = Default::default();
+        member.accepted = AcceptedRecords::new(tenancy.incarnation);
+        member.accepted.tenant = tenant;
     }
 
     /// Whether neither is a guest, which has no link but to its hub.

@@ -6,13 +6,13 @@ use crate::context::Context;
 use crate::types::client::Failure;
 use crate::types::messages::AcceptedRecords;
 use crate::types::planted::Bug;
-use crate::types::seats::Tenancy;
+use crate::types::seats::{Tenancy, Tenant};
 use crate::types::{Rare, Time};
 
 impl LocalMember {
-    /// Each process has a `seed` of its own.
-    pub fn begin_as_guest(&mut self, seed: u64) {
-        self.scans.count_from(seed);
+    pub fn begin_as_guest(&mut self, tenant: Tenant) {
+        self.session.tenant = Some(tenant);
+        self.scans.count_from(tenant.0);
     }
 
     /// The last tenancy in which it may have made records.
@@ -54,19 +54,19 @@ impl LocalMember {
     /// |---|---|
     /// | its own tenancy | it is final |
     /// | an earlier one, or there is none | no record of its was durable |
-    /// | a later one | nobody can tell |
+    /// | a later one, or another guest's of the same number | nobody can tell |
     pub(super) fn adopt_outcomes(
         &mut self,
         cx: &mut Context,
         mut logged: AcceptedRecords,
     ) -> AcceptedRecords {
         let own = self.session.recorded_as().incarnation;
-        if logged.incarnation == own {
+        if (logged.incarnation, logged.tenant) == (own, self.session.tenant) {
             logged.incarnation = cx.incarnation;
             return logged;
         }
         // A member never changes its incarnation, and theirs are in no order.
-        if own != cx.incarnation && logged.incarnation > own {
+        if own != cx.incarnation && logged.incarnation >= own {
             self.fail_those_in_doubt(cx);
         }
         AcceptedRecords::default()

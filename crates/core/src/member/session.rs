@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::TxnId;
 use crate::types::messages::{AcceptedRecords, Record, ToHub};
-use crate::types::seats::Tenancy;
+use crate::types::seats::{Tenancy, Tenant};
 use crate::types::{Incarnation, NodeId, ObjectId, Time, Value, ViewId};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub(super) struct Session {
     recorded_in: ViewId,
     /// And the id and incarnation that it had then. Only a guest's change.
     recorded_as: Tenancy,
+    /// `None` for a member.
+    pub tenant: Option<Tenant>,
     shelf: Shelf,
 }
 

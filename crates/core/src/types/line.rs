@@ -7,7 +7,7 @@
 
 use super::ids::{Incarnation, NodeId, ViewId};
 use super::packet::Packet;
-use super::seats::Tenancy;
+use super::seats::{Tenancy, Tenant};
 use serde::{Deserialize, Serialize};
 
 /// Each end has its own numbers, and never uses one twice. A guest draws its own, and a member's come from its driver.
@@ -44,9 +44,9 @@ pub(crate) enum Content {
     /// It has no record in doubt, and will not be back.
     Goodbye,
     Seated {
-        tenancy: Tenancy,
         /// A cluster that is founded again has another, though its views and tenancies are numbered as the old one's.
         cluster_id: Option<Incarnation>,
+        tenancy: Tenancy,
         /// It is the one that the knock named, so the hub remembers its records.
         is_resumed: bool,
         /// A restore may have asked for this view.
@@ -63,6 +63,8 @@ pub(crate) enum Content {
 pub(crate) struct Knock {
     /// The guest's own secret. Only with the same can a tenancy be resumed.
     pub key: u128,
+    /// No secret: it is logged with the guest's list of accepted records.
+    pub tenant: Tenant,
     /// The last tenancy in which it may have made records.
     pub ticket: Option<Tenancy>,
     /// The cluster that last seated it. In any other its ticket means nothing.

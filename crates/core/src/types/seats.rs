@@ -17,7 +17,12 @@ impl NodeId {
     }
 }
 
-/// Names one guest's stay in one seat, its *tenancy*.
+/// Names a guest's process, which draws it as it starts. So nothing that befalls the members can give it to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tenant(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Numbers one guest's stay in one seat, its *tenancy*. A cluster whose disks are all rolled back uses these again, so
+/// only together with its [`Tenant`] is it a name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tenancy {
     pub seat: NodeId,

@@ -211,6 +211,15 @@ impl<B: Body> World<B> {
         members.into_iter().for_each(|id| self.start(id));
     }
 
+    /// Puts back these disks, which are all that the cluster has, and starts their nodes. Guests live on.
+    pub fn roll_back(&mut self, disks: &[(NodeId, Files)]) {
+        for (id, files) in disks {
+            self.rewind(*id, files.clone());
+            self.machine_mut(*id).legacy = None;
+        }
+        disks.iter().for_each(|&(id, _)| self.start(id));
+    }
+
     /// A copy of the node's disk as it is now, for [`World::rewind`].
     pub fn save_disk(&self, id: NodeId) -> Files {
         self.machine(id).disk.files().clone()

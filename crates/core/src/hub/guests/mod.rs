@@ -14,7 +14,6 @@ use super::Hub;
 use crate::context::Context;
 use crate::types::charge::Account;
 use crate::types::line::{Knock, LineId, Rights, SeatedGuest};
-use crate::types::messages::AcceptedRecords;
 use crate::types::planted::Bug;
 use crate::types::seats::{SeatingPlan, Tenancy};
 use crate::types::view::View;
@@ -116,7 +115,7 @@ impl Hub {
     /// `None` if it has no seat left.
     pub fn seat(&mut self, cx: &mut Context, line: LineId, rights: Rights, knock: &Knock) -> Option<Seating> {
         let resumed = self.seats.resume(line, knock);
-        let (place, displaced) = resumed.or_else(|| Some((self.lend_seat(cx, line, knock.key)?, None)))?;
+        let (place, displaced) = resumed.or_else(|| Some((self.lend_seat(cx, line, knock)?, None)))?;
         let seat = &mut self.seats.seats[place];
         seat.conduct.begin(rights, knock.ticket.filter(|_| knock.is_in_doubt && resumed.is_none()));
         let (tenancy, member_index) = (seat.tenancy, seat.member_index);
@@ -124,7 +123,7 @@ impl Hub {
         Some(Seating { tenancy, is_resumed: resumed.is_some(), displaced })
     }
 
-    fn lend_seat(&mut self, cx: &mut Context, line: LineId, key: u128) -> Option<usize> {
+    fn lend_seat(&mut self, cx: &mut Context, line: LineId, knock: &Knock) -> Option<usize> {
         let place = self.seats.free.pop().or_else(|| self.add_seat()).or_else(|| {
             let (_, place) = self.seats.kept.pop_first()?;
             cx.reached(Rare::SeatOfVanishedGuestLentAgain);
@@ -135,8 +134,8 @@ impl Hub {
         (seat.state, seat.conduct) = (SeatState::Free, Conduct::default());
         seat.tenants = seat.tenants.checked_add(1)?;
         seat.tenancy = Tenancy::new(seat.tenancy.seat, cx.outbox.view(), seat.tenants);
-        (seat.key, seat.state) = (key, SeatState::Taken(line));
-        self.sessions.forget_link(seat.member_index);
+        (seat.key, seat.state) = (knock.key, SeatState::Taken(line));
+        self.sessions.begin_tenancy(seat.member_index, seat.tenancy, Some(knock.tenant));
         Some(place)
     }
 
@@ -192,10 +191,8 @@ impl Hub {
             free.extend(kept.remove(&departure));
         }
         (seat.tenants, seat.tenancy) = (tenants, Tenancy::new(seat.tenancy.seat, cx.outbox.view(), tenants));
-        self.sessions.forget_link(seat.member_index);
-        let accepted = self.sessions.accepted(seat.member_index);
-        *accepted = AcceptedRecords::new(seat.tenancy.incarnation);
-        self.epochs.overwrite_outcomes(seat.member_index, accepted);
+        self.sessions.begin_tenancy(seat.member_index, seat.tenancy, None);
+        self.epochs.overwrite_outcomes(seat.member_index, self.sessions.accepted(seat.member_index));
     }
 
     /// The line of whoever has that seat.

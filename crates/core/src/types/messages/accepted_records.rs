@@ -6,6 +6,7 @@
 
 use crate::types::client::TxnId;
 use crate::types::ids::{Incarnation, Value};
+use crate::types::seats::Tenant;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,6 +20,9 @@ pub(crate) struct AcceptedRecords {
     except: Vec<u64>,
     /// Oldest first, until the member has collected them.
     results: Vec<CallResult>,
+    /// Whose it is, if it is a seat's. No message has this, and the log has it after the rest.
+    #[serde(skip)]
+    pub tenant: Option<Tenant>,
 }
 
 /// A call that committed at the hub.
@@ -74,6 +78,7 @@ impl AcceptedRecords {
     pub fn follow(&mut self, later: &AcceptedRecords) {
         if self.incarnation != later.incarnation {
             self.results.clone_from(&later.results);
+            self.tenant = later.tenant;
         }
         (self.incarnation, self.through) = (later.incarnation, later.through);
         self.except.clone_from(&later.except);
@@ -102,11 +107,16 @@ impl AcceptedRecords {
     }
 
     pub fn to_value(&self) -> Value {
-        postcard::to_stdvec(self).expect("a list of numbers always serializes").as_slice().into()
+        let bytes = match self.tenant {
+            Some(tenant) => postcard::to_stdvec(&(self, tenant)),
+            None => postcard::to_stdvec(self),
+        };
+        bytes.expect("a list of numbers always serializes").as_slice().into()
     }
 
     /// An absent object covers nothing: no record of this member has ever been durable.
     pub fn from_value(value: &Value) -> AcceptedRecords {
-        postcard::from_bytes(value).unwrap_or_default()
+        let (list, rest) = postcard::take_from_bytes(value).unwrap_or_default();
+        AcceptedRecords { tenant: postcard::from_bytes(rest).ok(), ..list }
     }
 }
