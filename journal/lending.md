@@ -58,7 +58,7 @@ A quarter of the random runs lend, and there a paused hub's round stands still w
 | Assumption | Checked against |
 |---|---|
 | A flush covers every write that the device has completed | The kernel's `Documentation/block/writeback_cache_control.rst`. It holds |
-| `fdatasync` of an idle file flushes the device | `fs/ext4/fsync.c`. It holds with a journal and barriers, the defaults. [Not always without a journal](suspicions.md#lending) |
+| `fdatasync` of an idle file flushes the device | `fs/ext4/fsync.c`. It holds with a journal and barriers, the defaults. Without a journal, [older kernels need `syncfs`](bugs/521-ext4-without-a-journal-skips-syncs.md) |
 | A segment's lock lasts until the last reference to its open file is gone | The note on `F_OFD_SETLK` in `fcntl.h`. It holds |
 | A write under way is such a reference, and a shut socket either has a receipt or refuses it | Not checked against a document |
 

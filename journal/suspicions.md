@@ -135,4 +135,4 @@ Only the first was reproduced.
 |---|---|
 | A record with no receipt survives in a free segment, and a restart lists it just before a hub writes over it | Real: [bug 452](bugs/452-lent-segment-holds-a-stray.md). The search for it also found [453](bugs/453-start-lists-the-older-copy.md) |
 | The same, in the rest of a segment that the member opened itself | Real: [bug 520](bugs/520-rest-of-a-segment-holds-a-stray.md) |
-| ext4 does not flush at every `fdatasync` | **True by reading, without a journal on older kernels.** Their `ext4_fsync_nojournal` returns early if the inode needs no writing. Those that call `generic_buffers_fsync_noflush` always flush. A member's own overwrites would go unflushed too, so it is not lending's alone. Harbor does not detect it, and we have not tried it |
+| ext4 does not flush at every `fdatasync` | **True by reading, without a journal on older kernels.** Their `ext4_fsync_nojournal` returns early if the inode needs no writing. Those that call `generic_buffers_fsync_noflush` always flush. A member's own overwrites would go unflushed too, so it is not lending's alone. It is [bug 521](bugs/521-ext4-without-a-journal-skips-syncs.md) |

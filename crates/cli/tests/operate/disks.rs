@@ -1,7 +1,8 @@
 //! Disks that lose power, rot, or were written by another release.
 
 use crate::support::{
-    Bank, Cluster, Flushes, VolatileDisks, eventually, expect, move_blocks, refuse_fiemap, say_skipped,
+    Bank, Cluster, Flushes, VolatileDisks, eventually, expect, feign_an_old_kernel, move_blocks,
+    refuse_fiemap, say_skipped,
 };
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
@@ -30,6 +31,21 @@ fn every_acknowledged_write_was_flushed() {
         let cluster = cluster_on(&disks, nodes);
         let mut bank = Bank::open(&cluster, 0..nodes as u16);
         for _ in 0..3 {
+            bank.wait_for_progress();
+            power_cycle(&mut disks, &cluster);
+        }
+        bank.close_and_audit(&cluster, 0);
+    }
+}
+
+#[test]
+fn bug_521_every_acknowledged_write_was_flushed_by_an_old_kernel_without_a_journal() {
+    for shared_flushes in [false, true] {
+        let Some(mut disks) = VolatileDisks::without_journals(1) else { return };
+        feign_an_old_kernel();
+        let cluster = three_nodes_on_one(&disks, shared_flushes);
+        let mut bank = Bank::open(&cluster, 0..3);
+        for _ in 0..2 {
             bank.wait_for_progress();
             power_cycle(&mut disks, &cluster);
         }

@@ -70,13 +70,13 @@ impl Draft {
     }
 
     pub(crate) fn commit_if<T>(self, verify: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
-        self.file.sync_all().map_err(cannot_write(&self.path))?;
+        crate::os::sync_all(&self.file).map_err(cannot_write(&self.path))?;
         let contents = verify(&self.path).map_err(|error| self.explain(error))?;
         self.delete_earlier_drafts()
             .and_then(|()| fs::rename(&self.path, &self.target))
             .map_err(|error| self.explain(cannot_write(&self.target)(error)))?;
         File::open(folder_of(&self.target))
-            .and_then(|it| it.sync_all())
+            .and_then(|it| crate::os::sync_all(&it))
             .map_err(cannot_write(&self.target))?;
         Ok(contents)
     }

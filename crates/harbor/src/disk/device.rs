@@ -2,10 +2,11 @@
 //!
 //! No standard says that syncing one file makes another's writes durable. On ext4 it does, for a direct write over
 //! blocks that were written and synced before: that changes no metadata which a read needs, and ext4 keeps no note of
-//! it, so every `fdatasync` must flush the device's whole cache. Only such blocks are lent.
+//! it, so every sync must flush the device's whole cache. Only such blocks are lent.
 
 use super::Directory;
 use super::extents::is_on_ext4;
+use crate::os::Syncs;
 use rustix::fs::{AtFlags, OFlags, StatxAttributes, StatxFlags, statx};
 use std::fs::File;
 use std::io;
@@ -14,6 +15,7 @@ use std::os::unix::fs::MetadataExt;
 pub(super) struct Device {
     /// It is written only to mend it, so syncing it costs no more than the flush.
     idle_file: File,
+    syncs: Syncs,
     /// Names the file system, but only within this machine.
     pub id: u64,
 }
@@ -22,13 +24,12 @@ impl Device {
     /// `None` unless the directory is on ext4.
     pub fn of(directory: &Directory) -> Option<Device> {
         let idle_file = directory.open(harbor_core::disk::File::Borrowed, OFlags::RDONLY).ok()?;
-        let id = idle_file.metadata().ok()?.dev();
-        (is_on_ext4(&idle_file) && writes_directly(&idle_file)).then_some(Device { idle_file, id })
+        let (id, syncs) = (idle_file.metadata().ok()?.dev(), directory.syncs);
+        (is_on_ext4(&idle_file) && writes_directly(&idle_file)).then_some(Device { idle_file, syncs, id })
     }
 
     pub fn flush(&self) -> io::Result<()> {
-        crate::os::count_system_call();
-        self.idle_file.sync_data()
+        self.syncs.overwrites(&self.idle_file)
     }
 
     /// Whether [`Device::flush`] makes it durable to overwrite the file's written blocks.

@@ -3,6 +3,7 @@
 //! `e4defrag` moves them while the file is in use, and `fdatasync` does not make such a move durable. After a power cut
 //! the file would have its old blocks, without what was written since. So each write is followed by a look at them.
 
+use crate::os::Syncs;
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW, fstatfs, futimens};
 use std::fs::File;
 use std::hash::BuildHasher;
@@ -44,19 +45,12 @@ pub(super) fn is_on_ext4(file: &File) -> bool {
     fstatfs(file).is_ok_and(|status| status.f_type == libc::EXT4_SUPER_MAGIC)
 }
 
-/// An overlay, as in a container, may lie on ext4. And a file system that will not say what it is may be either.
-pub(super) fn may_move(file: &File) -> bool {
-    fstatfs(file)
-        .ok()
-        .is_none_or(|status| [libc::EXT4_SUPER_MAGIC, libc::OVERLAYFS_SUPER_MAGIC].contains(&status.f_type))
-}
-
 /// Makes every move so far durable. `fsync` commits the journal only as far as the inode's last change, and a move
 /// need not be one.
-pub(super) fn sync_extents(file: &File) -> io::Result<()> {
+pub(super) fn sync_extents(file: &File, syncs: Syncs) -> io::Result<()> {
     let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
     futimens(file, &Timestamps { last_access: now, last_modification: now })?;
-    file.sync_all()
+    syncs.all(file)
 }
 
 impl Extents {

@@ -1,9 +1,11 @@
 //! Operations on one file, done the plain and blocking way.
 
 use super::byte_locks::is_borrowed;
-use super::extents::{Extents, may_move, sync_extents};
+use super::directory::SyncedLayout;
+use super::extents::{Extents, sync_extents};
 use super::loans::{self, Terms};
 use super::{Device, Directory};
+use crate::os::{Syncs, may_be_on_ext4};
 use harbor_core::disk::{ALIGN, File, Op, YES};
 use rustix::fs::OFlags;
 use rustix::mm::{Advice, madvise};
@@ -18,7 +20,7 @@ use std::time::Duration;
 const ZEROS_AT_ONCE: usize = 128 << 10;
 const DESCRIPTOR_WAIT: Duration = Duration::from_millis(200);
 
-/// An open file whose name is durable.
+/// An open file whose name is as durable as its bytes.
 pub(super) struct Handle {
     pub file: fs::File,
     pub inode: u64,
@@ -32,6 +34,8 @@ pub(super) struct Handle {
     pub is_movable: bool,
     /// Where its blocks are known to be, even after a power cut.
     pub extents: Option<Extents>,
+    pub synced_layout: SyncedLayout,
+    pub syncs: Syncs,
 }
 
 /// Opens the file if `handle` is `None`, and leaves it open unless it is removed. A loan goes to `hub`.
@@ -115,9 +119,9 @@ fn open<'a>(
         _ => (open(OFlags::empty())?, false),
     };
     if !exists {
-        directory.sync()?;
+        directory.sync_name(name)?;
     }
-    let (metadata, is_movable) = (file.metadata()?, may_move(&file));
+    let (metadata, is_movable) = (file.metadata()?, may_be_on_ext4(&file));
     let (inode, len) = (metadata.ino(), metadata.len());
     Ok(handle.insert(Handle {
         file,
@@ -128,6 +132,8 @@ fn open<'a>(
         lendable: 0,
         is_movable,
         extents: None,
+        synced_layout: directory.synced_layout(name),
+        syncs: directory.syncs,
     }))
 }
 
@@ -136,17 +142,21 @@ impl Handle {
     pub fn settle(&mut self, device: Option<&Device>, needs_sync: bool) -> io::Result<()> {
         self.unsynced = false;
         if needs_sync {
-            crate::os::count_system_call();
-            self.file.sync_data()?;
+            self.syncs.overwrites(&self.file)?;
         }
         if !self.is_movable {
             return Ok(());
         }
         let extents = Extents::of(&self.file);
-        if extents.is_some() && extents == self.extents {
+        let layout = extents.as_ref().map(|extents| [self.inode, self.len, extents.digest()]);
+        // Making up for the kernel is slow, so it is done as a segment is prepared, and not again as that is lent or reused.
+        let is_made_up = layout.is_some() && layout == *self.synced_layout.lock();
+        let syncs = if is_made_up { Syncs::Sound } else { self.syncs };
+        if extents.is_some() && extents == self.extents && syncs == Syncs::Sound {
             return Ok(());
         }
-        sync_extents(&self.file)?;
+        sync_extents(&self.file, syncs)?;
+        *self.synced_layout.lock() = layout;
         let covered = extents
             .as_ref()
             .filter(|_| self.direct && device.is_some_and(|device| device.covers(&self.file)));

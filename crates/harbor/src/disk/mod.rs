@@ -16,7 +16,7 @@ pub(crate) use borrowed::LOANS;
 pub(crate) use directory::Directory;
 pub(crate) use remnant::Remnant;
 
-use crate::os::{BlockingPool, EACH_SIGNAL, Epoll};
+use crate::os::{BlockingPool, EACH_SIGNAL, Epoll, Syncs};
 use aio::Aio;
 use borrowed::Borrowed;
 use device::Device;
@@ -88,6 +88,12 @@ impl Disk {
         epoll: &Arc<Epoll>,
         on_finished: impl Fn(Finished) + Send + Sync + 'static,
     ) -> Disk {
+        if directory.syncs == Syncs::SkipFlushes {
+            tracing::warn!(
+                "the data may be on ext4 without a journal, where this kernel skips flushes, so each commit syncs the \
+                 whole file system; for speed, use a volume with a journal, or Linux 6.5 or later"
+            );
+        }
         let device = borrower.and_then(|_| Device::of(&directory)).map(Arc::new);
         let listen = |(me, device)| {
             Borrowed::listen(me, device, epoll)
@@ -299,6 +305,8 @@ fn open_aio(directory: &Arc<Directory>, epoll: &Epoll) -> Option<Arc<Aio>> {
 /// Whether the operation asks no more than to write over some bytes, and to sync just those.
 fn is_overwrite(handle: &Handle, op: &Op) -> bool {
     let Op::Write { offset, data, sync: true } = op else { return false };
-    let needs_full_sync = handle.unsynced || handle.is_movable && handle.extents.is_none();
+    let needs_full_sync = handle.unsynced
+        || handle.syncs == Syncs::SkipFlushes
+        || handle.is_movable && handle.extents.is_none();
     handle.direct && !needs_full_sync && !data.is_empty() && offset + data.len() as u64 <= handle.len
 }

@@ -19,9 +19,9 @@ pub(crate) fn write_private_in(folder: &File, name: &OsStr, contents: &[u8]) -> 
     draft.push(".new");
     let mut file = open_in(folder, &draft, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
     file.write_all(contents)?;
-    file.sync_all()?;
+    super::sync_all(&file)?;
     renameat(folder, &draft, folder, name)?;
-    folder.sync_all()
+    super::sync_all(folder)
 }
 
 /// If this creates the file, only its owner may read it.

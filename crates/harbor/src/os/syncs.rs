@@ -1,0 +1,144 @@
+//! Syncs that hold even where the kernel's own do not: on ext4 without a journal, before Linux 7.0.
+//!
+//! There `syncfs` makes up for them. It is slow, so it is left out where the kernel's version, the file system's type or
+//! a journal proves it needless. What cannot be found out proves nothing.
+
+use rustix::fs::{fstatfs, major, minor, syncfs};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// The first release of each older series that has Linux's commit 1308255bbf84.
+const MENDED: [[u32; 3]; 4] = [[6, 6, 131], [6, 12, 80], [6, 18, 21], [6, 19, 11]];
+
+/// What the kernel's syncs do on one file system.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Syncs {
+    Sound,
+    /// They may not write the inode, which holds a file's length and the places of its blocks.
+    SkipInodes,
+    /// They may not flush the device either.
+    SkipFlushes,
+}
+
+impl Syncs {
+    pub fn of(file: &File) -> Syncs {
+        match Syncs::without_journal(&rustix::system::uname().release().to_string_lossy()) {
+            flawed if flawed != Syncs::Sound && may_lack_journal(file) => flawed,
+            _ => Syncs::Sound,
+        }
+    }
+
+    fn without_journal(release: &str) -> Syncs {
+        let mut numbers = release.split(|c: char| !c.is_ascii_digit()).map_while(|it| it.parse().ok());
+        let version: [u32; 3] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
+        if version >= [7, 0, 0] || MENDED.iter().any(|&first| version[..2] == first[..2] && version >= first)
+        {
+            Syncs::Sound
+        } else if version >= [6, 5, 0] {
+            Syncs::SkipInodes
+        } else {
+            Syncs::SkipFlushes
+        }
+    }
+
+    /// Makes durable what was written over a file's durable bytes.
+    pub fn overwrites(self, file: &File) -> io::Result<()> {
+        super::count_system_call();
+        file.sync_data().and_then(|()| self.flush_if_skipped(file))
+    }
+
+    /// Makes a directory's names durable, but for that of a new file which has yet to get [`Syncs::all`].
+    pub fn names(self, directory: &File) -> io::Result<()> {
+        directory.sync_all().and_then(|()| self.flush_if_skipped(directory))
+    }
+
+    fn flush_if_skipped(self, file: &File) -> io::Result<()> {
+        if self == Syncs::SkipFlushes {
+            syncfs(file)?;
+        }
+        Ok(())
+    }
+
+    /// Makes all of a file or a directory durable.
+    pub fn all(self, file: &File) -> io::Result<()> {
+        file.sync_all()?;
+        if self != Syncs::Sound {
+            syncfs(file)?;
+            // `syncfs` flushes before it has waited for the inodes' blocks.
+            self.overwrites(file)?;
+        }
+        Ok(())
+    }
+}
+
+/// [`Syncs::all`], for a file that is synced only once.
+pub(crate) fn sync_all(file: &File) -> io::Result<()> {
+    Syncs::of(file).all(file)
+}
+
+/// An overlay, as in a container, may lie on ext4. And a file system that will not say what it is may be either.
+pub(crate) fn may_be_on_ext4(file: &File) -> bool {
+    fstatfs(file)
+        .ok()
+        .is_none_or(|status| [libc::EXT4_SUPER_MAGIC, libc::OVERLAYFS_SUPER_MAGIC].contains(&status.f_type))
+}
+
+fn may_lack_journal(file: &File) -> bool {
+    let has_no_driver = || fs::read_to_string("/proc/filesystems").is_ok_and(|list| !list.contains("ext4"));
+    let device = file.metadata().map_or(0, |metadata| metadata.dev());
+    may_be_on_ext4(file) && !shows_journal(Path::new("/sys"), device) && !has_no_driver()
+}
+
+/// An overlay does not say which device it lies on. So then every ext4 of the machine must have a journal.
+fn shows_journal(sysfs: &Path, device: u64) -> bool {
+    let mounted = sysfs.join("fs/ext4");
+    let has_journal = |folder: &Path| {
+        fs::read_to_string(folder.join("journal_task")).is_ok_and(|task| task.trim().parse::<u32>().is_ok())
+    };
+    match fs::read_link(sysfs.join(format!("dev/block/{}:{}", major(device), minor(device)))) {
+        Ok(device) => device.file_name().is_some_and(|name| has_journal(&mounted.join(name))),
+        Err(_) => fs::read_dir(&mounted).is_ok_and(|mut all| {
+            all.all(|it| it.is_ok_and(|it| it.file_name() == "features" || has_journal(&it.path())))
+        }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::fs::makedev;
+
+    #[test]
+    fn only_a_kernel_that_is_known_to_be_mended_is_trusted() {
+        for (syncs, releases) in [
+            (Syncs::Sound, ["7.0.0", "10.1.2-arch1", "6.18.21", "6.12.80+deb13-amd64"]),
+            (Syncs::SkipInodes, ["6.5.0", "6.18.20", "6.8.0-131-generic", "6.12.0-124.el10"]),
+            (Syncs::SkipFlushes, ["6.4.16", "6.1.0-40-amd64", "5.15.0", "unheard-of-7"]),
+        ] {
+            assert_eq!(releases.map(Syncs::without_journal), [syncs; 4]);
+        }
+    }
+
+    #[test]
+    fn a_journal_that_cannot_be_seen_does_not_count() {
+        let sysfs = tempfile::tempdir().unwrap();
+        let path = |rest: &str| sysfs.path().join(rest);
+        let mount = |number: &str, name: &str, task: &str| {
+            for folder in ["dev/block", "fs/ext4/features", &format!("fs/ext4/{name}")] {
+                fs::create_dir_all(path(folder)).unwrap();
+            }
+            fs::write(path(&format!("fs/ext4/{name}/journal_task")), task).unwrap();
+            std::os::unix::fs::symlink(format!("../../block/{name}"), path("dev/block").join(number))
+                .unwrap();
+        };
+        let [first, second, overlay] = [makedev(8, 1), makedev(8, 2), makedev(0, 40)];
+        let shown = || [first, second, overlay].map(|device| shows_journal(sysfs.path(), device));
+        assert_eq!(shown(), [false; 3]);
+        mount("8:1", "sda1", "0\n");
+        assert_eq!(shown(), [true; 3]);
+        mount("8:2", "sda2", "<none>\n");
+        assert_eq!(shown(), [true, false, false]);
+    }
+}
