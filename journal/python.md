@@ -112,6 +112,18 @@ Our first version was slower than before for the small dataclass (a `set` in 14.
 It now asks first whether a class is a record, and compares scalar fields, items and keys in one `==`. `contextlib.suppress` cost another 0.6 µs a call on that path.
 A set still pays: its items come back in another order, so `keeps` has to pair them, and `set` reads a second time.
 
+## Scans, expiry, and times as keys
+A new user's first hour met all three as gaps, and [two errors that misled](bugs/560-python-errors-mislead.md).
+
+| Question | Choice |
+|---|---|
+| The library's scan blocks. Call it with the GIL released, and through `asyncio.to_thread`? | Not built. Ctrl-C would wait out a change of view, and a cancelled task would keep a thread of the loop's pool. A walk has a native thread, and its pages are answers like any other, so waiting, signals and forks needed no new code. That thread also ends a dropped snapshot, which takes the node's lock, and so should not run in Python's collector |
+| Yield pairs of key and value? | No. One collection, or one value of another type, would end the walk. An entry decodes its value when asked |
+| Write the expiry in the package, through `set_stored`? | No. Only the library knows the run's moment, and Rust lacked the calls too. `Tx` has them now |
+| Count a lifetime from the run's exact moment? | No. That pins the moment, so a body that then discovered a key would run again. It counts from the clock, or from the moment if that was set ahead, so a key may live up to a second longer and never shorter |
+| Should a plain `set` keep an expiry? | No. Programs rely on its ending one, as in Redis. `keep_ttl` keeps it |
+| New tags for times and UUIDs in stored keys, or ints and bytes? | Neither: text of a fixed width. It needs no new format, it is a `String` in Rust as such values are, and a handle with no type shows something legible. It costs 29 bytes for a time, where an int takes 8. `msgspec`'s own spelling would not do: it keeps the offset, and leaves out a fraction of zero, so it sorts wrongly |
+
 ## How we know
 `scripts/test-python.sh` tests the installed wheel. Members under load are killed, paused, emptied and all killed at once, and every answer is replayed in order against a model.
 Once, by hand, wheels from before the rule and of 86b2857 each stored 20,000 values of random types, and all read back equal by their own types.

@@ -375,6 +375,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [508](508-slow-link-below-a-site-vertex.md) | Below a site's vertex, a link that turns slow may hold up others for too long | open |
 | [520](520-rest-of-a-segment-holds-a-stray.md) | The rest of a segment that the member opened is lent with a stray in it | fixed |
 | [521](521-ext4-without-a-journal-skips-syncs.md) | On ext4 without a journal, older kernels' syncs leave writes undurable | fixed |
+| [560](560-python-errors-mislead.md) | Two of Python's errors send the user the wrong way | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

@@ -31,6 +31,7 @@ from ._errors import (
 from ._native import log_to_stderr
 from ._node import Harbor
 from ._results import Follow, Pending
+from ._scan import Entry, Scan
 from ._tx import Tx
 from ._values import Object
 
@@ -40,6 +41,7 @@ __all__ = [
     "ConfigError",
     "DeadlineMissed",
     "EncodingError",
+    "Entry",
     "Error",
     "Follow",
     "Harbor",
@@ -50,6 +52,7 @@ __all__ = [
     "Queue",
     "ReadOnly",
     "Retry",
+    "Scan",
     "TimeLimit",
     "TimedOut",
     "TooLarge",

@@ -21,6 +21,10 @@ U = TypeVar("U")
 
 class _Collection(Named):
     __slots__ = ("_handle",)
+    _IN_PLACE_OF_AN_OBJECT = (
+        "a collection has no one value to get, set, delete or follow. Use its own methods; "
+        "to wait for a change, read it in a body and call `tx.retry()`, as `Queue.take_front` does"
+    )
     _handle: _native.QueueHandle | _native.MapHandle
 
     def len(self, tx: Tx) -> int:
@@ -116,6 +120,7 @@ class Queue(_Collection, Generic[T]):
 class Map(_Collection, Generic[K, T]):
     """An ordered map under a key. Its keys are of `int`, `float`, `bool`, `str`, `bytes`, or tuples of those.
 
+    If `keys` names them, they may also be of `datetime`, `date` and `UUID`. A time with a zone comes back in UTC.
     Its values are of a type that an `Object` could have, and `upgrade_from` and `or_unchecked` are for them.
     Numbers go by value, as in a `dict`: `14` and `14.0` are one key.
     A range has no phantoms: it conflicts with whoever adds a key to it. In a large map, distant keys do not conflict,

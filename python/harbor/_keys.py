@@ -1,7 +1,9 @@
 """The keys of maps, as stored data and back. `_order.py` sorts them."""
 
 from collections.abc import Iterator
+from datetime import date, datetime, timezone
 from typing import Any, TypeVar
+from uuid import UUID
 
 from msgspec import inspect
 
@@ -16,7 +18,7 @@ _OPEN = (inspect.AnyType, inspect.CustomType)
 
 
 class KeyCodec(Codec[T]):
-    """Keys must be plain already: as text, a `datetime` would sort wrongly."""
+    """Keys are plain data, but for times, dates and UUIDs. Those are stored as text that sorts as they do."""
 
     __slots__ = ("_options",)
     _options: list[inspect.Type]
@@ -25,9 +27,8 @@ class KeyCodec(Codec[T]):
         if self._is_as_stored(value):
             return value
         try:
-            plain = fetch(store(convert(value, self._type)))
-            # Only its fields count, so a `NamedTuple` and a tuple may stand for each other.
-            unchanged(_with_tuples(value), _with_tuples(convert(_with_tuples(plain), self._type)))
+            plain = fetch(store(_spelled(_normal(convert(value, self._type)))))
+            _came_back(_normal(value), _with_tuples(convert(_with_tuples(plain), self._type)))
         except Misfit as problem:
             raise self._error(problem) from None
         return plain
@@ -38,8 +39,8 @@ class KeyCodec(Codec[T]):
             try:
                 key = convert(_with_tuples(plain), self._type)
                 # Nothing may be added, and no number rounded: it would be another key.
-                if order(to_plain(key)) != order(plain):
-                    raise Misfit(f"the stored key {plain!r} would be written back as {key!r}")
+                if order(to_plain(_spelled(key))) != order(plain):
+                    raise Misfit(f"the stored key {plain!r} would be written back as {_spelled(key)!r}")
             except Misfit as problem:
                 raise self._error(problem) from None
         return key
@@ -77,6 +78,51 @@ def _field(type: inspect.Type, index: int) -> Iterator[inspect.Type]:
         yield type.item_types[index]
     elif isinstance(type, inspect.NamedTupleType) and index < len(type.fields):
         yield type.fields[index].type
+
+
+def _normal(key: Any) -> Any:
+    """Only what counts in a key: a `NamedTuple`'s fields, and a time's instant. Refuses what no key can hold."""
+    if isinstance(key, (list, tuple)):
+        return tuple(map(_normal, key))
+    if isinstance(key, datetime):
+        return key if key.utcoffset() is None else _in_utc(key)
+    if isinstance(key, (str, float, bytes, bytearray, date, UUID)) or hasattr(key, "__index__"):
+        return key
+    raise Misfit(
+        f"a map's key cannot hold a {type(key).__name__}; "
+        "it is an int, float, bool, str, bytes, datetime, date or UUID, or a tuple of those"
+    )
+
+
+def _spelled(key: Any) -> Any:
+    """With each time, date and UUID as its one text, which has a fixed width."""
+    if isinstance(key, (list, tuple)):
+        return tuple(map(_spelled, key))
+    if isinstance(key, datetime):
+        if key.utcoffset() is None:
+            return datetime.isoformat(key, "T", "microseconds")
+        return datetime.isoformat(_in_utc(key), "T", "microseconds").replace("+00:00", "Z")
+    return str(key) if isinstance(key, (date, UUID)) else key
+
+
+def _in_utc(time: datetime) -> datetime:
+    try:
+        return time.astimezone(timezone.utc)
+    except OverflowError:
+        raise Misfit(f"in UTC, {time} is outside the years 1 to 9999") from None
+
+
+def _came_back(key: Any, back: Any) -> None:
+    if isinstance(key, tuple) and isinstance(back, tuple) and len(key) == len(back):
+        for pair in zip(key, back):
+            _came_back(*pair)
+    elif isinstance(key, (date, UUID)) and isinstance(back, str):
+        name = type(key).__name__
+        raise Misfit(
+            f"a {name} would read back as a str; name it in the type of the keys, as in Map(key, {name})"
+        )
+    else:
+        unchanged(key, back)
 
 
 def _with_tuples(plain: Any) -> Any:

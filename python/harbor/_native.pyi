@@ -1,15 +1,17 @@
 import os
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, final
+from typing import Any, Literal, final
 
 __all__ = [
     "Answers",
+    "Listed",
     "Mailbox",
     "MapHandle",
     "Node",
     "QueueHandle",
     "Stored",
+    "Walk",
     "is_collecting",
     "is_in_body",
     "local_port",
@@ -43,6 +45,18 @@ class Node:
         token: bytes | None,
     ) -> Answers: ...
     def follow(self, key: bytes) -> Answers: ...
+    def walk(self, prefix: bytes, is_snapshot: bool) -> Walk: ...
+
+@final
+class Walk:
+    def next_page(self) -> Answers: ...
+
+@final
+class Listed:
+    def key(self) -> bytes: ...
+    def kind(self) -> Literal["object", "queue", "map", "hash", "set", "sorted set"]: ...
+    def expires(self) -> int | None: ...
+    def plain(self) -> Any: ...
 
 @final
 class Answers:

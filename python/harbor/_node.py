@@ -5,12 +5,14 @@ import math
 import os
 import time
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any, TypeVar, overload
 
 from . import _native, _process
-from ._codec import Codec
+from ._codec import Codec, Upgrades
 from ._errors import Unavailable
 from ._results import SIGNAL_CHECK_SECONDS, Follow, Pending
+from ._scan import Scan
 from ._tx import Body, Tx
 from ._values import Key, Object, as_object, key_bytes, key_list
 
@@ -159,6 +161,73 @@ class Harbor:
         """The object's present value, and then each different one. Iterate with `for`, or with `async for`."""
         object = as_object(object)
         return Follow(self._node.follow(object.key), object._codec)
+
+    @overload
+    def scan(
+        self,
+        prefix: str | bytes,
+        type: type[T],
+        *,
+        upgrade_from: Upgrades[T] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> Scan[T]: ...
+    @overload
+    def scan(
+        self,
+        prefix: str | bytes = ...,
+        type: object = ...,
+        *,
+        upgrade_from: Upgrades[Any] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> Scan[Any]: ...
+    def scan(
+        self,
+        prefix: str | bytes = "",
+        type: object = Any,
+        *,
+        upgrade_from: Upgrades[Any] | None = None,
+        or_unchecked: bool = False,
+    ) -> Scan[Any]:
+        """The keys that begin with `prefix`, with values of `type`, as for an `Object`. Use `for`, or `async for`.
+
+        It has every key that exists throughout the walk, but is not one consistent state.
+        It reads all keys, whatever the prefix, and locks none.
+        """
+        start = partial(self._node.walk, key_bytes(prefix), is_snapshot=False)
+        return Scan(start, lambda key: Codec(key, type, upgrade_from, or_unchecked))
+
+    @overload
+    def snapshot(
+        self,
+        prefix: str | bytes,
+        type: type[T],
+        *,
+        upgrade_from: Upgrades[T] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> Scan[T]: ...
+    @overload
+    def snapshot(
+        self,
+        prefix: str | bytes = ...,
+        type: object = ...,
+        *,
+        upgrade_from: Upgrades[Any] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> Scan[Any]: ...
+    def snapshot(
+        self,
+        prefix: str | bytes = "",
+        type: object = Any,
+        *,
+        upgrade_from: Upgrades[Any] | None = None,
+        or_unchecked: bool = False,
+    ) -> Scan[Any]:
+        """Like `scan`, but one consistent state, with all that was acknowledged before the walk began.
+
+        A change of view, or a minute's pause in the walk, ends it with `Unavailable`.
+        """
+        start = partial(self._node.walk, key_bytes(prefix), is_snapshot=True)
+        return Scan(start, lambda key: Codec(key, type, upgrade_from, or_unchecked))
 
     def close(self) -> None:
         """Refuses new transactions, finishes the open ones, gives this node's roles to others, and stops.

@@ -19,6 +19,7 @@ class Named:
     """Anything that has a key, and so can be declared in `reads` and `writes`. Making one touches nothing."""
 
     __slots__ = ("key",)
+    _IN_PLACE_OF_AN_OBJECT = "pass its `key`"
 
     def __init__(self, key: str | bytes) -> None:
         self.key = key_bytes(key)
@@ -77,11 +78,19 @@ class Object(Named, Generic[T]):
 Key = Named | str | bytes
 
 
-def as_object(object: "Object[T] | str | bytes") -> Object[T]:
-    return object if isinstance(object, Object) else Object(object)
+def as_object(object: "Object[T] | Key") -> Object[T]:
+    if isinstance(object, Object):
+        return object
+    if isinstance(object, Named):
+        raise TypeError(f"{object!r} is not an Object: {object._IN_PLACE_OF_AN_OBJECT}")
+    return Object(object)
+
+
+def key_of(key: Key) -> bytes:
+    return key.key if isinstance(key, Named) else key_bytes(key)
 
 
 def key_list(keys: Any) -> list[bytes]:
     if isinstance(keys, (str, bytes)):
         raise TypeError(f"expected a list of keys, such as [{keys!r}]")
-    return [key.key if isinstance(key, Named) else key_bytes(key) for key in keys]
+    return [*map(key_of, keys)]

@@ -6,7 +6,9 @@ use crate::held::{Held, free_dropped};
 use crate::interpreter::is_in_body;
 use crate::requests::list;
 use crate::values::{duration, to_python};
+use crate::walks::{Listed, NextPage};
 use ciborium::Value;
+use futures_channel::oneshot;
 use harbor::{Error, Failure, Follow, Pending};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -26,6 +28,7 @@ pub enum Source {
     /// A transaction's answer is kept. A signal's handler may raise at any moment, and its caller then asks again.
     Ended(Arc<Answer>),
     Follow(Follow<Value>),
+    Page(oneshot::Receiver<NextPage>),
 }
 
 pub enum Answer {
@@ -33,6 +36,7 @@ pub enum Answer {
     /// A token's result.
     Committed(Value),
     Followed(Value),
+    Page(Option<Vec<Listed>>),
     Failed(Problem),
 }
 
@@ -45,6 +49,9 @@ impl Source {
             Source::Idempotent(pending) => {
                 ready!(Pin::new(pending).poll(context)).map_or_else(failed, Answer::Committed)
             }
+            Source::Page(page) => ready!(Pin::new(page).poll(context))
+                .unwrap_or(Err(Failure::Unavailable.into()))
+                .map_or_else(failed, Answer::Page),
             Source::Ended(answer) => return Poll::Ready(answer.clone()),
             Source::Follow(follow) => {
                 let next = ready!(pin!(follow.next_async()).poll(context))
@@ -65,12 +72,13 @@ impl Answer {
                 to_exception(py, Error::UnreadableResult { name: "token", problem: problem.to_string() })
             }),
             Answer::Followed(value) => to_python(py, value),
+            Answer::Page(page) => page.clone().into_pyobject(py),
             Answer::Failed(problem) => Err(problem.to_exception(py)),
         }
     }
 }
 
-/// A transaction's one result, or the values of a key that is followed.
+/// A transaction's one result, one page of a walk, or the values of a key that is followed.
 ///
 /// Polling returns `(answer,)`, or `None` if there is none yet.
 #[pyclass(frozen, module = "harbor._native")]
@@ -143,7 +151,7 @@ impl Answers {
         match &*self.source.get()?.lock() {
             Source::Transaction(pending) => pending.cancel(),
             Source::Idempotent(pending) => pending.cancel(),
-            Source::Ended(_) | Source::Follow(_) => {}
+            Source::Ended(_) | Source::Follow(_) | Source::Page(_) => {}
         }
         Ok(())
     }

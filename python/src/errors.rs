@@ -51,7 +51,10 @@ fn class_of(error: &Error) -> &'static str {
         Error::Failed(Failure::TimeLimit) => "TimeLimit",
         Error::Failed(Failure::TooLarge) => "TooLarge",
         Error::Failed(Failure::OutOfMemory) => "OutOfMemory",
-        Error::Failed(Failure::Unavailable) | Error::Restoring | Error::NotServing(_) => "Unavailable",
+        Error::Failed(Failure::Unavailable)
+        | Error::Restoring
+        | Error::NotServing(_)
+        | Error::SnapshotLost => "Unavailable",
         Error::Encoding { .. } => "EncodingError",
         Error::ReadOnly => "ReadOnly",
         Error::TimedOut => "TimedOut",

@@ -17,6 +17,7 @@ mod node;
 mod requests;
 mod stored;
 mod values;
+mod walks;
 
 #[pyo3::pymodule(name = "_native", gil_used = true)]
 mod native {
@@ -29,9 +30,11 @@ mod native {
     #[pymodule_export]
     use crate::interpreter::{is_collecting, is_in_body, note_collection, prepare_for_exit};
     #[pymodule_export]
-    use crate::node::{Node, log_to_stderr};
+    use crate::node::{Node, Walk, log_to_stderr};
     #[pymodule_export]
     use crate::stored::Stored;
+    #[pymodule_export]
+    use crate::walks::Listed;
 
     #[pymodule_init]
     fn init(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {

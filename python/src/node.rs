@@ -3,10 +3,11 @@
 use crate::answers::{Answers, Source};
 use crate::body;
 use crate::errors::to_exception;
-use crate::fork::{ParentOnly, refuse_in_child, watch_for_forks};
+use crate::fork::{ParentOnly, UsageError, refuse_in_child, watch_for_forks};
 use crate::held::{Held, free_dropped};
 use crate::interpreter::{is_in_body, refuse_at_exit};
 use crate::values::{duration, from_python};
+use crate::walks::Walker;
 use harbor::{Config, Error, Failure, Harbor, NodeId, Object, QueuedStderr, Result};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
@@ -132,6 +133,23 @@ impl Node {
 
     fn follow(&self, key: &[u8]) -> PyResult<Answers> {
         Ok(Answers::new(Source::Follow(self.0.get()?.follow(&Object::new(key)))))
+    }
+
+    fn walk(&self, prefix: &[u8], is_snapshot: bool) -> PyResult<Walk> {
+        Ok(Walk(ParentOnly::new(Walker::start(self.0.get()?.clone(), prefix.into(), is_snapshot)?)))
+    }
+}
+
+#[pyclass(frozen, module = "harbor._native")]
+pub struct Walk(ParentOnly<Walker>);
+
+#[pymethods]
+impl Walk {
+    fn next_page(&self) -> PyResult<Answers> {
+        if is_in_body() {
+            return Err(UsageError::new_err("a body cannot scan: scan first, or keep its keys in a Map"));
+        }
+        Ok(Answers::new(Source::Page(self.0.get()?.next_page())))
     }
 }
 

@@ -31,6 +31,23 @@ pub fn parse(name: &str, words: &Bound<PyTuple>) -> PyResult<Request> {
         "set" => with((object()?, from_python(&word(2)?)?), |tx, (object, value)| {
             tx.set(&object, &value).map(none)
         }),
+        "set_expiring" => {
+            let lifetime = duration(word(3)?.extract()?)?;
+            with((object()?, from_python(&word(2)?)?), move |tx, (object, value)| {
+                tx.set(&object, &value)?;
+                tx.expire_after(&object, lifetime).map(Value::Bool)
+            })
+        }
+        "set_keeping_expiry" => with((object()?, from_python(&word(2)?)?), |tx, (object, value)| {
+            tx.set_keeping_expiry(&object, &value).map(none)
+        }),
+        "expire" => with((object()?, duration(word(2)?.extract()?)?), |tx, (object, lifetime)| {
+            tx.expire_after(&object, lifetime).map(Value::Bool)
+        }),
+        "persist" => with(object()?, |tx, object| tx.persist(&object).map(Value::Bool)),
+        "ttl" => with(object()?, |tx, object| {
+            Ok(tx.time_to_live(&object)?.map_or(Value::Null, |left| left.as_secs_f64().into()))
+        }),
         "delete" => with(object()?, |tx, object| tx.delete(&object).map(Value::Bool)),
         "prefetch" => {
             with((word(1)?.extract()?, word(2)?.extract()?), |tx, (reads, writes): (Keys, Keys)| {

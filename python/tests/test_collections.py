@@ -94,7 +94,7 @@ def test_what_does_not_fit_is_refused_and_stays(node: Harbor) -> None:
             lambda: Map("map", str, str).pop_first(tx),
             lambda: Map("map").insert(tx, None, 1),
             lambda: Map("map").insert(tx, float("nan"), 1),
-            lambda: Map("map", datetime, int).insert(tx, datetime.now(), 1),
+            lambda: Map("map").insert(tx, datetime.now(), 1),
             lambda: Map("queue").len(tx),
             lambda: tx.get("queue"),
         ]:

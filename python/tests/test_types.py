@@ -25,6 +25,7 @@ if TYPE_CHECKING:
         assert_type(await node.submit(names.len), int)
         assert_type(next(node.follow(count)), int | None)
         assert_type(Object("count", int, upgrade_from={str: len}), Object[int])
+        assert_type([entry.value async for entry in node.scan("count", int)], list[int])
         tx.set(count, "one")  # type: ignore[misc]
         names.push_back(tx, 1)  # type: ignore[arg-type]
         slots.insert(tx, 1, [])  # type: ignore[arg-type]

@@ -6,10 +6,11 @@ use super::restore_check::{LAST_ORDER, MARKER};
 use crate::body::nesting;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{self, Key, REDIS_RESERVED};
+use crate::encoding::typed;
 use crate::error::{Error, Result};
 use harbor_core::client::{Failure, Mode};
 use harbor_core::scan::{self, Scan, ScanFailure};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
 const SNAPSHOT_PAGE: usize = 4096;
@@ -202,6 +203,12 @@ impl Harbor {
 }
 
 impl Entry {
+    /// The value, as [`Tx::get`](crate::Tx::get) would return it for an object with no upgrades.
+    pub fn decode<T: Serialize + DeserializeOwned>(&self) -> Result<T> {
+        typed::decode(self.envelope.kind, &self.value)
+            .map_err(|problem| self.as_key().encoding_error(problem))
+    }
+
     /// The bytes of its key and its value.
     pub fn size(&self) -> u64 {
         (self.key.len() + self.value.len()) as u64

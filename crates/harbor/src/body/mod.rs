@@ -8,6 +8,7 @@ mod expiry;
 mod habits;
 pub(crate) mod handle;
 pub(crate) mod interpreter_lock;
+mod lifetime;
 pub(crate) mod moment;
 pub(crate) mod nesting;
 mod object;

@@ -46,7 +46,7 @@ impl Tx {
         self.typed(object, Intent::Known(Mode::Write))
     }
 
-    /// Fails unless [`Tx::get`] would return an equal value. Like every write, it ends any expiry that Redis gave the key.
+    /// Fails unless [`Tx::get`] would return an equal value. It ends the key's [expiry](Tx::expire_after), if it has one.
     pub fn set<T: Storable>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
         let key = Key::plain(object);
         let (kind, bytes) = typed::encode(value).map_err(|problem| key.encoding_error(problem))?;

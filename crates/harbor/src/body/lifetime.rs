@@ -1,0 +1,68 @@
+//! Giving a key a lifetime. It is the expiry that Redis clients see and set, and [`super::expiry`] enforces it.
+
+use super::moment::Moment;
+use super::object::Object;
+use super::tx::Tx;
+use crate::encoding::envelope::Envelope;
+use crate::encoding::keys::Key;
+use crate::encoding::typed::{self, Storable};
+use crate::error::Result;
+use harbor_core::client::Mode;
+use std::time::Duration;
+
+impl Tx {
+    /// Has an object or a whole collection deleted after `lifetime`. Returns whether it exists.
+    ///
+    /// The time counts from this call, by this node's clock, and is rounded up to milliseconds.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir().unwrap();
+    /// # let harbor = harbor::Harbor::open(dir.path())?;
+    /// let (hold, hour) = (harbor::Object::<u32>::new("hold"), std::time::Duration::from_secs(3600));
+    /// harbor.atomically(move |tx| {
+    ///     tx.set(&hold, &7)?;
+    ///     assert!(tx.expire_after(&hold, hour)?);
+    ///     tx.set_keeping_expiry(&hold, &8)?;
+    ///     assert!(tx.time_to_live(&hold)?.is_some_and(|left| left <= hour));
+    ///     assert!(tx.persist(&hold)? && tx.time_to_live(&hold)?.is_none());
+    ///     Ok(())
+    /// })?;
+    /// # Ok::<(), harbor::Error>(())
+    /// ```
+    pub fn expire_after(&mut self, key: impl AsRef<[u8]>, lifetime: Duration) -> Result<bool> {
+        let key = Key::plain(&key);
+        let Some((old, value)) = self.live(key, Mode::Write)? else { return Ok(false) };
+        let millis = i64::try_from(lifetime.as_nanos().div_ceil(1_000_000)).unwrap_or(i64::MAX);
+        let expires = Some(self.present().saturating_add(millis));
+        self.write(key, Some((Envelope { expires, ..Envelope::of(old.kind) }, &value))).map(|()| true)
+    }
+
+    /// Ends a key's expiry. Returns whether it had one.
+    pub fn persist(&mut self, key: impl AsRef<[u8]>) -> Result<bool> {
+        let key = Key::plain(&key);
+        let expiring = self.live(key, Mode::Write)?.filter(|(old, _)| old.expires.is_some());
+        let Some((old, value)) = expiring else { return Ok(false) };
+        self.write(key, Some((Envelope::of(old.kind), &value))).map(|()| true)
+    }
+
+    /// How long a key has left. `None` if it is missing, or does not expire.
+    pub fn time_to_live(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Duration>> {
+        let expires = self.live(Key::plain(&key), Mode::Read)?.and_then(|(envelope, _)| envelope.expires);
+        Ok(expires.map(|at| Duration::from_millis(at.saturating_sub(self.present()).try_into().unwrap_or(0))))
+    }
+
+    /// Like [`Tx::set`], but a key that has an expiry keeps it.
+    pub fn set_keeping_expiry<T: Storable>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
+        let key = Key::plain(object);
+        let (kind, bytes) = typed::encode(value).map_err(|problem| key.encoding_error(problem))?;
+        let expires = self.live(key, Mode::Write)?.and_then(|(old, _)| old.expires);
+        self.write(key, Some((Envelope { expires, ..Envelope::of(kind) }, &bytes)))
+    }
+
+    /// The clock, or the run's moment if that was set ahead. So no lifetime is over as it begins.
+    /// It leaves the moment free to move, or every body that went on to discover a key would run again.
+    fn present(&mut self) -> i64 {
+        let (clock, lead) = (self.unix_millis(), self.expiry.lead);
+        self.expiry.moment.get_or_insert(Moment::new(clock, lead)).roughly(self.discovered_at).max(clock)
+    }
+}
