@@ -37,10 +37,32 @@ Loading took 8 s, where it had taken 10. In the first 15 s the median second's p
 Then nearly all writes stopped for 2 s, and the log needed six more to catch up. In both runs the trouble began in the 16th second, which is 30 s after the nodes started, with about 8 GB of segments. **We did not find why.** The nodes logged nothing but slow transactions.
 This run ended after 24 s, since the file system was full. So it says nothing of checkpoints. The job needs 13 GB.
 
+## The bytes, by cause
+Three runs of the flat job at 3738ec9f, with a million objects, for 7 s each. The disk took 710 to 940 MB/s. The shares come from the files' sizes, and from one member's records in each run.
+
+| While the logs grow | Share of the bytes |
+|---|--:|
+| Zeros | About 50% |
+| Records: 148 bytes a write, coded threefold | 42% |
+| Padding to whole pages, which is 14 to 19% of a segment | 8% |
+
+So the zeros are the cause to remove, and **we found no way to.** They add up to the log's largest size, so earlier checkpoints save some. [A model](../experiments/syncing/growth.py) of the job with 5 million objects says how many:
+
+| Checkpoints | Zeros after loading, GB | Of those, after the warm-up | What checkpoints add for ever |
+|---|--:|--:|--:|
+| **As it is** | 8.0 | 3.1 | 13.6% |
+| Each frees a sixteenth of the budget at most | 7.6 | 2.7 | 13.5% |
+| ... and they begin at half of the budget | 7.3 | 2.4 | 14.1% |
+| ... or begin at three quarters, and speed up from seven eighths | 6.5 | 1.6 | 17.5% |
+
+Each leaves seconds of growth in the run, and one stall sets p99, so we built none. The machine was too busy to time one: the whole job collapsed there, with 14 cores left to it.
+
 ## Options
 | Option | Verdict |
 |---|---|
 | The huge page of zeros | Plain members have huge pages turned off. It gains nothing once the log's own buffers are huge |
+| `FALLOC_FL_WRITE_ZEROES` | This device has no command to write zeros |
+| Pad records to 512 bytes | The device's blocks have 4,096, so a torn write could take an acknowledged record with it |
 | Only reserve the blocks | The first write to each must then sync metadata, which a flush of the device does not cover ([syncing](syncing.md)) |
 | Checkpoint earlier, so that the log grows less | By our arithmetic a log of 1.7 times the table adds 73% to the bytes, for ever, and those must be coded and sent too |
 | Make the log's whole budget as the table grows | It only moves the zeros into the loading. And data that is never overwritten would take three times the disk |

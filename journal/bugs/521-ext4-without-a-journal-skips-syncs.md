@@ -31,4 +31,19 @@ No kernel syncs the maps of free blocks without a journal, so such a file system
 | `RWF_DSYNC` on direct writes | Without FUA it ends in the same function, and it never covers the inode |
 | `syncfs` everywhere, with no detection | It waits for every other program's writes too. In an earlier trial, `syncfs` on the path of a growing log took the main job's p99 from 119 ms to 294 |
 
+**On a real kernel.** Debian's 6.1.170 in QEMU, with one node. These are the device's flushes during 30 acknowledged `SET`s. The skipped inode is known only by reading.
+
+| | Before | After |
+|---|--:|--:|
+| No journal | **2** | 62 |
+| A journal | 63 | 62 |
+
+**The cost is not settled.** We ran the flat job for 5 s with a million objects, once each and in this order, with [a patch](../../experiments/syncing/syncfs-beat.patch) that feigns the version. Other work on the machine outweighed the differences.
+
+| | p50 / p99, ms | The log's mean / p99 |
+|---|--:|--:|
+| No `syncfs` | 375 / 842 | 88 / 140 |
+| `syncfs` for each new segment | 179 / 579 | 82 / 138 |
+| ... which all members put off to the next tenth of a second, so that they share its work. Not adopted | 82 / 138 | 51 / 80 |
+
 **Tests.** `bug_521_every_acknowledged_write_was_flushed_by_an_old_kernel_without_a_journal` in `crates/cli/tests/operate/disks.rs` cuts the power under a feigned old kernel, whose `fsync` and `fdatasync` do nothing. 9fe499d3 fails it.
