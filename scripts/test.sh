@@ -39,6 +39,6 @@ fi
 
 # A program of tests that hangs is ended. By then it has named the test that "has been running for over 60 seconds".
 limited=(--config 'target."cfg(all())".runner = "timeout --verbose --foreground --kill-after 10s 40m"')
-cargo test "${limited[@]}" --package harbor-stm-cli --no-default-features --locked
-cargo test "${limited[@]}" --workspace --locked --no-fail-fast
-scripts/test-python.sh
+scripts/on-memory-disk.sh cargo test "${limited[@]}" --package harbor-stm-cli --no-default-features --locked
+scripts/on-memory-disk.sh cargo test "${limited[@]}" --workspace --locked --no-fail-fast
+scripts/on-memory-disk.sh scripts/test-python.sh

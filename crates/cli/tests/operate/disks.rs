@@ -164,7 +164,7 @@ fn defragment_beneath_an_overlay(mut disks: VolatileDisks) {
     symlink(&merged, cluster.dir().join("node-0")).unwrap();
     cluster.run("cluster up --nodes 1");
     (0..20).for_each(|_| cluster.redis::<()>(0, "SET berth:1 nobody").unwrap());
-    move_blocks(&upper.join("segment-0"));
+    assert!(move_blocks(&upper.join("segment-0")));
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
     disks.cut_power();
     cluster.run("cluster down");
@@ -189,10 +189,10 @@ fn defragment_and_cut_the_power(shared_flushes: bool) {
         };
         // A node's first writes to a file are synced in any case.
         (0..20).for_each(|_| cluster.redis::<()>(hub as u16, "SET berth:1 nobody").unwrap());
-        let members_files = (0..3).filter(|node| *node != hub).flat_map(files_of);
-        members_files
-            .filter(|path| path.to_string_lossy().contains("segment-"))
-            .for_each(|path| move_blocks(&path));
+        for member in (0..3).filter(|node| *node != hub) {
+            let segments = files_of(member).filter(|path| path.to_string_lossy().contains("segment-"));
+            assert!(segments.filter(|path| move_blocks(path)).count() > 0);
+        }
         cluster.redis::<()>(hub as u16, &format!("SET berth:1 {ship}")).unwrap();
         disks.cut_power();
         cluster.run("cluster down");

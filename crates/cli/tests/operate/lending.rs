@@ -1,6 +1,7 @@
 //! Faults among real processes whose hub writes their segments.
 
-use crate::support::{Bank, Cluster, eventually, expect, say_skipped};
+use crate::support::{Bank, Cluster, eventually, expect, say_skipped, signal};
+use rustix::process::Signal;
 use std::fs;
 
 const ROUNDS: &str = r#"harbor_rare_events_total{event="log: a hub writes for its members"}"#;
@@ -16,15 +17,45 @@ fn lending() -> Option<(Cluster, u16, Vec<u16>)> {
         return None;
     }
     cluster.wait_until_healthy();
-    let is_hub = |node: &serde_json::Value| node["roles"].as_array().unwrap().contains(&"hub".into());
-    let hub = cluster.nodes().iter().position(is_hub).unwrap() as u16;
-    eventually(|| {
+    let hub = eventually(|| {
+        let (hub, pid) = find_hub(&cluster)?;
         cluster.redis::<()>(hub, "INCR tide").unwrap();
-        expect(has_counted(&cluster, hub, ROUNDS) && cluster.metric(hub, ROUNDS) > 5.0, || {
-            "nobody lends".into()
-        })
+        let has_written = has_counted(&cluster, hub, ROUNDS) && cluster.metric(hub, ROUNDS) > 5.0;
+        expect(has_written && borrows_from_all(pid), || "not all lend".into()).map(|()| hub)
     });
-    Some((cluster, hub, (0..5).filter(|&node| node != hub).collect()))
+    Some((cluster, hub, all_but(hub)))
+}
+
+fn all_but(hub: u16) -> Vec<u16> {
+    (0..5).filter(|&node| node != hub).collect()
+}
+
+/// Also returns its process.
+fn find_hub(cluster: &Cluster) -> Result<(u16, u64), String> {
+    let is_hub = |node: &serde_json::Value| node["roles"].as_array().unwrap().contains(&"hub".into());
+    let nodes = cluster.nodes();
+    let hub = nodes.iter().position(is_hub).ok_or("there is no hub")?;
+    Ok((hub as u16, nodes[hub]["pid"].as_u64().ok_or("the hub does not answer")?))
+}
+
+fn borrows_from_all(pid: u64) -> bool {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+    let files = Vec::from_iter(descriptors.filter_map(|entry| fs::read_link(entry.path()).ok()));
+    (0..5).all(|node| {
+        files.iter().any(|file| file.to_string_lossy().contains(&format!("node-{node}/segment-")))
+    })
+}
+
+/// A hub gives a loan back now and then. This freezes it at a moment when it has one from every member.
+fn freeze_hub_with_all_loans(cluster: &Cluster) -> u16 {
+    let hub = eventually(|| {
+        let (hub, pid) = find_hub(cluster)?;
+        signal(pid, Signal::STOP);
+        let verdict = expect(borrows_from_all(pid), || "not all lend".into());
+        verdict.map(|()| hub).inspect_err(|_| signal(pid, Signal::CONT))
+    });
+    harm(cluster, "pause", hub);
+    hub
 }
 
 fn has_counted(cluster: &Cluster, node: u16, event: &str) -> bool {
@@ -37,10 +68,11 @@ fn harm(cluster: &Cluster, fault: &str, node: u16) {
 
 #[test]
 fn members_give_up_the_segments_of_a_frozen_hub_and_lose_nothing_when_it_thaws() {
-    let Some((cluster, hub, others)) = lending() else { return };
+    let Some((cluster, ..)) = lending() else { return };
     let mut bank = Bank::open(&cluster, 0..5);
     bank.wait_for_progress();
-    harm(&cluster, "pause", hub);
+    let hub = freeze_hub_with_all_loans(&cluster);
+    let others = all_but(hub);
     eventually(|| {
         expect(others.iter().all(|&node| has_counted(&cluster, node, GIVEN_UP)), || cluster.states())
     });

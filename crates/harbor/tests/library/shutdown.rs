@@ -75,12 +75,12 @@ fn a_node_halts_though_callbacks_block_all_its_threads() {
         let (has_begun, long_name) = (tell.clone(), vec![0; 100 << 20]);
         let body = move |_: &mut Tx| Ok((has_begun.send(()).is_ok(), gate.read().is_ok()));
         let _pending = node.transaction().reads([long_name]).run_async(body);
-        told.recv().unwrap();
+        told.recv_timeout(TIMEOUT).unwrap();
         let block = || {
             let (gate, has_begun) = (for_callbacks.clone(), tell.clone());
             let late = node.transaction().deadline(Instant::now());
             late.submit(|_| Ok(()), move |_, _| drop((has_begun.send(()), gate.read())));
-            told.recv().unwrap();
+            told.recv_timeout(TIMEOUT).unwrap();
         };
         (1..MAX_BUSY_BODIES).for_each(|_| block());
         let _write = std::thread::scope(|scope| {

@@ -19,7 +19,7 @@ fn compute_for(span: Duration) {
 }
 
 /// A process has one place for these, so the tests share it.
-static GILS: [Mutex<()>; 11] = [const { Mutex::new(()) }; 11];
+static GILS: [Mutex<()>; 12] = [const { Mutex::new(()) }; 12];
 
 fn locate_gils() {
     let range = GILS.as_ptr_range();
@@ -156,7 +156,7 @@ fn a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_to
     });
     locate_gils();
     static IS_TAKEN: AtomicBool = AtomicBool::new(false);
-    let (node, gil, is_done) = (&cluster.nodes[0], &GILS[10], AtomicBool::new(false));
+    let (node, gil, is_done) = (&cluster.nodes[0], &GILS[11], AtomicBool::new(false));
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(SeqCst) {
