@@ -157,6 +157,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Many machines](many-machines.md), [scaling](scaling.md) | The main job on 24, stage by stage; and what stops 48 |
 | [Peers](peers.md) | Nine nodes against PostgreSQL and Redis |
 | [Measuring](measuring.md), [injected delay](injected-delay.md) | A benchmark that neither disturbs nor flatters |
+| [Steady tests](steady-tests.md) | Tests that do not measure the host's disk |
 
 | Using it | |
 |---|---|

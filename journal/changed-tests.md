@@ -339,3 +339,12 @@ The fuzzers draw the same extreme numbers, each now spelt as its input is.
 ## The store's walk, for bug 520
 It has one more check: no needed batch lies ahead of a pen. And a third of its restarts now write for themselves for a while, as a member does while it catches up.
 That and the fix change what each seed does, so the seeds that catch the weakened rules were searched for again. All five are still caught, and the old seeds still run. It awaits a second reader.
+
+## With [the tests' disk in memory](steady-tests.md)
+| Test | Change | A second reader's verdict, by reading |
+|---|---|---|
+| All that `scripts/test.sh` runs | As root, their data lies on an ext4 in memory. Limits, faults and seeds are the same, but the host's disk no longer slows their syncs | Not yet read |
+| `defragment_and_cut_the_power` | It failed on a segment that was still empty. It now passes over such a file, and demands that each member had one moved | Not yet read |
+| `operate/lending.rs` | Each test waits until all members lend, where one was enough. The hub is frozen at a moment when it has a segment of every member, since only then must all give one up | Not yet read |
+| `a_body_that_gets_a_share_of_the_gil...` | It has a lock of its own. Another test held the same one | Not yet read |
+| `a_node_halts_though_callbacks_block_all_its_threads` | Two waits with no end now fail after 60 s | Not yet read |
