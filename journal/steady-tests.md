@@ -13,7 +13,7 @@ We ran the tests that use real time again and again, on 32 cores with a load of 
 | ext4 in memory | 2 or 3 | Nothing |
 | The same, frozen for 2 s after every 1 to 8 | 2 or 3 | Two tests of `shutdown.rs`, whose nodes are set to give up after 2 s. Once, `signed_packets_go_around_dead_links` |
 
-Nothing hung. So a lack of cores, even with 32 clusters at once, failed no test, and a disk that stalls did. Two loops of these tests kept the host's disk at about 250 MB and 25,000 writes a second.
+Nothing hung. In these runs a lack of cores, even with 32 clusters at once, failed no test, and a disk that stalls did. Two loops of these tests kept the host's disk at about 250 MB and 25,000 writes a second.
 
 ## Options
 | | Verdict |
@@ -33,3 +33,4 @@ Nothing hung. So a lack of cores, even with 32 clusters at once, failed no test,
 ## Still open
 - In that one run of `signed_packets_go_around_dead_links`, a node committed nothing for 60 s. No node reaches all others there, and the disk kept stalling. It passed 32 further runs, half of them with stalls. Not traced.
 - Some tests turn a failure into a hang, since a scoped thread waits for a flag that a panic never sets: `watch_bound.rs` and `limits.rs` of the Redis tests, and those with barriers in `redis/src/server/tests.rs`.
+- Later, at a load of over 100, `a_node_that_serves_runs_all_that_a_client_sent_before_it_closed...` failed once with its data in memory. A node that is kept from the cores for 500 ms [drops closed connections](abandoned-requests.md), which would explain it. That is a guess; the test now says what it saw.

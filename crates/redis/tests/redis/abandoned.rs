@@ -156,7 +156,10 @@ fn a_node_that_serves_runs_all_that_a_client_sent_before_it_closed_however_long_
     send(&mut half, &vec!["INCR fees"; 20_000]);
     half_close(&half);
     holder.wait().unwrap();
-    (0..20_000).for_each(|_| assert!(half.reply().starts_with(':')));
+    for number in 0..20_000 {
+        let (reply, events) = (half.reply(), || cluster.nodes[2].internal().counters().rare);
+        assert!(reply.starts_with(':'), "reply {number} is {reply}, after {:?}", events());
+    }
     let mut witness = cluster.client(2);
     settle(&mut witness);
     assert_eq!(witness.ask("INCRBY fees 0"), ":20002");
