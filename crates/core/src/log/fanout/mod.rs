@@ -13,6 +13,7 @@ use super::{block, code};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::disk::OpId;
+use crate::types::memory::Memory;
 use crate::types::messages::{CellFragments, CellState, Complaint, ToFanout, ToLogServer, ToRoot};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{Progress, before};
@@ -145,8 +146,8 @@ impl Fanout {
         self.streams.iter().any(|stream| stream.has_missed(self.announced_start))
     }
 
-    pub fn set_full(&mut self, cx: &Context, full: bool) {
-        if std::mem::replace(&mut self.state.full, full) != full {
+    pub fn set_memory(&mut self, cx: &Context, memory: Memory) {
+        if std::mem::replace(&mut self.state.memory, memory) != memory {
             self.tell_at = cx.now;
         }
     }
