@@ -375,6 +375,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [508](508-slow-link-below-a-site-vertex.md) | Below a site's vertex, a link that turns slow may hold up others for too long | open |
 | [520](520-rest-of-a-segment-holds-a-stray.md) | The rest of a segment that the member opened is lent with a stray in it | fixed |
 | [521](521-ext4-without-a-journal-skips-syncs.md) | On ext4 without a journal, older kernels' syncs leave writes undurable | fixed |
+| [530](530-hottest-objects-keep-their-backlog.md) | At the peak, the hottest objects do not work off a backlog | open |
 | [560](560-python-errors-mislead.md) | Two of Python's errors send the user the wrong way | fixed |
 | [570](570-full-queue-cannot-be-drained.md) | A full job queue cannot be drained | fixed |
 | [571](571-waste-counts-against-the-limit.md) | Expired keys and dropped collections make a cluster refuse writes | fixed |
