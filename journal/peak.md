@@ -6,6 +6,7 @@
    Each such sleep would lie on a hot object's path. We measured the remedy, and did not trace the sleep.
 2. **A full batch serves whole members.** Today the objects share it equally, so it visits nearly every member, and the hottest take all the loss ([bug 530](bugs/530-hottest-objects-keep-their-backlog.md)).
    In the patch the members take turns, each with all of its requests. So a longer backlog means fewer handoffs and packets for each turn.
+   Ten of the simulator's suites pass with it, isolation and starvation among them. **Two unit tests of `parking.rs` fail:** they expect the exact batches of today's rule, and have not been replaced.
 
 Runs are of `shift-peak` on 600 processes and 32 EPYC cores, with a million objects, 3 s of warm-up, and a burst of 75,000 at second 3. Each row is **one run,** and all verified. Waits are in ms.
 *Stolen* is the core-seconds that the host took. Second 2 shows what the warm-up left. Later seconds flatter every row, since the load stops at 7 or 8 s.
