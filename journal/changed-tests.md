@@ -348,6 +348,3 @@ That and the fix change what each seed does, so the seeds that catch the weakene
 | `operate/lending.rs` | Each test waits until all members lend, where one was enough. The hub is frozen at a moment when it has a segment of every member, since only then must all give one up | Not yet read |
 | `a_body_that_gets_a_share_of_the_gil...` | It has a lock of its own. Another test held the same one | Not yet read |
 | `a_node_halts_though_callbacks_block_all_its_threads` | Two waits with no end now fail after 60 s | Not yet read |
-
-## `a_close_is_seen_under_tls`, for bug 572
-It finished each handshake with a `PING`, one of them on the cut-off node, which now fails that on purpose. It sends `ECHO` instead. Its fault, times and assertions are otherwise the same. It awaits a second reader.

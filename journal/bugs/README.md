@@ -377,10 +377,6 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [521](521-ext4-without-a-journal-skips-syncs.md) | On ext4 without a journal, older kernels' syncs leave writes undurable | fixed |
 | [530](530-hottest-objects-keep-their-backlog.md) | At the peak, the hottest objects do not work off a backlog | open |
 | [560](560-python-errors-mislead.md) | Two of Python's errors send the user the wrong way | fixed |
-| [570](570-full-queue-cannot-be-drained.md) | A full job queue cannot be drained | fixed |
-| [571](571-waste-counts-against-the-limit.md) | Expired keys and dropped collections make a cluster refuse writes | fixed |
-| [572](572-cut-off-node-looks-sound.md) | A cut-off node passes every health check of a Redis client | fixed |
-| [573](573-nearest-cell-takes-every-item.md) | The nearest cell takes every item of a queue | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

@@ -1,9 +1,7 @@
 //! One shard's objects in memory.
 
 use super::block::weight;
-use super::census::Census;
 use crate::table::ObjectMap;
-use crate::types::memory::Appraisal;
 use crate::types::messages::ValueRef;
 use crate::types::{Epoch, ObjectId, Value};
 use std::ops::RangeInclusive;
@@ -19,7 +17,6 @@ pub(super) struct ShardObjects {
     parts: Vec<ObjectMap<StoredObject>>,
     len: u64,
     bytes: u64,
-    pub census: Census,
 }
 
 #[derive(Clone)]
@@ -50,13 +47,12 @@ pub(super) fn overlapping(shard: usize, shards: usize, others: usize) -> RangeIn
 
 impl ShardObjects {
     /// For any one of this many shards.
-    pub fn new(shards: usize, appraise: fn(&[u8]) -> Appraisal) -> ShardObjects {
+    pub fn new(shards: usize) -> ShardObjects {
         ShardObjects {
             shards: shards as u64,
             parts: (0..PARTS).map(|_| ObjectMap::default()).collect(),
             len: 0,
             bytes: 0,
-            census: Census::new(appraise),
         }
     }
 
@@ -99,15 +95,9 @@ impl ShardObjects {
         let part = self.part_of(object);
         if let ValueRef::Packed(bytes) = value
             && let Some(stored) = self.parts[part].get_mut(object)
-            && let old = self.census.appraise(object, &stored.value)
             && stored.value.overwrite(bytes)
         {
             stored.logged = logged;
-            let new = self.census.appraise(object, bytes);
-            if new != old {
-                self.census.remove(object, old, weight(&stored.value));
-                self.census.add(object, new, weight(&stored.value));
-            }
         } else {
             self.write(object, StoredObject { value: value.into_value(), logged });
         }
@@ -126,12 +116,10 @@ impl ShardObjects {
     /// Keeps even an empty value.
     pub fn insert(&mut self, object: ObjectId, entry: StoredObject) {
         self.len += u64::from(!object.is_internal());
-        let (appraisal, bytes) = (self.census.appraise(object, &entry.value), weight(&entry.value));
-        self.bytes += bytes as u64;
+        self.bytes += weight(&entry.value) as u64;
         let part = self.part_of(object);
         let old = self.parts[part].insert(object, entry);
-        self.forget(object, old);
-        self.census.add(object, appraisal, bytes);
+        self.forget(object, old)
     }
 
     /// The first objects in `range`, which lies within the shard, in order; and where the rest begin.
@@ -170,7 +158,6 @@ impl ShardObjects {
         let Some(StoredObject { value, .. }) = old else { return };
         self.len -= u64::from(!object.is_internal());
         self.bytes -= weight(&value) as u64;
-        self.census.remove(object, self.census.appraise(object, &value), weight(&value));
     }
 }
 
@@ -188,7 +175,7 @@ mod tests {
                 (0..3000).map(|_| ObjectId(rng.u64(range.start().0..=range.end().0))).collect();
             ids.extend([range.start(), range.end()]);
             ids.sort();
-            let mut objects = ShardObjects::new(shards, |_| Appraisal::default());
+            let mut objects = ShardObjects::new(shards);
             for &id in &ids {
                 objects.write(id, StoredObject { value: b"x"[..].into(), logged: Epoch(1) });
             }

@@ -112,10 +112,6 @@ impl LocalMember {
         self.lease.has_missed_test(cx.settings.timing.give_up_after)
     }
 
-    pub fn has_given_up(&self) -> bool {
-        self.lease.has_run_out()
-    }
-
     pub fn has_just_committed(&self, cx: &Context) -> bool {
         self.acknowledged_at.is_some_and(|at| cx.now - at < cx.settings.timing.turn_deadline)
     }

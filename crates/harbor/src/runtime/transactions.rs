@@ -13,7 +13,6 @@ use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use harbor_core::Time;
 use harbor_core::client::{Call, Failure, HostedRun, Objects, RunId, Step, Thread, Trace};
-use harbor_core::memory::Excuse;
 
 impl Driver {
     pub(super) fn submit(&mut self, now: Time, mut open: Box<Open>) {
@@ -155,14 +154,14 @@ impl Driver {
         open.will_pause |= matches!(progress, Progress::Paused(_));
         let running = open.running.as_mut().expect("it has this run");
         let excused = match &progress {
-            _ if open.submission.ignores_memory_limit => Excuse { bytes: isize::MAX, removes: false },
+            _ if open.submission.ignores_memory_limit => isize::MAX,
             Progress::Finished(Step::Finished { writes, .. }, _)
             | Progress::Paused(Pause::Step(Step::Confirm { writes, .. }, _))
                 if !writes.is_empty() =>
             {
-                running.handle.take_excuse()
+                running.handle.take_bookkeeping()
             }
-            _ => Excuse::default(),
+            _ => 0,
         };
         let stands_until = match &progress {
             Progress::Finished(step, _) | Progress::Paused(Pause::Step(step, _)) => {

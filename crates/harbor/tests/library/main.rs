@@ -9,7 +9,6 @@ mod expiry;
 mod guest_faults;
 mod guests;
 mod large_values;
-mod memory;
 mod overload;
 mod procedures;
 mod processes;

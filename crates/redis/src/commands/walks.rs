@@ -46,7 +46,11 @@ pub fn keys(harbor: &Harbor, _: &Cancel, args: &[Arg]) -> Outcome {
 }
 
 pub fn dbsize(harbor: &Harbor, _: &Cancel, _: &[Arg]) -> Outcome {
-    Ok(Reply::count(harbor.internal().count_keys()? as usize))
+    let count = fold_all_keys(harbor, 0, |count, _| {
+        *count += 1;
+        Ok(())
+    });
+    count.map(Reply::count)
 }
 
 /// Goes over the keys of one snapshot. If a change of view ends that, it starts over with another.

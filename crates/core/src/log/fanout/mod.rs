@@ -13,7 +13,6 @@ use super::{block, code};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::disk::OpId;
-use crate::types::memory::Memory;
 use crate::types::messages::{CellFragments, CellState, Complaint, ToFanout, ToLogServer, ToRoot};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{Progress, before};
@@ -146,8 +145,8 @@ impl Fanout {
         self.streams.iter().any(|stream| stream.has_missed(self.announced_start))
     }
 
-    pub fn set_memory(&mut self, cx: &Context, memory: Memory) {
-        if std::mem::replace(&mut self.state.memory, memory) != memory {
+    pub fn set_full(&mut self, cx: &Context, full: bool) {
+        if std::mem::replace(&mut self.state.full, full) != full {
             self.tell_at = cx.now;
         }
     }

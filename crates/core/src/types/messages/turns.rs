@@ -14,7 +14,6 @@ use super::snapshots::{Cutoff, HomeAnswer};
 use crate::types::charge::Charge;
 use crate::types::client::{Failure, Mode, Objects, ProcedureCall, TxnId, Want};
 use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
-use crate::types::memory::Memory;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,12 +88,6 @@ pub(crate) enum ToHub {
         grant: GrantId,
         wants: Vec<Want>,
     },
-    /// From another hub: its waiters for this object have been passed over for so long. Let them go first, once.
-    Claim {
-        object: ObjectId,
-        hunger_ms: u32,
-    },
-    WithdrawClaim(ObjectId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,7 +141,7 @@ pub(crate) enum ToMember {
     Recall(ObjectId),
     /// These records are durable.
     Durable(Box<AcceptedRecords>),
-    Memory(Memory),
+    MemoryFull(bool),
     /// Is the member still in this view?
     HeadCount(u64),
     /// This packet is one of the cell's tick. Unless it is the last, the next follows after about so long.
