@@ -23,3 +23,4 @@ mod sets;
 mod transactions;
 mod watch;
 mod watch_bound;
+mod wide;
