@@ -57,7 +57,7 @@ No ratio of processor time was over 1.28. Against `SET`, in thousands a second (
 
 **Only one run of three finished.** We had allowed each 60 s, which was too little: the third needed all of it, and only 16 s of that were the timed commands. The first was stopped before it had printed a rate, and the second before its pipelined rates.
 So pipelined `LPUSH` and `RPOP` finished once, in under 2 s each. They have timed out on an overfull machine, and one run does not rule out a stall.
-The other 44 s seem to go to filling the collections. On a busy machine, a `ZADD` of 1,000 members took 23 ms on an empty set and 136 ms on one of 14,000, while an `RPUSH` of 1,000 stayed near 20. We have not looked for the cause.
+The other 44 s seem to go to filling the collections. On a busy machine, a `ZADD` of 1,000 members took 23 ms on an empty set and 136 ms on one of 14,000, while an `RPUSH` of 1,000 stayed near 20. [The cause was a trip for each split](collection-writes.md).
 
 ## The shape
 | Question | Options | Chosen, and why |
@@ -125,7 +125,7 @@ The list is one object. The root of the view looks at it every 5 s, by a snapsho
 - The collector first took 48 parts at a time, as that always fits. But it waits for the list among all who drop a collection. Ten clients that each wrote and deleted a hash of 200 fields outran it for good: 62 MiB in 12 s, and rising.
   With large steps the same load leaves 15 MiB at most, the garbage of one pause.
 - A Redis command that made a large collection first fetched each new part as it split. A trip asks for all objects so far, so that was quadratic: `ZUNIONSTORE` of 20,000 members took 1.5 s, and of 270,000 over two minutes.
-  Now a new collection's parts come in one trip at the end: 0.4 s. A long command on an old collection, or a loop in the library, still takes a trip for each split.
+  Now a new collection's parts come in one trip at the end: 0.4 s. [Later](collection-writes.md) that was done for old collections too.
 - New parts were first named by the splitting node's *parent*. But other nodes change the parent, so the remembered name was nearly always stale, and a split took two trips or more. Now a node names its own pieces, and a test counts the trips.
   On real processes the gain was within the noise: 70 to 77 µs before, and 60 to 80 after.
 - We expected smaller leaves to help inserts. They do not: a split in a pipeline costs as much as some twenty commands, since all the pipeline's objects are asked for again.

@@ -8,9 +8,10 @@ use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::encoding::typed::{Storable, Upgraded, Upgrades};
 use crate::error::Result;
-use crate::tree::{Direction, RawMap, Touch};
+use crate::tree::{Changes, Direction, RawMap, Touch};
 use harbor_core::client::Mode;
 use serde::{Serialize, de::DeserializeOwned};
+use std::borrow::Borrow;
 use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
@@ -74,14 +75,40 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
 
     /// Adds or replaces an entry. Returns whether the key is new. Fails unless both would read back equal.
     pub fn insert(&self, tx: &mut Tx, key: &K, value: &V) -> Result<bool> {
-        let stored = self.encode_key(key)?;
-        if self.decode_key(&stored).ok().as_ref() != Some(key) {
-            return Err(self.handle.error("a key would read back as another: make `from_key` undo `to_key`"));
-        }
-        let (key, value) = (stored, self.handle.encode(value)?);
+        let (key, value) = self.encode(key, value)?;
         let mut map = self.open_to_write(tx, &key)?;
         let is_new = map.insert(tx, &key, &value)?.is_none();
         self.handle.save(tx, map.root()).map(|()| is_new)
+    }
+
+    /// Inserts all of them, in a few trips however many they are. Returns how many of the keys are new.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir().unwrap();
+    /// # let harbor = harbor::Harbor::open(dir.path())?;
+    /// let squares = harbor::Map::<u32, u32>::new("squares");
+    /// for (numbers, new) in [(0..1000, 1000), (500..3000, 2000)] {
+    ///     let (squares, entries) = (squares.clone(), Vec::from_iter(numbers.map(|n| (n, n * n))));
+    ///     assert_eq!(harbor.atomically(move |tx| squares.extend(tx, &entries))?, new);
+    /// }
+    /// assert_eq!(harbor.atomically(move |tx| squares.get(tx, &2000))?, Some(4_000_000));
+    /// # Ok::<(), harbor::Error>(())
+    /// ```
+    pub fn extend(
+        &self,
+        tx: &mut Tx,
+        entries: impl IntoIterator<Item = impl Borrow<(K, V)>>,
+    ) -> Result<usize> {
+        let mut changes = Changes::new();
+        for entry in entries {
+            let (key, value) = entry.borrow();
+            let (key, value) = self.encode(key, value)?;
+            changes.insert(key, Some(value));
+        }
+        let Some((first, _)) = changes.first_key_value() else { return Ok(0) };
+        let mut map = self.open_to_write(tx, first)?;
+        let added = map.change(tx, &changes)?.unsigned_abs();
+        self.handle.save(tx, map.root()).map(|()| added)
     }
 
     /// Returns the value that it had.
@@ -184,6 +211,14 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
 
     fn open_to_write(&self, tx: &mut Tx, key: &[u8]) -> Result<RawMap> {
         self.open(tx, Mode::Write, &[Touch::Key(key, Mode::Write), Touch::Growth(key)])
+    }
+
+    fn encode(&self, key: &K, value: &V) -> Result<(Vec<u8>, Vec<u8>)> {
+        let stored = self.encode_key(key)?;
+        if self.decode_key(&stored).ok().as_ref() != Some(key) {
+            return Err(self.handle.error("a key would read back as another: make `from_key` undo `to_key`"));
+        }
+        Ok((stored, self.handle.encode(value)?))
     }
 
     fn encode_key(&self, key: &K) -> Result<Vec<u8>> {

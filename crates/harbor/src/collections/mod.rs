@@ -28,6 +28,7 @@ pub mod raw {
     pub use crate::tree::memory::MemoryParts;
     pub use crate::tree::sorted;
     pub use crate::tree::{
-        Direction, End, Hints, PartId, Parts, RawMap, RawQueue, Root, Touch, copy, is_large, needs_parts,
+        Changes, Direction, End, Hints, PartId, Parts, RawMap, RawQueue, Root, Touch, copy, is_large,
+        needs_parts,
     };
 }

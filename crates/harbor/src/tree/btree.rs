@@ -2,7 +2,7 @@
 
 use super::garbage;
 use super::node::{Child, INNER_BYTES, MAP_LEAF_BYTES, Node, QUEUE_LEAF_BYTES};
-use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
+use super::parts::{PartId, Parts, TALLIES, TOP, fresh_number, malformed};
 use super::path::{Path, Shape, Step, Target};
 use super::root::{Holding, Root, overfills_root};
 use crate::encoding::bytes::Bytes;
@@ -54,8 +54,20 @@ impl Tree {
         let mut wanted = Vec::from_iter(path.wanted(id, self.inner_mode(Mode::Write), Mode::Write));
         // The leaf's parent, which is the last but one.
         wanted.iter_mut().rev().take(2).for_each(|(_, mode)| *mode = Mode::Write);
+        // The name is only a guess, and so not worth a trip of its own.
+        if wanted.iter().all(|&(id, _)| parts.has_part_at_hand(id)) {
+            return Ok(());
+        }
         wanted.extend(named.map(|named| (self.part(fresh_number(path.leaf, named)), Mode::Write)));
         parts.prefetch_parts(&wanted)
+    }
+
+    /// The names that the node `number` of a large tree will give out, if it becomes `new`.
+    pub fn names_for(&self, number: u64, new: &Node) -> impl Iterator<Item = PartId> {
+        let (usual, named) = (self.usual_bytes(new), new.header.named);
+        let splits = new.is_overfull(usual) && !self.root.is_small();
+        let count = if splits { new.runs(usual).len() - usize::from(number != TOP) } else { 0 };
+        (0..count as u32).map(move |nth| self.part(fresh_number(number, named.wrapping_add(nth))))
     }
 
     /// How to fetch the inner nodes above a leaf that is fetched so.
@@ -65,10 +77,6 @@ impl Tree {
 
     /// Reads every node on the way to a leaf.
     pub fn find(&self, parts: &mut dyn Parts, place: Target, mode: Mode) -> Result<(Path, Node)> {
-        let inner_mode = self.inner_mode(mode);
-        if let Some((path, id)) = self.guess(place).zip(self.root.id()) {
-            parts.guess_parts(&Vec::from_iter(path.wanted(id, inner_mode, mode)))?;
-        }
         self.descend(parts, Path::default(), place, mode)
     }
 
@@ -80,7 +88,17 @@ impl Tree {
         place: Target,
         mode: Mode,
     ) -> Result<(Path, Node)> {
+        let mut may_guess = path.steps.is_empty();
         loop {
+            // At the first node that takes a trip, the hints name the rest.
+            if let Some(id) =
+                self.root.id().filter(|_| may_guess && !parts.has_part_at_hand(self.part(path.leaf)))
+            {
+                may_guess = false;
+                if let Some(guess) = self.guess(place) {
+                    parts.guess_parts(&Vec::from_iter(guess.wanted(id, self.inner_mode(mode), mode)))?;
+                }
+            }
             let is_leaf = path.steps.last().is_some_and(|step| step.node.header.height == 1);
             let node = self.load(parts, path.leaf, if is_leaf { mode } else { self.inner_mode(mode) })?;
             if node.is_leaf() {
@@ -146,9 +164,7 @@ impl Tree {
             } else if new.is_overfull(self.usual_bytes(&new)) {
                 let mut pieces = self.split(&new)?;
                 pieces[0].0 = least;
-                // The outermost piece keeps the number, so that a hint at the edge of a queue stays good.
-                let (heir, mut named) =
-                    (if at + 1 == parent.len() { pieces.len() - 1 } else { 0 }, new.header.named);
+                let (heir, mut named) = (self.heir(&old, &pieces, at + 1 == parent.len()), new.header.named);
                 let mut numbers = self.name(parts, number, &mut named, pieces.len() - 1)?;
                 numbers.insert(heir, number);
                 pieces[heir].1 = pieces[heir].1.with(|header| header.named = named);
@@ -163,6 +179,16 @@ impl Tree {
             (number, old, new) = (above, parent, changed);
         }
         self.replace_top(parts, new)
+    }
+
+    /// Which piece of `old` keeps its number: the one that is likely to be written next, so that hints stay good. In a map
+    /// that is where it has changed, and in a queue the outermost.
+    fn heir(&self, old: &Node, pieces: &[(&[u8], Node)], is_last: bool) -> usize {
+        if self.shape == Shape::Sequence {
+            return if is_last { pieces.len() - 1 } else { 0 };
+        }
+        let mut old = old.iter();
+        pieces.iter().position(|(_, piece)| piece.iter().any(|entry| old.next() != Some(entry))).unwrap_or(0)
     }
 
     /// Removes the entries of these ranks. Whole subtrees go to the garbage list unread. Returns the keys of the rest.
@@ -267,10 +293,9 @@ impl Tree {
         }
         bounds.push(node.fences().1);
         let is_fenced = self.shape == Shape::Plain && node.is_leaf();
-        let pieces = runs.into_iter().zip(bounds.windows(2)).map(|(run, bounds)| {
-            (bounds[0], node.piece(run, if is_fenced { (bounds[0], bounds[1]) } else { (&[], &[]) }))
-        });
-        Ok(pieces.collect())
+        let fences =
+            bounds.windows(2).map(|pair| if is_fenced { (pair[0], pair[1]) } else { Default::default() });
+        Ok(bounds.iter().copied().zip(node.pieces(runs.iter().map(Range::len).zip(fences))).collect())
     }
 
     /// Finds free numbers for the pieces of the node `number`, and counts them in `named`. They follow from that node
@@ -282,7 +307,7 @@ impl Tree {
                 *named = named.wrapping_add(1);
                 (self.part(fresh_number(number, named.wrapping_sub(1))), Mode::Write)
             }));
-            parts.prefetch_parts(&fresh)?;
+            parts.prefetch_new_parts(&fresh)?;
             for (id, mode) in fresh {
                 numbers.extend(parts.part(id, mode)?.is_none().then_some(id.number()));
             }
@@ -352,9 +377,4 @@ impl Tree {
             Shape::Plain | Shape::Ranked => MAP_LEAF_BYTES,
         }
     }
-}
-
-/// The `nth` name that a node gives out. It is never one of the fixed numbers, but it may be taken.
-fn fresh_number(node: u64, nth: u32) -> u64 {
-    siphasher::sip::SipHasher13::new_with_keys(node, nth.into()).hash(&[]) | 1 << 63
 }

@@ -3,7 +3,7 @@
 //! A hint may be stale, or come from a run that never committed. No answer depends on one.
 
 use super::node::Node;
-use super::parts::{PartId, TALLIES, TOP};
+use super::parts::{PartId, TALLIES, TOP, fresh_number};
 use super::path::{End, Path, Shape, Target};
 use crate::encoding::envelope::Kind;
 use harbor_core::client::Mode;
@@ -13,6 +13,8 @@ use std::collections::HashMap;
 /// Beyond this, all is forgotten. Inner nodes are about a hundredth of a collection.
 const MOST_BYTES: usize = 32 << 20;
 const OVERHEAD: usize = 128;
+/// While a writer waits for a busy sorted set, those before it may use up so many of its lowest leaves, or fill so many new ones.
+const LEAVES_AHEAD: u32 = 3;
 
 /// The large collections that have been seen, and their inner nodes.
 #[derive(Default)]
@@ -22,6 +24,8 @@ pub struct Hints(RwLock<Known>);
 struct Known {
     ids: HashMap<Vec<u8>, (u64, Kind)>,
     nodes: HashMap<PartId, Node>,
+    /// Of each sorted set, the leaf that last got its highest member, and how many names that has given out.
+    growing: HashMap<u64, (u64, u32)>,
     bytes: usize,
 }
 
@@ -61,7 +65,12 @@ impl Hints {
             }
             (shape @ (Shape::Plain | Shape::Ranked), Touch::Key(key, mode)) => {
                 match self.path(id, Target::Key(key)) {
-                    Some(path) if shape == Shape::Ranked => wanted.extend(path.wanted(id, mode, mode)),
+                    Some(path) if shape == Shape::Ranked => {
+                        wanted.extend(path.wanted(id, mode, mode));
+                        if mode == Mode::Write {
+                            self.foresee_ends(id, &path, wanted);
+                        }
+                    }
                     Some(path) => wanted.push(part(path.leaf, mode)),
                     None => wanted.push(part(TOP, Mode::Read)),
                 }
@@ -70,6 +79,36 @@ impl Hints {
                 wanted.extend(self.path(id, Target::Key(key)).map(|path| part(path.tally(), Mode::Write)));
             }
             _ => {}
+        }
+    }
+
+    /// What a write to a sorted set needs beside its `path`. Without these, all who wait for one of its ends would find
+    /// the same part missing, and each would lose its turn.
+    fn foresee_ends(&self, id: u64, path: &Path, wanted: &mut Vec<(PartId, Mode)>) {
+        let part = |number| (PartId::new(id, number), Mode::Write);
+        let Some((top, parent)) = path.steps.first().zip(path.steps.last()) else { return };
+        if path.before == 0 {
+            let next = parent.node.children().skip(1).take(LEAVES_AHEAD as usize);
+            wanted.extend(next.map(|(_, child)| part(child.number)));
+        } else if top.node.header.tally > 0
+            && let Some(lowest) =
+                self.path(id, Target::First).filter(|path| !wanted.contains(&part(path.leaf)))
+        {
+            // By this it tells which names are stale.
+            wanted.extend(lowest.wanted(id, Mode::Write, Mode::Write));
+        }
+        if let Some(&(leaf, named)) = self.0.read().growing.get(&id).filter(|(leaf, _)| *leaf == path.leaf) {
+            wanted.extend((0..=LEAVES_AHEAD).map(|nth| part(fresh_number(leaf, named.wrapping_add(nth)))));
+        }
+    }
+
+    pub(super) fn learn_growing(&self, leaf: PartId, named: u32) {
+        let (id, growing) = (leaf.collection(), (leaf.number(), named));
+        let old = self.0.read().growing.get(&id).copied();
+        match old {
+            Some(old) if old == growing => {}
+            Some(_) => _ = self.0.write().growing.insert(id, growing),
+            None => _ = self.0.write().add(0).growing.insert(id, growing),
         }
     }
 

@@ -39,10 +39,7 @@ impl RawMap {
     /// As [`RawQueue::fit_to_key`](super::RawQueue::fit_to_key).
     pub fn fit_to_key(&mut self, parts: &mut dyn Parts) -> Result<()> {
         let Some(all) = self.root().misfit() else { return Ok(()) };
-        let (path, len) = (Path::default(), all.len() as i64);
-        let tally = path.tally();
-        self.0.replace(parts, path, all.clone(), all)?;
-        if self.is_small() || self.0.is_counted() { Ok(()) } else { self.add_to_length(parts, tally, len) }
+        self.replace_leaf(parts, Path::default(), all.clone(), all)
     }
 
     /// It conflicts with whoever adds or removes a key.
@@ -88,24 +85,13 @@ impl RawMap {
         if self.is_small() || keys.len() < 2 {
             return Ok(());
         }
-        let place = |at: usize| Target::Key(keys[at].as_ref());
-        let guesses = (0..keys.len()).map(|at| Some((self.0.part(self.0.guess(place(at))?.leaf), mode)));
-        if let Some(leaves) = guesses.collect::<Option<Vec<_>>>().filter(|_| !self.0.is_counted()) {
+        let guess = |key: &K| Some((self.0.part(self.0.guess(Target::Key(key.as_ref()))?.leaf), mode));
+        if !self.0.is_counted()
+            && let Some(leaves) = keys.iter().map(guess).collect::<Option<Vec<_>>>()
+        {
             return parts.prefetch_parts(&leaves);
         }
-        let inner_mode = self.0.inner_mode(mode);
-        let mut numbers = vec![TOP; keys.len()];
-        for height in (1..=self.0.load(parts, TOP, inner_mode)?.header.height).rev() {
-            for (at, number) in numbers.iter_mut().enumerate() {
-                let mut path = Path::default();
-                path.descend(self.0.load(parts, *number, inner_mode)?, place(at))?;
-                *number = path.leaf;
-            }
-            let mode = if height == 1 { mode } else { inner_mode };
-            parts
-                .prefetch_parts(&Vec::from_iter(numbers.iter().map(|&number| (self.0.part(number), mode))))?;
-        }
-        Ok(())
+        self.prefetch_paths(parts, keys, mode)
     }
 
     /// The first `limit` entries within `bounds`, from either side.
@@ -176,7 +162,12 @@ impl RawMap {
         Ok(drawn)
     }
 
-    fn set(&mut self, parts: &mut dyn Parts, key: &[u8], value: Option<&[u8]>) -> Result<Option<Bytes>> {
+    pub(super) fn set(
+        &mut self,
+        parts: &mut dyn Parts,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<Option<Bytes>> {
         let shortcut = self.shortcut(parts, key, Mode::Write)?;
         let is_guessed = shortcut.is_some();
         let (mut path, leaf) =
@@ -186,26 +177,38 @@ impl RawMap {
             return Ok(old);
         }
         let new = leaf.splice(at..at + usize::from(old.is_some()), value.map(|value| (key, value)));
-        let (was_small, tally) = (self.is_small(), path.tally());
-        let growth = new.len() as i64 - if was_small { 0 } else { leaf.len() as i64 };
         if is_guessed && !self.0.reshapes(&leaf, &new) {
+            let growth = new.len() as i64 - leaf.len() as i64;
             self.0.store(parts, path.leaf, new)?;
-        } else {
-            if is_guessed {
-                let splits = new.is_overfull(self.0.usual_bytes(&new));
-                self.0.prepare_reshape(parts, Target::Key(key), splits.then_some(leaf.header.named))?;
-                (path, _) = self.0.find(parts, Target::Key(key), Mode::Write)?;
-            }
-            self.0.replace(parts, path, leaf, new)?;
+            return self.add_to_length(parts, path.tally(), growth).map(|()| old);
         }
-        if growth != 0 && !self.is_small() && !self.0.is_counted() {
-            self.add_to_length(parts, tally, growth)?;
+        if is_guessed {
+            let splits = new.is_overfull(self.0.usual_bytes(&new));
+            self.0.prepare_reshape(parts, Target::Key(key), splits.then_some(leaf.header.named))?;
+            (path, _) = self.0.find(parts, Target::Key(key), Mode::Write)?;
         }
-        Ok(old)
+        self.replace_leaf(parts, path, leaf, new).map(|()| old)
+    }
+
+    /// `path` must be the true one.
+    pub(super) fn replace_leaf(
+        &mut self,
+        parts: &mut dyn Parts,
+        path: Path,
+        old: Node,
+        new: Node,
+    ) -> Result<()> {
+        let (tally, growth) =
+            (path.tally(), new.len() as i64 - if self.is_small() { 0 } else { old.len() as i64 });
+        self.0.replace(parts, path, old, new)?;
+        self.add_to_length(parts, tally, growth)
     }
 
     /// A transaction that has one tally at hand needs no other.
     fn add_to_length(&self, parts: &mut dyn Parts, own: u64, growth: i64) -> Result<()> {
+        if growth == 0 || self.is_small() || self.0.is_counted() {
+            return Ok(());
+        }
         let mut numbers = [own].into_iter().chain(1..=TALLIES);
         let number = numbers.find(|&number| parts.has_part_at_hand(self.0.part(number))).unwrap_or(own);
         let tally = self.tally(parts, number, Mode::Write)?.wrapping_add(growth);

@@ -56,7 +56,8 @@ impl OldParts {
         let entries = BTreeMap::from_iter(leaves.iter().chain(strays).flat_map(Node::iter));
         let mut map = RawMap::new(root);
         if kind == Kind::SortedSet {
-            map.fill(new, members(&entries, lacks_parts).into_iter())?;
+            let members = members(&entries, lacks_parts).into_iter();
+            map.set_scores(new, &members.map(|(name, score)| (name, Some(score))).collect())?;
         } else {
             entries.into_iter().try_for_each(|(key, value)| map.insert(new, key, value).map(drop))?;
         }

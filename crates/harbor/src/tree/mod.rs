@@ -13,6 +13,7 @@
 //! Invariant: every part is reachable from one root, or from the garbage list. An operation that is refused
 //! has written nothing. `journal/collections.md` has the reasons.
 
+mod batch;
 mod btree;
 mod collect;
 pub(crate) mod garbage;
@@ -30,6 +31,7 @@ pub mod sorted;
 #[cfg(test)]
 mod tests;
 
+pub use batch::Changes;
 pub(crate) use collect::collect_some;
 pub use hints::{Hints, Touch};
 pub use map::RawMap;

@@ -142,6 +142,16 @@ impl Node {
         Node::build(header, fences, &[self.divide(range).1])
     }
 
+    /// Such pieces one after another, each of so many entries.
+    pub fn pieces<'a>(&self, pieces: impl Iterator<Item = (usize, Pair<'a>)>) -> impl Iterator<Item = Node> {
+        let mut rest = Entries(self.packed());
+        pieces.map(move |(len, fences)| {
+            let (header, from) = (NodeHeader { len: len as u32, tally: 0, ..self.header }, rest.0);
+            rest.by_ref().take(len).for_each(drop);
+            Node::build(header, fences, &[&from[..from.len() - rest.0.len()]])
+        })
+    }
+
     pub fn with(&self, change: impl FnOnce(&mut NodeHeader)) -> Node {
         let mut header = self.header;
         change(&mut header);
@@ -231,8 +241,13 @@ impl Node {
 }
 
 impl Child {
+    #[inline]
     fn parse(value: &[u8]) -> Option<Child> {
-        let (number, count) = postcard::from_bytes::<([u8; 8], u64)>(value).ok()?;
+        let (&number, count) = value.split_first_chunk()?;
+        let count = match *count {
+            [count @ ..128] => count.into(),
+            _ => postcard::from_bytes::<u64>(count).ok()?,
+        };
         // No sum of them can overflow.
         Some(Child {
             number: u64::from_be_bytes(number),

@@ -27,6 +27,12 @@ pub trait Parts {
     /// Fetches several in one trip.
     fn prefetch_parts(&mut self, wanted: &[(PartId, Mode)]) -> Result<()>;
 
+    /// The same, for names that a split is about to take. As such a name is all but certain to be free, the trip may be
+    /// left for the end of the run, which must then fail if one was taken.
+    fn prefetch_new_parts(&mut self, wanted: &[(PartId, Mode)]) -> Result<()> {
+        self.prefetch_parts(wanted)
+    }
+
     /// Fetches, or not, several that a hint suggests. Where it can, it counts only those that are then used.
     fn guess_parts(&mut self, wanted: &[(PartId, Mode)]) -> Result<()> {
         self.prefetch_parts(wanted)
@@ -102,6 +108,11 @@ impl AsRef<[u8]> for PartId {
     fn as_ref(&self) -> &[u8] {
         &self.0
     }
+}
+
+/// The `nth` name that a node gives out. It is never one of the fixed numbers, but it may be taken.
+pub(super) fn fresh_number(node: u64, nth: u32) -> u64 {
+    siphasher::sip::SipHasher13::new_with_keys(node, nth.into()).hash(&[]) | 1 << 63
 }
 
 pub(super) fn malformed() -> Error {

@@ -493,7 +493,8 @@ fn a_set_that_is_filled_at_once_has_what_inserts_would_give() {
             model.insert(sorted::by_name(name), score.to_be_bytes().to_vec());
         }
         world.with_map(Kind::SortedSet, 0, |set, parts| {
-            set.fill(parts, members.iter().map(|(name, score)| (&name[..], *score))).unwrap();
+            set.set_scores(parts, &members.iter().map(|(name, score)| (&name[..], Some(*score))).collect())
+                .unwrap();
             assert!(plain(set.slice(parts, 0..model.len()).unwrap()) == Vec::from_iter(model.clone()));
             for (rank, key) in model.keys().enumerate() {
                 assert_eq!(set.rank(parts, key).unwrap(), rank);
@@ -515,4 +516,97 @@ fn removing_many_large_entries_takes_few_trips() {
         keys[..2000].iter().for_each(|key| assert!(map.remove(parts, key).unwrap().is_some()));
     });
     assert!(world.parts.trips < 100, "it made {} trips", world.parts.trips);
+}
+
+#[test]
+fn many_changes_at_once_give_what_a_btree_map_has() {
+    for seed in 0..14 {
+        let (mut rng, mut world, mut model) = (Rng::with_seed(seed), World::default(), BTreeMap::new());
+        let kind = [Kind::Map, Kind::SortedSet][seed as usize % 2];
+        // The last keys tie in the inner nodes.
+        let (prefix, keys) = if seed < 12 { ([0, 62, 400][seed as usize % 3], 3000) } else { (140_000, 20) };
+        for step in 0..80 {
+            let (start, span, adds) = (rng.u16(..keys), rng.u16(1..=keys), [9, 0, 5, 0][step / 20]);
+            let changes = Changes::from_iter((0..(4 * keys) >> rng.u8(..12)).map(|_| {
+                let key = [&vec![1; prefix][..], &((start + rng.u16(..span)) % keys).to_be_bytes()].concat();
+                (key, (rng.u8(..10) < adds).then(|| item(&mut rng, [4, 600][seed as usize / 6 % 2])))
+            }));
+            let changes = if step % 40 == 39 {
+                model.keys().cloned().map(|key| (key, None)).collect()
+            } else {
+                changes
+            };
+            let before = model.len() as isize;
+            for (key, value) in changes.clone() {
+                _ = if let Some(value) = value { model.insert(key, value) } else { model.remove(&key) };
+            }
+            world.with_map(kind, rng.usize(..4), |map, parts| {
+                assert_eq!(map.change(parts, &changes).unwrap(), model.len() as isize - before);
+                assert_eq!(map.len(parts).unwrap(), model.len());
+            });
+            world.with_map(kind, rng.usize(..4), |map, parts| {
+                for key in changes.keys().step_by(7) {
+                    assert_eq!(map.get(parts, key).unwrap().as_deref(), model.get(key).map(Vec::as_slice));
+                }
+                let all =
+                    map.range(parts, (Bound::Unbounded, Bound::Unbounded), Direction::Forward, usize::MAX);
+                assert!(plain(all.unwrap()) == Vec::from_iter(model.clone()), "seed {seed}, step {step}");
+            });
+        }
+        assert!(world.root.is_none() && world.parts.parts.is_empty());
+    }
+}
+
+#[test]
+fn scattered_changes_split_their_leaves_in_one_trip() {
+    let (mut world, mut rng) = (map_of(50_000), Rng::with_seed(1));
+    let before = world.parts.parts.len();
+    let changes = (0..5000).map(|_| (rng.u32(..100_000).to_be_bytes().into(), Some(vec![7; 250]))).collect();
+    world.with_map(Kind::Map, 1, |map, parts| map.change(parts, &changes).unwrap());
+    let (splits, trips) = (world.parts.parts.len() - before, world.parts.trips);
+    assert!(splits > 400 && trips < 20, "{splits} splits took {trips} trips");
+}
+
+/// Each call is foreseen 50 calls before its turn, as when so many wait for the set.
+#[test]
+fn a_sliding_window_is_foreseen_and_sweeps_its_stale_names() {
+    use sorted::{BY_SCORE, by_name, by_score};
+    let (mut world, mut waiting, mut misses) = (World::default(), VecDeque::new(), 0);
+    let name = |tick: u64| format!("{:032x}", Rng::with_seed(tick).u128(..)).into_bytes();
+    for tick in 0..20_000 {
+        let mut wanted = Vec::new();
+        for place in [by_name(&name(tick + 50)), BY_SCORE.into(), by_score(u64::MAX, b"")] {
+            world.hints[0].foresee(b"key", Touch::Key(&place, Mode::Write), &mut wanted);
+        }
+        waiting.push_back(BTreeSet::from_iter(wanted.into_iter().map(|(id, _)| id)));
+        world.with_map(Kind::SortedSet, 0, |set, parts| {
+            assert!(tick < 5000 || set.trim_lowest(parts, 1).unwrap(), "stale names have piled up");
+            set.set_scores(parts, &[(&name(tick)[..], Some(tick))].into()).unwrap();
+        });
+        let declared = waiting.pop_front_if(|_| tick >= 50).unwrap_or_default();
+        misses += usize::from(tick >= 10_000 && !world.parts.read.is_subset(&declared));
+    }
+    assert!(misses < 1000, "{misses} of 10,000 calls needed a trip");
+    world.with_map(Kind::SortedSet, 1, |set, parts| {
+        let scores = set.scores(parts, &Vec::from_iter((0..20_000).map(name)), Mode::Read).unwrap();
+        assert!(scores.into_iter().eq((0..20_000).map(|tick| (tick >= 15_000).then_some(tick))));
+        assert_eq!(set.members(parts).unwrap(), 5000);
+    });
+    world.must_leave_nothing();
+}
+
+#[test]
+fn a_set_that_is_only_drained_sweeps_its_stale_names() {
+    let (mut world, names) = (World::default(), Vec::from_iter((0..8000u32).map(u32::to_be_bytes)));
+    world.with_map(Kind::SortedSet, 0, |set, parts| {
+        set.set_scores(parts, &names.iter().map(|name| (&name[..], Some(1))).collect()).unwrap();
+        for name in &names[..7800] {
+            if !set.trim_lowest(parts, 1).unwrap() {
+                set.set_scores(parts, &[(&name[..], None)].into()).unwrap();
+            }
+        }
+        let stale = set.stale_names(parts).unwrap();
+        assert!(set.members(parts).unwrap() == 200 && stale < 50, "{stale} names are stale");
+    });
+    world.must_leave_nothing();
 }

@@ -48,7 +48,7 @@ pub fn foresee(
         (Kind::SortedSet, command) => {
             let Some(places) = sorted_sets::places(command, &request.args) else { return false };
             places.iter().for_each(|place| touch(Touch::Key(place, mode)));
-            &[]
+            return !command.starts_with("eval");
         }
         // A push answers with the length.
         (Kind::List, "lpush" | "lpushx") => &[(Front, mode), (Back, Mode::Read)],

@@ -14,23 +14,11 @@ use crate::keyspace::fields::{self, Entries, name_of, scan_key};
 use crate::keyspace::{Keyspace, Kind::Hash, check_item_size};
 use crate::resp::{Arg, Reply, parse_integer};
 use harbor::Mode;
-use harbor::collections::raw::RawMap;
+use harbor::collections::raw::{Changes, RawMap};
 
 /// A field's place in the order, and its value.
 fn unpack(stored: &[u8]) -> (u64, &[u8]) {
     postcard::take_from_bytes(stored).unwrap_or_default()
-}
-
-/// The hash, and the map's keys for these fields, whose leaves it fetches.
-fn open<'a>(
-    keyspace: &mut Keyspace,
-    key: &[u8],
-    names: impl IntoIterator<Item = &'a [u8]>,
-    mode: Mode,
-) -> Outcome<(RawMap, Vec<Vec<u8>>)> {
-    let (hash, keys) = (keyspace.map(Hash, key)?, Vec::from_iter(names.into_iter().map(scan_key)));
-    hash.prefetch(keyspace, &keys, mode)?;
-    Ok((hash, keys))
 }
 
 /// The value of the field `args[2]`.
@@ -58,13 +46,14 @@ fn pair((key, stored): &(harbor::Bytes, harbor::Bytes)) -> [&[u8]; 2] {
 /// Returns how many of the fields are new.
 fn assign(keyspace: &mut Keyspace, key: &[u8], values: &[(&[u8], &[u8])]) -> Outcome<usize> {
     values.iter().try_for_each(|(name, value)| check_item_size(key, name.len() + value.len()))?;
-    let (mut hash, keys) = open(keyspace, key, values.iter().map(|(name, _)| *name), Mode::Write)?;
-    let (mut added, mut last) = (0, None);
-    for (key, (_, value)) in keys.iter().zip(values) {
-        let mut place = 0;
+    let (mut hash, mut changes) = (keyspace.map(Hash, key)?, Changes::new());
+    let mut last = None;
+    for (name, value) in values {
+        let (key, mut place) = (scan_key(name), 0);
         if hash.is_small() {
-            place = match (hash.get(keyspace, key)?, last) {
-                (Some(old), _) => unpack(&old).0,
+            let stored = hash.get(keyspace, &key)?;
+            place = match (changes.get(&key).and_then(Option::as_deref).or(stored.as_deref()), last) {
+                (Some(old), _) => unpack(old).0,
                 (None, Some(place)) => *last.insert(u64::saturating_add(place, 1)),
                 (None, None) => {
                     let places =
@@ -74,8 +63,9 @@ fn assign(keyspace: &mut Keyspace, key: &[u8], values: &[(&[u8], &[u8])]) -> Out
             };
         }
         let stored = [&*postcard::to_slice(&place, &mut [0; 10]).expect("a varint fits"), value].concat();
-        added += usize::from(hash.insert(keyspace, key, &stored)?.is_none());
+        changes.insert(key, Some(stored));
     }
+    let added = hash.change(keyspace, &changes)?.unsigned_abs();
     keyspace.save(key, hash.root()).map(|()| added)
 }
 
@@ -100,16 +90,18 @@ pub fn hstrlen(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 }
 
 pub fn hmget(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let (hash, keys) = open(keyspace, &args[1], args[2..].iter().map(|name| &name[..]), Mode::Read)?;
+    let (hash, keys) =
+        (keyspace.map(Hash, &args[1])?, Vec::from_iter(args[2..].iter().map(|name| scan_key(name))));
+    hash.prefetch(keyspace, &keys, Mode::Read)?;
     let found = keys.iter().map(|key| hash.get(keyspace, key)).collect::<harbor::Result<Vec<_>>>()?;
     bounded(found.iter().map(|stored| Reply::bulk_or_nil(stored.as_ref().map(|stored| unpack(stored).1))))
         .map(Reply::Array)
 }
 
 pub fn hdel(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let (mut hash, keys) = open(keyspace, &args[1], args[2..].iter().map(|name| &name[..]), Mode::Write)?;
-    let removed = keys.iter().map(|key| hash.remove(keyspace, key).map(|old| usize::from(old.is_some())));
-    let removed = removed.sum::<harbor::Result<usize>>()?;
+    let mut hash = keyspace.map(Hash, &args[1])?;
+    let changes = args[2..].iter().map(|name| (scan_key(name), None));
+    let removed = hash.change(keyspace, &changes.collect())?.unsigned_abs();
     if removed > 0 {
         keyspace.save(&args[1], hash.root())?;
     }

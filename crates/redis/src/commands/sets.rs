@@ -29,31 +29,20 @@ pub fn members(keyspace: &mut Keyspace, set: &RawMap) -> Outcome<Vec<Arg>> {
     fields::all(keyspace, set).map(names)
 }
 
-/// The map's keys for these members, whose leaves it fetches.
-fn fetch(keyspace: &mut Keyspace, set: &RawMap, members: &[Arg], mode: Mode) -> Outcome<Vec<Vec<u8>>> {
-    let keys = Vec::from_iter(members.iter().map(|member| scan_key(member)));
-    set.prefetch(keyspace, &keys, mode)?;
-    Ok(keys)
-}
-
 /// Whether the set has each of them.
 pub fn contains(keyspace: &mut Keyspace, set: &RawMap, members: &[Arg]) -> Outcome<Vec<bool>> {
     keyspace.check()?;
-    let keys = fetch(keyspace, set, members, Mode::Read)?;
+    let keys = Vec::from_iter(members.iter().map(|member| scan_key(member)));
+    set.prefetch(keyspace, &keys, Mode::Read)?;
     keys.iter().map(|key| Ok(set.get(keyspace, key)?.is_some())).collect()
 }
 
 /// Adds the members, or removes them. Returns for how many that was a change.
 fn change(keyspace: &mut Keyspace, key: &[u8], members: &[Arg], adds: bool) -> Outcome<usize> {
-    let (mut set, mut changed) = (keyspace.map(Set, key)?, 0);
-    for member in fetch(keyspace, &set, members, Mode::Write)? {
-        changed += usize::from(if adds {
-            check_item_size(key, name_of(&member).len())?;
-            set.insert(keyspace, &member, b"")?.is_none()
-        } else {
-            set.remove(keyspace, &member)?.is_some()
-        });
-    }
+    let mut set = keyspace.map(Set, key)?;
+    members.iter().filter(|_| adds).try_for_each(|member| check_item_size(key, member.len()))?;
+    let changes = members.iter().map(|member| (scan_key(member), adds.then(Vec::new)));
+    let changed = set.change(keyspace, &changes.collect())?.unsigned_abs();
     if changed > 0 {
         keyspace.save(key, set.root())?;
     }

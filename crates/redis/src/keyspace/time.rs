@@ -65,6 +65,9 @@ impl Keyspace<'_> {
         let layer = self.layers.pop().expect("pushed above");
         let outcome = match outcome {
             Err(harbor::Error::Aborted(reason)) if reason.is::<Overtaken>() => None,
+            Err(error @ (harbor::Error::Encoding { .. } | harbor::Error::Retry)) => {
+                return self.check_presumed_names().and(Err(error));
+            }
             outcome => Some(outcome?).filter(|_| !self.is_behind()),
         };
         match outcome {

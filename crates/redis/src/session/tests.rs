@@ -183,3 +183,25 @@ fn a_list_of_keys_is_charged_for_until_there_is_room_for_it() {
     let Full(_, reply, charged) = out;
     assert!(charged > reply.len() / 2, "{charged} bytes are charged for {}", reply.len());
 }
+
+#[test]
+fn a_split_does_not_overwrite_a_part_that_has_its_new_name() {
+    use harbor::collections::raw::{Parts, Touch, sorted::by_score};
+    let (harbor, _dir) = node();
+    let zadd = |scores: std::ops::Range<u32>| {
+        format!("ZADD z{}", String::from_iter(scores.map(|it| format!(" {it} {it}"))))
+    };
+    let (service, mut wanted) = (Service::new(&harbor), Vec::new());
+    say(&mut Session::new(&service), &zadd(0..1000));
+    say(&mut Session::new(&service), "ZCARD z");
+    service.hints.foresee(b"z", Touch::Key(&by_score(u64::MAX, b""), Mode::Write), &mut wanted);
+    let (name, _) = wanted.pop().unwrap();
+    let stored = || harbor.atomically(move |tx| tx.part(name, Mode::Read)).unwrap();
+    assert_eq!(stored(), None);
+    harbor.atomically(move |tx| tx.set_part(name, Some(b"taken"[..].into()))).unwrap();
+    // With no hints, it does not declare that name.
+    let mut session = Session::new(&Service::new(&harbor));
+    assert_eq!(say(&mut session, &zadd(1000..3000)), ":2000\r\n");
+    assert!(say(&mut session, "ZRANGE z 0 -1").starts_with("*3000\r\n"));
+    assert_eq!(stored().as_deref(), Some(&b"taken"[..]));
+}

@@ -4,6 +4,7 @@ use crate::client::{Client, strings};
 use crate::cluster::Cluster;
 use crate::tools::RealRedis;
 use fastrand::Rng;
+use harbor_core::Rare;
 use std::collections::BTreeSet;
 
 /// A rate limiter, which keeps the calls of the last `ARGV[2]` ticks.
@@ -40,11 +41,14 @@ fn wide_commands_give_what_they_do_in_redis() {
             }
             let replies = std::iter::zip(ours[step % 3].pipeline(&lines), theirs.pipeline(&lines));
             for (line, (ours, theirs)) in lines.iter().zip(replies) {
-                assert!(ours == theirs, "step {step}: {line:.80} gave {ours:.200}, and in Redis {theirs:.200}");
+                assert!(
+                    ours == theirs,
+                    "step {step}: {line:.80} gave {ours:.200}, and in Redis {theirs:.200}"
+                );
             }
         }
-        for tick in 0..600 {
-            let words = ["EVAL", WINDOW, "1", "w", &tick.to_string(), "200", &format!("{tick:0padding$}")];
+        for tick in 0..700 {
+            let words = ["EVAL", WINDOW, "1", "w", &tick.to_string(), "400", &format!("{tick:0padding$}")];
             assert_eq!(ours[tick / 20 % 3].call(&words), theirs.call(&words));
         }
         let members = |client: &mut Client| BTreeSet::from_iter(strings(&client.ask("smembers s")));
@@ -52,4 +56,25 @@ fn wide_commands_give_what_they_do_in_redis() {
         let last = ["zrange z 0 -1 withscores", "zrange w 0 -1 withscores", "del z y s h w"];
         assert!(ours[0].pipeline(&last) == theirs.pipeline(&last));
     }
+}
+
+#[test]
+fn the_splits_of_a_transaction_share_one_trip() {
+    let cluster = Cluster::start_with(1, |config, _| config.settings.body_limit_ms = Some(600_000.0));
+    let mut client = cluster.client(0);
+    let trips = || cluster.nodes[0].internal().counters().times(Rare::BodyAsksForMoreObjects);
+    for (command, times) in [("zadd z", 2), ("sadd s", 1), ("hset h", 2)] {
+        // The second splits every leaf that the first has made.
+        for numbers in [0..20_000, 20_000..40_000] {
+            let (before, words) =
+                (trips(), String::from_iter(numbers.map(|it| format!(" {it}").repeat(times))));
+            assert_eq!(client.call(&Vec::from_iter(format!("{command}{words}").split(' '))), ":20000");
+            assert!(trips() - before < 15, "{command} took {} trips", trips() - before);
+        }
+    }
+    let (before, script) =
+        (trips(), "for n = 1, 500 do redis.call('rpush', KEYS[1], string.rep('x', 1000)) end");
+    (0..2).for_each(|_| _ = client.call(&["EVAL", script, "1", "list"]));
+    assert!(trips() - before < 15, "the scripts took {} trips", trips() - before);
+    client.converse("LLEN list -> :1000");
 }

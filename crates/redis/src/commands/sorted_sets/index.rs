@@ -1,5 +1,5 @@
 //! A sorted set is one ranked map that has each member twice: under its score and name, to find its rank, and under its
-//! name, to find its score. After a long range has been removed, some names are [stale](harbor::collections::raw::sorted).
+//! name, to find its score. After a range has been removed, some names are [stale](harbor::collections::raw::sorted).
 
 use super::score::{from_ordered, to_ordered};
 use crate::error::Outcome;
@@ -9,6 +9,7 @@ use crate::resp::Arg;
 use harbor::collections::raw::RawMap;
 pub use harbor::collections::raw::sorted::{BY_NAME, BY_SCORE, by_name, by_score};
 use harbor::{Bytes, Mode};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A longer range leaves its names to the collector. Each would take a leaf.
@@ -23,7 +24,6 @@ pub struct SortedSet<'a> {
     pub len: usize,
     /// Whether some names may be of no member.
     pub has_stale_names: bool,
-    has_changed: bool,
 }
 
 impl<'a> SortedSet<'a> {
@@ -31,16 +31,14 @@ impl<'a> SortedSet<'a> {
     pub fn open(keyspace: &mut Keyspace, key: &'a [u8]) -> Outcome<Self> {
         let map = keyspace.map(Kind::SortedSet, key)?;
         let (len, has_stale_names) = (map.members(keyspace)?, map.stale_names(keyspace)? > 0);
-        Ok(SortedSet { key, len, has_stale_names, map, has_changed: false })
+        Ok(SortedSet { key, len, has_stale_names, map })
     }
 
     /// Replaces whatever the key holds. No member may come twice.
     pub fn store(keyspace: &mut Keyspace, key: &[u8], members: &[Scored]) -> Outcome<()> {
         keyspace.delete(key)?;
-        members.iter().try_for_each(|(member, _)| check_item_size(key, member.len()))?;
-        let mut set = SortedSet::open(keyspace, key)?;
-        set.map.fill(keyspace, members.iter().map(|(member, score)| (&member[..], to_ordered(*score))))?;
-        SortedSet { has_changed: !members.is_empty(), ..set }.save(keyspace)
+        let scores = members.iter().map(|(member, score)| (&member[..], *score));
+        SortedSet::open(keyspace, key)?.add(keyspace, scores)
     }
 
     /// Of many members, with one trip for each level of the tree.
@@ -51,28 +49,12 @@ impl<'a> SortedSet<'a> {
         mode: Mode,
     ) -> Outcome<Vec<Option<f64>>> {
         keyspace.check()?;
-        let keys = Vec::from_iter(members.iter().map(|member| by_name(member.as_ref())));
-        self.map.prefetch(keyspace, &keys, mode)?;
-        let stored = keys.iter().map(|key| self.map.get_in_mode(keyspace, key, mode));
-        let scores = stored.map(|score| Ok(score?.map(|score| split(&score).0)));
-        let mut scores = scores.collect::<Outcome<Vec<_>>>()?;
-        if self.has_stale_names {
-            self.map.keep_live(keyspace, members, &mut scores, mode)?;
-        }
+        let scores = self.map.scores(keyspace, members, mode)?;
         Ok(scores.into_iter().map(|score| score.map(from_ordered)).collect())
     }
 
     pub fn score(&self, keyspace: &mut Keyspace, member: &[u8]) -> Outcome<Option<f64>> {
         Ok(self.scores(keyspace, &[member], Mode::Read)?[0])
-    }
-
-    /// Fetches all that it takes to remove these members, and to give each its new score, if it has one.
-    pub fn prepare(&self, keyspace: &mut Keyspace, members: &[&Arg], new_scores: &[f64]) -> Outcome<()> {
-        let old_scores = self.scores(keyspace, members, Mode::Write)?;
-        let old = members.iter().zip(old_scores).filter_map(|(member, score)| Some((member, score?)));
-        let places = old.chain(members.iter().zip(new_scores.iter().copied()));
-        let keys = Vec::from_iter(places.map(|(member, score)| by_score(to_ordered(score), member)));
-        Ok(self.map.prefetch(keyspace, &keys, Mode::Write)?)
     }
 
     /// How many members come before this score, in its ordered form, and name.
@@ -113,32 +95,31 @@ impl<'a> SortedSet<'a> {
         Ok(rank)
     }
 
-    pub fn insert(&mut self, keyspace: &mut Keyspace, member: &[u8], score: f64) -> Outcome<()> {
-        check_item_size(self.key, member.len())?;
-        let score = to_ordered(score);
-        if let Some(old) = self.map.insert(keyspace, &by_name(member), &score.to_be_bytes())?
-            && self.map.remove(keyspace, &by_score(split(&old).0, member))?.is_none()
-        {
-            self.map.add_stale_names(keyspace, -1)?;
+    /// Gives these members their scores, and saves the set.
+    pub fn add<'m>(
+        mut self,
+        keyspace: &mut Keyspace,
+        scores: impl Iterator<Item = (&'m [u8], f64)>,
+    ) -> Outcome<()> {
+        let scores = BTreeMap::from_iter(scores.map(|(member, score)| (member, Some(to_ordered(score)))));
+        scores.keys().try_for_each(|member| check_item_size(self.key, member.len()))?;
+        if scores.is_empty() {
+            return Ok(());
         }
-        self.map.insert(keyspace, &by_score(score, member), b"")?;
-        self.has_changed = true;
-        Ok(())
+        self.map.set_scores(keyspace, &scores)?;
+        self.save(keyspace)
     }
 
     /// Saves the rest, and returns how many of them it had.
     pub fn remove(mut self, keyspace: &mut Keyspace, members: &[&Arg]) -> Outcome<usize> {
-        self.prepare(keyspace, members, &[])?;
-        let mut removed = 0;
-        for member in members {
-            if self.has_stale_names && self.score(keyspace, member)?.is_none() {
-                continue;
-            }
-            let Some(old) = self.map.remove(keyspace, &by_name(member))? else { continue };
-            self.map.remove(keyspace, &by_score(split(&old).0, member))?;
-            (removed, self.has_changed) = (removed + 1, true);
+        let found = members.iter().zip(self.scores(keyspace, members, Mode::Write)?);
+        let doomed =
+            BTreeMap::from_iter(found.filter_map(|(member, score)| score.map(|_| (&member[..], None))));
+        if !doomed.is_empty() {
+            self.map.set_scores(keyspace, &doomed)?;
+            self.save(keyspace)?;
         }
-        self.save(keyspace).map(|()| removed)
+        Ok(doomed.len())
     }
 
     /// Removes and returns the members that have these ranks, and saves the rest.
@@ -149,24 +130,25 @@ impl<'a> SortedSet<'a> {
 
     /// Saves the rest. It works however many they are.
     pub fn remove_ranks(mut self, keyspace: &mut Keyspace, ranks: Range<usize>) -> Outcome<()> {
+        if ranks.is_empty() {
+            return Ok(());
+        }
         // A few large members can be too much too.
-        let is_long = ranks.len() > MOST_REMOVED_BY_NAME || keyspace.was_too_large && !ranks.is_empty();
-        if is_long && !self.map.is_small() {
+        if (ranks.len() > MOST_REMOVED_BY_NAME || keyspace.was_too_large) && !self.map.is_small() {
             self.map.drop_members(keyspace, ranks)?;
-            (self.has_changed, self.has_stale_names) = (true, true);
+            return self.save(keyspace);
+        }
+        if ranks.start == 0 && self.map.trim_lowest(keyspace, ranks.end)? {
             return self.save(keyspace);
         }
         let members = self.slice(keyspace, ranks)?;
         self.remove(keyspace, &Vec::from_iter(members.iter().map(|(member, _)| member))).map(drop)
     }
 
-    pub fn save(self, keyspace: &mut Keyspace) -> Outcome<()> {
-        match self.has_changed {
-            false => Ok(()),
-            true if self.has_stale_names && self.map.members(keyspace)? == 0 => {
-                keyspace.delete(self.key).map(drop)
-            }
-            true => keyspace.save(self.key, self.map.root()),
+    fn save(self, keyspace: &mut Keyspace) -> Outcome<()> {
+        match self.map.members(keyspace)? {
+            0 => keyspace.delete(self.key).map(drop),
+            _ => keyspace.save(self.key, self.map.root()),
         }
     }
 }

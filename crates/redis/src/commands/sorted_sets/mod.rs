@@ -13,12 +13,15 @@ use super::sample::Sample;
 use super::sets::pop_count;
 use crate::error::{Outcome, SYNTAX};
 use crate::keyspace::{Entry, Keyspace, fields};
-use crate::resp::{Arg, Reply};
+use crate::resp::{Arg, Reply, parse_integer};
 use harbor::Mode;
 use index::{BY_NAME, BY_SCORE, Scored, SortedSet, by_name, by_score, ranked, scored};
+use std::collections::BTreeMap;
 
 /// More members are fetched by the command, in a trip for each level.
 const MOST_PLACES: usize = 32;
+/// A script with more arguments is not guessed at.
+const MOST_SCRIPT_WORDS: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Extreme {
@@ -70,11 +73,11 @@ pub fn zadd(keyspace: &mut Keyspace, args: &[Arg], increments: bool) -> Outcome 
     let scores = members.iter().map(|[score, _]| score::parse(score).ok_or(NOT_A_FLOAT));
     let scores = scores.collect::<Result<Vec<_>, _>>()?;
 
-    let (mut set, mut counted, mut last) = (SortedSet::open(keyspace, &args[1])?, 0, None);
-    let members = Vec::from_iter(members.iter().map(|[_, member]| member));
-    set.prepare(keyspace, &members, if increments { &[] } else { &scores })?;
-    for (member, given) in members.into_iter().zip(scores) {
-        let old = set.score(keyspace, member)?;
+    let (set, mut counted, mut last) = (SortedSet::open(keyspace, &args[1])?, 0, None);
+    let members = Vec::from_iter(members.iter().map(|[_, member]| &member[..]));
+    let (stored, mut changed) = (set.scores(keyspace, &members, Mode::Write)?, BTreeMap::new());
+    for ((member, given), stored) in members.into_iter().zip(scores).zip(stored) {
+        let old = changed.get(member).copied().or(stored);
         let new = old.filter(|_| increments).map_or(given, |old| old + given);
         match old {
             None if only_old => continue,
@@ -84,11 +87,11 @@ pub fn zadd(keyspace: &mut Keyspace, args: &[Arg], increments: bool) -> Outcome 
             _ => last = Some(new),
         }
         if old != Some(new) {
-            set.insert(keyspace, member, new)?;
+            changed.insert(member, new);
             counted += usize::from(old.is_none() || counts_changes);
         }
     }
-    set.save(keyspace)?;
+    set.add(keyspace, changed.into_iter())?;
     Ok(if increments { last.map_or(Reply::Nil, score::reply) } else { Reply::count(counted) })
 }
 
@@ -205,6 +208,11 @@ pub fn places(command: &str, args: &[Arg]) -> Option<Vec<Vec<u8>>> {
         "zscore" | "zmscore" | "zrank" | "zrevrank" | "zrem" => {
             rest.iter().take(MOST_PLACES).map(|member| by_name(member)).collect()
         }
+        // As a rule a script works at the ends, and is given the members that it names.
+        "eval" | "evalsha" => {
+            let names = script_words(args).iter().map(|word| by_name(word));
+            names.chain([BY_SCORE.into(), by_score(u64::MAX, b"")]).collect()
+        }
         "zpopmin" | "bzpopmin" | "zrange" | "zremrangebyrank" => vec![BY_SCORE.into()],
         "zpopmax" | "bzpopmax" | "zrevrange" => vec![by_score(u64::MAX, b"")],
         "zrangebyscore" | "zrevrangebyscore" | "zremrangebyscore" | "zcount" => {
@@ -216,4 +224,12 @@ pub fn places(command: &str, args: &[Arg]) -> Option<Vec<Vec<u8>>> {
         }
         _ => return None,
     })
+}
+
+/// The arguments of a script that may be members of its collections.
+fn script_words(args: &[Arg]) -> &[Arg] {
+    let keys = parse_integer(&args[2]).and_then(|keys| usize::try_from(keys).ok());
+    keys.and_then(|keys| args[3..].get(keys..))
+        .filter(|words| words.len() <= MOST_SCRIPT_WORDS)
+        .unwrap_or_default()
 }
