@@ -28,6 +28,11 @@ impl Config {
         let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
         ConnectionLimits::within(files.map_or(usize::MAX, |files| files as usize), self.nodes.len())
     }
+
+    /// How many descriptors the node may need for itself and its peers.
+    pub(crate) fn own_descriptors(&self) -> usize {
+        OWN + PER_PEER * self.nodes.len()
+    }
 }
 
 impl ConnectionLimits {

@@ -3,6 +3,7 @@
 mod boot;
 mod clock;
 mod cpu_load;
+mod descriptor_table;
 mod epoll;
 mod forks;
 mod locks;
@@ -22,6 +23,7 @@ pub(crate) use boot::{boot_name, millis_since_boot};
 pub(crate) use clock::uptime;
 pub(crate) use clock::{Clock, sharpen_timers};
 pub(crate) use cpu_load::CpuLoad;
+pub(crate) use descriptor_table::reserve_descriptors;
 pub(crate) use epoll::{EACH_SIGNAL, Epoll, Events, READABLE, Readiness, WRITABLE};
 pub(crate) use forks::ProcessMark;
 pub(crate) use locks::{Condvar, Mutex, MutexGuard};
