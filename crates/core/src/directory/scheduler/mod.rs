@@ -7,7 +7,7 @@
 //!    of a hot request under way: whoever would have spread the wait is sorted into the lap too. The rest are admitted at once.
 //! 3. A ring goes round the sites, and admits each one's parked requests as a batch: the writers of hot objects and
 //!    then their readers, each sorted by cell and member. That order says who hands each object to whom. Long bodies go
-//!    in layers. Only two or three batches are unfinished at a time.
+//!    in layers. Only three batches are unfinished at a time.
 //! 4. The ring neither waits for a *full* wait queue nor adds to it. A queue is full if it holds a turn that is late or at
 //!    a slow member, or enough bodies to keep its object busy.
 //! 5. But if others keep it full for long, those parked under its object take turns with them.

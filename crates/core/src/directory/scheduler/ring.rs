@@ -17,8 +17,9 @@ use std::time::Duration;
 
 /// After a lap in which nothing could go, the ring does not try again for this long.
 const PAUSE: Duration = Duration::from_millis(1);
-/// With fewer, the batches that are unfinished would make up a whole lap.
-const FEWEST_STOPS: usize = 3;
+/// How many batches may be unfinished: one runs, the next gets its other objects, and the news of the last one's end is
+/// on its way. There are at least as many stops.
+const UNFINISHED: usize = 3;
 
 pub(super) struct Ring {
     stops: Vec<Stop>,
@@ -52,7 +53,7 @@ impl Ring {
     /// `sites` has each cell's. Below the root, all requests come from one site.
     pub fn new(sites: &[usize], level: Level) -> Ring {
         let sites = Vec::from_iter(sites.chunk_by(usize::eq).map(<[_]>::len));
-        let parts = FEWEST_STOPS.div_ceil(if level == Level::Root { sites.len() } else { 1 });
+        let parts = UNFINISHED.div_ceil(if level == Level::Root { sites.len() } else { 1 });
         let stops_in = |(site, &cells)| (0..cells).map(move |cell| site * parts + cell * parts / cells);
         Ring {
             stops: (0..sites.len() * parts).map(|_| Stop::default()).collect(),
@@ -130,7 +131,7 @@ impl Ring {
             return Time::NEVER;
         }
         for _ in 0..self.stops.len() {
-            if self.must_wait(scales) {
+            if self.must_wait() {
                 // Much work under way explains a long wait. To go on then would pile lap upon lap.
                 let awaited = self.oldest_unfinished().map_or(0, |stop| stop.awaited.len() as u32);
                 let (since, at_first) = *self.waiting.get_or_insert((cx.now, awaited));
@@ -157,10 +158,10 @@ impl Ring {
         Time::NEVER
     }
 
-    fn must_wait(&self, scales: &Scales) -> bool {
+    fn must_wait(&self) -> bool {
         let is_unfinished = |stop: &&Stop| !stop.awaited.is_empty();
         is_unfinished(&&self.stops[self.cursor])
-            || self.stops.iter().filter(is_unfinished).count() >= scales.unfinished
+            || self.stops.iter().filter(is_unfinished).count() >= UNFINISHED
     }
 
     fn oldest_unfinished(&mut self) -> Option<&mut Stop> {

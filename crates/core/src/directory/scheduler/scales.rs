@@ -8,9 +8,7 @@ use std::time::Duration;
 const USUAL_TRIP: Duration = Duration::from_millis(10);
 /// The most visits of hot objects in a lap. A longer lap serves more for each move between cells, but holds its other
 /// objects for longer. With no bound, a backlog makes ever more objects hot, and the ring never works it off.
-const LAP: f32 = 4800.0;
-/// With so many, a third of a lap takes as long as the usual trip.
-const MANY_CELLS: usize = 12;
+const LAP: f32 = 2400.0;
 /// So many writers make a long wait queue. Delay lengthens queues, so a low limit feeds itself. But where moves are
 /// slow, an object has a queue before its rate can be told from chance: so the limit falls steeply with distance.
 /// But two writers often meet by chance, so it stays at three until sites are some 50 ms apart.
@@ -23,9 +21,6 @@ pub(super) struct Scales {
     pub long_queue: u32,
     /// The most visits of hot objects in a batch, for each of its cells.
     pub batch: usize,
-    /// How many batches may be unfinished. One runs while the next gets its other objects. Where a batch is over
-    /// sooner than the news of its end can bring the next, there is a third.
-    pub unfinished: usize,
     /// A wait queue is full once its bodies will take this long. The ring waits at least as long for a batch.
     pub work: Duration,
     /// For how long others may keep a wait queue full, before those parked under it join regardless.
@@ -44,7 +39,6 @@ impl Scales {
             hot_gap: USUAL_TRIP.mul_f32(moves) * 2,
             long_queue: ((LONG_QUEUE / moves.powi(2)) as u32).max(((LONG_QUEUE / moves) as u32).clamp(2, 3)),
             batch: (LAP * distance / cells as f32).ceil() as usize,
-            unfinished: if moves > 1.0 || cells < MANY_CELLS { 3 } else { 2 },
             work: trip * 2,
             overtaking: trip * 100,
             lag: trip * 2 + USUAL_TRIP,
