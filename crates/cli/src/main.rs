@@ -1,5 +1,6 @@
 //! The `harbor` program. Each subcommand is a module with its own arguments and `run`.
 
+mod cores;
 mod node;
 mod operate;
 mod profile;

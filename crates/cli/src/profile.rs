@@ -1,8 +1,11 @@
-//! The process profile: how a node tunes its allocator and its scheduling priority to its roles.
+//! The process profile: how a node tunes its allocator, its scheduling priority and its cores to its roles.
 //! Raising the priority takes root or `CAP_SYS_NICE`. `journal/process-profile.md` has the measurements.
 
+use crate::cores::{Allotment, Cores};
 use harbor::Harbor;
-use rustix::process::{Pid, getpriority_process, setpriority_process};
+use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
+use rustix::thread::sched_setaffinity;
+use std::sync::Mutex;
 
 #[global_allocator]
 static ALLOCATOR: harbor_alloc::Allocator = harbor_alloc::Allocator;
@@ -22,22 +25,40 @@ pub enum MemoryProfile {
 /// Only speed depends on any of this, so whatever the system refuses is done without.
 pub fn follow_roles(harbor: &Harbor) {
     let (me, initial) = (harbor.id(), getpriority_process(None).unwrap_or(0));
+    let cores = Cores::allowed();
+    let allotted = Mutex::new(cores.undivided());
     harbor.internal().watch_views(move |view, leads| {
         let holds_role = view.holders.contains_key(&me);
         set_memory(if holds_role { MemoryProfile::Large } else { MemoryProfile::Small });
         // On a full machine a hub would get the share of one member, while it does the work of twenty.
         // The leader has little to do, but a view change waits for it, and so does every failure detector.
         set_nice(if holds_role || leads { initial - ROLE_BOOST } else { initial });
+        let allotment = cores.allot(view, me);
+        if let Ok(mut allotted) = allotted.lock()
+            && std::mem::replace(&mut *allotted, allotment) != allotment
+        {
+            move_to(allotment);
+        }
     });
 }
 
-/// Linux keeps `nice` for each thread. New threads inherit it.
 fn set_nice(nice: i32) {
-    for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-        if let Some(id) = thread.file_name().to_str().and_then(|name| name.parse().ok()) {
-            let _ = setpriority_process(Pid::from_raw(id), nice);
-        }
+    for thread in threads() {
+        let _ = setpriority_process(Some(thread), nice);
     }
+}
+
+/// The main thread only waits. Its cores are those whose load sets the tick, and a longer tick relieves plain members.
+fn move_to(Allotment { own, common }: Allotment) {
+    for thread in threads() {
+        let _ = sched_setaffinity(Some(thread), if thread == getpid() { &common } else { &own });
+    }
+}
+
+/// Linux keeps `nice` and the cores for each thread. New threads inherit them.
+fn threads() -> impl Iterator<Item = Pid> {
+    let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
 }
 
 /// All processes of the program share those pages. They save a plain member 3%: see `journal/runtime-path.md`.

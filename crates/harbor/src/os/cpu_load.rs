@@ -1,4 +1,4 @@
-//! How full the processors are: the cores that this node may run on, and its container's quota if it has one.
+//! How full the processors are: the cores that the process's main thread may run on, and its container's quota if it has one.
 
 use harbor_core::Time;
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -59,7 +59,7 @@ impl CpuLoad {
 
 impl Ticks {
     fn read() -> Option<Ticks> {
-        let allowed = sched_getaffinity(None).ok()?;
+        let allowed = sched_getaffinity(Some(rustix::process::getpid())).ok()?;
         let stat = read_to_string("/proc/stat").ok()?;
         Some(Ticks::parse(&stat, |core| core < CpuSet::MAX_CPU && allowed.is_set(core)))
     }
