@@ -105,7 +105,8 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [A member's path outside the core](runtime-path.md) | A seldom alarm, one poll a tick, and a heap in one huge page |
 | [The tick](tick.md) | One packet a tick for a busy member, and why that alone gains little |
 | [The tick's steps](steps.md) | Hubs in step with no common clock, twelve hubs, and where the rest of the main job's time goes |
-| [The peak's backlog](peak.md) | Two patches for the warm-up and for full batches, and the switches that did not help |
+| [The peak's backlog](peak.md) | The warm-up, full batches, and the switches that did not help |
+| [Cores of their own](own-cores.md) | Why the peak fell behind while a third of the machine was idle |
 | [A branch that was lost](lost-branch.md) | The tick on real machines, and other figures whose code is gone |
 | [Guests](guests.md) | Transactions from any process: seats that need no Raft, and a hub that trusts nothing |
 | [From a send to its handler](wire-path.md) | Fields of fixed width, in buffers that are kept and shared |
