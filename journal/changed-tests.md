@@ -336,6 +336,10 @@ So a livelock that fills a link, during a change of members or just after it, pa
 That reader also agreed with the verdicts on the standstill, which is **not as strict,** on trap 28 and on the rebuild. The changes to `bench.rs` and `operate/backup.rs` only add messages.
 The fuzzers draw the same extreme numbers, each now spelt as its input is.
 
+## Reading on
+Two stories of `read_ahead.rs` counted on a first walk that takes 100 turns. It now [takes 32](reading-on.md), so they lift that limit. Their assertions are the same, and they have no faults.
+The test of bug 157 is no longer expected to fail. They await a second reader.
+
 ## The store's walk, for bug 520
 It has one more check: no needed batch lies ahead of a pen. And a third of its restarts now write for themselves for a while, as a member does while it catches up.
 That and the fix change what each seed does, so the seeds that catch the weakened rules were searched for again. All five are still caught, and the old seeds still run. It awaits a second reader.

@@ -5,7 +5,7 @@ meanwhile, it starts over inside the new turn. After such a loss it is a *holder
 writers, [first at its hub and then higher up](local-conflicts.md). At its sixth retry it takes the one **priority token**, under which it cannot lose. A Redis script first gets a *dry run*, so that
 most fetch all their keys in one trip. For bodies that walk the same list, a member *reads ahead*. A `get` fetches for writing if that call is usually followed by a write.
 
-A second run may now [keep its turn](extensions.md) while it fetches what nobody else wants.
+A second run may now [keep its turn](extensions.md) while it fetches what nobody else wants. A long run [reads on in a snapshot](reading-on.md), which ends the square that is described below.
 The figures below are from when only the root held reservations, and [the sweep](sweep.md) was the scheduler. The plot calls reservations *guards*.
 
 ## The problem

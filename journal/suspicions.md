@@ -78,7 +78,7 @@ In the third only the client was starved, and it took a minute for 160 to 280 co
 |---|---|
 | An uncertain epoch on just k nodes, one of whose reads hang, stalls every recovery | Real: [bug 155](bugs/155-hung-read-stalls-recovery.md) |
 | Disks that all take 2.2 s for a write end view after view | Real, and fixed: [bug 156](bugs/156-slow-disks-end-views.md) |
-| `EVAL_RO` on a large hash waits for a writer | Real, and open: [bug 157](bugs/157-reader-of-large-collection-waits.md) |
+| `EVAL_RO` on a large hash waits for a writer | Real: [bug 157](bugs/157-reader-of-large-collection-waits.md) |
 | Long bodies on other nodes exhaust a shutdown's patience | Real: [bug 158](bugs/158-shutdown-gives-up-in-a-queue.md) |
 | An overfull list cannot be renamed to a very long key | Real: [bug 159](bugs/159-overfull-collection-cannot-be-renamed.md) |
 | A fallback that is called off gives roles back to a node that is still sick | Real, if that node is preferred for roles, but no promise is broken. Commits pause for 4 to 9 s, half as often each time, down to once in nine minutes. On 3 to 16 simulated nodes that refused nothing: `a_fallback_that_is_called_off_too_soon_fails_no_transaction`. The search found [bug 241](bugs/241-sick-hub-of-an-old-view.md) |

@@ -186,7 +186,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [154](154-keys-that-keep-expiring-cost-retries.md) | A body whose keys keep expiring while it waits has over 8 retries | open |
 | [155](155-hung-read-stalls-recovery.md) | One disk whose reads hang can stall every recovery | fixed |
 | [156](156-slow-disks-end-views.md) | Where every disk takes about 2.4 s for a write, views keep changing and transactions fail | fixed |
-| [157](157-reader-of-large-collection-waits.md) | A script that only reads a large collection waits for writers | open |
+| [157](157-reader-of-large-collection-waits.md) | A script that only reads a large collection waits for writers | fixed |
 | [158](158-shutdown-gives-up-in-a-queue.md) | `shutdown` gives up on a transaction that is queued behind other nodes' long bodies | fixed |
 | [159](159-overfull-collection-cannot-be-renamed.md) | An overfull collection cannot be renamed or copied to a very long key | fixed |
 | [160](160-wipe-fails-an-add.md) | In a local cluster, a `wipe` can fail an `add` whose nodes have joined | fixed |

@@ -77,9 +77,6 @@ pub const DRY_RUN_KEYS: usize = 16;
 /// The same in a pass with a lead, where each trip makes for a longer wait.
 pub const WIDE_DRY_RUN_TIME: Duration = Duration::from_millis(250);
 pub const WIDE_DRY_RUN_KEYS: usize = 4096;
-/// How often a script that only reads begins again on a snapshot with more parts, if it has computed for less than so long.
-pub const WIDENINGS: usize = 16;
-pub const WIDENING_TIME: Duration = Duration::from_millis(50);
 /// Of a script's result, of JSON and MessagePack, and of a pattern's backtracking.
 pub const NESTING: usize = 128;
 /// How long, at least, `EVALSHA` knows a script after its last `EVAL`. `SCRIPT LOAD` is for good.

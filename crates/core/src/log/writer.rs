@@ -125,7 +125,7 @@ impl LogWriter {
                 self.home.closed(epoch, writes);
             }
             (LogMessage::Question(question), _) if view.is_hub(from) => {
-                self.questions.add(cx, view, from, *question, self.applied)
+                self.questions.add(cx, view, replicas, from, *question, self.applied)
             }
             (LogMessage::OwnBlock(block), WriterPhase::Live(_)) if from == cx.me => {
                 self.home.take_own_block(block.into_vec())

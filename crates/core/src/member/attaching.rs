@@ -89,7 +89,7 @@ impl LocalMember {
             match txn.hold_mut() {
                 Hold::Reported | Hold::Asleep => {}
                 // It is acknowledged already, and outlasts the session's window.
-                Hold::Snapshot { counted_bytes, .. } => *counted_bytes = 0,
+                Hold::Snapshot { counted_bytes, kept_as_of, .. } => (*counted_bytes, *kept_as_of) = (0, None),
                 _ => {
                     txn.set_hold(Hold::Nothing);
                     self.session.void(txn);

@@ -7,7 +7,6 @@ use super::txn::Txn;
 use crate::context::Context;
 use crate::types::client::{Call, FREE_CONFIRMATIONS, Objects, Thread};
 use crate::types::{Effect, ObjectId, Time, Value};
-use std::time::Duration;
 
 /// A body that is handed more than this keeps its node busy, whether or not the values have crossed a link.
 const BULK_BYTES: usize = 4 << 20;
@@ -38,8 +37,8 @@ impl Txn {
         };
         cx.effects.push(Effect::Client(call));
         let run = self.run.get_or_insert_with(|| Run::new(id, self.uses_token));
-        (run.given, run.given_bytes, run.queued) = (None, bytes, Duration::ZERO);
-        (run.state, run.timed_until) = (RunState::Queued, None);
+        (run.given, run.was_supplied) = (None, false);
+        run.queue(bytes);
         run
     }
 

@@ -2,7 +2,7 @@
 
 use crate::types::client::Objects;
 use crate::types::messages::GrantId;
-use crate::types::{NodeId, ObjectId, Time, Value};
+use crate::types::{Epoch, NodeId, ObjectId, Time, Value};
 
 /// The most that one turn hands off. No window counts that, so the hub supplies the rest.
 pub(super) const HANDOFF_BYTES: usize = 64 << 10;
@@ -19,6 +19,8 @@ pub(super) enum Hold {
     Snapshot {
         objects: Objects,
         counted_bytes: usize,
+        /// If it may [read on](super::reading_on) in it.
+        kept_as_of: Option<Epoch>,
     },
     /// Its last record is with the hub.
     Reported,

@@ -10,6 +10,7 @@
 //! | [`extensions`] | when a body that discovers an object keeps its turn |
 //! | [`refusals`] | (no state) failures that tell of the data, and so wait for the log |
 //! | [`snapshots`] | (no state) the short way of a transaction that only reads |
+//! | [`reading_on`] | (no state) discovering objects within a snapshot |
 //! | [`waiting`] | transactions that sleep until something that they read is different |
 //! | [`pinned`] | transactions that have the priority token from the start |
 //! | [`timing`] | bodies that run too long, or wait too long for a thread |
@@ -44,6 +45,7 @@ mod opening;
 mod patience;
 mod pinned;
 mod read_ahead;
+mod reading_on;
 mod records;
 mod refusals;
 mod rivals;
@@ -201,7 +203,9 @@ impl LocalMember {
             ToMember::Fenced if self.stalls.may_be_narrow(cx) => self.restart_session(cx),
             ToMember::Fenced => self.link_broken(cx, from),
             ToMember::Grant(grant) => self.settle_from_log(cx, &grant),
-            ToMember::Snapshot { ask, values, is_counted } => self.take_snapshot(cx, ask, values, is_counted),
+            ToMember::Snapshot { ask, values, is_counted, kept_as_of } => {
+                self.take_snapshot(cx, ask, values, is_counted, kept_as_of)
+            }
             ToMember::OrderHandoff { from, object, member, to } => {
                 if let Some(turn) =
                     self.turn_of(from).and_then(|id| self.txns.get_mut(id)?.hold_mut().turn_mut())

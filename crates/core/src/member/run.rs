@@ -26,6 +26,10 @@ pub(super) struct Run {
     pub needed: Vec<Want>,
     pub state: RunState,
     pub has_begun: bool,
+    /// It last went on by [`Call::Supply`](crate::types::client::Call::Supply).
+    pub was_supplied: bool,
+    /// How often it has needed more than it had, other than by reading on.
+    pub strays: u8,
     /// It may make no further record.
     pub is_outdated: bool,
     /// Its next record must come after no write that is later than this.
@@ -79,6 +83,8 @@ impl Run {
             needed: Vec::new(),
             state: RunState::Queued,
             has_begun: false,
+            was_supplied: false,
+            strays: 0,
             is_outdated: false,
             stands_until: Time::NEVER,
             regained_at: Time(0),
@@ -114,6 +120,12 @@ impl Run {
 
     pub fn given<'a>(&'a self, hold: &'a Hold) -> &'a Objects {
         self.given.as_ref().or(hold.objects()).expect("a run has its own copy before its objects go")
+    }
+
+    /// It has been handed objects, and now has so many bytes.
+    pub fn queue(&mut self, given_bytes: usize) {
+        (self.given_bytes, self.queued) = (given_bytes, Duration::ZERO);
+        (self.state, self.timed_until) = (RunState::Queued, None);
     }
 
     /// Between running and waiting for a thread.

@@ -1,8 +1,9 @@
 //! A transaction that declares only reads runs on a snapshot (`hub/snapshots/`). That is durable before it comes, so
 //! a body that keeps to it has committed when it returns.
 //!
-//! A snapshot locks nothing, and may be out of date by then. So a body that writes, confirms or needs another object
-//! gives it up, and takes turns from there on. Its run stands if what it has read is the same in its turn.
+//! A snapshot locks nothing, and may be out of date by then. So a body that writes or confirms gives it up, and takes
+//! a turn. One that needs another object takes a new snapshot, in which it can [read on](super::reading_on). Either way
+//! its run stands if what it has read is the same there.
 
 use super::LocalMember;
 use super::hold::Hold;
@@ -10,11 +11,22 @@ use super::txn::Txn;
 use crate::context::Context;
 use crate::types::client::TxnId;
 use crate::types::messages::{Ask, ToHub};
-use crate::types::{Rare, Value};
+use crate::types::{Epoch, Rare, Value};
 
 impl LocalMember {
-    pub(super) fn take_snapshot(&mut self, cx: &mut Context, ask: Ask, values: Vec<Value>, is_counted: bool) {
-        self.lease.note_progress();
+    pub(super) fn take_snapshot(
+        &mut self,
+        cx: &mut Context,
+        ask: Ask,
+        values: Box<[Value]>,
+        is_counted: bool,
+        kept_as_of: Option<Epoch>,
+    ) {
+        // A hub that is cut off may still have pieces.
+        let is_piece = self.txns.get(ask.txn).is_some_and(|txn| txn.pieces.is_some());
+        if !is_piece {
+            self.lease.note_progress();
+        }
         let counted_bytes = if is_counted { values.iter().map(|value| value.len()).sum() } else { 0 };
         let awaits_it = |txn: &&mut Txn| txn.takes_snapshot() && txn.unanswered() == Some(ask);
         let Some(txn) = self.txns.get_mut(ask.txn).filter(awaits_it) else {
@@ -24,8 +36,8 @@ impl LocalMember {
         let waited = txn.lap(cx.now);
         txn.trace.log += waited;
         let objects = txn.wants().iter().map(|want| want.object).zip(values).collect();
-        txn.set_hold(Hold::Snapshot { objects, counted_bytes });
-        self.proceed(cx, ask.txn);
+        txn.set_hold(Hold::Snapshot { objects, counted_bytes, kept_as_of });
+        if is_piece { self.take_piece(cx, ask.txn) } else { self.proceed(cx, ask.txn) }
     }
 
     #[inline(never)]

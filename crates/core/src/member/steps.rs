@@ -8,7 +8,7 @@ use crate::types::{Rare, Time};
 use std::time::Duration;
 
 impl LocalMember {
-    pub fn body_stepped(&mut self, cx: &mut Context, run_id: RunId, step: Step) {
+    pub fn body_stepped(&mut self, cx: &mut Context, run_id: RunId, mut step: Step) {
         let id = run_id.txn;
         let Some(run) = self.run(run_id).filter(|run| matches!(run.state, RunState::Running)) else { return };
         run.book_time(cx);
@@ -16,6 +16,10 @@ impl LocalMember {
         let ran = txn.lap(cx.now);
         txn.trace.body += ran;
         txn.bounds.deadline = txn.bounds.deadline + ran;
+        if txn.takes_snapshot() && txn.strayed && self.read_on(cx, id, &mut step) {
+            return;
+        }
+        let txn = &mut self.txns[id];
         let Step::Finished { read, writes } = step else { return self.body_paused(cx, id, step) };
         let strays = !written(&writes).all(|want| txn.has(want));
         let run = txn.run.as_mut().expect("it has stepped");
@@ -74,6 +78,13 @@ impl LocalMember {
             let run = txn.run.as_mut().expect("it has stepped");
             (run.needed, run.state) = (run.needs().collect(), RunState::NeedsTooMuch);
             return self.proceed(cx, id);
+        }
+        txn.run.iter_mut().for_each(|run| run.strays = run.strays.saturating_add(1));
+        if !upgrades && txn.should_read_on(cx) {
+            self.let_go(cx, id);
+            self.txns[id].place.takes_snapshot = true;
+            self.txns[id].want_what_its_run_needs();
+            return self.proceed_out_of_turn(cx, id);
         }
         if txn.takes_snapshot() {
             self.outgrow_snapshot(cx, id);

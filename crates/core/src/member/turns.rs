@@ -106,6 +106,7 @@ impl LocalMember {
             Hold::Snapshot { counted_bytes, .. } => self.drop_snapshot(cx, counted_bytes),
             Hold::Nothing | Hold::Asleep | Hold::Asked | Hold::Reported => {}
         }
+        self.txns[id].join_pieces();
     }
 
     /// The hub took its request for expired. But only this node's clock can say so. If it has its turn, then it was the

@@ -122,7 +122,7 @@ pub struct Want {
 /// How a transaction that declares only reads gets its objects. Any other locks them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Reads {
-    /// It neither waits for writers nor delays them. If its body then writes, confirms or needs another object, it
+    /// It neither waits for writers nor delays them. If its body then writes, confirms or waits for a change, it
     /// takes a turn, and starts over if what it read has changed.
     #[default]
     Snapshot,
@@ -147,6 +147,9 @@ pub enum Call {
     /// Let a body go on after its `Need`. These objects replace those that it had: they include what it
     /// asked for, and all that it has read so far, unchanged.
     Resume(RunId, Objects),
+    /// The same, but these are only what it asked for, and it keeps all that it had. They are of the same state.
+    /// If its next step is a `Need`, that may leave out of `read` what an earlier one has listed, and need not sort it.
+    Supply(RunId, Objects),
     /// This run's result will not be used. If it waits for objects, make it fail and return.
     Abandon(RunId),
     /// Run another node's call on these objects.

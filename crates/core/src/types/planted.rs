@@ -67,6 +67,8 @@ pub enum Bug {
     AnswerWaiterEarly,
     // Snapshots
     AnswerAtWatermark,
+    /// A home gives a reader that goes on in its snapshot the latest values.
+    ReadOnInThePresent,
     MixSnapshotWithTable,
     AnswerReaderEarly,
     AnswerFormerSession,

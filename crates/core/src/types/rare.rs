@@ -100,6 +100,8 @@ rare_events! {
     BodyResortsToPriorityToken: "member: a body resorts to the priority token",
     BodyHeldUpOnThreadStartsOver: "member: a body that is held up on its thread starts over",
     BodyWithNoThreadGivesUpObjects: "member: a body with no thread gives up its objects",
+    BodyReadsOnInSnapshot: "member: a body discovers an object in its snapshot",
+    SnapshotNoLongerKept: "hub: a reader cannot go on in its snapshot",
     ReaderOutgrowsSnapshot: "member: a reader outgrows its snapshot",
     TransactionWaitsToAsk: "member: a transaction waits to ask for its objects",
     RefusalNoLongerHolds: "member: a refusal no longer holds when it is acknowledged",

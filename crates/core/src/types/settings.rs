@@ -243,6 +243,8 @@ pub struct Limits {
     pub window_bytes: usize,
     /// How many objects of wide requests one member, or one hub, may have under way at once. More wait.
     pub window_objects: usize,
+    /// A run that discovers objects more often than this goes on in a snapshot.
+    pub discoveries_in_turns: u8,
     /// How many seats one view has for guests: a power of two, and no more than by default.
     pub seats: usize,
     /// The memory that a hub spends on one guest's requests and records. All its guests get four times as much,
@@ -321,6 +323,7 @@ impl Default for Limits {
             segment_bytes: 2 << 20,
             window_bytes: Limits::USUAL_WINDOW_BYTES,
             window_objects: 32_768,
+            discoveries_in_turns: 32,
             seats: 1 << 14,
             guest_bytes: 128 << 20,
         }

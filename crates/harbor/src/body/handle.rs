@@ -20,6 +20,7 @@ pub enum Pause {
 pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
     abandoned: AtomicBool,
     has_token: AtomicBool,
+    is_supplied: AtomicBool,
     pub(super) stopwatch: Stopwatch,
     bookkeeping: AtomicIsize,
     stands_until: AtomicI64,
@@ -34,6 +35,7 @@ impl RunHandle {
         Arc::new(RunHandle {
             abandoned: AtomicBool::new(false),
             has_token: AtomicBool::new(false),
+            is_supplied: AtomicBool::new(false),
             stopwatch: Stopwatch::default(),
             bookkeeping: AtomicIsize::new(0),
             stands_until: AtomicI64::new(i64::MAX),
@@ -57,6 +59,15 @@ impl RunHandle {
     /// Whether the run has the priority token, and so a thread to itself, and no retry to spare.
     pub(super) fn has_token(&self) -> bool {
         self.has_token.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_is_supplied(&self, is_supplied: bool) {
+        self.is_supplied.store(is_supplied, Ordering::Relaxed);
+    }
+
+    /// Whether its latest objects came by [`Supply`](harbor_core::client::Call::Supply), and so add to the others.
+    pub(super) fn is_supplied(&self) -> bool {
+        self.is_supplied.load(Ordering::Relaxed)
     }
 
     /// What the body's own code has used so far.

@@ -55,15 +55,8 @@ impl Driver {
                 self.runs.open.get_mut(&txn).expect("only open transactions return").outcome =
                     Some(Ok(Box::new(result)));
             }
-            Call::Resume(run, objects) => {
-                if let Some(running) = self.runs.running(run) {
-                    running.objects = objects;
-                    running.resume(&mut self.workers);
-                    if let Some(since) = running.worker.and_then(|worker| self.workers.busy_since(worker)) {
-                        self.client_mut().body_is_held_up(now, run, now - since);
-                    }
-                }
-            }
+            Call::Resume(run, objects) => self.resume_run(now, run, objects, false),
+            Call::Supply(run, objects) => self.resume_run(now, run, objects, true),
             Call::Abandon(run) => {
                 if let Some(running) = self.runs.open_with(run).and_then(|open| open.running.take()) {
                     running.abandon(&mut self.workers);
@@ -107,6 +100,16 @@ impl Driver {
         };
         assert!(open.running.replace(run).is_none(), "a run starts before the last is abandoned");
         self.workers.start(id, demand);
+    }
+
+    fn resume_run(&mut self, now: Time, run: RunId, objects: Objects, is_supplied: bool) {
+        let Some(running) = self.runs.running(run) else { return };
+        running.objects = objects;
+        running.handle.set_is_supplied(is_supplied);
+        running.resume(&mut self.workers);
+        if let Some(since) = running.worker.and_then(|worker| self.workers.busy_since(worker)) {
+            self.client_mut().body_is_held_up(now, run, now - since);
+        }
     }
 
     fn drop_hosted(&mut self, run: RunId) {

@@ -5,6 +5,7 @@ mod bodies;
 mod cluster;
 mod collections;
 mod config;
+mod discovery;
 mod expiry;
 mod guest_faults;
 mod guests;

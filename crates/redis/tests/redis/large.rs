@@ -422,8 +422,7 @@ fn a_script_that_reads_a_large_hash_waits_for_no_writer() {
 fn a_script_that_reads_thousands_of_fields_one_by_one_waits_for_no_writer() {
     let script =
         "for i = 1, 2000 do redis.call('hget', KEYS[1], i) end return redis.call('hget', KEYS[1], '7')";
-    let is_answered = is_answered_beside_a_writer(script);
-    harbor_known_bugs::expect_failure(157, "it waits", || assert!(is_answered, "it waits for the writer"));
+    assert!(is_answered_beside_a_writer(script), "it waits for the writer");
 }
 
 #[test]

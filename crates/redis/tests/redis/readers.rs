@@ -65,3 +65,18 @@ fn a_script_that_only_reads_keeps_to_its_snapshot_though_its_text_is_new() {
     assert_eq!(client.call(&["EVAL_RO", "return redis.call('get', KEYS[1])", "1", "berth"]), "\"1\"");
     harbor_known_bugs::expect_failure(270, "took a turn", || assert!(outgrown() == before, "it took a turn"));
 }
+
+#[test]
+fn a_script_may_discover_thousands_of_keys_and_if_it_only_reads_takes_no_turn() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    let fill = "for i = 1, 3000 do redis.call('set', 'account:' .. i, 2) end return 1";
+    let sum =
+        "local sum = 0 for i = 1, 3000 do sum = sum + redis.call('get', 'account:' .. i) end return sum";
+    assert_eq!([fill, sum].map(|script| client.call(&["EVAL", script, "0"])), [":1", ":6000"]);
+    let counters = || cluster.nodes[0].internal().counters();
+    let before = counters().snapshot_commits;
+    assert_eq!(client.call(&["EVAL", sum, "0"]), ":6000");
+    assert!(counters().snapshot_commits > before);
+    assert!(counters().objects_handled < 100 * 3000);
+}

@@ -4,7 +4,7 @@
 //! its start when the object comes. That is the same, since the node promises not to change what it has read.
 
 use super::{Outcome, Real};
-use harbor_core::client::{Mode, Objects, ProcedureId, Reads, RunId, Step, Trace, Want, Wants};
+use harbor_core::client::{Call, Mode, Objects, ProcedureId, Reads, RunId, Step, Trace, Want, Wants};
 use harbor_core::{NodeId, ObjectId, Time, Value};
 use std::time::Duration;
 
@@ -131,6 +131,8 @@ pub(crate) struct Open<B> {
     pub is_cancelled: bool,
     run: Option<Run>,
     has_result: bool,
+    /// What its body was last handed, unless that was the start of its first run.
+    given: Objects,
 }
 
 /// How far an open transaction has got.
@@ -191,7 +193,25 @@ impl<B: Body> Open<B> {
             is_cancelled: false,
             run: None,
             has_result: false,
+            given: Objects::new(),
         }
+    }
+
+    /// A played body keeps nothing from one step to the next.
+    pub fn with_all_objects(&mut self, call: Call) -> Call {
+        match &call {
+            Call::Run(RunId { run: 2.., .. }, objects, _) | Call::Resume(_, objects) => {
+                self.given.clone_from(objects)
+            }
+            Call::Supply(run, objects) => {
+                self.given.extend_from_slice(objects);
+                self.given.sort_by_key(|&(object, _)| object);
+                self.given.dedup();
+                return Call::Resume(*run, self.given.clone());
+            }
+            _ => {}
+        }
+        call
     }
 
     pub fn start(&mut self, now: Time, id: RunId, objects: &Objects) -> Played {

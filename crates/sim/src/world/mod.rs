@@ -541,13 +541,14 @@ impl<B: Body> World<B> {
                 threads.drop_claim(run.txn);
                 return threads.forget(run);
             }
-            Call::Run(run, ..) | Call::Resume(run, _) | Call::Abandon(run) => run.txn,
+            Call::Run(run, ..) | Call::Resume(run, _) | Call::Supply(run, _) | Call::Abandon(run) => run.txn,
             Call::Returned(txn, _) | Call::Done(txn, ..) => txn,
         };
         let Entry::Occupied(mut open) = txns.entry(txn) else {
             panic!("node {id}: {call:?}, but it is not open")
         };
-        match call {
+        match open.get_mut().with_all_objects(call) {
+            Call::Supply(..) => unreachable!("it has been made a `Resume`"),
             Call::Run(run, objects, thread) => threads.start(run, objects, thread),
             Call::Resume(run, objects) => {
                 if let Some(span) = threads.resume(now, run, objects) {

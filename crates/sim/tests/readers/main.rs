@@ -1,6 +1,7 @@
 //! Readers, story by story. Where a trap has a planted bug, its story is also told with that.
 
 mod mixed;
+mod reading_on;
 mod roll_calls;
 mod snapshots;
 

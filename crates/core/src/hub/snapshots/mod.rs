@@ -15,10 +15,14 @@
 //! Invariant: one reader's values never come from both sources, which are of different moments. And none of them
 //! enters the object table or a member's cache, from where no writer would recall it.
 //!
+//! A reader that has strayed gets a [`kept`] snapshot, which is always the homes'. It may ask for more of that state in
+//! *follow-ups*. Those wait for no epoch: the first answer has shown that the state is durable, and was current.
+//!
 //! Memory is bounded in three places. A snapshot takes only so many objects, and further readers wait for the next.
 //! Homes send only so many bytes, and a reader that is left short takes a turn. A member has only a window of bytes
 //! out, and a reader that finds it full is read again once there is room.
 
+mod kept;
 mod large_values;
 
 use super::flow_control::ByteWindow;
@@ -28,14 +32,20 @@ use crate::admission::Waiting;
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::client::{Failure, MAX_READ_BYTES};
-use crate::types::messages::{Cutoff, HomeAnswer, HomeQuestion, ToMember};
+use crate::types::messages::{Cutoff, HomeAnswer, HomeQuestion, Source, ToMember};
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{Epoch, MemberIndex, NodeId, ObjectId, Rare, Value};
+use kept::KeptSnapshots;
 use large_values::LargeValues;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+
+/// Further follow-ups wait while so many objects are asked for. Each may turn out to be of the largest size.
+const FOLLOW_UP_OBJECTS: usize = 64;
+
+type Questions = BTreeMap<NodeId, Vec<(ObjectId, Epoch)>>;
 
 pub(super) struct Snapshots {
     view: Arc<View>,
@@ -43,6 +53,11 @@ pub(super) struct Snapshots {
     waiting: VecDeque<SnapshotReader>,
     /// Oldest first.
     taken: VecDeque<TakenSnapshot>,
+    kept: KeptSnapshots,
+    waiting_follow_ups: VecDeque<SnapshotReader>,
+    /// One for each reader. They are answered in any order.
+    follow_ups: Vec<TakenSnapshot>,
+    last_follow_up: u64,
     large_values: LargeValues,
     /// By member: the bytes of its readers' values, and the readers that wait for room.
     windows: Map<MemberIndex, ByteWindow<SnapshotReader>>,
@@ -71,17 +86,24 @@ impl Snapshots {
             view,
             waiting: VecDeque::new(),
             taken: VecDeque::new(),
+            kept: KeptSnapshots::default(),
+            waiting_follow_ups: VecDeque::new(),
+            follow_ups: Vec::new(),
+            last_follow_up: 0,
             large_values: LargeValues::default(),
             windows: Map::default(),
         }
     }
 
     pub fn enqueue(&mut self, asked: Waiting, sessions: &SessionTable) {
-        self.waiting.push_back(SnapshotReader {
-            session: sessions.session(asked.member_index),
-            asked,
-            bytes: 0,
-        });
+        self.line_up(SnapshotReader { session: sessions.session(asked.member_index), asked, bytes: 0 });
+    }
+
+    fn line_up(&mut self, reader: SnapshotReader) {
+        match reader.asked.request.source {
+            Source::SnapshotAsOf(_) => self.waiting_follow_ups.push_back(reader),
+            _ => self.waiting.push_back(reader),
+        }
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -90,18 +112,23 @@ impl Snapshots {
 
     /// Call it while that epoch is still open: the questions must reach each home before the news that it has closed.
     pub fn take(&mut self, cx: &mut Context, cutoff: Cutoff, table: &ObjectTable) {
-        if self.waiting.is_empty() {
+        if self.waiting.is_empty() && self.kept.oldest().is_none() {
             return;
         }
         let (mut readers, mut values) = (Vec::new(), Map::default());
-        let mut questions = BTreeMap::<NodeId, Vec<_>>::new();
+        let mut questions = Questions::new();
         let mut room = cx.settings.limits.snapshot_objects();
         while room > 0
             && let Some(reader) = self.waiting.pop_front()
         {
             let objects = || reader.asked.request.wants.iter().map(|want| want.object);
             room = room.saturating_sub(objects().len());
-            let at_hand: Option<Vec<_>> = objects().map(|object| table.get(object).cloned()).collect();
+            let at_hand: Option<Vec<_>> = if reader.asked.request.source == Source::KeptSnapshot {
+                self.kept.keep(cx, cutoff.as_of());
+                None
+            } else {
+                objects().map(|object| table.get(object).cloned()).collect()
+            };
             for object in objects().filter(|_| at_hand.is_none()) {
                 let Entry::Vacant(place) = values.entry(object) else { continue };
                 if let Some(value) = table.get(object).filter(|_| cx.planted(Bug::MixSnapshotWithTable)) {
@@ -117,15 +144,52 @@ impl Snapshots {
         if !self.waiting.is_empty() {
             cx.reached(Rare::ReaderWaitsForLaterSnapshot);
         }
-        self.taken.push_back(TakenSnapshot { cutoff, readers, values, homes_to_answer: questions.len() });
+        if self.kept.review(cx) {
+            self.view.shards.iter().for_each(|shard| _ = questions.entry(shard.home).or_default());
+        }
+        if !readers.is_empty() || !questions.is_empty() {
+            self.taken.push_back(TakenSnapshot { cutoff, readers, values, homes_to_answer: questions.len() });
+            self.put(cx, cutoff, questions, false);
+        }
+    }
+
+    fn put(&self, cx: &mut Context, cutoff: Cutoff, questions: Questions, is_follow_up: bool) {
         for (home, objects) in questions {
-            cx.send_now(home, HomeQuestion { cutoff, objects });
+            cx.send_now(home, HomeQuestion { cutoff, objects, is_follow_up, keep_from: self.kept.oldest() });
+        }
+    }
+
+    fn put_follow_ups(&mut self, cx: &mut Context, sessions: &SessionTable) {
+        let readers = self.follow_ups.iter().flat_map(|follow_up| &follow_up.readers);
+        let mut asked_for: usize = readers.map(|(reader, _)| reader.asked.request.wants.len()).sum();
+        while let Some(reader) = self.waiting_follow_ups.pop_front_if(|_| asked_for < FOLLOW_UP_OBJECTS) {
+            let as_of = match reader.asked.request.source {
+                Source::SnapshotAsOf(as_of) if self.kept.renew(cx, as_of) => as_of,
+                _ => {
+                    withdraw(cx, sessions, &reader.asked);
+                    continue;
+                }
+            };
+            let mut questions = Questions::new();
+            for want in &reader.asked.request.wants {
+                questions.entry(self.view.home_of(want.object)).or_default().push((want.object, Epoch(0)));
+                asked_for += 1;
+            }
+            self.last_follow_up += 1;
+            let cutoff = Cutoff { epoch: as_of.next(), call: self.last_follow_up };
+            let (readers, homes_to_answer) = (vec![(reader, None)], questions.len());
+            self.follow_ups.push(TakenSnapshot { cutoff, readers, values: Map::default(), homes_to_answer });
+            self.put(cx, cutoff, questions, true);
         }
     }
 
     pub fn take_answer(&mut self, cx: &mut Context, home: NodeId, answer: HomeAnswer) {
         let is_its = |snapshot: &&mut TakenSnapshot| snapshot.cutoff == answer.cutoff;
-        let Some(snapshot) = self.taken.iter_mut().find(is_its).filter(|its| its.homes_to_answer > 0) else {
+        let snapshot = match answer.is_follow_up {
+            true => self.follow_ups.iter_mut().find(is_its),
+            false => self.taken.iter_mut().find(is_its),
+        };
+        let Some(snapshot) = snapshot.filter(|its| its.homes_to_answer > 0) else {
             return cx.protocol_violation("a home answered a question that was not put");
         };
         snapshot.homes_to_answer -= 1;
@@ -151,7 +215,10 @@ impl Snapshots {
         let is_ready =
             |snapshot: &mut TakenSnapshot| snapshot.homes_to_answer == 0 && snapshot.cutoff <= last;
         let mut left_short = Vec::new();
-        while let Some(TakenSnapshot { readers, values, .. }) = self.taken.pop_front_if(is_ready) {
+        let mut follow_ups = Vec::from_iter(self.follow_ups.extract_if(.., |it| it.homes_to_answer == 0));
+        while let Some(TakenSnapshot { cutoff, readers, values, .. }) =
+            follow_ups.pop().or_else(|| self.taken.pop_front_if(is_ready))
+        {
             for (reader, at_hand) in readers {
                 let member_index = reader.asked.member_index;
                 if reader.session != sessions.session(member_index) && !cx.planted(Bug::AnswerFormerSession) {
@@ -160,7 +227,10 @@ impl Snapshots {
                 let (wants, had_room) = (&reader.asked.request.wants, reader.bytes);
                 match at_hand.or_else(|| wants.iter().map(|want| values.get(&want.object).cloned()).collect())
                 {
-                    Some(values) => self.send(cx, sessions.id(member_index), reader, values),
+                    Some(values) => self.send(cx, sessions.id(member_index), reader, cutoff.as_of(), values),
+                    None if matches!(reader.asked.request.source, Source::SnapshotAsOf(_)) => {
+                        withdraw(cx, sessions, &reader.asked)
+                    }
                     None => left_short.push(reader.asked),
                 }
                 if had_room > 0 {
@@ -168,10 +238,18 @@ impl Snapshots {
                 }
             }
         }
+        self.put_follow_ups(cx, sessions);
         left_short
     }
 
-    fn send(&mut self, cx: &mut Context, member: NodeId, reader: SnapshotReader, values: Vec<Value>) {
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        member: NodeId,
+        reader: SnapshotReader,
+        as_of: Epoch,
+        values: Vec<Value>,
+    ) {
         let (ask, bytes) = (reader.asked.request.ask, values.iter().map(|value| value.len()).sum());
         if bytes > MAX_READ_BYTES {
             return cx.send(member, ToMember::Refused(ask, Failure::TooLarge));
@@ -185,23 +263,30 @@ impl Snapshots {
             }
             window.fill(bytes);
         }
-        cx.send_now(member, ToMember::Snapshot { ask, values, is_counted });
+        let kept_as_of = Some(as_of).filter(|_| reader.asked.request.source != Source::Snapshot);
+        cx.send_now(member, ToMember::Snapshot { ask, values: values.into(), is_counted, kept_as_of });
     }
 
     /// The member has so many bytes fewer out.
     pub fn release(&mut self, cx: &Context, member_index: MemberIndex, bytes: usize) {
-        let window = self.windows.entry(member_index).or_default();
-        window.release(bytes);
-        while window.has_room(cx)
+        self.windows.entry(member_index).or_default().release(bytes);
+        while let Some(window) = self.windows.get_mut(&member_index).filter(|window| window.has_room(cx))
             && let Some(reader) = window.waiting.pop_front()
         {
             window.fill(reader.bytes);
-            self.waiting.push_back(reader);
+            self.line_up(reader);
         }
     }
 
     pub fn drop_all_of(&mut self, member_index: MemberIndex) {
         self.windows.remove(&member_index);
         self.waiting.retain(|reader| reader.asked.member_index != member_index);
+        self.waiting_follow_ups.retain(|reader| reader.asked.member_index != member_index);
     }
+}
+
+/// For a follow-up. A turn would be of no use, on that piece alone.
+fn withdraw(cx: &mut Context, sessions: &SessionTable, asked: &Waiting) {
+    cx.reached(Rare::SnapshotNoLongerKept);
+    cx.send_now(sessions.id(asked.member_index), ToMember::Withdrawn(asked.request.ask));
 }

@@ -3,6 +3,8 @@
 //! Invariant: a complete table is its shard's state as of an epoch that is known to be durable, so it is good
 //! in any later view with the same log id. Updates beyond that wait beside it, and can be dropped.
 
+mod old_values;
+
 use super::batch_bytes;
 use super::objects::{PageSize, ShardObjects, StoredObject, range_of};
 use crate::context::Context;
@@ -11,6 +13,7 @@ use crate::types::client::Objects;
 use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, Write, WriteRef};
 use crate::types::recovery_point::{History, ViewSpan, ViewTag, before};
 use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
+use old_values::OldValues;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -28,6 +31,8 @@ pub(super) struct Replica {
     /// The view that they come from, and its log id.
     source: (ViewTag, ViewTag),
     snapshots: BTreeMap<SnapshotId, Snapshot>,
+    /// Only while some hub keeps a snapshot for its readers.
+    old_values: Option<OldValues>,
 }
 
 pub(super) enum ReplicaState {
@@ -90,6 +95,7 @@ impl Replicas {
             pending: VecDeque::new(),
             source: Default::default(),
             snapshots: BTreeMap::new(),
+            old_values: None,
         };
         discard(cx, self.0.insert((shard, shards), replica));
     }
@@ -110,6 +116,7 @@ impl Replicas {
         self.retain(cx, |_, _, replica| !matches!(replica.state, ReplicaState::Copying));
         for replica in self.0.values_mut() {
             std::mem::take(&mut replica.snapshots).into_values().for_each(|old| discard(cx, Some(old)));
+            discard(cx, replica.old_values.take());
             // A rebuild that goes on takes those epochs from the log.
             if replica.source.0 != live || replica.is_rebuilding() {
                 replica.pending.clear();
@@ -262,6 +269,13 @@ impl Replica {
                     snapshot.before.insert(object, StoredObject { value, logged: snapshot.epoch });
                 }
             }
+            if let Some(old_values) = &mut self.old_values {
+                old_values.add(
+                    object,
+                    epoch,
+                    self.objects.get(object).map_or(Value::ABSENT, |old| old.value.clone()),
+                );
+            }
             self.objects.overwrite(object, value, epoch);
         }
     }
@@ -282,6 +296,22 @@ impl Replica {
         for (object, logged, value) in copied {
             self.objects.write(object, StoredObject { value, logged });
         }
+    }
+
+    /// From now on it keeps its states from that epoch on, as far as it has them and has room.
+    pub fn keep_from(&mut self, cx: &mut Context, epoch: Option<Epoch>) {
+        let Some(epoch) = epoch.filter(|_| self.is_complete()) else {
+            return discard(cx, self.old_values.take());
+        };
+        let most_bytes = 4 * cx.settings.limits.window_bytes;
+        self.old_values.get_or_insert_with(|| OldValues::new(self.through, most_bytes)).trim(epoch);
+    }
+
+    /// What the object held at the end of `epoch`, if it can tell.
+    pub fn read_as_of(&self, object: ObjectId, epoch: Epoch) -> Option<Value> {
+        let old_values =
+            self.old_values.as_ref().filter(|old| old.reach_back_to(epoch) && epoch <= self.through)?;
+        Some(old_values.get(object, epoch).cloned().unwrap_or_else(|| self.read(object)))
     }
 
     /// Keeps the state as of `epoch`, unless the table is past it.

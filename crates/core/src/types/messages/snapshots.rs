@@ -31,13 +31,18 @@ pub(crate) struct HomeQuestion {
     pub cutoff: Cutoff,
     /// Each with the epoch as of which the hub knows its value, or else with epoch 0.
     pub objects: Vec<(ObjectId, Epoch)>,
+    /// It is about a kept snapshot, which the home may be past. The cutoff's `call` only numbers it.
+    pub is_follow_up: bool,
+    /// The oldest epoch about which this hub may put follow-ups.
+    pub keep_from: Option<Epoch>,
 }
 
 /// Any object that it does not name still had the value that the hub knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HomeAnswer {
     pub cutoff: Cutoff,
+    pub is_follow_up: bool,
     pub changed: Objects,
-    /// There was no room for these.
+    /// There was no room for these, or the home does not have them as of then.
     pub left_out: Vec<ObjectId>,
 }

@@ -13,7 +13,7 @@ use super::directory::{Destination, Ticket};
 use super::snapshots::{Cutoff, HomeAnswer};
 use crate::types::charge::Charge;
 use crate::types::client::{Failure, Mode, Objects, ProcedureCall, TxnId, Want};
-use crate::types::ids::{CellId, Incarnation, NodeId, ObjectId, Value};
+use crate::types::ids::{CellId, Epoch, Incarnation, NodeId, ObjectId, Value};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,8 +107,10 @@ pub(crate) enum ToMember {
     /// after it was made. If they are counted against the member's window, it must say when it has dropped them.
     Snapshot {
         ask: Ask,
-        values: Vec<Value>,
+        values: Box<[Value]>,
         is_counted: bool,
+        /// For [`Source::SnapshotAsOf`], if the reader may go on in it.
+        kept_as_of: Option<Epoch>,
     },
     /// When `from` ends, hand `object` straight to the member that has the next turn.
     OrderHandoff {
@@ -183,8 +185,7 @@ pub(crate) struct TurnRequest {
     pub ask: Ask,
     /// Sorted by object, each once.
     pub wants: Vec<Want>,
-    /// Whether a snapshot will do in place of a turn.
-    pub takes_snapshot: bool,
+    pub source: Source,
     pub retries: u8,
     pub allowance: Allowance,
     /// Whether it runs under the priority token.
@@ -197,6 +198,18 @@ pub(crate) struct TurnRequest {
     pub offer: Option<Box<CallOffer>>,
     #[serde(skip)]
     pub charge: Charge,
+}
+
+/// Where a request's values are to come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Source {
+    Turn,
+    /// A new snapshot. The hub may grant a turn instead.
+    Snapshot,
+    /// The same, and the reader may go on in it.
+    KeptSnapshot,
+    /// More of such a one. If that cannot be had, the request is `Withdrawn`.
+    SnapshotAsOf(Epoch),
 }
 
 /// Lets the hub run the transaction's body, in place of granting the turn.
@@ -213,7 +226,7 @@ impl TurnRequest {
         TurnRequest {
             ask,
             wants,
-            takes_snapshot: false,
+            source: Source::Turn,
             retries: 0,
             allowance: Allowance::Short,
             uses_token: false,

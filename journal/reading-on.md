@@ -1,0 +1,44 @@
+# Reading on: discovery within a snapshot
+
+**Decision.** A run that has strayed 32 times, or a declared reader that strays to read, asks for a *kept* snapshot of all that it has read and needs. It fetches each further object as of the same epoch, with no lock, and
+is handed only that. Homes keep the values that they overwrite for as long as some hub has such a snapshot. A run that writes is checked by value in one turn at its end, as any reader that turns writer was.
+The code is `member/reading_on.rs`, `hub/snapshots/kept.rs` and `log/replica/old_values.rs`. Nothing that is stored has changed.
+
+## The problem
+A new user's first report was a loop over undeclared keys. 1,000, 4,000 and 8,000 took 0.27, 8 and 46 s, and held a writer up for 12 s.
+Each discovery was a turn on all objects so far. The member, the hub, the directory and the body's own `Tx` each went over them all.
+
+## Options
+Only the last was built. The others were judged on paper.
+
+| Option | Verdict |
+|---|---|
+| [Extend](extensions.md) the turn without limit | Linear, but it keeps writers out for seconds, and each withdrawal begins anew |
+| Fetch the latest values, and compare only when the set has doubled | The body would see states that never were |
+| Ask the home for a value only if it is unchanged since the snapshot | No old values are needed. But one busy key among 10,000 ends every try, and a deleted object leaves no epoch |
+| A scan's snapshot for each reader | Each write would pay once for each open reader |
+| **One log of old values at each home, while it is wanted** | A write pays once, and nothing if nobody reads on |
+
+## Why it is strictly serializable
+- A kept snapshot is an [ordinary one](snapshots.md), taken after the transaction began. It always comes from the homes: the hub's table is of another moment, which has no epoch.
+- What the run had read before is compared with it by value. So the whole run has seen that one state.
+- A home answers a follow-up only if it has *all* that was overwritten since. It judges that by itself. So leases, lost news and the bound on memory can only cost a new snapshot.
+- A piece is taken only for the request that is out, and a snapshot is kept only within a session.
+- On a snapshot a transaction wants everything for reading, even what it declared for writing. So any write strays, and takes a turn.
+- The run's time does not move with a piece, which shows no later write. But its time may be later than its snapshot. So a run that holds an expired key, and deletes nothing, is checked in a turn too.
+
+## What went, and what stays
+Redis's *widening* went: a script no longer begins again, up to 16 times, on a larger snapshot ([bug 157](bugs/157-reader-of-large-collection-waits.md)).
+
+The first 32 trips stay turns. A turn needs no epoch, and for a short writer it is the last step too. The number was not tuned.
+Reading ahead and reservations stay for writers that contend, which would lose every run in a snapshot. Dry runs stay because they save trips.
+
+## Figures
+FIGURES
+
+## What is left
+- A run does not enter a snapshot from its fourth retry on, or after a confirmation. If it then finds thousands of keys that no earlier run had, it pays the square.
+- `Tx::savepoint`, and so `or_else`, still goes over all objects at hand.
+- A `get` that has never run guesses that it will write. So a declared reader's first run of that line takes turns for 32 trips.
+- Reading ahead learns 32 more objects with each walk of the same list, up to 4,096. So a report that is repeated often has wider turns before its snapshot.
+- A hub has 64 objects of follow-ups out at most. With homes 30 ms away, its readers share about 2,000 discoveries a second.
