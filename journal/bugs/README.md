@@ -376,6 +376,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [520](520-rest-of-a-segment-holds-a-stray.md) | The rest of a segment that the member opened is lent with a stray in it | fixed |
 | [521](521-ext4-without-a-journal-skips-syncs.md) | On ext4 without a journal, older kernels' syncs leave writes undurable | fixed |
 | [530](530-hottest-objects-keep-their-backlog.md) | At the peak, the hottest objects do not work off a backlog | open |
+| [540](540-guest-lingers-with-the-minority.md) | A guest lingers at members that are cut off | fixed |
 | [560](560-python-errors-mislead.md) | Two of Python's errors send the user the wrong way | fixed |
 
 ## What the fixes cost the main job

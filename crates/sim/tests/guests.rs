@@ -225,6 +225,20 @@ fn a_guest_leaves_a_hub_that_is_frozen_or_cut_off_with_it_even_if_it_only_waits(
 }
 
 #[test]
+fn a_guest_soon_passes_over_all_the_members_that_are_cut_off() {
+    let mut story = Story::new(15);
+    let hub = story.view().cells[0].hub;
+    let url = Vec::from_iter((0..15).map(|step| NodeId((hub.0 + step) % 15)));
+    let guest = story.start_guest_of(url.clone(), 0, 0, Rights::ReadWrite);
+    story.commit(guest, txn().add("crane", 1));
+    story.partition(&url[..7], &url[7..]);
+    let booking = story.submit(guest, txn().add("berth", 1));
+    let booking = story.wait_for(booking);
+    let took = booking.ended_at - booking.submitted_at;
+    assert!(booking.outcome == Outcome::Committed && took < ms(6000), "{:?} after {took:?}", booking.outcome);
+}
+
+#[test]
 fn a_guest_leaves_a_hub_whose_disk_hangs() {
     for (hung, killed) in (0..5).flat_map(|hung| (0..5).map(move |killed| (NodeId(hung), NodeId(killed)))) {
         let mut story = story(|settings| settings.cell_size = Some(2));

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::types::line::News;
 use crate::types::{NodeId, Time};
 
-/// It doubles for each line in a row that brought no good news, or a slow link would never do.
+/// It doubles for each line in a row that brought no news, or a slow link would never do.
 const PATIENCE: u32 = 3;
 const MOST_DOUBLINGS: u32 = 2;
 
@@ -46,7 +46,8 @@ impl HubWatch {
                 self.unanswered = 0;
             }
             if self.unanswered >= PATIENCE << self.doublings {
-                self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
+                let was_silent = self.headway.is_none() || self.is_led;
+                self.doublings = MOST_DOUBLINGS.min(self.doublings + u32::from(was_silent));
                 return Verdict::Leave;
             }
             if std::mem::take(&mut self.has_waited) || self.unanswered > 0 {
@@ -68,9 +69,9 @@ impl HubWatch {
 
     /// Returns whether a recovery has got further.
     pub fn take_news(&mut self, news: News) -> bool {
-        self.is_led = news.is_led;
+        (self.is_led, self.doublings) = (news.is_led, 0);
         if news.is_led {
-            (self.unanswered, self.doublings) = (0, 0);
+            self.unanswered = 0;
         }
         self.headway.replace(news.headway).is_some_and(|before| before != news.headway) && news.is_led
     }
