@@ -340,6 +340,9 @@ The fuzzers draw the same extreme numbers, each now spelt as its input is.
 Two stories of `read_ahead.rs` counted on a first walk that takes 100 turns. It now [takes 32](reading-on.md), so they lift that limit. Their assertions are the same, and they have no faults.
 The test of bug 157 is no longer expected to fail. They await a second reader.
 
+**So does a change to the random runs' judge.** Seed 854 then failed in `Space::check_trimmed`, on node 10. That had been removed while it could not follow, still ran in view 3, and so could never hear of a trim.
+`Space::check` already allows for a removed node, and holds it to the largest burst that a member has had. `check_trimmed` now leaves such a node to that check. For members it is as strict, and for a removed node that runs it is less so.
+
 ## The store's walk, for bug 520
 It has one more check: no needed batch lies ahead of a pen. And a third of its restarts now write for themselves for a while, as a member does while it catches up.
 That and the fix change what each seed does, so the seeds that catch the weakened rules were searched for again. All five are still caught, and the old seeds still run. It awaits a second reader.

@@ -34,7 +34,16 @@ The first 32 trips stay turns. A turn needs no epoch, and for a short writer it 
 Reading ahead and reservations stay for writers that contend, which would lose every run in a snapshot. Dry runs stay because they save trips.
 
 ## Figures
-FIGURES
+Milliseconds for 1,000 and for 10,000 undeclared keys, and their ratio. Each is the median of three runs of a test build, on a nearly idle machine, with all nodes in one process and their data in memory. The aim was a ratio of 12.
+
+| | 1 node: sets | gets | 9 nodes: sets | gets |
+|---|---|---|---|---|
+| Rust | 13, 114: 8.7 | 9, 94: 10.2 | 213, 2,851: **13.4** | 183, 2,740: **15.0** |
+| Python | 11, 108: 9.8 | 9, 93: 10.3 | 193, 2,307: 12.0 | 210, 2,126: 10.1 |
+| Lua | 21, 205: 9.9 | 16, 146: 9.0 | 201, 2,233: 11.1 | 204, 2,100: 10.3 |
+
+**Rust on 9 nodes missed it,** and we did not find out why. The time there is that of 10,000 round trips between sleeping threads, which varied by a third from run to run.
+In the simulator both time and work stay within 12 times on 9 nodes, and a test asserts that. The cost of old values to a busy home was not measured.
 
 ## What is left
 - A run does not enter a snapshot from its fourth retry on, or after a confirmation. If it then finds thousands of keys that no earlier run had, it pays the square.

@@ -54,7 +54,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_disowns_each_state_of_which_it_has_dropped_any_part() {
+    fn a_home_disowns_each_state_of_which_it_has_dropped_any_part() {
         let (berth, crane, value) = (ObjectId(1), ObjectId(2), |byte: u8| Value::from(&[byte][..]));
         let mut old = OldValues::new(Epoch(4), 3 * (ENTRY_BYTES + 1));
         old.add(berth, Epoch(5), value(4));
