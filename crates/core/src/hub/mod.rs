@@ -53,7 +53,9 @@ use crate::directory::{Gate, Tree, VertexAddress};
 use crate::log::{Epochs, Log};
 use crate::types::Rare;
 use crate::types::client::Failure;
-use crate::types::messages::{Cutoff, Destination, Down, Level, ObjectTransfer, Source, ToHub, ToMember, Up};
+use crate::types::messages::{
+    Cutoff, Destination, Down, Level, ObjectTransfer, ToHub, ToMember, Up, ValueSource,
+};
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{CellId, Epoch, MemberIndex, NodeId, ObjectId, Time};
@@ -195,7 +197,7 @@ impl Hub {
             {
                 cx.send(from, ToMember::Refused(request.ask, Failure::DeadlineMissed))
             }
-            ToHub::Request(request) if request.source != Source::Turn => {
+            ToHub::Request(request) if request.source != ValueSource::Turn => {
                 self.snapshots.enqueue(self.waiting(cx, member_index, *request), &self.sessions)
             }
             ToHub::Request(request) => self.take_request(cx, self.waiting(cx, member_index, *request)),

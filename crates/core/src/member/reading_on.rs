@@ -13,7 +13,7 @@ use super::txn::{TOKEN_FROM, Txn};
 use super::wants::tidied;
 use crate::context::Context;
 use crate::types::client::{Call, MAX_READ_BYTES, MAX_WANTS, Mode, Step, TxnId, Want};
-use crate::types::messages::{Source, ToHub, TurnRequest};
+use crate::types::messages::{ToHub, TurnRequest, ValueSource};
 use crate::types::{Effect, ObjectId, Rare};
 
 impl LocalMember {
@@ -56,7 +56,7 @@ impl LocalMember {
         }
         txn.other_wants = Some(tidied(wants.iter().map(|want| to_read(want.object))));
         cx.counters.objects_handled += wants.len() as u64;
-        let request = TurnRequest { source: Source::SnapshotAsOf(as_of), ..txn.ask(cx.now) };
+        let request = TurnRequest { source: ValueSource::SnapshotAsOf(as_of), ..txn.ask(cx.now) };
         self.session.send(cx, true, ToHub::Request(Box::new(request)));
         true
     }

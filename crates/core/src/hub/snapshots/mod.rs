@@ -32,7 +32,7 @@ use crate::admission::Waiting;
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::client::{Failure, MAX_READ_BYTES};
-use crate::types::messages::{Cutoff, HomeAnswer, HomeQuestion, Source, ToMember};
+use crate::types::messages::{Cutoff, HomeAnswer, HomeQuestion, ToMember, ValueSource};
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{Epoch, MemberIndex, NodeId, ObjectId, Rare, Value};
@@ -45,7 +45,7 @@ use std::sync::Arc;
 /// Further follow-ups wait while so many objects are asked for. Each may turn out to be of the largest size.
 const FOLLOW_UP_OBJECTS: usize = 64;
 
-type Questions = BTreeMap<NodeId, Vec<(ObjectId, Epoch)>>;
+type ObjectsByHome = BTreeMap<NodeId, Vec<(ObjectId, Epoch)>>;
 
 pub(super) struct Snapshots {
     view: Arc<View>,
@@ -101,7 +101,7 @@ impl Snapshots {
 
     fn line_up(&mut self, reader: SnapshotReader) {
         match reader.asked.request.source {
-            Source::SnapshotAsOf(_) => self.waiting_follow_ups.push_back(reader),
+            ValueSource::SnapshotAsOf(_) => self.waiting_follow_ups.push_back(reader),
             _ => self.waiting.push_back(reader),
         }
     }
@@ -116,14 +116,14 @@ impl Snapshots {
             return;
         }
         let (mut readers, mut values) = (Vec::new(), Map::default());
-        let mut questions = Questions::new();
+        let mut questions = ObjectsByHome::new();
         let mut room = cx.settings.limits.snapshot_objects();
         while room > 0
             && let Some(reader) = self.waiting.pop_front()
         {
             let objects = || reader.asked.request.wants.iter().map(|want| want.object);
             room = room.saturating_sub(objects().len());
-            let at_hand: Option<Vec<_>> = if reader.asked.request.source == Source::KeptSnapshot {
+            let at_hand: Option<Vec<_>> = if reader.asked.request.source == ValueSource::KeptSnapshot {
                 self.kept.keep(cx, cutoff.as_of());
                 None
             } else {
@@ -153,7 +153,7 @@ impl Snapshots {
         }
     }
 
-    fn put(&self, cx: &mut Context, cutoff: Cutoff, questions: Questions, is_follow_up: bool) {
+    fn put(&self, cx: &mut Context, cutoff: Cutoff, questions: ObjectsByHome, is_follow_up: bool) {
         for (home, objects) in questions {
             cx.send_now(home, HomeQuestion { cutoff, objects, is_follow_up, keep_from: self.kept.oldest() });
         }
@@ -164,13 +164,13 @@ impl Snapshots {
         let mut asked_for: usize = readers.map(|(reader, _)| reader.asked.request.wants.len()).sum();
         while let Some(reader) = self.waiting_follow_ups.pop_front_if(|_| asked_for < FOLLOW_UP_OBJECTS) {
             let as_of = match reader.asked.request.source {
-                Source::SnapshotAsOf(as_of) if self.kept.renew(cx, as_of) => as_of,
+                ValueSource::SnapshotAsOf(as_of) if self.kept.renew(cx, as_of) => as_of,
                 _ => {
                     withdraw(cx, sessions, &reader.asked);
                     continue;
                 }
             };
-            let mut questions = Questions::new();
+            let mut questions = ObjectsByHome::new();
             for want in &reader.asked.request.wants {
                 questions.entry(self.view.home_of(want.object)).or_default().push((want.object, Epoch(0)));
                 asked_for += 1;
@@ -228,7 +228,7 @@ impl Snapshots {
                 match at_hand.or_else(|| wants.iter().map(|want| values.get(&want.object).cloned()).collect())
                 {
                     Some(values) => self.send(cx, sessions.id(member_index), reader, cutoff.as_of(), values),
-                    None if matches!(reader.asked.request.source, Source::SnapshotAsOf(_)) => {
+                    None if matches!(reader.asked.request.source, ValueSource::SnapshotAsOf(_)) => {
                         withdraw(cx, sessions, &reader.asked)
                     }
                     None => left_short.push(reader.asked),
@@ -263,7 +263,7 @@ impl Snapshots {
             }
             window.fill(bytes);
         }
-        let kept_as_of = Some(as_of).filter(|_| reader.asked.request.source != Source::Snapshot);
+        let kept_as_of = Some(as_of).filter(|_| reader.asked.request.source != ValueSource::Snapshot);
         cx.send_now(member, ToMember::Snapshot { ask, values: values.into(), is_counted, kept_as_of });
     }
 

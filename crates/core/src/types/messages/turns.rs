@@ -109,7 +109,7 @@ pub(crate) enum ToMember {
         ask: Ask,
         values: Box<[Value]>,
         is_counted: bool,
-        /// For [`Source::SnapshotAsOf`], if the reader may go on in it.
+        /// For [`ValueSource::SnapshotAsOf`], if the reader may go on in it.
         kept_as_of: Option<Epoch>,
     },
     /// When `from` ends, hand `object` straight to the member that has the next turn.
@@ -185,7 +185,7 @@ pub(crate) struct TurnRequest {
     pub ask: Ask,
     /// Sorted by object, each once.
     pub wants: Vec<Want>,
-    pub source: Source,
+    pub source: ValueSource,
     pub retries: u8,
     pub allowance: Allowance,
     /// Whether it runs under the priority token.
@@ -202,7 +202,7 @@ pub(crate) struct TurnRequest {
 
 /// Where a request's values are to come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Source {
+pub(crate) enum ValueSource {
     Turn,
     /// A new snapshot. The hub may grant a turn instead.
     Snapshot,
@@ -226,7 +226,7 @@ impl TurnRequest {
         TurnRequest {
             ask,
             wants,
-            source: Source::Turn,
+            source: ValueSource::Turn,
             retries: 0,
             allowance: Allowance::Short,
             uses_token: false,
