@@ -133,9 +133,9 @@ impl Cluster {
                         let read = operate(&mut self.disks[usize::from(id.0)], file, op);
                         node.disk_done(self.now, op_id, file, Ok(read));
                     }
-                    Effect::Client(
-                        Call::Run(run, objects, _) | Call::Resume(run, objects) | Call::Supply(run, objects),
-                    ) => self.play(&mut node, run, objects),
+                    Effect::Client(Call::Run(run, objects, ..) | Call::Resume(run, objects, _)) => {
+                        self.play(&mut node, run, objects)
+                    }
                     Effect::Client(Call::Done(_, result, _)) => self.commits += u64::from(result.is_ok()),
                     Effect::Stop(_) => return,
                     _ => {}

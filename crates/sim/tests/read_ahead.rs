@@ -3,7 +3,7 @@
 use harbor_core::NodeId;
 use harbor_core::Rare;
 use harbor_core::client::MAX_OBJECT_BYTES;
-use harbor_sim::{Setup, Story, Txn, txn};
+use harbor_sim::{Story, Txn, txn};
 
 const TRIPS: Rare = Rare::BodyAsksForMoreObjects;
 
@@ -11,14 +11,9 @@ fn walk(first: Txn, seats: u32) -> Txn {
     (0..seats).fold(first.discover(), |walk, seat| walk.read(&format!("seat {seat}")))
 }
 
-/// Only what is discovered in turns is noted.
-fn story_of_turns(nodes: usize) -> Story {
-    Story::with(Setup::new(nodes).with(|settings| settings.limits.discoveries_in_turns = u8::MAX))
-}
-
 #[test]
 fn a_second_walk_takes_few_trips_and_finds_what_has_changed() {
-    let mut story = story_of_turns(3);
+    let mut story = Story::new(3);
     let (hub, member) = story.hub_and_member();
     story.commit(member, walk(txn(), 100));
     story.commit(hub, txn().set("seat 70", 7));
@@ -39,7 +34,7 @@ fn writers_who_set_out_together_do_not_each_take_every_step() {
 
 #[test]
 fn a_guess_that_is_over_the_size_limit_fails_nobody() {
-    let (mut story, node) = (story_of_turns(1), NodeId(0));
+    let (mut story, node) = (Story::new(1), NodeId(0));
     story.commit(node, walk(txn(), 100));
     for seat in 30..100 {
         story.commit(node, txn().set(&format!("seat {seat}"), 1).padded_to(MAX_OBJECT_BYTES));

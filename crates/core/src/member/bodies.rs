@@ -5,7 +5,7 @@ use super::run::{Run, RunState};
 use super::shelf::Shelf;
 use super::txn::Txn;
 use crate::context::Context;
-use crate::types::client::{Call, FREE_CONFIRMATIONS, Objects, Thread};
+use crate::types::client::{Call, FREE_CONFIRMATIONS, Handing, Objects, Thread};
 use crate::types::{Effect, ObjectId, Time, Value};
 
 /// A body that is handed more than this keeps its node busy, whether or not the values have crossed a link.
@@ -28,11 +28,16 @@ impl Txn {
         if bytes > BULK_BYTES {
             cx.note_handed(bytes);
         }
+        let handing = match self.hold() {
+            Hold::Snapshot { kept_as_of: Some(_), .. } => Handing::KeptSnapshot,
+            _ => Handing::Plain,
+        };
         let (id, call) = match &self.run {
-            Some(run) => (run.id, Call::Resume(run.id, given)),
+            Some(run) => (run.id, Call::Resume(run.id, given, handing)),
             None => {
                 let id = self.next_run_id();
-                (id, Call::Run(id, given, if self.uses_token { Thread::Own } else { Thread::Shared }))
+                let thread = if self.uses_token { Thread::Own } else { Thread::Shared };
+                (id, Call::Run(id, given, thread, handing))
             }
         };
         cx.effects.push(Effect::Client(call));

@@ -1,10 +1,9 @@
 //! Fetching ahead for a body that discovers the same objects as others did, in the same order.
 //!
-//! Each discovery takes a turn on all the objects so far, so walking a list of n costs n trips and n² / 2
-//! claims. But many bodies walk the same list. So the member notes which discovery followed which, and once
+//! Each discovery takes a trip. But many bodies walk the same list. So the member notes which discovery followed which, and once
 //! that has twice predicted a body's next discovery, it asks for those that came after too.
 //!
-//! These are only further objects in an ordinary turn. A wrong guess costs a needless fetch, and never a
+//! These are only further objects in an ordinary turn or snapshot. A wrong guess costs a needless fetch, and never a
 //! retry.
 
 use crate::table::Map;
@@ -17,8 +16,8 @@ const PROOF: u8 = 2;
 const FACTOR: usize = 8;
 /// A walk of this many objects is long.
 const LONG: usize = 8;
-/// Beyond this many, all are forgotten.
-const MOST_NOTED: usize = 4096;
+/// Beyond this many, all are forgotten. It has room for two of the longest walks.
+const MOST_NOTED: usize = 28_000;
 
 #[derive(Default)]
 pub(super) struct ReadAhead {
@@ -38,7 +37,7 @@ pub(super) struct Walk {
 }
 
 impl ReadAhead {
-    /// A body that has `read` those objects, which are sorted, discovers another.
+    /// A body discovers another object. `read` is sorted, and has at least what it has read since its last.
     pub fn note(&mut self, walk: &mut Walk, read: &[ObjectId], want: Want) {
         let used = walk.ahead.drain(..).take_while(|guess| read.binary_search(&guess.object).is_ok());
         let before = used.last().map(|guess| guess.object).or(walk.latest);

@@ -12,9 +12,12 @@ use super::run::RunState;
 use super::txn::{TOKEN_FROM, Txn};
 use super::wants::tidied;
 use crate::context::Context;
-use crate::types::client::{Call, MAX_READ_BYTES, MAX_WANTS, Mode, Step, TxnId, Want};
+use crate::types::client::{Call, Handing, MAX_READ_BYTES, MAX_WANTS, Mode, Step, TxnId, Want};
 use crate::types::messages::{ToHub, TurnRequest, ValueSource};
 use crate::types::{Effect, ObjectId, Rare};
+
+/// A reader that [reads ahead](super::read_ahead) makes few trips, but each turn would be wider than the last.
+const READ_AHEAD_IN_TURNS: usize = 128;
 
 impl LocalMember {
     /// Returns whether it has asked for another piece. If not, the step is left as that of any other run.
@@ -43,8 +46,8 @@ impl LocalMember {
         let &Hold::Snapshot { ref objects, counted_bytes, kept_as_of: Some(as_of) } = txn.hold() else {
             return false;
         };
-        let fits = txn.pieces.as_deref().unwrap_or(objects).len() + wants.len() <= MAX_WANTS;
-        if !fits || txn.is_cancelled || !self.may_keep_values(cx, id) {
+        let count = txn.pieces.as_deref().unwrap_or(objects).len() + wants.len();
+        if count > MAX_WANTS || txn.is_cancelled || !self.may_keep_values(cx, id) {
             return false;
         }
         // Or its next piece might wait for the room that its last has.
@@ -55,7 +58,11 @@ impl LocalMember {
             txn.pieces.get_or_insert_with(|| Box::new(objects));
         }
         txn.other_wants = Some(tidied(wants.iter().map(|want| to_read(want.object))));
-        cx.counters.objects_handled += wants.len() as u64;
+        // A wrong guess stays, so some room is left for the right ones.
+        txn.read_ahead(cx, &self.read_ahead, count, (MAX_WANTS - count) / 2);
+        txn.want_all_as(Mode::Read);
+        cx.reached(Rare::BodyAsksForMoreObjects);
+        cx.counters.objects_handled += txn.wants().len() as u64;
         let request = TurnRequest { source: ValueSource::SnapshotAsOf(as_of), ..txn.ask(cx.now) };
         self.session.send(cx, true, ToHub::Request(Box::new(request)));
         true
@@ -73,7 +80,7 @@ impl LocalMember {
                 pieces.extend_from_slice(&piece);
                 run.queue(run.given_bytes + bytes_of(&piece));
                 run.was_supplied = true;
-                cx.effects.push(Effect::Client(Call::Supply(run.id, piece)));
+                cx.effects.push(Effect::Client(Call::Resume(run.id, piece, Handing::Piece)));
             }
             _ => {
                 self.let_go(cx, id);
@@ -88,6 +95,7 @@ impl Txn {
     ///
     /// A turn is quicker to get, and may be its last. But each is on all the objects so far, and holds writers up.
     /// It may lose a run as it enters the snapshot and one as it leaves, which must not send it to the token.
+    /// One that has lost a run to the clock would lose each further one so, in the turn at its end.
     pub fn should_read_on(&self, cx: &Context) -> bool {
         let Some(run) = self.run.as_ref().filter(|run| matches!(run.state, RunState::NeedsObjects)) else {
             return false;
@@ -95,7 +103,10 @@ impl Txn {
         if self.takes_snapshot() {
             return self.strayed || run.needs().all(|want| want.mode == Mode::Read);
         }
-        run.strays > cx.settings.limits.discoveries_in_turns
+        let has_read_far_ahead =
+            self.trails() && run.read.len() > READ_AHEAD_IN_TURNS && !self.wants_to_write();
+        (run.strays > cx.settings.limits.discoveries_in_turns || has_read_far_ahead)
+            && !self.discovers_to_write
             && self.trace.retries < TOKEN_FROM - 2
             && self.contention.runs_in_turn()
             && run.confirmations == 0

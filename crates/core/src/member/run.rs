@@ -26,7 +26,7 @@ pub(super) struct Run {
     pub needed: Vec<Want>,
     pub state: RunState,
     pub has_begun: bool,
-    /// It last went on by [`Call::Supply`](crate::types::client::Call::Supply).
+    /// It was last handed a [piece](crate::types::client::Handing::Piece).
     pub was_supplied: bool,
     /// How often it has needed more than it had, other than by reading on.
     pub strays: u8,

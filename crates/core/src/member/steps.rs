@@ -16,6 +16,11 @@ impl LocalMember {
         let ran = txn.lap(cx.now);
         txn.trace.body += ran;
         txn.bounds.deadline = txn.bounds.deadline + ran;
+        if let Step::Need { read, wants } = &step
+            && let [want] = wants[..]
+        {
+            self.read_ahead.note(txn.walk.get_or_insert_default(), read, want);
+        }
         if txn.takes_snapshot() && txn.strayed && self.read_on(cx, id, &mut step) {
             return;
         }
@@ -37,9 +42,6 @@ impl LocalMember {
         let sleep = if let Step::Sleep { span, .. } = step { Some(span) } else { None };
         (run.read, run.needed, run.state) = match step {
             Step::Need { read, mut wants } => {
-                if let [want] = wants[..] {
-                    self.read_ahead.note(txn.walk.get_or_insert_default(), &read, want);
-                }
                 if txn.discovers_to_write {
                     wants.iter_mut().for_each(|want| want.mode = Mode::Write);
                 }
@@ -81,6 +83,7 @@ impl LocalMember {
         }
         txn.run.iter_mut().for_each(|run| run.strays = run.strays.saturating_add(1));
         if !upgrades && txn.should_read_on(cx) {
+            cx.reached(Rare::BodyAsksForMoreObjects);
             self.let_go(cx, id);
             self.txns[id].place.takes_snapshot = true;
             self.txns[id].want_what_its_run_needs();

@@ -1,7 +1,7 @@
 //! What a transaction asks for: what it has declared, until its body needs something else.
 
 use super::read_ahead::ReadAhead;
-use super::run::{Run, RunState};
+use super::run::Run;
 use super::txn::Txn;
 use crate::context::Context;
 use crate::types::Rare;
@@ -20,6 +20,10 @@ impl Txn {
 
     pub fn want_all_as(&mut self, mode: Mode) {
         self.other_wants = Some(self.wants().iter().map(|&want| Want { mode, ..want }).collect());
+    }
+
+    pub fn wants_to_write(&self) -> bool {
+        self.wants().iter().any(|want| want.mode == Mode::Write)
     }
 
     pub fn has(&self, want: Want) -> bool {
@@ -53,13 +57,11 @@ impl Txn {
         tidied(self.place.declared.iter().copied().chain(read).chain(more))
     }
 
-    /// Adds to what it wants whatever its body is likely to discover next.
+    /// Adds to what it wants whatever its body, which has `read` so many, is likely to discover next.
     #[inline(never)]
-    pub fn read_ahead(&mut self, cx: &mut Context, read_ahead: &ReadAhead) {
-        let Some(Run { state: RunState::NeedsObjects, read, .. }) = &self.run else { return };
-        let room = MAX_WANTS - self.wants().len();
+    pub fn read_ahead(&mut self, cx: &mut Context, read_ahead: &ReadAhead, read: usize, room: usize) {
         let Some(walk) = &mut self.walk else { return };
-        let guesses = read_ahead.guess(walk, read.len(), room).to_vec();
+        let guesses = read_ahead.guess(walk, read, room).to_vec();
         if !guesses.is_empty() {
             cx.reached(Rare::ObjectsFetchedAhead);
             self.want_also(&guesses);

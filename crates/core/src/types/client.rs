@@ -143,13 +143,10 @@ pub type Objects = Vec<(ObjectId, Value)>;
 #[derive(Debug)]
 pub enum Call {
     /// Start the body. It may read any of these objects; they are one consistent state.
-    Run(RunId, Objects, Thread),
-    /// Let a body go on after its `Need`. These objects replace those that it had: they include what it
-    /// asked for, and all that it has read so far, unchanged.
-    Resume(RunId, Objects),
-    /// The same, but these are only what it asked for, and it keeps all that it had. They are of the same state.
-    /// If its next step is a `Need`, that may leave out of `read` what an earlier one has listed, and need not sort it.
-    Supply(RunId, Objects),
+    Run(RunId, Objects, Thread, Handing),
+    /// Let a body go on after its `Need`. Unless they are a piece, these objects replace those that it had: they include
+    /// what it asked for, and all that it has read so far, unchanged.
+    Resume(RunId, Objects, Handing),
     /// This run's result will not be used. If it waits for objects, make it fail and return.
     Abandon(RunId),
     /// Run another node's call on these objects.
@@ -158,6 +155,18 @@ pub enum Call {
     Returned(TxnId, Value),
     /// The end. Nothing further is said of this transaction.
     Done(TxnId, Result<(), Failure>, Trace),
+}
+
+/// What the objects are that a body is handed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Handing {
+    /// All that it has, from a turn or a plain snapshot.
+    Plain,
+    /// All that it has, from a snapshot that has just been taken, and in which it may read on for long.
+    KeptSnapshot,
+    /// More of that snapshot: only what it asked for. It keeps all that it had. If its next step is a `Need`, that may
+    /// leave out of `read` what an earlier one has listed.
+    Piece,
 }
 
 /// A run stays on the thread that began it, where a long body can hold it up until it has to start over.

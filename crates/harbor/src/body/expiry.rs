@@ -48,7 +48,7 @@ impl Tx {
     fn upgrade_expired(&mut self) -> Result<()> {
         let mut upgraded = BTreeSet::new();
         while self.expiries().next().is_some() {
-            let moment = Moment::new(self.unix_millis(), self.expiry.lead);
+            let moment = self.new_moment();
             let (now, known) = (moment.roughly(self.discovered_at), upgraded.len());
             upgraded.extend(self.expiries().filter(|&(_, at)| at < now).map(|(object, _)| object));
             if upgraded.len() == known {
@@ -65,10 +65,13 @@ impl Tx {
         Ok(())
     }
 
+    pub(super) fn new_moment(&self) -> Moment {
+        Moment::new(self.snapshot_at().unwrap_or_else(|| self.unix_millis()), self.expiry.lead)
+    }
+
     pub(super) fn has_expired(&mut self, envelope: Envelope) -> bool {
         let Some(expires) = envelope.expires else { return false };
-        let mut moment =
-            self.expiry.moment.unwrap_or_else(|| Moment::new(self.unix_millis(), self.expiry.lead));
+        let mut moment = self.expiry.moment.unwrap_or_else(|| self.new_moment());
         let has_expired = moment.is_past(self.discovered_at, Some(expires));
         self.expiry.moment = Some(moment);
         // A key's expiry is a change that nobody need write.

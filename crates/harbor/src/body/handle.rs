@@ -3,9 +3,9 @@
 use super::stopwatch::Stopwatch;
 use crate::encoding::keys::Names;
 use harbor_core::Time;
-use harbor_core::client::{Objects, Step};
+use harbor_core::client::{Handing, Objects, Step};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicIsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicIsize, AtomicU8, Ordering};
 use std::time::Duration;
 
 /// Why a body is suspended.
@@ -20,7 +20,7 @@ pub enum Pause {
 pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
     abandoned: AtomicBool,
     has_token: AtomicBool,
-    is_supplied: AtomicBool,
+    handing: AtomicU8,
     pub(super) stopwatch: Stopwatch,
     bookkeeping: AtomicIsize,
     stands_until: AtomicI64,
@@ -35,7 +35,7 @@ impl RunHandle {
         Arc::new(RunHandle {
             abandoned: AtomicBool::new(false),
             has_token: AtomicBool::new(false),
-            is_supplied: AtomicBool::new(false),
+            handing: AtomicU8::new(Handing::Plain as u8),
             stopwatch: Stopwatch::default(),
             bookkeeping: AtomicIsize::new(0),
             stands_until: AtomicI64::new(i64::MAX),
@@ -61,13 +61,13 @@ impl RunHandle {
         self.has_token.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn set_is_supplied(&self, is_supplied: bool) {
-        self.is_supplied.store(is_supplied, Ordering::Relaxed);
+    /// Tells the run what its next objects are.
+    pub fn set_handing(&self, handing: Handing) {
+        self.handing.store(handing as u8, Ordering::Relaxed);
     }
 
-    /// Whether its latest objects came by [`Supply`](harbor_core::client::Call::Supply), and so add to the others.
-    pub(super) fn is_supplied(&self) -> bool {
-        self.is_supplied.load(Ordering::Relaxed)
+    pub(super) fn was_handed(&self, handing: Handing) -> bool {
+        self.handing.load(Ordering::Relaxed) == handing as u8
     }
 
     /// What the body's own code has used so far.

@@ -1,6 +1,5 @@
 //! Giving a key a lifetime. It is the expiry that Redis clients see and set, and [`super::expiry`] enforces it.
 
-use super::moment::Moment;
 use super::object::Object;
 use super::tx::Tx;
 use crate::encoding::envelope::Envelope;
@@ -62,7 +61,7 @@ impl Tx {
     /// The clock, or the run's moment if that was set ahead. So no lifetime is over as it begins.
     /// It leaves the moment free to move, or every body that went on to discover a key would run again.
     fn present(&mut self) -> i64 {
-        let (clock, lead) = (self.unix_millis(), self.expiry.lead);
-        self.expiry.moment.get_or_insert(Moment::new(clock, lead)).roughly(self.discovered_at).max(clock)
+        let moment = self.new_moment();
+        self.expiry.moment.get_or_insert(moment).roughly(self.discovered_at).max(self.unix_millis())
     }
 }

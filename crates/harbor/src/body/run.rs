@@ -85,7 +85,7 @@ fn conclude<T>(mut tx: Tx, result: Result<T>) -> (Step, Result<T>) {
         Err(_) => tx.rollback(),
         Ok(_) => {}
     }
-    let listed = tx.list_garbage().and_then(|()| tx.check_expiries_in_turn()).inspect_err(|_| tx.rollback());
+    let listed = tx.list_garbage().inspect_err(|_| tx.rollback());
     (tx.finish(), listed.and(result))
 }
 

@@ -12,7 +12,7 @@ use crate::body::run::Progress;
 use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use harbor_core::Time;
-use harbor_core::client::{Call, Failure, HostedRun, Objects, RunId, Step, Thread, Trace};
+use harbor_core::client::{Call, Failure, Handing, HostedRun, Objects, RunId, Step, Thread, Trace};
 
 impl Driver {
     pub(super) fn submit(&mut self, now: Time, mut open: Box<Open>) {
@@ -42,11 +42,11 @@ impl Driver {
 
     pub(super) fn handle_call(&mut self, now: Time, call: Call) {
         match call {
-            Call::Run(id, objects, thread) => self.start_run(id, objects, thread),
+            Call::Run(id, objects, thread, handing) => self.start_run(id, objects, thread, handing),
             Call::Host(id, call, objects) => match self.procedures.host(call) {
                 Some(body) => {
                     self.runs.open.insert(id.txn, Open::new(Submission::hosted(now, body)));
-                    self.start_run(id, objects, Thread::Shared);
+                    self.start_run(id, objects, Thread::Shared, Handing::Plain);
                 }
                 None => self.node_mut().hosted_run_ended(now, id, HostedRun::Refused),
             },
@@ -55,8 +55,7 @@ impl Driver {
                 self.runs.open.get_mut(&txn).expect("only open transactions return").outcome =
                     Some(Ok(Box::new(result)));
             }
-            Call::Resume(run, objects) => self.resume_run(now, run, objects, false),
-            Call::Supply(run, objects) => self.resume_run(now, run, objects, true),
+            Call::Resume(run, objects, handing) => self.resume_run(now, run, objects, handing),
             Call::Abandon(run) => {
                 if let Some(running) = self.runs.open_with(run).and_then(|open| open.running.take()) {
                     running.abandon(&mut self.workers);
@@ -79,7 +78,7 @@ impl Driver {
         }
     }
 
-    fn start_run(&mut self, id: RunId, objects: Objects, thread: Thread) {
+    fn start_run(&mut self, id: RunId, objects: Objects, thread: Thread, handing: Handing) {
         let open = self.runs.open.get_mut(&id.txn).expect("only open transactions run");
         let inbox = self.inbox.clone();
         let handle = RunHandle::new(move || inbox.post(Input::Wake(id)));
@@ -88,6 +87,7 @@ impl Driver {
         let will_keep = may_keep && open.will_pause;
         let demand = Demand { shares, may_keep, will_keep, is_rationed, has_token: thread == Thread::Own };
         handle.set_has_token(demand.has_token);
+        handle.set_handing(handing);
         let run = Running {
             id,
             handle,
@@ -102,10 +102,10 @@ impl Driver {
         self.workers.start(id, demand);
     }
 
-    fn resume_run(&mut self, now: Time, run: RunId, objects: Objects, is_supplied: bool) {
+    fn resume_run(&mut self, now: Time, run: RunId, objects: Objects, handing: Handing) {
         let Some(running) = self.runs.running(run) else { return };
         running.objects = objects;
-        running.handle.set_is_supplied(is_supplied);
+        running.handle.set_handing(handing);
         running.resume(&mut self.workers);
         if let Some(since) = running.worker.and_then(|worker| self.workers.busy_since(worker)) {
             self.client_mut().body_is_held_up(now, run, now - since);

@@ -1,9 +1,10 @@
 //! Bodies that discover thousands of keys, one by one.
 
 use crate::{Cluster, TIMEOUT, add, read};
-use harbor::{Error, Failure, MAX_OBJECTS, Object, Result, Tx};
+use harbor::{Envelope, Error, Failure, MAX_OBJECTS, Object, Result, Tx};
 use std::ops::Range;
 use std::sync::{Arc, RwLock, mpsc};
+use std::time::Duration;
 
 fn patient_cluster(size: u16) -> Cluster {
     Cluster::start(size, |config, _| config.settings.body_limit_ms = Some(60_000.0))
@@ -73,4 +74,27 @@ fn a_long_sum_lets_a_writer_by_and_sees_one_state() {
 #[test]
 fn a_long_sum_that_is_written_down_is_of_the_latest_state() {
     assert_eq!(sum_beside_a_transfer(true), [-5, 5]);
+}
+
+#[test]
+fn a_long_reader_judges_expiries_by_the_time_of_its_snapshot() {
+    let cluster = patient_cluster(1);
+    let (node, (tell, told)) = (&cluster.nodes[0], mpsc::channel());
+    let lease = |tx: &mut Tx| {
+        let expires = tx.unix_millis() + 1000;
+        let envelope = Envelope { expires: Some(expires), ..Envelope::default() };
+        tx.set_stored("lease", Some((envelope, b"mine"))).map(|()| expires)
+    };
+    let expires = node.atomically(lease).unwrap();
+    node.atomically(move |tx| {
+        sum(tx, 0..40)?;
+        let was_in_time = tx.unix_millis() <= expires;
+        while tx.unix_millis() <= expires {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        _ = tell.send((was_in_time, tx.get_raw("lease")?.is_some()));
+        Ok(())
+    })
+    .unwrap();
+    assert_ne!(told.try_recv().unwrap(), (true, false), "for all it knows, the lease has been renewed");
 }

@@ -52,8 +52,10 @@ impl Keyspace<'_> {
         let before = (self.placeholder_bytes, self.script_bytes, self.dice.clone());
         let clock = self.tx.unix_millis();
         self.pass = pass;
-        self.moment = Moment::new(clock, self.lead().unwrap_or_default());
-        self.running_time = self.lead().is_none().then(|| RunningTime::new(millis(clock), clock));
+        // The first pass may have read on for long.
+        let time = self.tx.snapshot_at().filter(|_| pass == PassKind::Second).unwrap_or(clock);
+        self.moment = Moment::new(time, self.lead().unwrap_or_default());
+        self.running_time = self.lead().is_none().then(|| RunningTime::new(millis(time), clock));
         self.layers.push(Layer::default());
         let outcome = job(self).and_then(|outcome| {
             // That trip too must end before its time is over. As a rule one for the whole batch will do.
@@ -116,7 +118,8 @@ impl Keyspace<'_> {
         let mut early = left(self.tx).min(lead + millis(1));
         // If it has not, it may be on a snapshot, which would be older than its time.
         let has_discovered = self.tx.discovered_at() > i64::MIN;
-        if !early.is_zero() && !has_discovered || early > limits::SLEEP_IN_TURN {
+        let needs_turn = !early.is_zero() && !has_discovered || self.tx.snapshot_at().is_some();
+        if needs_turn || early > limits::SLEEP_IN_TURN {
             self.tx.sleep(early.saturating_sub(limits::SLEEP_IN_TURN))?;
             early = left(self.tx).min(early).min(limits::SLEEP_IN_TURN);
         }

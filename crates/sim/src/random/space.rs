@@ -42,8 +42,7 @@ impl Space {
 
     /// Leaves out the segments that are free, and have yet to be removed.
     pub fn check_trimmed(&self, world: &World<impl Body>) {
-        let members = world.nodes().into_iter().filter(|&id| can_trim(world, id));
-        for (id, node) in members.filter_map(|id| Some((id, world.node(id)?))) {
+        for (id, node) in world.nodes().into_iter().filter_map(|id| Some((id, world.node(id)?))) {
             let bytes = node.log_bytes();
             assert!(
                 bytes <= self.budget(),
@@ -65,17 +64,14 @@ impl Space {
 
     /// A node that is down or removed cannot trim. So it may keep a burst, but only one that a member which runs has had too.
     fn over_budget(&self, world: &World<impl Body>) -> impl Iterator<Item = (NodeId, u64)> {
-        let (budget, trims) = (self.budget(), move |id| can_trim(world, id));
+        let (budget, runs) = (self.budget(), |id| world.node(id).is_some());
+        let trims = move |id| runs(id) && world.view().is_none_or(|view| view.cell_of(id).is_some());
         let burst = self.peaks.iter().filter(|(id, _)| trims(**id)).map(|(_, &peak)| peak).max().unwrap_or(0);
         // Its disk may have had a few more spare segments.
         let limit_if_down = budget.max(burst + 2 * self.segment_bytes);
         let sizes = world.nodes().into_iter().map(|id| (id, world.disk_bytes(id)));
         sizes.filter(move |&(id, bytes)| bytes > if trims(id) { budget } else { limit_if_down })
     }
-}
-
-fn can_trim(world: &World<impl Body>, id: NodeId) -> bool {
-    world.node(id).is_some() && world.view().is_none_or(|view| view.cell_of(id).is_some())
 }
 
 /// Writes one value again and again beside others that rest, while a home's disk is slow, or the power keeps failing.

@@ -4,7 +4,7 @@
 //! its start when the object comes. That is the same, since the node promises not to change what it has read.
 
 use super::{Outcome, Real};
-use harbor_core::client::{Call, Mode, Objects, ProcedureId, Reads, RunId, Step, Trace, Want, Wants};
+use harbor_core::client::{Handing, Mode, Objects, ProcedureId, Reads, RunId, Step, Trace, Want, Wants};
 use harbor_core::{NodeId, ObjectId, Time, Value};
 use std::time::Duration;
 
@@ -131,8 +131,9 @@ pub(crate) struct Open<B> {
     pub is_cancelled: bool,
     run: Option<Run>,
     has_result: bool,
-    /// What its body was last handed, unless that was the start of its first run.
-    given: Objects,
+    pub handing: Handing,
+    /// What a played body has had of its kept snapshot.
+    pieces: Objects,
 }
 
 /// How far an open transaction has got.
@@ -193,25 +194,25 @@ impl<B: Body> Open<B> {
             is_cancelled: false,
             run: None,
             has_result: false,
-            given: Objects::new(),
+            handing: Handing::Plain,
+            pieces: Objects::new(),
         }
     }
 
-    /// A played body keeps nothing from one step to the next.
-    pub fn with_all_objects(&mut self, call: Call) -> Call {
-        match &call {
-            Call::Run(RunId { run: 2.., .. }, objects, _) | Call::Resume(_, objects) => {
-                self.given.clone_from(objects)
+    /// Returns what to give the body. A played one keeps nothing from one step to the next, and so gets all its pieces.
+    pub fn hand(&mut self, objects: Objects, handing: Handing) -> Objects {
+        self.handing = handing;
+        match handing {
+            Handing::KeptSnapshot => self.pieces.clone_from(&objects),
+            Handing::Piece if self.real.is_none() => {
+                self.pieces.extend(objects);
+                self.pieces.sort_by_key(|&(object, _)| object);
+                self.pieces.dedup();
+                return self.pieces.clone();
             }
-            Call::Supply(run, objects) => {
-                self.given.extend_from_slice(objects);
-                self.given.sort_by_key(|&(object, _)| object);
-                self.given.dedup();
-                return Call::Resume(*run, self.given.clone());
-            }
-            _ => {}
+            Handing::Piece | Handing::Plain => {}
         }
-        call
+        objects
     }
 
     pub fn start(&mut self, now: Time, id: RunId, objects: &Objects) -> Played {

@@ -541,16 +541,18 @@ impl<B: Body> World<B> {
                 threads.drop_claim(run.txn);
                 return threads.forget(run);
             }
-            Call::Run(run, ..) | Call::Resume(run, _) | Call::Supply(run, _) | Call::Abandon(run) => run.txn,
+            Call::Run(run, ..) | Call::Resume(run, ..) | Call::Abandon(run) => run.txn,
             Call::Returned(txn, _) | Call::Done(txn, ..) => txn,
         };
         let Entry::Occupied(mut open) = txns.entry(txn) else {
             panic!("node {id}: {call:?}, but it is not open")
         };
-        match open.get_mut().with_all_objects(call) {
-            Call::Supply(..) => unreachable!("it has been made a `Resume`"),
-            Call::Run(run, objects, thread) => threads.start(run, objects, thread),
-            Call::Resume(run, objects) => {
+        match call {
+            Call::Run(run, objects, thread, handing) => {
+                threads.start(run, open.get_mut().hand(objects, handing), thread)
+            }
+            Call::Resume(run, objects, handing) => {
+                let objects = open.get_mut().hand(objects, handing);
                 if let Some(span) = threads.resume(now, run, objects) {
                     node.client_mut().body_is_held_up(clock, run, span);
                     self.poll_soon(id);

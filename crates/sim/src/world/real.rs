@@ -58,8 +58,10 @@ impl<B: Body> World<B> {
     }
 
     fn play_real(&mut self, id: NodeId, run: RunId, objects: Objects) {
-        let real = self.open_mut(id, run).real.as_mut().expect("its body is real");
+        let open = self.open_mut(id, run);
+        let real = open.real.as_mut().expect("its body is real");
         let (_, body, handle) = real.run.as_mut().expect("it has that run");
+        handle.set_handing(open.handing);
         let (progress, handle) = (body.resume(objects), handle.clone());
         real.sleeps = matches!(progress, Progress::Paused(Pause::Waker));
         let step = match progress {

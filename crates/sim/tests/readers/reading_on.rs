@@ -97,6 +97,18 @@ fn ten_times_the_discoveries_take_ten_times_the_work() {
     }
 }
 
+#[test]
+fn a_long_sum_that_is_repeated_takes_few_trips_and_ends_in_a_snapshot() {
+    let mut story = Story::new(3);
+    let (hub, member) = story.hub_and_member();
+    let sum = || accounts(3000).fold(txn().discover(), |sum, name| sum.read(&name));
+    story.commit(member, sum());
+    story.commit(hub, txn().set("account 2999", 7));
+    assert_eq!(story.commit(member, sum()).body.saw("account 2999"), 7);
+    assert!((3000..3020).contains(&story.reached(Rare::BodyAsksForMoreObjects)));
+    assert_eq!(story.counters().snapshot_commits, 2);
+}
+
 fn read_on_at_once(setup: &mut Setup) {
     setup.settings.limits.discoveries_in_turns = 0;
 }

@@ -313,6 +313,23 @@ fn a_long_wait_ends_though_no_dry_run_helps() {
     });
 }
 
+#[test]
+fn a_script_that_reads_on_in_a_snapshot_has_the_time_of_that() {
+    simulate(far_apart(), ms(600_000), async |handle| {
+        keep_stamping(&handle).await;
+        let mut client = Client::log_in(&handle, "writer").await;
+        set_ones(&mut client).await;
+        let trips = format!("local link = 0 for i = 1, 200 do {UNGUESSABLE} end");
+        let script = format!("EVAL_RO \"{NOW} {trips} return redis.call('get', 'stamp:0') - now\" 0");
+        client.ask(&script).await;
+        let Reply::Text(later) = client.ask(&script).await else { panic!("it is a number") };
+        assert!(
+            (-1000..=10).contains(&later.parse().unwrap()),
+            "the last stamp is {later} ms after its time"
+        );
+    });
+}
+
 /// A script's own time. Unlike `TIME`, it owes nothing to the machine's clock. It needs a key that nobody else uses.
 const JOB_TIME: &str =
     "redis.call('set', KEYS[1], 1, 'px', 1000000) local now = redis.call('pexpiretime', KEYS[1]) - 1000000";

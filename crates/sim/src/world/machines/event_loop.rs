@@ -124,10 +124,7 @@ impl<B: Body> World<B> {
     pub(in crate::world) fn charge_for(&mut self, effect: &Effect) {
         self.hosts.pass.price += match effect {
             Effect::Client(
-                Call::Run(_, objects, _)
-                | Call::Resume(_, objects)
-                | Call::Supply(_, objects)
-                | Call::Host(_, _, objects),
+                Call::Run(_, objects, ..) | Call::Resume(_, objects, _) | Call::Host(_, _, objects),
             ) => price::RUN + objects.len() as f64 * price::OBJECT_IN_RUN,
             Effect::Client(_) | Effect::Page(..) => price::ANSWER,
             Effect::Disk(..) => price::DISK_OP / 2.0,
