@@ -55,7 +55,7 @@ impl LocalMember {
     pub(super) fn outgrow_snapshot(&mut self, cx: &mut Context, id: TxnId) {
         cx.reached(Rare::ReaderOutgrowsSnapshot);
         self.let_go(cx, id);
-        self.txns[id].place.takes_snapshot = false;
+        self.txns[id].take_turns();
     }
 
     pub(super) fn drop_snapshot(&self, cx: &mut Context, counted_bytes: usize) {

@@ -22,6 +22,13 @@ impl Txn {
         self.other_wants = Some(self.wants().iter().map(|&want| Want { mode, ..want }).collect());
     }
 
+    /// In a kept snapshot it has wanted only to read, whatever it declared.
+    pub fn take_turns(&mut self) {
+        if std::mem::take(&mut self.place.takes_snapshot) && self.strayed {
+            self.want_also(&self.place.declared.clone());
+        }
+    }
+
     pub fn wants_to_write(&self) -> bool {
         self.wants().iter().any(|want| want.mode == Mode::Write)
     }

@@ -103,7 +103,9 @@ impl Keyspace<'_> {
     }
 
     fn is_behind(&self) -> bool {
-        self.moment.is_behind(self.tx.discovered_at())
+        // One with a lead cannot end in a snapshot, so its last trip is yet to come.
+        let needs_turn = self.lead().is_some() && self.tx.snapshot_at().is_some();
+        self.moment.is_behind(if needs_turn { self.tx.unix_millis() } else { self.tx.discovered_at() })
     }
 
     /// Waits until every time that the pass has shown has come, though for little more than its lead.

@@ -320,7 +320,7 @@ fn a_script_that_reads_on_in_a_snapshot_has_the_time_of_that() {
         let mut client = Client::log_in(&handle, "writer").await;
         set_ones(&mut client).await;
         let trips = format!("local link = 0 for i = 1, 200 do {UNGUESSABLE} end");
-        let script = format!("EVAL_RO \"{NOW} {trips} return redis.call('get', 'stamp:0') - now\" 0");
+        let script = format!("EVAL \"{NOW} {trips} return redis.call('get', 'stamp:0') - now\" 0");
         client.ask(&script).await;
         let Reply::Text(later) = client.ask(&script).await else { panic!("it is a number") };
         assert!(
