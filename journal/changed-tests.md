@@ -337,11 +337,12 @@ That reader also agreed with the verdicts on the standstill, which is **not as s
 The fuzzers draw the same extreme numbers, each now spelt as its input is.
 
 ## Reading on
-Two stories of `read_ahead.rs` counted on a first walk that takes 100 turns. It now [takes 32](reading-on.md), so they lift that limit. Their assertions are the same, and they have no faults.
-The test of bug 157 is no longer expected to fail. They await a second reader.
+The test of bug 157 is no longer expected to fail. At first two stories of `read_ahead.rs` were given a setting that kept them out of [snapshots](reading-on.md). That hid a real loss: by default, a second walk no longer took few trips.
+The system was mended, and they are as they were.
 
-**So does a change to the random runs' judge.** Seed 854 then failed in `Space::check_trimmed`, on node 10. That had been removed while it could not follow, still ran in view 3, and so could never hear of a trim.
-`Space::check` already allows for a removed node, and holds it to the largest burst that a member has had. `check_trimmed` now leaves such a node to that check. For members it is as strict, and for a removed node that runs it is less so.
+**`Space::check_trimmed` was wrong for a removed node.** Seed 854 failed on one that was removed in a burst, and left running. Trims come with epochs, and such a node is in no view, so it never trims.
+A first change skipped every such node, which was less strict, and was taken back. Now it may keep the budget, or what its own disk held when it left, and no more. For members nothing has changed, nor in `Space::check`.
+`a_removed_node_may_keep_only_what_it_left_with` shows that the old rule fails with no discovery at all, and that the new one fails for one byte more. It awaits a second reader.
 
 ## The store's walk, for bug 520
 It has one more check: no needed batch lies ahead of a pen. And a third of its restarts now write for themselves for a while, as a member does while it catches up.

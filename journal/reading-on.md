@@ -25,7 +25,16 @@ Only the last was built. The others were judged on paper.
 - A home answers a follow-up only if it has *all* that was overwritten since. It judges that by itself. So leases, lost news and the bound on memory can only cost a new snapshot.
 - A piece is taken only for the request that is out, and a snapshot is kept only within a session.
 - On a snapshot a transaction wants everything for reading, even what it declared for writing. So any write strays, and takes a turn.
-- The run's time does not move with a piece, which shows no later write. But its time may be later than its snapshot. So a run that holds an expired key, and deletes nothing, is checked in a turn too.
+- The run's time is that of its snapshot, and does not move with a piece, which shows no later write.
+
+## What a second reader found
+- **The time could be seconds later than the snapshot.** A body then saw a lease as expired that had been renewed. The first build took a turn at the end to catch that, which came too late for what the body saw, and missed a run that had no piece.
+  A script's second pass showed a `TIME` far later than its data, and a pass with a lead waited for its time in a snapshot. Now a body is told what it is handed (`Handing`), and that last turn has gone.
+- **A writer that had used the time lost every run in a snapshot,** in the turn at its end, and came to the priority token. After one such loss it stays in turns.
+- **A repeated walk had become slow.** Only what was found in turns was noted, 32 more each time, so it took a trip for nearly each key. Now pieces are read ahead too, and a reader that has read ahead for 128 objects leaves its turns.
+  Our first try asked for those guesses in the mode that they were noted in, and a random run met the assertion that no writer commits on a snapshot.
+- **The simulator joined the pieces for real bodies too,** so that half of `Tx` never ran under faults. It now does.
+- We first gave a script's second pass the snapshot's time even if it writes. One that can never catch up then took over a minute to be refused.
 
 ## What went, and what stays
 Redis's *widening* went: a script no longer begins again, up to 16 times, on a larger snapshot ([bug 157](bugs/157-reader-of-large-collection-waits.md)).
@@ -46,8 +55,7 @@ Milliseconds for 1,000 and for 10,000 undeclared keys, and their ratio. Each is 
 In the simulator both time and work stay within 12 times on 9 nodes, and a test asserts that. The cost of old values to a busy home was not measured.
 
 ## What is left
-- A run does not enter a snapshot from its fourth retry on, or after a confirmation. If it then finds thousands of keys that no earlier run had, it pays the square.
+- A run does not enter a snapshot from its fourth retry on, after a confirmation, or once it has lost a run to the clock. If it then finds thousands of keys that no earlier run had, it pays the square.
 - `Tx::savepoint`, and so `or_else`, still goes over all objects at hand.
 - A `get` that has never run guesses that it will write. So a declared reader's first run of that line takes turns for 32 trips.
-- Reading ahead learns 32 more objects with each walk of the same list, up to 4,096. So a report that is repeated often has wider turns before its snapshot.
 - A hub has 64 objects of follow-ups out at most. With homes 30 ms away, its readers share about 2,000 discoveries a second.

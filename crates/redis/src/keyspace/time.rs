@@ -53,7 +53,11 @@ impl Keyspace<'_> {
         let clock = self.tx.unix_millis();
         self.pass = pass;
         // The first pass may have read on for long.
-        let time = self.tx.snapshot_at().filter(|_| pass == PassKind::Second).unwrap_or(clock);
+        let time = self
+            .tx
+            .snapshot_at()
+            .filter(|_| pass == PassKind::Second && !self.last_pass_wrote)
+            .unwrap_or(clock);
         self.moment = Moment::new(time, self.lead().unwrap_or_default());
         self.running_time = self.lead().is_none().then(|| RunningTime::new(millis(time), clock));
         self.layers.push(Layer::default());
@@ -65,6 +69,7 @@ impl Keyspace<'_> {
             Ok(outcome)
         });
         let layer = self.layers.pop().expect("pushed above");
+        let wrote = layer.bytes > 0;
         let outcome = match outcome {
             Err(harbor::Error::Aborted(reason)) if reason.is::<Overtaken>() => None,
             Err(error @ (harbor::Error::Encoding { .. } | harbor::Error::Retry)) => {
@@ -79,6 +84,7 @@ impl Keyspace<'_> {
             }
             None => (self.placeholder_bytes, self.script_bytes, self.dice) = before,
         }
+        self.last_pass_wrote = wrote;
         Ok(outcome)
     }
 
@@ -103,9 +109,9 @@ impl Keyspace<'_> {
     }
 
     fn is_behind(&self) -> bool {
-        // One with a lead cannot end in a snapshot, so its last trip is yet to come.
-        let needs_turn = self.lead().is_some() && self.tx.snapshot_at().is_some();
-        self.moment.is_behind(if needs_turn { self.tx.unix_millis() } else { self.tx.discovered_at() })
+        // A repeat that cannot end in a snapshot has a turn to come, which is later than its last piece.
+        let needs_turn = self.lead().is_some() || self.pass == PassKind::Second && self.last_pass_wrote;
+        self.moment.is_behind(if needs_turn { self.tx.last_trip_at() } else { self.tx.discovered_at() })
     }
 
     /// Waits until every time that the pass has shown has come, though for little more than its lead.

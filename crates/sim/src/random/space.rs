@@ -15,11 +15,18 @@ pub(super) struct Space {
     data_bytes: u64,
     /// The most that each node's disk has held.
     peaks: BTreeMap<NodeId, u64>,
+    /// What the disk of each node that is no member held when it left.
+    left_with: BTreeMap<NodeId, u64>,
 }
 
 impl Space {
     pub fn new(settings: &Settings, data_bytes: u64) -> Space {
-        Space { segment_bytes: settings.limits.segment_bytes, data_bytes, peaks: BTreeMap::new() }
+        Space {
+            segment_bytes: settings.limits.segment_bytes,
+            data_bytes,
+            peaks: BTreeMap::new(),
+            left_with: BTreeMap::new(),
+        }
     }
 
     /// Call it often.
@@ -28,6 +35,11 @@ impl Space {
         for id in world.nodes() {
             let peak = self.peaks.entry(id).or_default();
             *peak = world.disk_bytes(id).max(*peak);
+            if is_member(world, id) {
+                self.left_with.remove(&id);
+            } else {
+                self.left_with.entry(id).or_insert_with(|| world.disk_bytes(id));
+            }
         }
     }
 
@@ -40,12 +52,13 @@ impl Space {
         }
     }
 
-    /// Leaves out the segments that are free, and have yet to be removed.
+    /// Leaves out the segments that are free, and have yet to be removed. Trims come with epochs, and a node that is no
+    /// member gets none. So that may keep the burst that it left with, and not a byte more.
     pub fn check_trimmed(&self, world: &World<impl Body>) {
         for (id, node) in world.nodes().into_iter().filter_map(|id| Some((id, world.node(id)?))) {
             let bytes = node.log_bytes();
             assert!(
-                bytes <= self.budget(),
+                bytes <= self.budget().max(self.left_with.get(&id).copied().unwrap_or(0)),
                 "the log is over its budget: node {id} has {bytes} bytes untrimmed"
             );
         }
@@ -65,13 +78,17 @@ impl Space {
     /// A node that is down or removed cannot trim. So it may keep a burst, but only one that a member which runs has had too.
     fn over_budget(&self, world: &World<impl Body>) -> impl Iterator<Item = (NodeId, u64)> {
         let (budget, runs) = (self.budget(), |id| world.node(id).is_some());
-        let trims = move |id| runs(id) && world.view().is_none_or(|view| view.cell_of(id).is_some());
+        let trims = move |id| runs(id) && is_member(world, id);
         let burst = self.peaks.iter().filter(|(id, _)| trims(**id)).map(|(_, &peak)| peak).max().unwrap_or(0);
         // Its disk may have had a few more spare segments.
         let limit_if_down = budget.max(burst + 2 * self.segment_bytes);
         let sizes = world.nodes().into_iter().map(|id| (id, world.disk_bytes(id)));
         sizes.filter(move |&(id, bytes)| bytes > if trims(id) { budget } else { limit_if_down })
     }
+}
+
+fn is_member(world: &World<impl Body>, id: NodeId) -> bool {
+    world.view().is_none_or(|view| view.cell_of(id).is_some())
 }
 
 /// Writes one value again and again beside others that rest, while a home's disk is slow, or the power keeps failing.
@@ -117,6 +134,8 @@ pub fn wear(seed: u64, adjust: impl FnOnce(&mut Setup)) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use harbor_core::views::Command;
+    use std::panic::{AssertUnwindSafe, catch_unwind};
 
     /// A member is killed at the end of a burst, which the others then trim.
     fn excess_of_a_dead_node(has_seen_the_burst: bool) -> u64 {
@@ -133,6 +152,25 @@ mod tests {
         story.run_for(ms(10_000));
         space.look(&story);
         space.excess(&story)
+    }
+
+    #[test]
+    fn a_removed_node_may_keep_only_what_it_left_with() {
+        let setup = Setup::new(3).with(|settings| settings.limits.segment_bytes = 32 << 10);
+        let (mut space, mut story) = (Space::new(&setup.settings, 0), Story::with(setup));
+        let (hub, member) = story.hub_and_member();
+        story.set_disk_trouble(hub, Some(DiskTrouble::Slow(ms(300))));
+        (0..120).for_each(|_| _ = story.commit(member, txn().add("berth", 1)));
+        story.kill(member);
+        story.set_disk_trouble(hub, None);
+        story.command(hub, Command::Remove(vec![member]));
+        story.run_for(ms(10_000));
+        space.look(&story);
+        story.start(member);
+        story.run_for(ms(10_000));
+        space.check_trimmed(&story);
+        space.left_with.insert(member, story.node(member).unwrap().log_bytes() - 1);
+        assert!(catch_unwind(AssertUnwindSafe(|| space.check_trimmed(&story))).is_err());
     }
 
     #[test]
