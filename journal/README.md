@@ -123,7 +123,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The member's path](member-path.md) | Slots, a shelf for finished runs, and polls that leave idle parts out |
 | [Epochs](epochs.md), [one tick](one-tick.md) | Group commit with no clock, and how often it happens |
 | [The log](log.md), [by origin](log-by-origin.md) | Erasure coding over every node, checkpoints, and who codes what |
-| [What the log costs](log-cost.md), [new segments](new-segments.md) | Homes, standbys and coding; and why zeros held up the disk |
+| [What the log costs](log-cost.md), [new segments](new-segments.md), [its bytes](log-bytes.md) | Homes, standbys and coding; why zeros held up the disk; and k on one machine |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
 | [Syncing](syncing.md), [shared flushes](shared-flushes.md), [lending](lending.md) | What a sync costs, and how we know that it happened |
 | [Scrubbing](scrubbing.md) | Finding damage before the data is needed |

@@ -28,6 +28,9 @@ pub struct Settings {
     /// How many fragments rebuild a block, at most. By default, half to two thirds of the margin over a
     /// minority.
     pub max_k: Option<usize>,
+    /// A write quorum need leave out no more members than this, and k is raised to suit. It is for a cluster on one
+    /// machine, whose disk takes every fragment: see `journal/log-bytes.md`.
+    pub ample_slack: Option<usize>,
     /// Whether members cache the objects that they reuse.
     pub cache: bool,
     /// Whether members hand a contended object straight to each other.
@@ -76,6 +79,7 @@ impl Settings {
             scheduler: Scheduler::Ring,
             cell_size: None,
             max_k: None,
+            ample_slack: None,
             cache: true,
             handoff: true,
             reservations: true,

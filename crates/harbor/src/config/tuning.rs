@@ -126,7 +126,9 @@ impl Tuning {
         timing.reroute_after = timing.reroute_after.filter(|_| self.reroutes.unwrap_or(true));
         settings.timing = timing;
         settings.scheduler = self.scheduler.unwrap_or(settings.scheduler);
-        settings.cell_size = self.cell_size.or(Settings::crowded_cell_size(nodes, neighbours, cores));
+        let crowded_cell = Settings::crowded_cell_size(nodes, neighbours, cores);
+        settings.cell_size = self.cell_size.or(crowded_cell);
+        settings.ample_slack = crowded_cell;
         settings.max_k = self.max_k;
         settings.cache = self.cache.unwrap_or(settings.cache);
         settings.handoff = self.handoff.unwrap_or(settings.handoff);

@@ -460,6 +460,7 @@ impl ViewChanger {
             cell_size: settings.cell_size,
             widest_rtt: settings.timing.widest_rtt,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),
+            ample_slack: settings.ample_slack,
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.timeouts),
             written_off: &state.written_off,
             reason: if self.connectivity.is_clear() { reason } else { Reason::DeadLinks },

@@ -34,6 +34,7 @@ pub(super) struct PlacementInput<'a> {
     pub cell_size: Option<usize>,
     pub widest_rtt: Duration,
     pub max_k: Option<usize>,
+    pub ample_slack: Option<usize>,
     /// The last view has lasted long enough for its standbys to be warm, so shards may move to even the load.
     pub rebalance: bool,
     pub written_off: &'a BTreeSet<NodeId>,
@@ -82,7 +83,11 @@ fn choose_k(table: &PlacementInput) -> usize {
     let ideal = margin.saturating_sub(AMPLE_SLACK).clamp(margin / 2, margin * 2 / 3);
     // A few members down are no reason to change it.
     let last = table.last.map_or(0, |last| last.k);
-    let k = if last <= ideal + margin / 8 { last.max(ideal) } else { ideal };
+    let k = match table.ample_slack {
+        Some(slack) => ideal.max(table.up.saturating_sub(table.members.len() / 2 + slack)),
+        None if last <= ideal + margin / 8 => last.max(ideal),
+        None => ideal,
+    };
     k.min(table.max_k.unwrap_or(k)).max(1)
 }
 

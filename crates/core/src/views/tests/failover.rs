@@ -44,6 +44,27 @@ fn a_new_leader_needs_no_new_view() {
 }
 
 #[test]
+fn on_one_machine_the_write_quorum_leaves_out_one_cell_and_a_few_deaths_cost_no_view() {
+    let all = super::harness::members(600, 3, 8);
+    let mut cluster = Cluster::new(1, &all, 600, |settings| settings.ample_slack = Some(50));
+    cluster.settle(ms(1000));
+    assert_eq!((cluster.view().k, cluster.view().write_quorum()), (250, 550));
+    (310..320).for_each(|node| cluster.kill(node));
+    cluster.run(ms(5000));
+    (310..320).for_each(|node| cluster.start(node));
+    cluster.run(ms(5000));
+    assert_eq!(cluster.views.len(), 1);
+
+    let (site, rest): (Vec<usize>, Vec<usize>) = (0..600).partition(|&node| node < 200);
+    cluster.sever(&site, &rest);
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.view().k, 50);
+    cluster.cut_links.clear();
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.view().k, 250);
+}
+
+#[test]
 fn a_site_cut_off_with_the_leader_costs_one_view_and_its_return_another() {
     let mut cluster = full_size();
     let (site, rest): (Vec<usize>, Vec<usize>) = (0..600).partition(|&node| node < 200);

@@ -39,6 +39,7 @@ fn assign_apart(
         cell_size,
         widest_rtt,
         max_k: None,
+        ample_slack: None,
         rebalance: down.is_empty(),
         written_off: &Default::default(),
         reason: Reason::HolderLost,

@@ -34,6 +34,7 @@ impl Cluster {
             cell_size: self.cell_size,
             widest_rtt: std::time::Duration::ZERO,
             max_k: None,
+            ample_slack: None,
             rebalance,
             written_off: &Default::default(),
             reason,
