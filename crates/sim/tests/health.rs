@@ -611,9 +611,7 @@ fn a_hub_that_commits_with_a_node_whose_reads_hang_says_that_it_serves() {
     story.set_disk_trouble(node, Some(hung));
     story.kill(third);
     keep_committing(&mut story, hub, 15);
-    harbor_known_bugs::expect_failure(222, "it commits, and denies it", || {
-        assert!(status(&story, hub).serving, "it commits, and denies it");
-    });
+    assert!(status(&story, hub).serving, "it commits, and denies it");
 }
 
 /// A whole segment takes longer to read than a disk may take for one operation.
@@ -681,7 +679,20 @@ fn no_node_says_that_it_serves_while_large_writes_cannot_reach_a_majority() {
         claims += usize::from(second >= 10 && (story.is_serving(client) || story.is_serving(other)));
     }
     assert!(tickets.iter().all(|&ticket| story.outcome(ticket) != Some(harbor_sim::Outcome::Committed)));
-    harbor_known_bugs::expect_failure(258, "said that it serves", || {
-        assert!(claims == 0, "a node said that it serves in {claims} of 40 seconds")
-    });
+    assert!(claims == 0, "a node said that it serves in {claims} of 40 seconds")
+}
+
+/// A balancer sends no work to a node that is not ready, so readiness must come back without any.
+#[test]
+fn nodes_that_have_waited_in_vain_serve_again_with_no_new_transaction() {
+    let (mut story, [client, other]) = (Story::new(2), [0, 1].map(NodeId));
+    story.lose_large_packets(client, other);
+    story.lose_large_packets(other, client);
+    for _ in 0..15 {
+        story.submit(client, txn().add("berth", 1).padded_to(3000));
+        story.run_for(ms(1000));
+    }
+    assert!(!story.happens_within(ms(3000), |story| story.is_serving(client) || story.is_serving(other)));
+    story.heal();
+    assert!(story.happens_within(ms(20_000), |story| story.is_serving(client) && story.is_serving(other)));
 }

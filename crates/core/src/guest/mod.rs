@@ -326,7 +326,8 @@ impl Guest {
 
     /// Whether it can run transactions now, for all that it knows.
     pub fn is_serving(&self) -> bool {
-        self.client.member.is_serving() && self.watch.is_led
+        let member = &self.client.member;
+        member.is_serving() && !member.waits_in_vain(&self.client.cx) && self.watch.is_led
     }
 
     /// Its id is its last seat. It knows nothing of views or of the log.

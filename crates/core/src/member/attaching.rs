@@ -111,7 +111,7 @@ impl LocalMember {
         }
         // The hub may be cut off together with this node.
         if self.lease.has_run_out() && self.is_led {
-            self.lease.note_progress();
+            self.lease.start_over();
         }
         if self.session.stage() == SessionStage::Serving {
             self.void_offers(cx, accepted);

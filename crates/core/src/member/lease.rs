@@ -17,6 +17,8 @@ const TESTS: u32 = 8;
 pub(super) struct Lease {
     /// How long transactions have been open with no sign.
     stalled: Duration,
+    /// How long they have been open with nothing made durable. No other sign sets this back.
+    fruitless: Duration,
     has_run_out: bool,
     /// How many views have renewed it since there was progress, and the last of them.
     views: (u32, ViewId),
@@ -28,11 +30,16 @@ impl Lease {
         *self = Lease::default();
     }
 
+    /// A hub has taken this member in, after the lease had run out.
+    pub fn start_over(&mut self) {
+        *self = Lease { fruitless: self.fruitless, ..Lease::default() };
+    }
+
     /// This view has begun, or its recovery has got further.
     pub fn note_recovery(&mut self, view: ViewId) {
         self.views = (self.views.0.saturating_add((view != self.views.1).into()), view);
         if self.views.0 <= FRUITLESS_VIEWS {
-            *self = Lease { views: self.views, ..Lease::default() };
+            (self.stalled, self.has_run_out) = (Duration::ZERO, false);
         }
     }
 
@@ -57,6 +64,10 @@ impl Lease {
         self.has_run_out
     }
 
+    pub fn is_fruitless(&self, limit: Duration) -> bool {
+        self.fruitless >= limit
+    }
+
     /// Whether a second test is due, since the first brought no sign.
     pub fn has_missed_test(&self, limit: Duration) -> bool {
         self.stalled * TESTS >= limit * 2
@@ -67,6 +78,7 @@ impl Lease {
         let tests = |stalled: Duration| (stalled * TESTS).div_duration_f64(limit) as u64;
         let before = tests(self.stalled);
         self.stalled += elapsed;
+        self.fruitless += elapsed;
         self.has_run_out |= self.stalled >= limit;
         tests(self.stalled) > before
     }

@@ -112,8 +112,13 @@ impl LocalMember {
         self.lease.has_missed_test(cx.settings.timing.give_up_after)
     }
 
-    pub fn has_just_committed(&self, cx: &Context) -> bool {
-        self.acknowledged_at.is_some_and(|at| cx.now - at < cx.settings.timing.turn_deadline)
+    /// Whether transactions have waited for a whole lease with nothing made durable, whatever has renewed it since.
+    pub fn waits_in_vain(&self, cx: &Context) -> bool {
+        self.lease.is_fruitless(cx.settings.timing.give_up_after)
+    }
+
+    pub fn has_committed_within(&self, cx: &Context, span: Duration) -> bool {
+        self.acknowledged_at.is_some_and(|at| cx.now - at < span)
     }
 
     /// Each transaction gets the whole time: it may have been submitted just as the fault ended.

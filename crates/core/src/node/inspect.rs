@@ -42,17 +42,22 @@ impl Node {
         self.views.is_leader()
     }
 
-    /// Whether it can run transactions now. An idle member's lease does not run, so the member alone cannot tell.
+    /// Whether it can run transactions now. What has become of its own says so best. An idle node takes the leader's word.
     pub fn is_serving(&self) -> bool {
+        let (member, cx) = (&self.client.member, &self.client.cx);
+        let commits =
+            self.views.is_led() && member.has_committed_within(cx, cx.settings.timing.longest_round_trip());
         let has_majority =
-            self.views.has_working_majority() || self.client.cx.planted(Bug::ServeWithoutMajority);
-        self.client.member.is_serving() && !self.halted && has_majority
+            commits || self.views.has_working_majority() || cx.planted(Bug::ServeWithoutMajority);
+        member.is_serving() && !member.waits_in_vain(cx) && !self.halted && has_majority
     }
 
     /// Whether it serves, and nothing suggests otherwise. This tells of a cut sooner, and also of one that will be brief.
     pub fn is_in_touch(&self) -> bool {
         let (member, cx) = (&self.client.member, &self.client.cx);
-        self.is_serving() && (self.views.is_led() || member.has_just_committed(cx)) && !member.is_stalled(cx)
+        self.is_serving()
+            && (self.views.is_led() || member.has_committed_within(cx, cx.settings.timing.turn_deadline))
+            && !member.is_stalled(cx)
     }
 
     pub fn status(&self) -> Status {

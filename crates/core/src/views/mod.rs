@@ -274,6 +274,11 @@ impl Views {
         is_news
     }
 
+    /// The leader hears of it with the next answer to a heartbeat.
+    pub fn note_waiting_in_vain(&mut self, waits_in_vain: bool) {
+        self.control.joining.waits_in_vain = waits_in_vain;
+    }
+
     /// Whether this process has ever been caught up.
     pub fn has_caught_up(&self) -> bool {
         self.control.joining.has_caught_up

@@ -70,8 +70,8 @@ pub(crate) enum ControlMessage {
 
     ColdStart(ColdMessage),
 
-    /// From the leader, with its heartbeats: most members answer, but too few can store anything.
-    TooFewDisks,
+    /// From the leader, with its heartbeats: most members answer, but too few can store or commit anything.
+    TooFewWork,
     /// To the leader, from a member of this view. It asks for a connectivity probe.
     HubIsSilent(ViewId),
     /// To the leader: my load of the log has got further. While no view is live, the leader passes it on to all.
@@ -177,6 +177,8 @@ pub(crate) struct Ack {
     /// Of the heartbeat that this answers, if it answers one.
     pub heartbeat_sent_us: Option<u64>,
     pub load: Load,
+    /// Its transactions have waited for a whole lease, and nothing has become durable.
+    pub waits_in_vain: bool,
 }
 
 /// What the leader cannot see of a node's speed.

@@ -61,8 +61,8 @@ impl Control {
             ControlMessage::LookFor(nodes) if self.leader(cx.node.me, cx.now) == Some(from) => {
                 nodes.iter().for_each(|&node| cx.send(node, ControlMessage::Call(stranded::NONCE)))
             }
-            ControlMessage::TooFewDisks if self.leader(cx.node.me, cx.now) == Some(from) => {
-                self.lacks_disks_until = cx.now + 2 * cx.timeouts.slow_heartbeat;
+            ControlMessage::TooFewWork if self.leader(cx.node.me, cx.now) == Some(from) => {
+                self.too_few_work_until = cx.now + 2 * cx.timeouts.slow_heartbeat;
             }
             ControlMessage::IsMissedBy(member) if self.leader(cx.node.me, cx.now) == Some(from) => {
                 self.missed_by.push(member)

@@ -55,8 +55,8 @@ pub(super) struct Control {
     pub self_check: SelfCheck,
     /// As of the last tick.
     pub has_working_majority: bool,
-    /// Until then the leader's word holds, that too few disks work.
-    lacks_disks_until: Time,
+    /// Until then the leader's word holds, that too few members work.
+    too_few_work_until: Time,
     pub loading: Loading,
     pub missed_by: Vec<NodeId>,
 }
@@ -85,7 +85,7 @@ impl Control {
             changed: false,
             self_check: SelfCheck::default(),
             has_working_majority: false,
-            lacks_disks_until: Time(0),
+            too_few_work_until: Time(0),
             loading: Loading::default(),
             missed_by: Vec::new(),
         }
@@ -213,9 +213,11 @@ impl Control {
         self.pump(cx, store);
         let (retiring, condition) = (self.joining.retiring, self.joining.condition);
         let is_reluctant = retiring || self.disk_hangs();
-        let abstains = self.joining.abstains(cx);
+        let (abstains, waits_in_vain) = (self.joining.abstains(cx), self.joining.waits_in_vain);
         let mut wake = match (self.joining.group(), &mut self.leader) {
-            (Some(group), Some((_, leader))) => leader.tick(cx, group, store, retiring, condition),
+            (Some(group), Some((_, leader))) => {
+                leader.tick(cx, group, store, retiring, condition, waits_in_vain)
+            }
             (Some(_), None) if abstains => cx.now + cx.timeouts.fast_heartbeat,
             (Some(group), None) => self.follower.tick(cx, group, store, is_reluctant),
             (None, _) => cx.now + cx.timeouts.slow_heartbeat,
@@ -227,9 +229,9 @@ impl Control {
         let leader = self.leader(cx.node.me, cx.now);
         let election = 2 * (cx.timeouts.timeout + cx.timeouts.slow_heartbeat);
         self.has_working_majority = (leader.is_some() || self.follower.leaderless_for(cx.now) < election)
-            && cx.now >= self.lacks_disks_until;
-        if cx.now < self.lacks_disks_until {
-            wake = wake.min(self.lacks_disks_until);
+            && cx.now >= self.too_few_work_until;
+        if cx.now < self.too_few_work_until {
+            wake = wake.min(self.too_few_work_until);
         }
         wake = wake.min(self.requests.tick(cx, &self.joining.log().state, leader));
         wake = wake.min(self.prober.tick(cx));

@@ -74,6 +74,7 @@ pub(super) struct Peer {
     pub rank: SuccessionRank,
     /// As it last said.
     pub prefers_roles: bool,
+    pub waits_in_vain: bool,
     /// As its last answer said. A request to join does not say.
     pub condition: Option<Condition>,
 }
@@ -115,6 +116,10 @@ impl Peer {
     /// Whether it answers, but cannot take part in a view yet.
     pub fn is_unready(&self) -> bool {
         !self.is_down() && (self.standing == Standing::Joined || self.has_hung_disk())
+    }
+
+    fn is_ready(&self) -> bool {
+        !self.is_down() && !self.is_unready() && self.standing != Standing::Requesting
     }
 
     /// Whether its disk hangs, and is no longer [waited for](FailureDetector::hear_answer).
@@ -352,9 +357,15 @@ impl FailureDetector {
     /// Whether a majority of them must include some that are unready.
     pub fn majority_is_unready(&self, members: &[Member]) -> bool {
         let peers = || members.iter().filter_map(|member| self.peers.get(&member.id));
-        let is_ready =
-            |peer: &&Peer| !peer.is_down() && !peer.is_unready() && peer.standing != Standing::Requesting;
-        peers().any(Peer::is_unready) && 2 * peers().filter(is_ready).count() <= members.len()
+        peers().any(Peer::is_unready) && 2 * peers().filter(|peer| peer.is_ready()).count() <= members.len()
+    }
+
+    /// Whether a majority of them must include some whose disks hang, or that get nothing committed. It decides only
+    /// what nodes say of their health.
+    pub fn too_few_work(&self, members: &[Member]) -> bool {
+        let peers = members.iter().filter_map(|member| self.peers.get(&member.id));
+        self.peers.values().any(|peer| peer.has_hung_disk() || peer.waits_in_vain)
+            && 2 * peers.filter(|peer| peer.is_ready() && !peer.waits_in_vain).count() <= members.len()
     }
 
     /// By how much that node has been late throughout so many periods.

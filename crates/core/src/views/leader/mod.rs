@@ -57,6 +57,7 @@ pub(super) struct Leader {
     /// Nodes that it takes for dead, each with a follower that has just heard it.
     stranded: BTreeMap<NodeId, NodeId>,
     next_search: Time,
+    next_warning: Time,
 }
 
 impl Leader {
@@ -164,7 +165,7 @@ impl Leader {
         let standing = Standing::of(ack.admitted, ack.retiring);
         self.news |= self.detector.hear_answer(cx, from, (sender, ack.voter_id), standing, ack.condition);
         let Some(peer) = self.detector.peers.get_mut(&from) else { return };
-        peer.prefers_roles = ack.prefers_roles;
+        (peer.prefers_roles, peer.waits_in_vain) = (ack.prefers_roles, ack.waits_in_vain);
         if let Some(sent) = ack.heartbeat_sent_us {
             self.detector.note_speed(cx, from, Time(sent), ack.load);
         }
@@ -207,6 +208,7 @@ impl Leader {
         store: &RaftStore,
         retiring: bool,
         condition: Condition,
+        waits_in_vain: bool,
     ) -> Time {
         if !std::mem::take(&mut self.news) && cx.now < self.next_decision {
             return self.next_decision;
@@ -231,7 +233,7 @@ impl Leader {
         self.detector.hear_answer(cx, cx.node.me, identity, standing, condition);
         if let Some(me) = self.detector.peers.get_mut(&cx.node.me) {
             me.note_sync(cx, cx.load(store.busy_for(cx.now)));
-            me.prefers_roles = cx.node.settings.prefers_roles;
+            (me.prefers_roles, me.waits_in_vain) = (cx.node.settings.prefers_roles, waits_in_vain);
         }
         // A leader that can commit nothing must fall silent, or its heartbeats would keep out a better one.
         // Where links are known to be dead, silence is more likely another partition than a backlog.
@@ -266,7 +268,7 @@ impl Leader {
         }
         self.keep_routes(cx, group, successor.is_some());
         if has_sent_heartbeats {
-            self.tell_of_hung_disks(cx, state);
+            self.warn_if_too_few_work(cx, state);
         }
         if let Some(entry) = self.next_entry(cx, group) {
             group.propose(&entry);
@@ -293,12 +295,11 @@ impl Leader {
     }
 
     /// A member that hears a leader takes it that a majority works, unless it is told this.
-    fn tell_of_hung_disks(&self, cx: &mut ControlContext, state: &ClusterState) {
-        if self.detector.peers.values().any(Peer::has_hung_disk)
-            && self.detector.majority_is_unready(state.view_members())
-        {
+    fn warn_if_too_few_work(&mut self, cx: &mut ControlContext, state: &ClusterState) {
+        if cx.now >= self.next_warning && self.detector.too_few_work(state.view_members()) {
+            self.next_warning = cx.now + cx.timeouts.slow_heartbeat / 2;
             for node in self.peers_where(|peer| !peer.is_down()) {
-                cx.send(node, ControlMessage::TooFewDisks);
+                cx.send(node, ControlMessage::TooFewWork);
             }
         }
     }

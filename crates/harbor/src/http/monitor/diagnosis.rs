@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 
 /// Of the different things that nodes say, how many are worth showing.
 const MOST_QUOTED: usize = 4;
+const HINGES: &str =
+    "Serving, but the majority needs a node whose disk hangs. The next failure will stop it.";
 const IN_DOUBT: &str = "In doubt: the majority needs a node whose disk hangs. If only its reads hang, the cluster may still commit.";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +78,8 @@ impl Diagnosis {
             true if half_restored => (Health::Unavailable, "Not serving: a restore has not ended.".into()),
             true => counts.describe_service(can_lose),
             false if poll.reports.is_empty() => (Health::Unavailable, "Not serving: no node answers.".into()),
+            // With such a majority, only a node that has just committed says that it serves.
+            false if in_doubt && nodes.iter().any(|node| node.serving) => (Health::Degraded, HINGES.into()),
             false if in_doubt => (Health::Unavailable, IN_DOUBT.into()),
             false => (Health::Unavailable, counts.describe_outage()),
         };

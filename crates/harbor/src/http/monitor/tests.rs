@@ -171,12 +171,24 @@ fn a_foreign_disk_beside_a_cluster_that_serves_is_named() {
 
 #[test]
 fn a_view_whose_majority_needs_a_hung_disk_is_in_doubt() {
-    let said = diagnose(&[Sound, DiskHangs, Stopped], true).to_string();
+    let said =
+        diagnose_after(&[Sound, DiskHangs, Stopped], true, |status| status.serving = false).to_string();
     assert!(said.starts_with("In doubt") && said.contains("killing this one may stop the cluster"), "{said}");
     let five = [Sound, DiskHangs, Stopped, Stopped, Stopped];
     for diagnosis in [diagnose(&[Sound, DiskHangs, Stopped], false), diagnose(&five, true)] {
         assert!(diagnosis.summary.starts_with("Not serving"), "{diagnosis}");
     }
+}
+
+#[test]
+fn a_view_that_commits_with_a_hung_disk_serves_and_can_spare_nothing() {
+    let diagnosis = diagnose(&[Sound, DiskHangs, Stopped], true);
+    let said = diagnosis.to_string();
+    assert!(
+        said.starts_with("Serving, but") && said.contains("killing this one may stop the cluster"),
+        "{said}"
+    );
+    assert!(diagnosis.can_lose == 0 && diagnosis.can_empty.is_empty(), "{said}");
 }
 
 #[test]
