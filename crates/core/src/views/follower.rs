@@ -3,6 +3,7 @@
 //! A candidate must reach every node, so hundreds of them at once would swamp each other. The leader ranks
 //! its followers; the first stands as soon as it misses the leader, and each other only well after the last.
 
+use super::breaks::Breaks;
 use super::consensus::{Group, RaftStore};
 use super::context::{ControlContext, Timeouts};
 use super::lookout::Lookout;
@@ -10,6 +11,7 @@ use crate::types::Rare;
 use crate::types::messages::{
     ClusterState, ControlMessage, IndirectHeartbeat, RaftKind, RaftMessage, SuccessionRank,
 };
+use crate::types::packet::Lane;
 use crate::types::{NodeId, Time};
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +45,7 @@ pub(super) struct Follower {
     /// cannot hear the leader cannot depose it.
     doubts: Vec<RaftMessage>,
     pinged: bool,
+    breaks: Breaks,
     hellos_sent: usize,
     pub lookout: Lookout,
 }
@@ -131,9 +134,17 @@ impl Follower {
         );
     }
 
-    pub fn link_broken(&mut self, cx: &mut ControlContext, peer: NodeId) {
+    /// A leader whose port refuses a dial is not waited for. If only this node is refused, the others withhold their votes.
+    pub fn link_broken(&mut self, cx: &mut ControlContext, peer: NodeId, lane: Lane) {
         if self.leader == Some(peer) && self.is_led(cx.now) {
-            self.ask_leader(cx);
+            self.breaks.note(lane);
+            if self.breaks.show_refusal() {
+                self.trusted_until = cx.now;
+            } else {
+                // A ping may have been lost with the link.
+                self.pinged &= lane != Lane::Control;
+                self.ask_leader(cx);
+            }
             let after_watched = if self.rank.is_watched { Duration::ZERO } else { 2 * cx.timeouts.timeout };
             let campaign = self.trusted_until + after_watched + turn(cx.timeouts, self.rank);
             self.next_campaign = self.next_campaign.min(campaign);

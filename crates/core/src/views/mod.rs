@@ -9,6 +9,7 @@
 //! | `crash_loops` | Nodes that it had better start without |
 //! | `cluster_file` | What this node's file says of members that an old log lacks |
 //! | `follower`, `lookout`, `requests` | Watching the leader, replacing it, and asking things of it |
+//! | `breaks` | When broken links show that a process is gone |
 //! | `stranded` | Getting word to a leader whose link to this node is dead |
 //! | `condition` | Whether this node can do its work, which it tells the leader |
 //! | `leader` | Watching everybody, and deciding when a view is over |
@@ -19,6 +20,7 @@
 //! `journal/views.md` has the safety argument.
 
 mod bootstrap;
+mod breaks;
 mod cluster_file;
 mod condition;
 mod consensus;

@@ -19,6 +19,7 @@ use crate::types::messages::{
 };
 use crate::types::packet::Lane;
 use crate::types::{Incarnation, NodeId, Time};
+use crate::views::breaks::Breaks;
 use crate::views::consensus::Group;
 use crate::views::context::{ControlContext, Timeouts};
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,8 +56,7 @@ pub(super) struct Peer {
     link_asked: Option<Time>,
     /// A link to it has broken since its last answer.
     hinted: bool,
-    /// How often its control link has. The first time, it is dialled again. If that fails, nobody is listening.
-    breaks: u8,
+    breaks: Breaks,
     /// About its slowest answer of the last few hundred.
     pub slowest: Duration,
     /// The round trip of the last heartbeat that it answered.
@@ -150,7 +150,7 @@ impl Peer {
     }
 
     fn has_refused(&self) -> bool {
-        self.breaks >= 2
+        self.breaks.show_refusal()
     }
 
     pub fn is_doubtful(&self, now: Time, timeout: Duration) -> bool {
@@ -265,7 +265,8 @@ impl FailureDetector {
     pub fn link_broken(&mut self, cx: &mut ControlContext, group: &Group, node: NodeId, lane: Lane) -> bool {
         let is_news = |peer: &&mut Peer| !peer.hinted || lane == Lane::Control && !peer.has_refused();
         let Some(peer) = self.peers.get_mut(&node).filter(is_news) else { return false };
-        (peer.hinted, peer.breaks) = (true, peer.breaks + u8::from(lane == Lane::Control));
+        peer.hinted = true;
+        peer.breaks.note(lane);
         if !peer.is_down() && !peer.has_refused() {
             self.heartbeat_one(cx, group, node);
         }

@@ -65,6 +65,37 @@ fn on_one_machine_the_write_quorum_leaves_out_one_cell_and_a_few_deaths_cost_no_
 }
 
 #[test]
+fn a_leader_whose_port_refuses_is_replaced_without_waiting_for_its_answer() {
+    for (nodes, sites, racks) in [(3, 1, 1), (9, 3, 1), (600, 3, 8)] {
+        let mut cluster = Cluster::serving(nodes, sites, racks);
+        cluster.run(ms(2000));
+        cluster.kill(cluster.leader());
+        let took = cluster.run_until(ms(1000), |cluster| {
+            (0..nodes)
+                .any(|node| cluster.is_running(node) && cluster.status(node).leader.map(index) == Some(node))
+        });
+        assert!(took <= ms(50), "{nodes} nodes took {took:?}");
+    }
+}
+
+#[test]
+fn a_minority_that_is_refused_deposes_no_leader() {
+    for nodes in [3, 9, 60] {
+        let mut cluster = Cluster::serving(nodes, 1, 1);
+        let (leader, views) = (cluster.leader(), cluster.views.len());
+        let followers = Vec::from_iter((0..nodes).filter(|&node| node != leader));
+        for minority in followers.chunks((nodes - 1) / 2) {
+            minority.iter().chain(minority).for_each(|&node| cluster.break_link(node, leader));
+            cluster.run(ms(2000));
+        }
+        assert_eq!(
+            (cluster.leader(), cluster.views.len(), cluster.reached(Rare::Elected)),
+            (leader, views, 1)
+        );
+    }
+}
+
+#[test]
 fn a_site_cut_off_with_the_leader_costs_one_view_and_its_return_another() {
     let mut cluster = full_size();
     let (site, rest): (Vec<usize>, Vec<usize>) = (0..600).partition(|&node| node < 200);

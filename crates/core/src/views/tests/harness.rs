@@ -171,6 +171,11 @@ impl Cluster {
         self.machines[node].paused_until = self.now + span;
     }
 
+    /// Tells `node` that its control link to `peer` has broken, though `peer` runs on.
+    pub fn break_link(&mut self, node: usize, peer: usize) {
+        self.schedule(self.now, node, Happening::Broken(peer));
+    }
+
     pub fn sever(&mut self, these: &[usize], those: &[usize]) {
         self.cut_links.extend(these.iter().flat_map(|&a| those.iter().flat_map(move |&b| [(a, b), (b, a)])));
     }
