@@ -79,3 +79,17 @@ panics on nonsense. `crates/sim/tests/views.rs` has the traps, with real transac
 - The coordinator must reach all other members; from format 28 on, it may do so by [routes](partial-partitions.md#routes). It is the one with the lowest id, or the second if that is missing. After that the members try in turn, for 8 s each.
 - Adding a node while a minority of the *old* membership is being lost is safe only until the recovery point: from there on, "minority"
   is counted among the new members.
+
+## Serving by what commits
+Nodes said that they served while nothing committed ([258](bugs/258-serving-while-nothing-commits.md)), and denied it while they did commit ([222](bugs/222-not-serving-while-it-commits.md)). Both judged by signs other than commits.
+- A node whose transactions have waited for a whole lease, with nothing made durable, does not say that it serves. A new view does not set that time back.
+- It tells the leader so with its answers to heartbeats. If the majority needs such nodes, the leader warns everybody, as it does of hung disks.
+- A node that hears a leader, and has committed within 1.2 s, serves in spite of that warning.
+
+A rule for each node alone cannot end 258. In the trace, the idle node is the hub for over ten seconds at a time, and the large write never reaches it.
+A padded test write was rejected unbuilt: on such a link it would itself stall the small commits that still pass.
+A balancer sends nothing to a node that is not ready, so readiness must return with no new work. It does, since a member whose lease has run out keeps testing the cluster.
+
+## Electing at once
+A follower whose link to the leader broke waited 100 ms for the answer to a ping. It now stops at the second break of the control link, which is the leader's own rule for a refused dial (`views/breaks.rs`).
+In the views' harness a killed leader has a successor after 5, 10 and 10 ms of simulated time, with 3, 9 and 600 nodes. That says nothing of a client's wait. A refused minority deposes nobody, since the others withhold their votes.

@@ -1,6 +1,6 @@
 # 222. `status` calls a cluster unavailable while it commits
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester, at 85e815a6. It came with the fix of [bug 208](208-hung-read-while-catching-up.md), and was never released.
 
@@ -12,12 +12,10 @@ But `status` said "Not serving", and advised killing the node whose reads hung, 
 **Tried.** The words are mended (`monitor/diagnosis.rs`). If a view stands, and its majority needs a node whose disk hangs, `status` says "In doubt". It advises bringing back the other nodes first, and warns against killing that one.
 `force-start` refuses in that state.
 
-What is left: `health` is still `unavailable`, and the hub still says that it does not serve, to a readiness probe too. No report tells a hung read from a hung write.
-To mend that, a node must tell the leader which it is, and the leader must count it for the view that stands but for no new one. That was not tried.
+**Fix.** A node that hears a leader, and has committed within 1.2 s, says that it serves whatever the leader thinks of the disks (`node/inspect.rs`). `status` then calls the cluster degraded, with nothing to spare.
 
-**Test.** `nobody_is_told_to_kill_a_node_that_a_standing_view_needs`, beside the code, fails without the change.
-`a_hub_that_commits_with_a_node_whose_reads_hang_says_that_it_serves` in `crates/sim/tests/health.rs` is expected to fail.
+**Test.** `a_hub_that_commits_with_a_node_whose_reads_hang_says_that_it_serves` in `crates/sim/tests/health.rs`, which was expected to fail, and `a_view_that_commits_with_a_hung_disk_serves_and_can_spare_nothing` beside `status`.
 
-**Review.** The new words held for two testers, with hung reads and writes on 3 and 5 nodes. Following the advice led to bug 242.
+**Review.** The words held for two testers, with hung reads and writes on 3 and 5 nodes. Following the advice led to bug 242. The fix was not run on real nodes.
 
-**Cost.** `status` is also in doubt if it is that node's writes that hang, and nothing commits. No format changes.
+**Cost.** `status` is still in doubt while such a cluster is idle, since no report tells a hung read from a hung write.

@@ -1,6 +1,6 @@
 # 258. `status` says "Serving" while nothing commits, if the majority loses large packets
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester, while attacking the fix of [bug 249](249-change-of-membership-keeps-failing.md).
 
@@ -11,13 +11,11 @@ The simulator shows the same on two nodes, with no removal. One write of 100 com
 A node says that it serves while it has a hub in a live view and its lease has not run out. Each of 16 views in a row renews the lease, and an idle node's does not run (`member/lease.rs`).
 
 **Tried.** The words are mended (`monitor/diagnosis.rs`). A node that has caught up and does not serve is no longer said to be catching up. `status` points to its links, and says that nothing may commit.
-The first line and `health` are as they were. One poll cannot tell this from the moment after any change of view. A node would have to say that it serves only once its view has stored what waits, and that was not tried.
 
-**Test.** `a_node_that_has_caught_up_and_does_not_serve_is_not_said_to_mend_by_itself`, beside the code, fails without the change.
-`no_node_says_that_it_serves_while_large_writes_cannot_reach_a_majority` in `crates/sim/tests/health.rs` is expected to fail.
+**Fix.** A node whose transactions have waited for a whole lease, with nothing made durable, does not say that it serves, and if the majority needs such nodes the leader tells everybody. See [the journal](../views.md#serving-by-what-commits).
 
-**Review.** A tester saw the hint about the MTU in 3 of 395 polls during plain restarts. The case with large packets was not run again.
+**Test.** `no_node_says_that_it_serves_while_large_writes_cannot_reach_a_majority` in `crates/sim/tests/health.rs`, which was expected to fail. The test after it shows that readiness returns with no new work.
 
-**Cost.** None.
+**Review.** A tester saw the hint about the MTU in 3 of 395 polls during plain restarts. The fix was not run on real nodes.
 
-**Known issue.** If a majority needs a link that loses large packets, as in a cluster of two, one large write stalls all commits. But nodes say now and then that they serve, so `status` may say "Serving" or "Healthy", and `/ready` may pass. Requests may wait for over half a minute before they fail. Trust a write of your own, look for a view number that keeps rising, and mend the MTU.
+**Cost.** One more field in the answer to a heartbeat. Nodes still say that they serve during the first lease of such a stall, and once nothing waits.

@@ -693,6 +693,6 @@ fn nodes_that_have_waited_in_vain_serve_again_with_no_new_transaction() {
         story.run_for(ms(1000));
     }
     assert!(!story.happens_within(ms(3000), |story| story.is_serving(client) || story.is_serving(other)));
-    story.heal();
+    story.carry_large_packets();
     assert!(story.happens_within(ms(20_000), |story| story.is_serving(client) && story.is_serving(other)));
 }

@@ -330,11 +330,15 @@ impl<B: Body> World<B> {
         }
     }
 
-    /// For good, that link loses every packet that would not fit an Ethernet frame.
+    /// That link loses every packet that would not fit an Ethernet frame, until [`World::carry_large_packets`].
     pub fn lose_large_packets(&mut self, from: NodeId, to: NodeId) {
         for ends in Ends::both_lanes(from, to) {
             self.network.stick_at(ends, Box::new(|packet| packet.bytes() > 1400));
         }
+    }
+
+    pub fn carry_large_packets(&mut self) {
+        self.network.unstick(self.now);
     }
 
     /// For good, each connection between the two carries only so much, each way.

@@ -431,6 +431,11 @@ impl<P: Debug> Network<P> {
         self.links[link].sticks_at = Some(trigger);
     }
 
+    pub fn unstick(&mut self, now: Time) {
+        self.links.iter_mut().for_each(|link| link.sticks_at = None);
+        self.retransmit(now);
+    }
+
     pub fn narrow(&mut self, ends: Ends, takes: Cost<P>) {
         let link = self.link(ends);
         self.links[link].takes = Some(takes);
