@@ -100,7 +100,7 @@ A tester saw these on real processes, while attacking the fixes of bugs 242 to 2
 
 | Seen | Verdict |
 |---|---|
-| After a removal from 3 nodes to 2, beside a node that loses large packets, `status` said "Serving" while nothing committed for 50 s | Real, and open: [bug 258](bugs/258-serving-while-nothing-commits.md). It needs no removal |
+| After a removal from 3 nodes to 2, beside a node that loses large packets, `status` said "Serving" while nothing committed for 50 s | Real: [bug 258](bugs/258-serving-while-nothing-commits.md). It needs no removal |
 | The power was cut during a change of membership, beside a member whose syncs took 3 s. Nothing served for the 32 s that were watched | In 36 simulated runs it served after 44 to 50 s. With no change at all it may never serve: [bug 234](bugs/234-disks-that-take-four-seconds.md) |
 | `cluster fault stop`, overlapping another and `cluster up`, once did not return in 40 s | Real: [bug 260](bugs/260-stop-waits-for-a-restarted-node.md) |
 

@@ -251,7 +251,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [219](219-three-detours-then-refusals.md) | After three detours a member refuses for a minute, even if each has worked | fixed |
 | [220](220-several-bad-ways.md) | A member refuses while it tries several ways that lose large packets | open |
 | [221](221-large-write-on-a-narrow-line.md) | A large write over a narrow line is refused | open |
-| [222](222-not-serving-while-it-commits.md) | `status` calls a cluster unavailable while it commits | open |
+| [222](222-not-serving-while-it-commits.md) | `status` calls a cluster unavailable while it commits | fixed |
 | [223](223-crash-loop-holds-up-a-forced-start.md) | A node in a crash loop holds up the forced start that is to remove it | fixed |
 | [224](224-old-root-of-a-forced-view.md) | One node of an older release makes a forced start drop a slow survivor's log | fixed |
 | [225](225-silent-survivor-is-written-off.md) | A forced start drops the log of a survivor that falls silent for 12 s, and reports success | fixed |
@@ -288,7 +288,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [255](255-woken-waiter-outlasts-the-lease.md) | A node that is cut off holds a woken waiter for a second lease | fixed |
 | [256](256-rebuild-waits-for-a-dead-member.md) | Beside busy links, a rebuild waits 13 s for a member that has died | fixed |
 | [257](257-old-disk-outranks-a-forced-start.md) | One disk from the other side of a forced start outranks the cluster, and costs every write since | fixed |
-| [258](258-serving-while-nothing-commits.md) | `status` says "Serving" while nothing commits, if the majority loses large packets | open |
+| [258](258-serving-while-nothing-commits.md) | `status` says "Serving" while nothing commits, if the majority loses large packets | fixed |
 | [259](259-restore-forgets-live-tokens.md) | `restore --overwrite` forgets tokens that the backup lacks | fixed |
 | [260](260-stop-waits-for-a-restarted-node.md) | `cluster fault stop` waits for a node that another command has started again | fixed |
 | [261](261-two-downs-at-once.md) | Of two `cluster down` at once, one may fail | fixed |

@@ -85,11 +85,6 @@ impl Diagnosis {
         };
         Diagnosis { health, summary, can_lose, half_restored, can_empty: disks.spare(), problems }
     }
-
-    /// Whether the cluster may commit, though it counts as unavailable.
-    pub fn is_in_doubt(&self) -> bool {
-        self.summary == IN_DOUBT
-    }
 }
 
 impl MemberCounts {
