@@ -118,7 +118,7 @@ impl Peer {
         !self.is_down() && (self.standing == Standing::Joined || self.has_hung_disk())
     }
 
-    fn is_ready(&self) -> bool {
+    pub fn is_ready(&self) -> bool {
         !self.is_down() && !self.is_unready() && self.standing != Standing::Requesting
     }
 
@@ -353,20 +353,6 @@ impl FailureDetector {
 
     pub fn count_up(&self, members: &[Member]) -> usize {
         members.iter().filter(|member| self.peers.get(&member.id).is_some_and(Peer::is_up)).count()
-    }
-
-    /// Whether a majority of them must include some that are unready.
-    pub fn majority_is_unready(&self, members: &[Member]) -> bool {
-        let peers = || members.iter().filter_map(|member| self.peers.get(&member.id));
-        peers().any(Peer::is_unready) && 2 * peers().filter(|peer| peer.is_ready()).count() <= members.len()
-    }
-
-    /// Whether a majority of them must include some whose disks hang, or that get nothing committed. It decides only
-    /// what nodes say of their health.
-    pub fn too_few_work(&self, members: &[Member]) -> bool {
-        let peers = members.iter().filter_map(|member| self.peers.get(&member.id));
-        self.peers.values().any(|peer| peer.has_hung_disk() || peer.waits_in_vain)
-            && 2 * peers.filter(|peer| peer.is_ready() && !peer.waits_in_vain).count() <= members.len()
     }
 
     /// By how much that node has been late throughout so many periods.

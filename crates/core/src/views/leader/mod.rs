@@ -8,6 +8,7 @@ mod connectivity;
 mod detector;
 mod fallback;
 mod lag;
+mod majority;
 mod next_members;
 mod routes;
 mod slow_holders;

@@ -1,0 +1,20 @@
+//! Whether enough members can work, by what the detector knows of each.
+
+use super::detector::{FailureDetector, Peer};
+use crate::types::membership::Member;
+
+impl FailureDetector {
+    /// Whether a majority of them must include some that are unready.
+    pub fn majority_is_unready(&self, members: &[Member]) -> bool {
+        let peers = || members.iter().filter_map(|member| self.peers.get(&member.id));
+        peers().any(Peer::is_unready) && 2 * peers().filter(|peer| peer.is_ready()).count() <= members.len()
+    }
+
+    /// Whether a majority of them must include some whose disks hang, or that get nothing committed. It decides only
+    /// what nodes say of their health.
+    pub fn too_few_work(&self, members: &[Member]) -> bool {
+        let peers = members.iter().filter_map(|member| self.peers.get(&member.id));
+        self.peers.values().any(|peer| peer.has_hung_disk() || peer.waits_in_vain)
+            && 2 * peers.filter(|peer| peer.is_ready() && !peer.waits_in_vain).count() <= members.len()
+    }
+}
