@@ -2,7 +2,6 @@
 
 use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId};
-use harbor_known_bugs::expect_failure;
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
 use std::time::Duration;
 
@@ -121,9 +120,7 @@ fn the_old_members_serve_between_tries_while_the_data_links_of_the_new_carry_not
 
 #[test]
 fn tries_at_a_change_whose_new_members_have_dead_data_links_fail_no_write() {
-    expect_failure(250, "the majority refused", || {
-        for change in CHANGES {
-            assert_eq!(change.write(&mut change.begin(sicken)), 0, "the majority refused, {change:?}");
-        }
-    });
+    for change in CHANGES {
+        assert_eq!(change.write(&mut change.begin(sicken)), 0, "the majority refused, {change:?}");
+    }
 }

@@ -93,9 +93,7 @@ fn nobody_else_refuses_while_the_roles_leave_a_sick_minority() {
     let sick = all_but(&story, leader)[..4].to_vec();
     sick.iter().for_each(|&node| sicken(&mut story, node));
     let sound = Vec::from_iter(all.into_iter().filter(|node| !sick.contains(node)));
-    expect_failure(237, "the majority refused", || {
-        assert_eq!(write_for(&mut story, &sound, 60), 0, "the majority refused");
-    });
+    assert_eq!(write_for(&mut story, &sound, 60), 0, "the majority refused");
 }
 
 /// The home and its standby die, and the disks take 20 s to read the log back.
@@ -227,19 +225,41 @@ fn a_sick_hub_loses_its_roles_as_soon_in_an_old_view_as_in_a_young_one() {
         let (mut story, _, others) = with_a_sick_favourite(nodes);
         let first = story.view().id;
         assert_eq!(write_for(&mut story, &others, 7), 0, "{nodes} nodes");
-        assert_eq!(story.view().id.0, first.0 + 2, "{nodes} nodes");
+        assert_eq!(story.view().id.0, first.0 + 1, "{nodes} nodes");
     }
 }
 
-/// The leader cannot know whether the fault is over, so it tries that node again, more and more seldom.
 #[test]
-fn a_fallback_that_is_called_off_too_soon_fails_no_transaction() {
+fn a_sick_node_is_not_tried_again_until_its_links_are_mended() {
     let (mut story, sick, others) = with_a_sick_favourite(9);
     write_for(&mut story, &others, 12);
     let view = story.view();
     assert!(!view.holders.contains_key(&sick));
     assert_eq!(write_for(&mut story, &others, 150), 0);
-    assert!(story.view().id.0 > view.id.0, "it was never tried again");
+    assert_eq!(story.view().id, view.id);
+    story.heal();
+    assert_eq!(write_for(&mut story, &others, 60), 0);
+    assert!(story.view().holders.contains_key(&sick), "it was never tried again");
+}
+
+/// Each new connection passes a call, so no probe shows this fault.
+#[test]
+fn a_hub_whose_data_connections_keep_being_reset_loses_its_roles() {
+    for nodes in [3, 5, 9] {
+        let mut story = start(nodes);
+        let hub = story.view().cells[0].hub;
+        let others = all_but(&story, hub);
+        let mut tickets = Vec::new();
+        for step in 0..20_000 {
+            others.iter().for_each(|&node| story.break_link(hub, node, Lane::Data));
+            if step % 500 == 0 && step < 10_000 {
+                tickets.push(story.submit(others[0], txn().add("berth", 1)));
+            }
+            story.run_for(ms(1));
+        }
+        let has_committed = |&ticket| story.outcome(ticket) == Some(Outcome::Committed);
+        assert!(tickets.iter().all(has_committed), "{nodes} nodes\n{}", story.describe());
+    }
 }
 
 /// While no majority has data links, the lead goes round, and may be with the sick node when the outage ends.

@@ -173,9 +173,10 @@ impl Packet {
     }
 
     pub fn lane(&self) -> Lane {
-        match self.body {
-            Body::Control(_) => Lane::Control,
-            Body::Data { .. } | Body::Reroute { .. } | Body::Flow(_) => Lane::Data,
+        use ControlMessage::{DataCall, DataReply};
+        match &self.body {
+            Body::Control(message) if !matches!(**message, DataCall(_) | DataReply(_)) => Lane::Control,
+            Body::Control(_) | Body::Data { .. } | Body::Reroute { .. } | Body::Flow(_) => Lane::Data,
         }
     }
 }

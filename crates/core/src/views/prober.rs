@@ -12,6 +12,8 @@ pub(super) struct Prober {
     nonce: u64,
     reach: Reach,
     until: Time,
+    /// When it began, by the links' clock, if it tests the data lane.
+    tests_data_since: Option<Time>,
     /// The leader, until it has been told.
     owed_to: Option<NodeId>,
 }
@@ -25,24 +27,39 @@ impl Prober {
         nonce: u64,
         wait: Duration,
         nodes: &BTreeSet<NodeId>,
+        tests_data: bool,
     ) {
         if nonce != self.nonce {
             (self.nonce, self.until) = (nonce, cx.now + wait.min(cx.timeouts.calm));
-            self.reach = Reach { unheard: nodes.clone(), caught_up: 0 };
+            self.reach = Reach { unheard: nodes.clone(), ..Reach::default() };
+            self.tests_data_since = tests_data.then_some(cx.node.now);
         }
         self.owed_to = Some(leader);
         self.reach.unheard.iter().for_each(|&node| cx.send(node, ControlMessage::Call(nonce)));
     }
 
-    pub fn hear_reply(&mut self, from: NodeId, nonce: u64, is_caught_up: bool) {
+    pub fn hear_reply(&mut self, cx: &mut ControlContext, from: NodeId, nonce: u64, is_caught_up: bool) {
         if nonce == self.nonce && self.reach.unheard.remove(&from) {
             self.reach.caught_up += usize::from(is_caught_up);
+            // A route carries data only among nodes that are in one view.
+            if self.tests_data_since.is_some() && cx.node.outbox.routes.via(from).is_none() {
+                self.reach.stuck.insert(from);
+                cx.send(from, ControlMessage::DataCall(nonce));
+            }
+        }
+    }
+
+    pub fn hear_data_reply(&mut self, from: NodeId, nonce: u64) {
+        if nonce == self.nonce {
+            self.reach.stuck.remove(&from);
         }
     }
 
     pub fn tick(&mut self, cx: &mut ControlContext) -> Time {
-        if let Some(leader) = self.owed_to.take_if(|_| self.reach.unheard.is_empty() || cx.now >= self.until)
-        {
+        let is_over = self.reach.unheard.is_empty() && self.reach.stuck.is_empty() || cx.now >= self.until;
+        if let Some(leader) = self.owed_to.take_if(|_| is_over) {
+            // A reply may be behind large values that are still moving.
+            self.reach.stuck.retain(|&node| Some(cx.node.outbox.busy_at(node)) < self.tests_data_since);
             cx.send(leader, ControlMessage::ProbeResult(self.nonce, self.reach.clone()));
         }
         if self.owed_to.is_some() { self.until } else { Time::NEVER }

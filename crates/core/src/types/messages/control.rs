@@ -37,6 +37,8 @@ pub(crate) enum ControlMessage {
         nonce: u64,
         wait: Duration,
         nodes: Arc<BTreeSet<NodeId>>,
+        /// Whether to call those that reply on the data lane too.
+        tests_data: bool,
     },
 
     /// Between the leader and a follower, by way of a third node.
@@ -93,6 +95,9 @@ pub(crate) enum ControlMessage {
     LinkWorks,
     /// From the leader to a hub: that member of yours waits, and hears nothing from you.
     IsMissedBy(NodeId),
+    /// These two go on the data lane, to test it. They carry a connectivity probe's nonce.
+    DataCall(u64),
+    DataReply(u64),
 }
 
 /// Whether a node can do its work.
@@ -151,6 +156,8 @@ pub(crate) struct IndirectHeartbeat {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reach {
     pub unheard: BTreeSet<NodeId>,
+    /// They replied, but their data links made no progress.
+    pub stuck: BTreeSet<NodeId>,
     /// How many of those that replied are caught up.
     pub caught_up: usize,
 }

@@ -71,9 +71,11 @@ impl Control {
             ControlMessage::IndirectHeartbeat(indirect_heartbeat) => {
                 self.receive_indirect_heartbeat(cx, from, indirect_heartbeat)
             }
-            ControlMessage::ProbeConnectivity { nonce, wait, nodes } => {
-                self.prober.probe(cx, from, nonce, wait, &nodes)
+            ControlMessage::ProbeConnectivity { nonce, wait, nodes, tests_data } => {
+                self.prober.probe(cx, from, nonce, wait, &nodes, tests_data)
             }
+            ControlMessage::DataCall(nonce) => cx.send(from, ControlMessage::DataReply(nonce)),
+            ControlMessage::DataReply(nonce) => self.prober.hear_data_reply(from, nonce),
             ControlMessage::Call(nonce) => {
                 let is_caught_up = self.joining.condition == Condition::Sound;
                 cx.send(from, ControlMessage::Reply { nonce, is_caught_up })
@@ -84,7 +86,7 @@ impl Control {
                 }
             }
             ControlMessage::Reply { nonce, is_caught_up } => {
-                self.prober.hear_reply(from, nonce, is_caught_up)
+                self.prober.hear_reply(cx, from, nonce, is_caught_up)
             }
             ControlMessage::TakeOver { absentees_in } => {
                 if let Some(group) = self.joining.group().filter(|_| self.follower.leader == Some(from)) {

@@ -9,10 +9,14 @@
 //! view mends; or from the leader, and then the connectivity matrix names the node that is best placed to
 //! lead. It does the same in a live view, for a member that only its followers hear. And it probes for a member that says that
 //! its hub is silent. `journal/partial-partitions.md` has the reasons.
+//!
+//! Once a view has stalled, the calls go on the data lane too, and show who is [sick](super::sick_nodes).
 
 use super::detector::{FailureDetector, Peer};
+use super::sick_nodes;
 use crate::types::Rare;
 use crate::types::messages::{ClusterState, ControlMessage, Reach};
+use crate::types::view::Reason;
 use crate::types::{NodeId, Time};
 use crate::views::context::ControlContext;
 use std::cmp::Reverse;
@@ -41,6 +45,9 @@ pub(super) struct ConnectivityMatrix {
     pub has_strays: bool,
     /// Members that have said that their hubs are silent, since the last connectivity probe began.
     complainants: Nodes,
+    /// Whether somebody has complained of the view's data links.
+    pub doubts_data: bool,
+    pub sick: Nodes,
 }
 
 struct ConnectivityProbe {
@@ -51,6 +58,7 @@ struct ConnectivityProbe {
     /// Who is asked to call, and whom they call: each other, and perhaps absentees.
     sample: Nodes,
     called: Arc<Nodes>,
+    tests_data: bool,
     ask_at: Time,
     reaches: BTreeMap<NodeId, Reach>,
 }
@@ -66,6 +74,11 @@ struct LinkTrouble {
 impl ConnectivityMatrix {
     pub fn is_clear(&self) -> bool {
         self.trouble.is_none()
+    }
+
+    /// On either lane.
+    pub fn has_dead_links(&self) -> bool {
+        !self.is_clear() || !self.sick.is_empty()
     }
 
     pub fn is_probing(&self) -> bool {
@@ -137,7 +150,8 @@ impl ConnectivityMatrix {
         let spread = spread_over(members.iter().map(|member| member.id).collect());
         let holders = state.placement().into_iter().flat_map(|placement| placement.holders.keys().copied());
         let suspects = self.trouble.iter().flat_map(|trouble| trouble.unfit.iter().copied());
-        let suspects = suspects.chain(std::mem::take(&mut self.complainants));
+        let suspects =
+            suspects.chain(std::mem::take(&mut self.complainants)).chain(self.sick.iter().copied());
         let answers = |node: &NodeId| {
             detector.peers.get(node).is_some_and(Peer::is_up) && !detector.seems_to_lag(*node, cx.timeouts)
         };
@@ -153,8 +167,19 @@ impl ConnectivityMatrix {
             sample.iter().filter_map(|node| detector.peers.get(node)).map(|peer| peer.slowest).max();
         let wait = cx.timeouts.timeout + 4 * slowest.unwrap_or_default().min(cx.timeouts.timeout);
         let (nonce, began, called) = (cx.node.rng.u64(1..), cx.now, Arc::new(called));
-        let probe =
-            ConnectivityProbe { nonce, began, wait, sample, called, ask_at: began, reaches: BTreeMap::new() };
+        // A new leader knows of its predecessor's findings only by the view's reason.
+        let avoids_links = state.placement().is_some_and(|view| view.reason == Reason::DeadLinks);
+        let tests_data = self.doubts_data || avoids_links || !self.sick.is_empty();
+        let probe = ConnectivityProbe {
+            nonce,
+            began,
+            wait,
+            sample,
+            called,
+            tests_data,
+            ask_at: began,
+            reaches: BTreeMap::new(),
+        };
         self.probe.insert(probe).ask(cx);
     }
 
@@ -182,9 +207,10 @@ impl ConnectivityMatrix {
         if let Some(probe) = self.probe.take_if(is_over) {
             self.trouble =
                 LinkTrouble::find(&probe.reaches, may_give_up(state, detector, probe.reaches.len()));
+            self.sick = sick_nodes::find(&probe.reaches, |node| (state.is_member(node), node == cx.node.me));
             (self.probed, self.reaches) = (Some(probe.began), probe.reaches);
             self.has_strays = self.finds_strays(cx.node.me, state);
-            if !self.is_clear() {
+            if self.has_dead_links() {
                 cx.node.reached(Rare::ConnectivityProbeFoundDeadLinks);
             }
             return true;
@@ -192,7 +218,7 @@ impl ConnectivityMatrix {
         if let Some(since) = self.absentees_since {
             self.update(cx, state, detector, since);
         }
-        let is_uneasy = self.trouble.is_some() || self.absentees_since.is_some();
+        let is_uneasy = self.has_dead_links() || self.absentees_since.is_some();
         let is_wanted =
             !self.complainants.is_empty() && self.probed.is_none_or(|at| cx.now - at >= cx.timeouts.calm / 2);
         match &mut self.probe {
@@ -235,6 +261,7 @@ impl ConnectivityProbe {
                     nonce: self.nonce,
                     wait: self.wait,
                     nodes: self.called.clone(),
+                    tests_data: self.tests_data,
                 },
             );
         }
@@ -271,7 +298,7 @@ mod tests {
     /// Of nine nodes, if the first misses the second wherever `misses` says so.
     fn fit(may_give_up: usize, misses: impl Fn(u16, u16) -> bool) -> Option<Vec<u16>> {
         let missed_by = |a| (0..9).filter(|&b| a != b && misses(a, b)).map(NodeId).collect();
-        let reach = |a| Reach { unheard: missed_by(a), caught_up: 0 };
+        let reach = |a| Reach { unheard: missed_by(a), ..Reach::default() };
         let trouble = LinkTrouble::find(&(0..9).map(|a| (NodeId(a), reach(a))).collect(), may_give_up)?;
         Some(trouble.fit.iter().map(|node| node.0).collect())
     }

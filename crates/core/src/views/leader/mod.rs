@@ -11,6 +11,7 @@ mod lag;
 mod majority;
 mod next_members;
 mod routes;
+mod sick_nodes;
 mod slow_holders;
 mod succession;
 mod view_changer;
@@ -262,7 +263,7 @@ impl Leader {
         let state = group.state();
         self.view_changer.probe(cx, state, &self.detector);
         let must_go = retiring || state.leaving.contains(&cx.node.me) || !state.is_member(cx.node.me);
-        let successor = self.successor(cx, group, must_go || disk_hangs || self.lags(cx));
+        let successor = self.successor(cx, group, must_go || disk_hangs || self.lags(cx) || self.is_sick(cx));
         let successor = successor.or_else(|| self.draw_successor(cx, group));
         if let Some(successor) = successor {
             self.hand_over(cx, group, successor);

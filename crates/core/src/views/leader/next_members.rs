@@ -4,6 +4,7 @@ use super::detector::{FailureDetector, Peer, Standing};
 use crate::types::NodeId;
 use crate::types::membership::Member;
 use crate::types::messages::ClusterState;
+use std::collections::BTreeSet;
 
 pub(super) fn needs_a_hung_disk(members: &[Member], detector: &FailureDetector) -> bool {
     let has_lost_disk = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::has_lost_disk);
@@ -14,9 +15,14 @@ pub(super) fn is_admitted(detector: &FailureDetector, node: NodeId) -> bool {
     detector.peers.get(&node).is_some_and(|peer| peer.standing == Standing::Admitted && !peer.is_down())
 }
 
-/// The membership that operators have asked for, as far as it can work now: a majority of it must be up, and
-/// the leader must stay in it. It changes only once the last change is complete.
-pub(super) fn wanted_members(me: NodeId, state: &ClusterState, detector: &FailureDetector) -> Vec<Member> {
+/// The membership that operators have asked for, as far as it can work now: a majority of it must be up and not
+/// `sick`, and the leader must stay in it. It changes only once the last change is complete.
+pub(super) fn wanted_members(
+    me: NodeId,
+    state: &ClusterState,
+    detector: &FailureDetector,
+    sick: &BTreeSet<NodeId>,
+) -> Vec<Member> {
     let mut next = state.members().to_vec();
     next.extend(
         state.joining.iter().filter(|m| !state.is_member(m.id) && is_admitted(detector, m.id)).cloned(),
@@ -28,6 +34,7 @@ pub(super) fn wanted_members(me: NodeId, state: &ClusterState, detector: &Failur
         next.retain(|member| state.is_member(member.id));
     }
     next.sort_by_key(|member| member.id);
-    let up = next.iter().filter(|member| is_admitted(detector, member.id)).count();
+    let up =
+        next.iter().filter(|member| is_admitted(detector, member.id) && !sick.contains(&member.id)).count();
     if 2 * up > next.len() && state.voters_are_the_members() { next } else { state.members().to_vec() }
 }

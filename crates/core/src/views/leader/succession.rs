@@ -19,6 +19,11 @@ impl Leader {
         cx.now >= self.stays_until && self.detector.lag_of(cx.node.me, lag::VERDICT) > cx.timeouts.lag
     }
 
+    /// Routes and the last resort need the leader's data links. But the view that avoids it comes first.
+    pub(super) fn is_sick(&self, cx: &ControlContext) -> bool {
+        self.view_changer.is_content() && self.view_changer.connectivity.sick.contains(&cx.node.me)
+    }
+
     /// Unless the leader `gives_way` anyhow, a successor must be better placed to open the view. So
     /// leadership stops moving, even if the absentees are really gone.
     pub(super) fn successor(&self, cx: &ControlContext, group: &Group, gives_way: bool) -> Option<NodeId> {
@@ -44,7 +49,7 @@ impl Leader {
                 // Such a node most likely abstains.
                 peer.condition != Some(Condition::CatchingUp),
                 connectivity.placing(node),
-                connectivity.allows(node),
+                connectivity.allows(node) && !connectivity.sick.contains(&node),
                 is_quick,
                 peer.rank.is_watched,
                 Reverse(peer.rank.number),

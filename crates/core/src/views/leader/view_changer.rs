@@ -66,6 +66,7 @@ impl ViewChanger {
             (self.view, self.entered, self.live_since) = (view, now, None);
             (self.poll, self.improvable_since) = (None, None);
             self.complaints.clear();
+            self.connectivity.doubts_data = false;
             (self.connectivity.absentees_since, self.connectivity.has_strays) = (None, false);
         }
         if state.is_live() && self.live_since.is_none() {
@@ -82,6 +83,7 @@ impl ViewChanger {
         if complaint == Complaint::Absentees && self.live_since.is_none() {
             self.connectivity.absentees_since.get_or_insert(now);
         }
+        self.connectivity.doubts_data |= matches!(complaint, Complaint::Link(_) | Complaint::Stalled);
         let all = self.complaints.entry(from).or_default();
         if !all.contains(&complaint) && all.len() < COMPLAINTS_A_NODE {
             all.push(complaint);
@@ -340,7 +342,7 @@ impl ViewChanger {
     ) -> Vec<Member> {
         match cx.now < self.change_paused_until {
             true => state.members().to_vec(),
-            false => wanted_members(cx.node.me, state, detector),
+            false => wanted_members(cx.node.me, state, detector, &self.connectivity.sick),
         }
     }
 
@@ -435,16 +437,18 @@ impl ViewChanger {
         let up = answering(Standing::Admitted);
         let is_direct = |node: NodeId| cx.node.outbox.routes.via(node).is_none();
         let fit = |node: NodeId| node == cx.node.me || self.connectivity.allows(node) && is_direct(node);
-        let mut allowed = up.clone();
+        let mut sound = up.clone();
+        sound.retain(|(member, _)| !self.connectivity.sick.contains(&member.id));
+        let mut allowed = sound.clone();
         allowed.retain(|(member, _)| fit(member.id) && self.fallback.allows(member.id, cx.node.me));
         let is_quick = slow_holders::may_hold_role(cx, state, detector);
         let mut quick = allowed.clone();
         quick.retain(|(member, _)| is_quick(member.id));
         // No epoch should have to wait for those who lag.
         let storing = self.connectivity.within_reach(
-            up.iter().filter(|(member, _)| !detector.seems_to_lag(member.id, cx.timeouts)).count(),
+            sound.iter().filter(|(member, _)| !detector.seems_to_lag(member.id, cx.timeouts)).count(),
         );
-        let choices = [quick, allowed, up, answering(Standing::Retiring)];
+        let choices = [quick, allowed, sound, up, answering(Standing::Retiring)];
         let eligible = choices.into_iter().find(|choice| !choice.is_empty())?;
         let mut preferred = self.slow_holders.preferred(cx.now, detector);
         preferred.retain(|&node| eligible.iter().any(|(member, _)| member.id == node));
@@ -463,7 +467,7 @@ impl ViewChanger {
             ample_slack: settings.ample_slack,
             rebalance: reason == Reason::Improvement && self.is_warm(cx.now, cx.timeouts),
             written_off: &state.written_off,
-            reason: if self.connectivity.is_clear() { reason } else { Reason::DeadLinks },
+            reason: if self.connectivity.has_dead_links() { Reason::DeadLinks } else { reason },
         }))
     }
 }
