@@ -161,14 +161,18 @@ impl Client {
         message: ControlMessage,
     ) -> Option<ControlMessage> {
         match message {
-            ControlMessage::IsAttached { is_attached, is_behind_large } => {
-                self.member.hear_from_hub(from, is_attached, is_behind_large)
-            }
+            ControlMessage::IsAttached(is_attached) => self.member.hear_from_hub(from, is_attached),
             ControlMessage::TestLink => self.cx.send_control(from, ControlMessage::LinkWorks),
             ControlMessage::LinkWorks => {}
             other => return Some(other),
         }
         None
+    }
+
+    /// More of that peer's next packet has come, but not its end.
+    pub(crate) fn receive_unfinished(&mut self, from: NodeId) {
+        let Context { now, outbox, settings, effects, .. } = &mut self.cx;
+        outbox.take_unfinished(*now, &settings.timing, from, effects);
     }
 
     /// Answers a probe, or notes its echo. `is_led`: the cluster is known to have a leader.
@@ -180,7 +184,7 @@ impl Client {
                 cx.send_now(from, ProbeMessage::Echo { sent_us, is_busy });
             }
             ProbeMessage::Echo { is_busy, .. } => {
-                self.member.hear_echo(cx, from);
+                self.member.hear_echo(from);
                 if is_busy && is_led {
                     self.member.hear_of_transfer(cx, from);
                 }

@@ -1,7 +1,7 @@
 //! Links that are not dead, but lose large packets, or many of any size. And links that are only narrow.
 
+use harbor_core::line::Rights;
 use harbor_core::{Lane, NodeId, Rare};
-use harbor_known_bugs::expect_failure;
 use harbor_sim::{Outcome, Setup, Story, Txn, ms, txn};
 
 fn chart() -> Txn {
@@ -309,17 +309,15 @@ fn a_member_with_several_bad_ways_refuses_nothing() {
 /// It tests only every third node. Its links to a third of all are bad.
 #[test]
 fn a_member_whose_every_tested_way_is_bad_refuses_nothing() {
-    expect_failure(220, "did not commit", || {
-        for first in 0..3 {
-            let mut story = Story::with(Setup { thorough: false, ..Setup::new(23) });
-            let (member, hub) = member_and_hub(&story);
-            let others = story.nodes().into_iter().filter(|node| ![member, hub].contains(node));
-            for node in others.skip(first).step_by(3).chain([hub]) {
-                lose_both_ways(&mut story, member, node);
-            }
-            story.commit(member, chart());
+    for first in 0..3 {
+        let mut story = Story::with(Setup { thorough: false, ..Setup::new(23) });
+        let (member, hub) = member_and_hub(&story);
+        let others = story.nodes().into_iter().filter(|node| ![member, hub].contains(node));
+        for node in others.skip(first).step_by(3).chain([hub]) {
+            lose_both_ways(&mut story, member, node);
         }
-    });
+        story.commit(member, chart());
+    }
 }
 
 fn narrow_member(bytes_a_second: u32) -> (Story, NodeId) {
@@ -364,7 +362,7 @@ fn a_member_on_a_narrow_line_keeps_committing_large_values() {
     (0..10).for_each(|_| _ = story.commit(member, txn().set("chart", 1).padded_to(1_000_000)));
 }
 
-/// It takes 5 s, which is longer than a hub ever waits.
+/// It takes 5 s, which is longer than a hub ever waits for a silent member.
 #[test]
 fn a_value_that_is_too_large_for_its_line_is_answered() {
     let (mut story, member) = narrow_member(50_000);
@@ -379,9 +377,7 @@ fn a_value_that_is_too_large_for_its_line_commits() {
     let (mut story, member) = narrow_member(50_000);
     let ticket = story.submit(member, txn().set("chart", 1).padded_to(250_000));
     story.happens_within(ms(45_000), |story| story.outcome(ticket).is_some());
-    expect_failure(221, "did not commit", || {
-        assert_eq!(story.outcome(ticket), Some(Outcome::Committed), "it did not commit");
-    });
+    assert_eq!(story.outcome(ticket), Some(Outcome::Committed), "it did not commit");
 }
 
 /// Another node writes ten times as much as its line carries.
@@ -398,9 +394,35 @@ fn a_member_on_a_narrow_line_refuses_nothing_for_the_writes_of_others() {
     story.commit(hub, txn().set("jobs", 1));
     tickets.push(waiter);
     story.run_for(ms(60_000));
-    expect_failure(221, "did not commit", || {
-        for ticket in tickets {
-            assert_eq!(story.outcome(ticket), Some(Outcome::Committed), "it did not commit");
-        }
-    });
+    for ticket in tickets {
+        assert_eq!(story.outcome(ticket), Some(Outcome::Committed), "it did not commit");
+    }
+}
+
+#[test]
+fn a_narrow_line_carries_a_large_value_each_way_at_the_first_attempt() {
+    for is_guest in [false, true] {
+        let mut story = Story::with(Setup { thorough: false, ..Setup::new(5) });
+        let (member, hub) = member_and_hub(&story);
+        let client = if is_guest { story.start_guest(0, 0, Rights::ReadWrite) } else { member };
+        story.commit(client, txn().add("berth", 1));
+        story.commit(hub, chart().padded_to(600_000));
+        story.narrow_link(client, hub, 50_000);
+        let ticket = story.submit(client, chart().padded_to(600_000));
+        // Each crossing takes 12 s: the grant's, the record's, and at a member the log's.
+        story.happens_within(ms(37_000), |story| story.outcome(ticket).is_some());
+        assert_eq!(story.outcome(ticket), Some(Outcome::Committed), "a guest: {is_guest}");
+    }
+}
+
+/// Its grants wait for 10 s behind the log, which moves all the while.
+#[test]
+fn nobody_waits_for_the_log_to_cross_the_narrow_line_of_another() {
+    let (mut story, member) = narrow_member(50_000);
+    let hub = story.hub_of(member);
+    story.commit(hub, txn().set("chart", 1).padded_to(500_000));
+    story.submit(member, txn().add("berth", 1));
+    story.run_for(ms(50));
+    let ended = story.commit(hub, txn().add("berth", 1));
+    assert!(ended.ended_at - ended.submitted_at < ms(400));
 }

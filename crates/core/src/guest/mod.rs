@@ -122,6 +122,8 @@ impl Guest {
                 self.stand_up(self.client.cx.outbox.view());
                 self.knock(member);
             }
+            (Content::Unfinished, Whereabouts::Seated(hub)) => self.client.receive_unfinished(hub),
+            (Content::Unfinished, _) => {}
             (Content::News(news), _) => self.take_news(news),
             (Content::Elsewhere(hub), _) => self.hang_up(hub),
             _ => self.hang_up(None),

@@ -34,7 +34,7 @@ struct Shipment {
 
 /// The bytes that are out on one link, and what waits for room, oldest first.
 pub(super) struct ByteWindow<T> {
-    bytes: usize,
+    pub bytes: usize,
     pub waiting: VecDeque<T>,
 }
 

@@ -267,6 +267,13 @@ impl Hub {
         self.sessions.member_index_of(peer).is_some_and(|index| self.sessions.is_attached(index))
     }
 
+    /// Whether that member owes something, and has been granted no large value. A packet that is long on its way there is
+    /// then the log's, and no reason for the others to wait.
+    pub fn is_held_up_by(&self, peer: NodeId) -> bool {
+        let index = self.sessions.member_index_of(peer);
+        index.is_some_and(|index| self.sessions.owes(index) && !self.turns.has_lent_much(index))
+    }
+
     pub fn note_round_trip(&mut self, cx: &mut Context, peer: NodeId, took: Duration) {
         if let Some(member_index) =
             self.sessions.member_index_of(peer).filter(|&index| self.sessions.is_attached(index))

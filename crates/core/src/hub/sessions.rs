@@ -151,6 +151,10 @@ impl SessionTable {
         self.at(member_index).attached
     }
 
+    pub fn owes(&self, member_index: MemberIndex) -> bool {
+        self.at(member_index).debts.any()
+    }
+
     pub fn accepted(&mut self, member_index: MemberIndex) -> &mut AcceptedRecords {
         &mut self.at_mut(member_index).accepted
     }

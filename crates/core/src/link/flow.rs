@@ -5,15 +5,13 @@
 //! queues do.
 //!
 //! Marks and receipts also show a link that is *busy*: moving, with more to come. Whatever is awaited over
-//! such a link may be behind all that, so its delay is no sign of a failure.
+//! such a link may be behind all that, so its delay is no sign of a failure. On a narrow line one packet alone
+//! takes that long. The driver then tells of its bytes as they come, and the receiver tells the sender.
 
 use crate::types::packet::{Body, Packet, Signal};
 use crate::types::settings::Limits;
 use crate::types::{Effect, Incarnation, NodeId, Time};
 use std::time::Duration;
-
-/// A packet of this size keeps a line of 64 kbit/s for a second.
-const LARGE_BYTES: usize = 8 << 10;
 
 pub(super) struct Flow {
     incarnation: Incarnation,
@@ -30,7 +28,10 @@ pub(super) struct LinkCredit {
     marked_at: Time,
     /// The peer's last mark.
     heard: u64,
-    pub sent_large_at: Option<Time>,
+    /// When an unfinished packet was first seen, or its sender last told.
+    unfinished_at: Time,
+    /// When the peer last said that it was still receiving a packet.
+    pub narrow_at: Time,
     /// When the link was last busy, either way.
     pub busy_at: Time,
 }
@@ -56,9 +57,6 @@ impl Flow {
         effects: &mut Vec<Effect>,
     ) {
         link.sent += bytes as u64;
-        if bytes >= LARGE_BYTES {
-            link.sent_large_at = Some(now);
-        }
         if link.sent - link.marked >= self.packet_bytes {
             self.mark(now, to, link, has_more, effects);
         }
@@ -82,7 +80,7 @@ impl Flow {
         now + interval
     }
 
-    /// Returns whether it shows that the link is busy.
+    /// Returns whether it shows that this node moves data in bulk.
     pub fn receive(
         &self,
         now: Time,
@@ -105,11 +103,33 @@ impl Flow {
                 link.sent - sent >= self.packet_bytes
             }
             Signal::Receipt { .. } => false,
+            // One narrow link excuses nothing else of this node's.
+            Signal::Receiving => {
+                (link.busy_at, link.narrow_at) = (now, now);
+                false
+            }
         };
         if is_busy {
             link.busy_at = now;
         }
         is_busy
+    }
+
+    /// Notes more of a packet. The last whole one came at `heard`. Returns the word for its sender, once in each `period`.
+    pub fn receive_unfinished(
+        &self,
+        now: Time,
+        link: &mut LinkCredit,
+        heard: Time,
+        period: Duration,
+    ) -> Option<Packet> {
+        if link.unfinished_at <= heard {
+            link.unfinished_at = now;
+        }
+        (now - link.unfinished_at >= period).then(|| {
+            (link.unfinished_at, link.busy_at) = (now, now);
+            Signal::Receiving.packet(self.incarnation)
+        })
     }
 
     fn mark(&self, now: Time, to: NodeId, link: &mut LinkCredit, has_more: bool, effects: &mut Vec<Effect>) {

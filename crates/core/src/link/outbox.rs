@@ -135,10 +135,9 @@ impl Outbox {
         self.own_busy_at.max(self.others_busy_at)
     }
 
-    /// Whether a narrow line may still be carrying a large packet to that peer. One alone makes no link busy.
-    pub fn may_carry_large(&self, now: Time, timing: &Timing, peer: NodeId) -> bool {
-        let sent_at = self.peers.get(peer).and_then(|peer| peer.credit.sent_large_at);
-        sent_at.is_some_and(|at| now - at < timing.longest_transfer())
+    /// When a single packet to that peer was last seen to be long on its way.
+    pub fn narrow_at(&self, peer: NodeId) -> Time {
+        self.peers.get(peer).map_or(Time(0), |peer| peer.credit.narrow_at)
     }
 
     pub fn hear_of_busy_link(&mut self, now: Time) {
@@ -203,7 +202,13 @@ impl Outbox {
         }
     }
 
-    /// Returns whether it shows that the link is busy.
+    pub fn take_unfinished(&mut self, now: Time, timing: &Timing, from: NodeId, effects: &mut Vec<Effect>) {
+        let PeerSlot { credit, health, .. } = self.peers.entry(from);
+        let word = self.flow.receive_unfinished(now, credit, health.heard, timing.progress_period());
+        effects.extend(word.map(|packet| Effect::Send(from, packet)));
+    }
+
+    /// Returns whether it shows that this node moves data in bulk.
     pub fn take_signal(
         &mut self,
         now: Time,

@@ -8,8 +8,6 @@ use std::time::Duration;
 /// A run of faults may end many views before any commits. But if more than this fail in a row, they probably
 /// share a cause that will last.
 const FRUITLESS_VIEWS: u32 = 16;
-/// A line may be too narrow for any wait of the hub's. So late packets renew the lease only for so many leases.
-const LEASES_FOR_LATE_PACKETS: u32 = 4;
 /// How often a member that waits looks for a sign, in one lease.
 const TESTS: u32 = 8;
 
@@ -48,14 +46,6 @@ impl Lease {
     /// drain.
     pub fn note_transfer(&mut self, view: ViewId, limit: Duration) {
         if self.stalled > limit / 2 {
-            self.note_recovery(view);
-        }
-    }
-
-    /// A narrow line has carried one large packet. If the hub has not waited for it, it will wait twice as long for the
-    /// next, which may take over half a lease. The oldest open transaction has `waited` so long.
-    pub fn note_late_packet(&mut self, view: ViewId, waited: Duration, limit: Duration) {
-        if self.stalled > limit / 4 && waited < limit * LEASES_FOR_LATE_PACKETS {
             self.note_recovery(view);
         }
     }

@@ -200,7 +200,6 @@ impl LocalMember {
     #[inline(never)]
     fn receive_rarer(&mut self, cx: &mut Context, from: NodeId, message: ToMember) {
         match message {
-            ToMember::Fenced if self.stalls.may_be_narrow(cx) => self.restart_session(cx),
             ToMember::Fenced => self.link_broken(cx, from),
             ToMember::Grant(grant) => self.settle_from_log(cx, &grant),
             ToMember::Snapshot { ask, values, is_counted, kept_as_of } => {

@@ -26,28 +26,18 @@ impl LocalMember {
     }
 
     /// `peer` has answered a ping.
-    pub fn hear_from_hub(&mut self, peer: NodeId, is_attached: bool, is_behind_large: bool) {
+    pub fn hear_from_hub(&mut self, peer: NodeId, is_attached: bool) {
         if is_attached {
             self.heartbeat.hear_answer(peer);
         }
         if self.hub == Some(peer) {
-            self.stalls.hear_answer(is_attached, is_behind_large);
+            self.stalls.hear_answer(is_attached);
         }
     }
 
-    pub fn hear_echo(&mut self, cx: &Context, peer: NodeId) {
+    pub fn hear_echo(&mut self, peer: NodeId) {
         if self.hub == Some(peer) {
             let opened = self.txns.values().map(|txn| txn.patient_since());
-            if self.is_led
-                && self.stalls.has_waited_for_large(cx)
-                && let Some(oldest) = opened.clone().min()
-            {
-                self.lease.note_late_packet(
-                    cx.outbox.view(),
-                    cx.now - oldest,
-                    cx.settings.timing.give_up_after,
-                );
-            }
             self.stalls.hear_echo(opened.chain(self.scans.asked_at()));
         }
     }

@@ -4,7 +4,6 @@
 //! That is a *stall*. It then tests ways through other nodes, and takes a *detour* by one that answers.
 //!
 //! Invariant: it leaves the usual way only when its session or its connection is lost anyway. So a link that is merely slow finishes its transfer.
-//! A hub also fences a member whose line is only narrow. So behind a large packet, a fence counts only after a longer wait.
 //!
 //! If no way is better, small packets still get through between the stalls, and renew the [lease](super::lease). So after
 //! a streak of stalls the member gives up as if that had run out, unless it has a new way to try.
@@ -16,7 +15,8 @@ use crate::types::messages::ControlMessage;
 use crate::types::view::View;
 use crate::types::{NodeId, Rare, Time};
 
-/// So many nodes are tested, in turn. A cluster in trouble must not open every link that it has.
+/// So many nodes are tested, in turn, and others only once a detour has failed. A cluster in trouble must not open every
+/// link that it has.
 const WAYS: usize = 8;
 /// A detour is dropped if a probe has been out for so many of the longest round trips.
 const PATIENCE: u32 = 3;
@@ -26,14 +26,13 @@ const STALLS_IN_A_STREAK: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Stalls {
-    /// The next to be tested comes first.
     ways: Vec<NodeId>,
+    /// Those of them that are being tested. The next comes first.
+    sample: Vec<NodeId>,
     /// When the first probe went that no echo has followed.
     probed: Option<Time>,
     /// Whether the member is attached, if the hub has since said so on the control lane.
     answer: Option<bool>,
-    /// Whether a large packet, either way, may be ahead of that probe or its echo.
-    is_behind_large: bool,
     next_look: Time,
     /// When it last took a detour.
     chosen_at: Time,
@@ -60,8 +59,7 @@ pub(super) fn ways(view: &View, me: NodeId, hub: Option<NodeId>) -> Vec<NodeId> 
         return Vec::new();
     }
     let others = view.members.iter().map(|member| member.id).filter(|&id| id != me && Some(id) != hub);
-    let step = view.members.len().div_ceil(WAYS + 2).max(1);
-    others.skip(usize::from(me.0) % step).step_by(step).collect()
+    others.collect()
 }
 
 impl Stalls {
@@ -83,7 +81,6 @@ impl Stalls {
     pub fn probe(&mut self, cx: &mut Context, hub: NodeId) {
         if self.probed.is_none() {
             (self.probed, self.answer, cx.outbox.detours.tested) = (Some(cx.now), None, None);
-            self.is_behind_large = cx.outbox.may_carry_large(cx.now, &cx.settings.timing, hub);
         }
         cx.probe(hub);
     }
@@ -100,15 +97,8 @@ impl Stalls {
         self.streak.has_refused = true;
     }
 
-    pub fn hear_answer(&mut self, is_attached: bool, is_behind_large: bool) {
+    pub fn hear_answer(&mut self, is_attached: bool) {
         self.answer = Some(is_attached);
-        self.is_behind_large |= is_behind_large;
-    }
-
-    /// Whether a narrow line would explain why the probe is still out.
-    pub fn may_be_narrow(&self, cx: &Context) -> bool {
-        self.is_behind_large
-            && self.probed.is_some_and(|at| cx.now - at < cx.settings.timing.longest_transfer())
     }
 
     /// A link that is plainly dead is for the leader to mend. And each detour in vain may cost the others a turn that
@@ -120,6 +110,15 @@ impl Stalls {
         cx.outbox.detours.tested.filter(|&via| self.answer.is_some() && !is_in_vain(via))
     }
 
+    fn next_way(&mut self, cx: &mut Context) -> Option<NodeId> {
+        if self.sample.is_empty() {
+            self.sample = cx.rng.choose_multiple(self.ways.iter().copied(), WAYS);
+        }
+        let via = *self.sample.first()?;
+        self.sample.rotate_left(1);
+        Some(via)
+    }
+
     fn streak_goes_on(&self, cx: &Context) -> bool {
         let is_soon = |at: Time| at - self.streak.ended < cx.settings.timing.give_up_after;
         self.streak.count > 0 && self.probed.is_some_and(is_soon)
@@ -129,15 +128,12 @@ impl Stalls {
         cx.now - self.chosen_at >= cx.settings.timing.longest_round_trip() * TERM
     }
 
-    /// Whether an echo that comes now has waited for a large packet, and so long that the hub may have fenced this member.
-    pub fn has_waited_for_large(&self, cx: &Context) -> bool {
-        self.is_behind_large && self.probed.is_some_and(|at| cx.now - at > cx.settings.timing.turn_deadline)
-    }
-
     /// The echo may be behind large values that are still moving.
     fn overdue_at(&self, cx: &Context, hub: NodeId, round_trips: u32) -> Time {
         let patience = cx.settings.timing.longest_round_trip() * round_trips;
-        self.probed.map_or(Time::NEVER, |at| at.max(cx.outbox.busy_at(hub)) + patience)
+        let hop = cx.outbox.detours.via(hub).unwrap_or(hub);
+        self.probed
+            .map_or(Time::NEVER, |at| at.max(cx.outbox.busy_at(hub)).max(cx.outbox.narrow_at(hop)) + patience)
     }
 
     /// Messages are lost anyway. If the link is stalled, it takes the best way that it knows.
@@ -152,6 +148,9 @@ impl Stalls {
         let new_way = via.filter(|via| !self.streak.tried.contains(via));
         self.streak.tried.extend(new_way);
         self.streak.is_on_new_way = new_way.is_some();
+        if cx.outbox.detours.via(hub).is_some() && self.ways.len() > WAYS {
+            self.sample.clear();
+        }
         if via.is_some() {
             self.chosen_at = cx.now;
             cx.reached(Rare::DetourTaken);
@@ -190,12 +189,13 @@ impl Stalls {
         let is_fenced = session.hub().is_some() && (session.id().is_none() || self.answer == Some(false));
         let has_better_way = cx.now >= overdue_at && is_fenced && self.better_way(cx).is_some();
         let is_lost = has_better_way || is_on_detour && cx.now >= self.overdue_at(cx, hub, PATIENCE);
-        if is_lost && !self.may_be_narrow(cx) {
+        if is_lost {
             return (self.next_look, true);
         }
         self.probe(cx, hub);
-        if let Some(&via) = self.ways.first().filter(|_| cx.now >= overdue_at) {
-            self.ways.rotate_left(1);
+        if cx.now >= overdue_at
+            && let Some(via) = self.next_way(cx)
+        {
             Links::test_detour(&mut cx.for_links(), hub, via);
             cx.send_control(hub, ControlMessage::PingHub);
         }

@@ -56,7 +56,8 @@ impl Node {
                     self.expel(id, breach);
                 }
             }
-            (Content::Packet(_), LineStage::Standing) => {}
+            (Content::Unfinished, LineStage::Seated(seat)) => self.client.receive_unfinished(seat),
+            (Content::Packet(_), LineStage::Standing) | (Content::Unfinished, _) => {}
             (Content::Knock(knock), LineStage::Standing) => {
                 line.stage = LineStage::Knocked(knock);
                 self.answer_knock(id);
@@ -215,7 +216,7 @@ impl Node {
         to.is_seat()
             && self.view.as_ref().is_none_or(|view| Member::find(&view.members, to).is_none())
             && match &packet.body {
-                Body::Control(message) => matches!(**message, ControlMessage::IsAttached { .. }),
+                Body::Control(message) => matches!(**message, ControlMessage::IsAttached(_)),
                 _ => true,
             }
     }

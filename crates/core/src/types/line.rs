@@ -57,6 +57,8 @@ pub(crate) enum Content {
     /// The view has ended: knock again.
     Unseated,
     News(News),
+    /// From this end's own driver.
+    Unfinished,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -101,6 +103,11 @@ impl Knock {
 }
 
 impl Frame {
+    /// For a driver to hand over after each read that brings more of a frame, but not its end.
+    pub fn unfinished() -> Frame {
+        Frame(Content::Unfinished)
+    }
+
     /// For a test that picks messages out of the traffic.
     pub fn packet(&self) -> Option<&Packet> {
         if let Content::Packet(packet) = &self.0 { Some(packet) } else { None }

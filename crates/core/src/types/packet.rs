@@ -38,8 +38,16 @@ pub(crate) enum RerouteKind {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Signal {
-    Mark { sent: u64, has_more: bool },
-    Receipt { to: Incarnation, sent: u64 },
+    Mark {
+        sent: u64,
+        has_more: bool,
+    },
+    Receipt {
+        to: Incarnation,
+        sent: u64,
+    },
+    /// More of your packet has come, but not yet its end.
+    Receiving,
 }
 
 /// What a driver carries from node to node. It is opaque, but can be serialized.

@@ -163,9 +163,9 @@ impl Timing {
         self.suspect_after * 3
     }
 
-    /// For how long a large packet excuses a link's silence.
-    pub(crate) fn longest_transfer(&self) -> Duration {
-        self.longest_round_trip() * 4
+    /// How often the sender of a packet that is long on its way hears that it moves.
+    pub(crate) fn progress_period(&self) -> Duration {
+        self.turn_deadline.min(self.suspect_after) / 8
     }
 
     /// A body may wait for a thread for as long as it may run.

@@ -180,6 +180,7 @@ impl Lines {
             self.events.push((id, Some(wire::read(payload).map_err(io::Error::other)?)));
             used += frame::HEADER + payload.len();
         }
+        self.events.extend((used == 0).then(|| (id, Some(Frame::unfinished()))));
         self.bytes_received += used as u64;
         match fresh {
             Some(fresh) => line.backlog.extend_from_slice(&fresh[used..]),

@@ -7,7 +7,7 @@ use super::socket::Socket;
 use super::{Event, FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer, READ_AT_ONCE};
 use crate::config::random_bytes;
 use crate::os::{READABLE, Readiness, WRITABLE};
-use harbor_core::Time;
+use harbor_core::{Lane, Time};
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -179,7 +179,14 @@ impl Net {
         if read.is_err() && !connection.greeted && backlog.starts_with(&TLS_ALERT) {
             return Err(Hangup::Because("it expects TLS, and this node has no [tls] section".into()));
         }
-        self.take_input(now, token, read?, backlog)
+        let (link, parsed) = (connection.link.filter(|_| connection.greeted), self.traffic.bytes_received);
+        self.take_input(now, token, read?, backlog)?;
+        #[cfg(feature = "faults")]
+        let link = link.filter(|&(peer, _)| self.injector.reaches(peer));
+        if let Some((peer, Lane::Data)) = link.filter(|_| self.traffic.bytes_received == parsed) {
+            self.events.push(Event::Unfinished(peer));
+        }
+        Ok(())
     }
 
     #[cold]

@@ -57,6 +57,10 @@ impl Injector {
     pub fn is_active(&self) -> bool {
         self.active
     }
+
+    pub fn reaches(&self, peer: NodeId) -> bool {
+        self.conditions.reaches(peer)
+    }
 }
 
 impl Net {

@@ -99,12 +99,13 @@ impl End {
         self.net.flush(now);
         let sharing = self.net.events.extract_if(.., |event| matches!(event, Event::SharesDevice(..)));
         self.shares_device |= sharing.count() > 0;
+        self.net.events.retain(|event| !matches!(event, Event::Unfinished(_)));
         self.heard.extend(self.net.events.drain(..).map(|event| match event {
             Event::Packet(_, mut packet) => {
                 self.batches.extend(packet.batch_mut().map(std::mem::take).filter(|batch| !batch.is_empty()));
                 Some(number(&packet))
             }
-            Event::Broken(..) | Event::SharesDevice(..) => None,
+            Event::Broken(..) | Event::SharesDevice(..) | Event::Unfinished(_) => None,
         }));
     }
 

@@ -273,6 +273,7 @@ impl Driver {
         for event in net.events.drain(..) {
             match event {
                 net::Event::Packet(from, packet) => node.receive(now, from, packet),
+                net::Event::Unfinished(from) => node.receive_unfinished(now, from),
                 net::Event::Broken(peer, lane) => node.link_broken(now, peer, lane),
                 net::Event::SharesDevice(peer, incarnation) => node.shares_device(peer, incarnation),
             }

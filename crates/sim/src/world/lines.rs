@@ -22,6 +22,8 @@ pub(super) enum LineWord {
     Welcome,
     /// With its number. The network may lose one, and then carry the next before the sender has heard of that.
     Frame(u64, Frame),
+    /// Nobody sends this. More of the next word has come.
+    Unfinished,
     Close,
 }
 
@@ -238,7 +240,8 @@ impl<B: Body> World<B> {
                 end.received += 1;
                 party.receive_frame(clock, end.name, frame);
             }
-            (LineWord::Close, None) => {}
+            (LineWord::Unfinished, Some(end)) => party.receive_frame(clock, end.name, Frame::unfinished()),
+            (LineWord::Close | LineWord::Unfinished, None) => {}
             // As TCP does, it answers with a reset.
             _ => {
                 open.remove(&line).inspect(|end| party.line_closed(clock, end.name));

@@ -152,6 +152,7 @@ enum Event {
 enum Input<B> {
     Packet(NodeId, Packet),
     Line(NodeId, LineId, Box<LineWord>),
+    Unfinished(NodeId),
     Broken(NodeId, Lane),
     Disk(OpId, File, OpResult),
     Played(Played),
@@ -303,6 +304,15 @@ impl<B: Body> World<B> {
         if network_at == next {
             match self.network.step() {
                 Some(Arrival::Packet(ends, cargo)) => self.arrive(ends, Some(cargo)),
+                Some(Arrival::Unfinished(ends)) => {
+                    let input = match self.network.first_in_flight(ends) {
+                        Some(&Cargo::Line(line, _)) => {
+                            Input::Line(ends.from, line, Box::new(LineWord::Unfinished))
+                        }
+                        _ => Input::Unfinished(ends.from),
+                    };
+                    self.give(ends.to, input);
+                }
                 Some(Arrival::Broken(ends)) => self.arrive(ends, None),
                 None => {}
             }
@@ -357,6 +367,7 @@ impl<B: Body> World<B> {
         match input {
             Input::Packet(from, packet) => member(node).receive(clock, from, packet),
             Input::Line(from, line, word) => self.hear_on_line(id, from, line, *word),
+            Input::Unfinished(from) => member(node).receive_unfinished(clock, from),
             Input::Broken(peer, _) if is_of_guest => lines.lose(node, clock, peer),
             Input::Broken(peer, lane) => member(node).link_broken(clock, peer, lane),
             Input::Disk(op, file, result) => member(node).disk_done(clock, op, file, result),
@@ -682,6 +693,7 @@ impl<B: Body> fmt::Debug for Input<B> {
         match self {
             Input::Packet(from, packet) => write!(f, "n{from} {packet:?}"),
             Input::Line(from, line, word) => write!(f, "n{from} {line:?} {word:?}"),
+            Input::Unfinished(from) => write!(f, "more of a packet from n{from}"),
             Input::Broken(peer, lane) => write!(f, "{lane:?} link with n{peer} broken"),
             Input::Disk(op, file, result) => {
                 write!(f, "{op:?} on {file:?}: {:?}", result.as_ref().map(Vec::len))

@@ -12,6 +12,9 @@ use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::time::Duration;
 
+/// How often a process reads more of a packet that crosses a narrow line.
+const READ_PERIOD: Duration = Duration::from_millis(30);
+
 pub(crate) struct Network<P> {
     model: NetworkModel,
     rng: Rng,
@@ -67,6 +70,8 @@ pub(crate) struct Ends {
 #[derive(Debug, PartialEq)]
 pub(crate) enum Arrival<P> {
     Packet(Ends, P),
+    /// More of the first packet in flight has crossed a narrow line.
+    Unfinished(Ends),
     Broken(Ends),
 }
 
@@ -176,6 +181,9 @@ impl<P: Debug> Network<P> {
             at = in_flight.back().map_or(at, |&(ahead, _)| at.max(ahead)) + takes(&packet);
         }
         self.enqueue(link, at, Item::Packet(packet));
+        if self.links[link].in_flight.len() == 1 {
+            self.look_at(link, self.links[link].next_read(now + delay, at));
+        }
     }
 
     /// Draws the fate of the next packet on a lossy link. It needs its acknowledgement too. TCP doubles its wait after each loss, and gives up in the end.
@@ -220,7 +228,7 @@ impl<P: Debug> Network<P> {
             false => self.deliver_head(now, link),
         };
         if let (None, Some(&(at, _))) = (self.links[link].blocked_since, self.links[link].in_flight.front()) {
-            self.look_at(link, at.max(now));
+            self.look_at(link, self.links[link].next_read(now, at).max(now));
         }
         arrival
     }
@@ -229,7 +237,13 @@ impl<P: Debug> Network<P> {
         let link = &mut self.links[index];
         let ends = link.ends;
         link.blocked_since = None;
-        link.in_flight.front().filter(|(at, _)| *at <= now)?;
+        let (at, item) = link.in_flight.front()?;
+        if *at > now {
+            let is_read = matches!(self.hosts[usize::from(ends.to.0)].state, HostState::Running(life) if link.leads_to(life));
+            let is_moving =
+                link.takes.is_some() && link.lost_since.is_none() && matches!(item, Item::Packet(_));
+            return (is_read && is_moving && ends.lane == Lane::Data).then_some(Arrival::Unfinished(ends));
+        }
         let (_, item) = link.in_flight.pop_front()?;
         match (item, self.hosts[usize::from(ends.to.0)].state) {
             (Item::Reset(life), state) => {
@@ -471,6 +485,10 @@ impl<P: Debug> Network<P> {
 impl<P: Debug> Link<P> {
     fn leads_to(&self, life: Life) -> bool {
         !matches!(self.connection, Connection::To(other) if other != life)
+    }
+
+    fn next_read(&self, now: Time, whole_at: Time) -> Time {
+        if self.takes.is_some() { whole_at.min(now + READ_PERIOD) } else { whole_at }
     }
 
     /// Returns whether any packets were lost.

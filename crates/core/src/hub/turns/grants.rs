@@ -61,6 +61,11 @@ impl Turns {
         }
     }
 
+    /// Whether the values of its turns would keep a line of 64 kbit/s for a second.
+    pub fn has_lent_much(&self, member_index: MemberIndex) -> bool {
+        self.windows.get(&member_index).is_some_and(|window| window.bytes >= 8 << 10)
+    }
+
     fn grant(&mut self, cx: &mut Context, number: u64, table: &ObjectTable, sessions: &mut SessionTable) {
         let turn = self.turns.get_mut(&number).expect("a turn that is granted is open");
         assert!(

@@ -112,7 +112,13 @@ impl MemberStream {
     }
 
     pub fn has_room(&self, cx: &Context) -> bool {
+        // Its grants would queue behind all that a narrow line has yet to carry.
+        let is_on_narrow_line = |oldest: &Dealt| {
+            let overdue_at = oldest.at + cx.settings.timing.suspect_after;
+            cx.now > overdue_at && cx.outbox.narrow_at(self.member) > overdue_at
+        };
         self.is_answering()
+            && !self.unacknowledged.first().is_some_and(is_on_narrow_line)
             && (self.unacknowledged.len() as u64) < cx.settings.limits.epochs_in_flight.max(1)
             && self.unacknowledged.iter().map(|sent| sent.bytes).sum::<usize>() < QUEUE_BYTES / 2
     }

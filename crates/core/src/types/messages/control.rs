@@ -80,11 +80,7 @@ pub(crate) enum ControlMessage {
     LoadGoesOn,
     /// From a member whose transactions sleep or whose link stalls, to its hub: am I still attached?
     PingHub,
-    /// The answer, and whether a large packet may still be on its way to that member.
-    IsAttached {
-        is_attached: bool,
-        is_behind_large: bool,
-    },
+    IsAttached(bool),
     /// To the leader, or to the coordinator of a cold start: that node looks for a leader, and I hear it.
     IsStranded(NodeId),
     /// From the leader: call these nodes, which I take for dead, and tell me of any that replies.

@@ -163,6 +163,7 @@ impl<B: Body> World<B> {
                     price::SUBMIT
                 }
                 Input::Broken(..)
+                | Input::Unfinished(_)
                 | Input::Played(_)
                 | Input::Woken(_)
                 | Input::Command(_)
