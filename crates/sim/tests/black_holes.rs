@@ -426,3 +426,21 @@ fn nobody_waits_for_the_log_to_cross_the_narrow_line_of_another() {
     let ended = story.commit(hub, txn().add("berth", 1));
     assert!(ended.ended_at - ended.submitted_at < ms(400));
 }
+
+/// Each link must time out first, and again when it tries large segments once more.
+#[test]
+fn large_writes_come_to_commit_though_the_mtu_of_every_link_is_wrong() {
+    for nodes in [2, 3, 5] {
+        let mut story = Story::with(Setup { thorough: false, ..Setup::new(nodes) });
+        let all = story.nodes();
+        all.iter().for_each(|&from| all.iter().for_each(|&to| story.lose_large_segments(from, to)));
+        for (second, &node) in all.iter().cycle().take(240).enumerate() {
+            let ticket = story.submit(node, chart());
+            story.run_for(ms(1000));
+            assert!(
+                second < 120 || story.outcome(ticket) == Some(Outcome::Committed),
+                "{nodes} nodes, {second} s"
+            );
+        }
+    }
+}

@@ -190,21 +190,29 @@ fn a_member_that_has_no_data_link_to_its_next_hub_takes_a_detour() {
 }
 
 /// Only the hub has stored a large epoch, and no disk can be vouched for.
-#[test]
-fn a_cold_start_ends_beside_a_node_that_loses_large_packets() {
+fn refusals_after_a_cold_start(fault: impl Fn(&mut Story, NodeId, NodeId)) -> usize {
     let mut story = start(5);
     let hub = story.view().root;
     let others = all_but(&story, hub);
     story.commit(hub, txn().set("crane", 7));
-    others.iter().for_each(|&node| story.lose_large_packets(hub, node));
+    others.iter().for_each(|&node| fault(&mut story, hub, node));
     story.submit(hub, txn().set("chart", 1).padded_to(20_000));
     story.run_for(ms(500));
     story.nodes().into_iter().for_each(|node| story.cut_power(node));
     story.nodes().into_iter().for_each(|node| story.start(node));
     write_for(&mut story, &others, 40);
-    expect_failure(246, "the majority refused", || {
-        assert_eq!(write_for(&mut story, &others, 10), 0, "the majority refused");
-    });
+    write_for(&mut story, &others, 10)
+}
+
+#[test]
+fn a_cold_start_ends_beside_a_node_that_loses_large_packets() {
+    let refusals = refusals_after_a_cold_start(|story, from, to| story.lose_large_packets(from, to));
+    expect_failure(246, "the majority refused", || assert_eq!(refusals, 0, "the majority refused"));
+}
+
+#[test]
+fn a_cold_start_ends_beside_a_node_whose_mtu_is_wrong() {
+    assert_eq!(refusals_after_a_cold_start(|story, from, to| story.lose_large_segments(from, to)), 0);
 }
 
 /// Its root, which the operator prefers for roles, falls sick after 20 s. Returns the others too.

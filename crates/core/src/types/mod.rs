@@ -12,6 +12,7 @@ pub mod line;
 pub(crate) mod membership;
 pub(crate) mod messages;
 pub(crate) mod packet;
+pub(crate) mod path;
 pub mod planted;
 pub(crate) mod prefetch;
 pub mod quorum;

@@ -120,14 +120,24 @@ impl Net {
     }
 
     pub(super) fn write(&mut self, now: Time, token: Token) {
-        if let Err(error) = self.try_write(token) {
+        if let Err(error) = self.try_write(now, token) {
+            self.note_error(now, token, &error);
             // The peer may have said why it hung up.
             self.read(now, token);
             self.close(now, token, error.into());
         }
     }
 
-    fn try_write(&mut self, token: Token) -> io::Result<()> {
+    #[cold]
+    fn note_error(&mut self, now: Time, token: Token, error: &io::Error) {
+        if let Some(&Connection { link: Some(id), greeted, .. }) = self.connections.get(&token)
+            && error.kind() == ErrorKind::TimedOut
+        {
+            self.links.entry(id).or_default().path.note_timeout(now, greeted);
+        }
+    }
+
+    fn try_write(&mut self, now: Time, token: Token) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         let (taken, mut blocked) = connection.socket.write(&connection.preamble)?;
         connection.preamble.drain(..taken);
@@ -136,6 +146,7 @@ impl Net {
             && connection.preamble.is_empty()
             && !connection.awaits_challenge()
         {
+            connection.socket.has_small_segments = link.path.needs_small_segments(now);
             while !blocked && link.outbox.has_ready() {
                 let taken;
                 (taken, blocked) = connection.socket.write_pieces(&mut link.outbox.ready())?;
@@ -180,7 +191,8 @@ impl Net {
             return Err(Hangup::Because("it expects TLS, and this node has no [tls] section".into()));
         }
         let (link, parsed) = (connection.link.filter(|_| connection.greeted), self.traffic.bytes_received);
-        self.take_input(now, token, read?, backlog)?;
+        let fresh = read.inspect_err(|error| self.note_error(now, token, error))?;
+        self.take_input(now, token, fresh, backlog)?;
         #[cfg(feature = "faults")]
         let link = link.filter(|&(peer, _)| self.injector.reaches(peer));
         if let Some((peer, Lane::Data)) = link.filter(|_| self.traffic.bytes_received == parsed) {

@@ -3,7 +3,7 @@
 use super::frame::{self, BadFrame};
 use super::greeting::Place;
 use harbor_core::settings::Limits;
-use harbor_core::{Batch, Incarnation, Lane, NodeId, Packet, Time, wire};
+use harbor_core::{Batch, Incarnation, Lane, LinkPath, NodeId, Packet, Time, wire};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::io::IoSlice;
@@ -38,6 +38,7 @@ pub(super) struct Link {
     pub same_machine: bool,
     pub address: Option<String>,
     pub route: Route,
+    pub path: LinkPath,
     pub outbox: Outbox,
     /// Whether it is listed for the next flush.
     pub unflushed: bool,

@@ -3,7 +3,7 @@
 use super::greeting::MAX_GREETING;
 use super::transport;
 use crate::tls;
-use harbor_core::NodeId;
+use harbor_core::{LinkPath, NodeId};
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
@@ -16,6 +16,8 @@ use std::sync::Arc;
 const LARGE_BACKLOG: usize = 4 * MAX_GREETING;
 /// What a caller may send over TLS before its greeting is whole: a chain of certificates, and one full record.
 const MAX_HANDSHAKE: usize = 28 << 10;
+/// Each small segment takes a system call, and other links must have their turn.
+const SEGMENTS_AT_ONCE: usize = 256;
 
 pub(crate) struct Socket {
     stream: socket2::Socket,
@@ -24,6 +26,7 @@ pub(crate) struct Socket {
     loan: Option<Arc<Mutex<Option<HandshakeStep>>>>,
     /// Bytes that have come off the wire for TLS, which holds on to them until a message is whole.
     tls_received: usize,
+    pub has_small_segments: bool,
 }
 
 /// One step of a handshake.
@@ -45,7 +48,7 @@ impl Socket {
     /// The session's handshake may be over already.
     pub fn adopt(stream: socket2::Socket, tls: Option<rustls::Connection>) -> io::Result<Socket> {
         transport::configure(&stream)?;
-        Ok(Socket { stream, tls: tls.map(Box::new), loan: None, tls_received: 0 })
+        Ok(Socket { stream, tls: tls.map(Box::new), loan: None, tls_received: 0, has_small_segments: false })
     }
 
     /// Whether a certificate, or the kernel, says who is at the other end.
@@ -131,11 +134,13 @@ impl Socket {
         if self.loan.is_some() {
             return Ok((0, false));
         }
+        let stream: &mut dyn Write =
+            if self.has_small_segments { &mut SmallSegments(&self.stream) } else { &mut Quiet(&self.stream) };
         let Some(session) = &mut self.tls else {
             let length = pieces.iter().map(|piece| piece.len()).sum();
             let taken = match length {
                 0 => 0,
-                _ => unless_blocked(Quiet(&self.stream).write_vectored(pieces))?.unwrap_or(0),
+                _ => unless_blocked(stream.write_vectored(pieces))?.unwrap_or(0),
             };
             return Ok((taken, taken < length));
         };
@@ -149,7 +154,7 @@ impl Socket {
             if !session.wants_write() {
                 return Ok((taken, false));
             }
-            if unless_blocked(session.write_tls(&mut Quiet(&self.stream)))?.is_none() {
+            if unless_blocked(session.write_tls(stream))?.is_none() {
                 return Ok((taken, true));
             }
         }
@@ -219,6 +224,34 @@ impl AsFd for Socket {
     }
 }
 
+/// As quiet. With `MSG_EOR` the kernel joins no write to the next, and unlike a small `TCP_MAXSEG` that can be undone.
+struct SmallSegments<'a>(&'a socket2::Socket);
+
+impl Write for SmallSegments<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let segment = &bytes[..bytes.len().min(LinkPath::SMALL_SEGMENT)];
+        self.0.send_with_flags(segment, libc::MSG_NOSIGNAL | libc::MSG_EOR)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        let mut taken = 0;
+        for segment in
+            slices.iter().flat_map(|slice| slice.chunks(LinkPath::SMALL_SEGMENT)).take(SEGMENTS_AT_ONCE)
+        {
+            match self.write(segment) {
+                Ok(count) if count == segment.len() => taken += count,
+                Err(error) if taken == 0 => return Err(error),
+                short => return Ok(taken + short.unwrap_or(0)),
+            }
+        }
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 fn count_read(result: io::Result<usize>) -> io::Result<usize> {
     match unless_blocked(result)? {
         Some(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end")),
@@ -238,6 +271,26 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
 mod tests {
     use super::*;
     use std::os::unix::net::UnixStream;
+
+    #[test]
+    fn small_segments_carry_every_byte_once_though_the_socket_fills() {
+        // Such a pair keeps each write apart.
+        let (near, mut far) =
+            socket2::Socket::pair(socket2::Domain::UNIX, socket2::Type::SEQPACKET, None).unwrap();
+        let mut socket = Socket { has_small_segments: true, ..Socket::new(near, None, None).unwrap() };
+        socket.stream.set_send_buffer_size(8 << 10).unwrap();
+        let sent = Vec::from_iter((0..100_000u32).flat_map(u32::to_le_bytes));
+        let (mut received, mut segment) = (Vec::new(), [0; 4096]);
+        while received.len() < sent.len() {
+            let end = received.len() + socket.write(&sent[received.len()..]).unwrap().0;
+            while received.len() < end {
+                let count = far.read(&mut segment).unwrap();
+                assert!(count <= LinkPath::SMALL_SEGMENT);
+                received.extend_from_slice(&segment[..count]);
+            }
+        }
+        assert!(received == sent);
+    }
 
     #[test]
     fn a_greeting_that_trickles_in_takes_little_room() {

@@ -337,6 +337,14 @@ impl<B: Body> World<B> {
         }
     }
 
+    /// For good, that link's MTU is less than its ends believe. Small segments get past this, and not past
+    /// [`World::lose_large_packets`], which is like such a fault beyond a proxy.
+    pub fn lose_large_segments(&mut self, from: NodeId, to: NodeId) {
+        for ends in Ends::both_lanes(from, to) {
+            self.network.limit_mtu(ends, Box::new(|packet| packet.bytes() > 1400));
+        }
+    }
+
     pub fn carry_large_packets(&mut self) {
         self.network.unstick(self.now);
     }

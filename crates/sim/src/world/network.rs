@@ -6,7 +6,7 @@
 
 use super::agenda::Agenda;
 use fastrand::Rng;
-use harbor_core::{Lane, NodeId, Time};
+use harbor_core::{Lane, LinkPath, NodeId, Time};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::fmt::Debug;
@@ -109,6 +109,10 @@ struct Link<P> {
     hold: Hold<P>,
     /// Such a packet never gets through, and blocks the connection as a cut does.
     sticks_at: Option<Trigger<P>>,
+    /// The same, unless its sender uses small segments.
+    exceeds_mtu: Option<Trigger<P>>,
+    /// What the sending process has made of its timeouts.
+    path: LinkPath,
     /// The chance that a packet is lost, each time that it is sent.
     loss: f64,
     lost_since: Option<Time>,
@@ -222,7 +226,7 @@ impl<P: Debug> Network<P> {
         if self.links[link].is_held() {
             return None;
         }
-        let arrival = match self.is_blocked(self.links[link].ends) || self.links[link].is_stuck() {
+        let arrival = match self.is_blocked(self.links[link].ends) || self.links[link].is_stuck(now) {
             true => self.wait_or_time_out(now, link),
             false if self.is_lost(now, link) => None,
             false => self.deliver_head(now, link),
@@ -262,8 +266,8 @@ impl<P: Debug> Network<P> {
     }
 
     fn wait_or_time_out(&mut self, now: Time, index: usize) -> Option<Arrival<P>> {
-        let link = &mut self.links[index];
-        let ends = link.ends;
+        let ends = self.links[index].ends;
+        let (can_open, link) = (!self.is_blocked(ends), &mut self.links[index]);
         if link.in_flight.is_empty() {
             link.blocked_since = None;
             return None;
@@ -273,6 +277,7 @@ impl<P: Debug> Network<P> {
             self.look_at(index, deadline);
             return None;
         }
+        link.path.note_timeout(now, can_open || matches!(link.connection, Connection::To(_)));
         // Whoever waited for a packet to get through, or for word of a reset, gives up by itself.
         if link.close() {
             link.blocked_since = link.blocked_since.filter(|_| !link.in_flight.is_empty());
@@ -292,6 +297,8 @@ impl<P: Debug> Network<P> {
                 blocked_since: None,
                 hold: Hold::No,
                 sticks_at: None,
+                exceeds_mtu: None,
+                path: LinkPath::default(),
                 loss: 0.0,
                 lost_since: None,
                 passed_at: Time(0),
@@ -369,6 +376,10 @@ impl<P: Debug> Network<P> {
     /// What it had sent may or may not have left the machine. With power, its kernel resets its connections.
     pub fn process_died(&mut self, now: Time, node: NodeId, has_power: bool) {
         self.hosts[usize::from(node.0)].state = if has_power { HostState::Refusing } else { HostState::Dark };
+        self.links
+            .iter_mut()
+            .filter(|link| link.ends.from == node)
+            .for_each(|link| link.path = LinkPath::default());
         let mut resets = Vec::new();
         for link in self.links.iter_mut().filter(|link| link.connection != Connection::Closed) {
             if link.ends.from == node {
@@ -445,6 +456,11 @@ impl<P: Debug> Network<P> {
         self.links[link].sticks_at = Some(trigger);
     }
 
+    pub fn limit_mtu(&mut self, ends: Ends, exceeds: Trigger<P>) {
+        let link = self.link(ends);
+        self.links[link].exceeds_mtu = Some(exceeds);
+    }
+
     pub fn unstick(&mut self, now: Time) {
         self.links.iter_mut().for_each(|link| link.sticks_at = None);
         self.retransmit(now);
@@ -499,8 +515,10 @@ impl<P: Debug> Link<P> {
         self.in_flight.len() < before
     }
 
-    fn is_stuck(&self) -> bool {
-        matches!((&self.sticks_at, self.in_flight.front()), (Some(sticks), Some((_, Item::Packet(packet)))) if sticks(packet))
+    fn is_stuck(&self, now: Time) -> bool {
+        let Some((_, Item::Packet(packet))) = self.in_flight.front() else { return false };
+        let holds = |trigger: &Option<Trigger<P>>| trigger.as_ref().is_some_and(|holds| holds(packet));
+        holds(&self.sticks_at) || holds(&self.exceeds_mtu) && !self.path.needs_small_segments(now)
     }
 
     fn is_held(&mut self) -> bool {
