@@ -1,7 +1,9 @@
 //! Whether enough members can work, by what the detector knows of each.
 
 use super::detector::{FailureDetector, Peer};
+use super::lag::VERDICT;
 use crate::types::membership::Member;
+use crate::views::context::ControlContext;
 
 impl FailureDetector {
     /// Whether a majority of them must include some that are unready.
@@ -17,4 +19,13 @@ impl FailureDetector {
         self.peers.values().any(|peer| peer.has_hung_disk() || peer.waits_in_vain)
             && 2 * peers.filter(|peer| peer.is_ready() && !peer.waits_in_vain).count() <= members.len()
     }
+}
+
+/// If an epoch cannot be durable without a slow member, every commit is as slow.
+pub(super) fn count_quick(cx: &ControlContext, members: &[Member], detector: &FailureDetector) -> usize {
+    let is_up = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::is_up);
+    members
+        .iter()
+        .filter(|member| is_up(member) && detector.lag_of(member.id, VERDICT) <= cx.timeouts.lag)
+        .count()
 }

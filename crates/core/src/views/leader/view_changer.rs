@@ -6,7 +6,7 @@
 use super::connectivity::ConnectivityMatrix;
 use super::detector::{FailureDetector, Peer, Standing};
 use super::fallback::Fallback;
-use super::lag::VERDICT;
+use super::majority::count_quick;
 use super::next_members::{is_admitted, needs_a_hung_disk, wanted_members};
 use super::slow_holders::{self, SlowHolders};
 use crate::types::Rare;
@@ -490,13 +490,4 @@ fn needed<'a>(
             .needed()
             .filter_map(|node| Some((*placement.holders.get(&node)?, detector.peers.get(&node)?)))
     })
-}
-
-/// If an epoch cannot be durable without a slow member, every commit is as slow.
-fn count_quick(cx: &ControlContext, members: &[Member], detector: &FailureDetector) -> usize {
-    let is_up = |member: &Member| detector.peers.get(&member.id).is_some_and(Peer::is_up);
-    members
-        .iter()
-        .filter(|member| is_up(member) && detector.lag_of(member.id, VERDICT) <= cx.timeouts.lag)
-        .count()
 }

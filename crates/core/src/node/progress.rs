@@ -1,0 +1,35 @@
+//! The signs by which the two ends of a link tell one that is slow from one that is dead.
+
+use super::Node;
+use crate::roles::Roles;
+use crate::types::messages::ControlMessage;
+use crate::types::packet::{Body, Packet, Signal};
+use crate::types::{NodeId, Time};
+
+impl Node {
+    /// For each read on the data lane that brings more of a packet, but not its end. That tells a narrow link from a dead one.
+    pub fn receive_unfinished(&mut self, now: Time, from: NodeId) {
+        self.client.cx.advance(now);
+        self.client.receive_unfinished(from);
+    }
+
+    #[cold]
+    pub(super) fn answer_ping(&mut self, member: NodeId) {
+        let is_attached =
+            self.roles.as_mut().and_then(Roles::hub_mut).is_some_and(|hub| hub.is_attached(member));
+        self.client.cx.send_control(member, ControlMessage::IsAttached(is_attached));
+    }
+
+    /// A hub that no request reaches has nothing to commit. So it makes an epoch, which stalls if the fault is its own.
+    pub(super) fn test_own_links(&mut self, member: NodeId) {
+        self.log.note_deaf_member(member);
+        self.client.member.test_as_hub(&mut self.client.cx);
+    }
+
+    /// Whether it only says that a member is still receiving the log, while others wait for that member.
+    #[inline]
+    pub(super) fn is_no_excuse(&self, from: NodeId, packet: &Packet) -> bool {
+        matches!(packet.body, Body::Flow(Signal::Receiving))
+            && self.roles.as_ref().and_then(Roles::hub).is_some_and(|hub| hub.is_held_up_by(from))
+    }
+}
