@@ -44,7 +44,7 @@ Routes between any two nodes would keep the roles spread. We did not build them:
 A link may pass calls, and lose [large packets](bugs/169-link-loses-large-packets.md) or [many of any size](bugs/190-link-loses-many-packets.md). Only a member that waits for its hub can see that. From format 28 on:
 - Its link *stalls* when a probe has been out for 1.2 s, and no large values are moving. It then tests one of eight other nodes every 0.4 s, and pings the hub on the control lane.
 - It takes a *detour* if a test has come back, the hub has answered a ping, and its session or its connection is lost anyway. So a slow link finishes its transfer, and a dead one is left to the leader.
-- Behind a packet of 8 kB or more, either way, the line may [only be narrow](bugs/218-detours-on-a-narrow-line.md). Then only a broken connection counts, until the probe has been out for 4.8 s.
+- A line may [only be narrow](bugs/218-detours-on-a-narrow-line.md). It does not stall while [its bytes move](link-progress.md).
 - Only the data lane goes that way. The hub answers by the way that the member's newest packet came.
 - A detour ends if its first hop breaks, if a probe has been out for 3.6 s, if the member gets another hub, or once it has lasted a minute and the member is idle.
 - After three stalls in a row that together last a lease, the member refuses what has waited that long. But for two leases, [a way not yet tried](bugs/220-several-bad-ways.md) gets its chance first. While the stalls go on, it then takes a way that has failed only once a minute.

@@ -1,6 +1,6 @@
 # 220. A member refuses while it tries several ways that lose large packets
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester. It is what is left of [bug 219](219-three-detours-then-refusals.md).
 
@@ -13,14 +13,13 @@
 **Fix, in part.** Each way that the member has not yet tried renews its lease, for the first two leases of a streak (`member/stalls.rs`).
 In the simulator that gets a request of 5 kB past seven bad ways, and one of 100 kB, for which it waits longer on each, past two.
 
-**Left.** More bad ways than that. And in a large cluster it tests only a sample of the nodes, which may all be bad. Refusing only once every way has failed would hold requests for minutes.
-A tester also saw a member refuse for 30 to 50 s after its ways were mended, since it tries one that has failed only once a minute. Trying sooner costs the others a turn that never ends, each time.
+**Fix, of the rest.** In a large cluster it tested one fixed sample of the nodes, which might all be bad. It now draws a new sample after each detour that fails.
+And where the cause is a wrong MTU, the links [mend themselves](../link-progress.md#small-segments).
 
-**Test.** In `crates/sim/tests/black_holes.rs`, `a_member_with_several_bad_ways_refuses_nothing` was expected to fail, and passes. `a_member_whose_every_tested_way_is_bad_refuses_nothing` is expected to fail.
-On real nodes the tester's request committed after 9 s.
+**Test.** In `crates/sim/tests/black_holes.rs`, `a_member_with_several_bad_ways_refuses_nothing` and `a_member_whose_every_tested_way_is_bad_refuses_nothing`. Both were expected to fail.
+On real nodes the tester's request committed after 9 s, with the first part.
 
-**Review.** A tester attacked it, on no more than 15 nodes, and it held. A member that is cut off still fails its requests at 8 s.
+**Review.** A tester attacked the first part, on no more than 15 nodes, and it held. A member that is cut off still fails its requests at 8 s.
 
-**Cost.** A member that no way helps refuses after 11 to 21 s, where it took 8 to 15. A real one that had first to lose its roles took 26 s.
-
-**Known issue.** If a member's links to its hub and to many other nodes all lose large packets, its large requests may get `UNKNOWN` though it has sound links to a majority. That takes several bad ways in a row, of the eight or so that it tests; if all of those are bad, it lasts as long as the fault, and up to a minute after some are mended. Send the requests again with their tokens, at another node, and mend the MTU.
+**Cost.** A member that no way helps refuses after 11 to 21 s, where it took 8 to 15. So does one that draws only bad ways for that long.
+It tries a way that has failed only once a minute, since each try costs the others a turn that never ends.

@@ -1,6 +1,6 @@
 # 237. Sound nodes refuse while the roles leave nodes whose data links fail
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A developer. It is what is left of bugs [201](201-hub-loses-large-packets.md), [214](214-sick-leader-keeps-every-role.md) and [227](227-recovery-beside-a-sick-minority.md).
 
@@ -13,10 +13,10 @@ The fallback is called off after 8 s of service, then 16, and so on up to 8 minu
 **Tried.** The fixes of those bugs made the pause end. Tests of links with large packets [were undone](169-link-loses-large-packets.md).
 Not built: a lease that the leader's word of a new view renews. A member that no hub reaches would then hold its callers for longer.
 
-**Test.** `nobody_else_refuses_while_the_roles_leave_a_sick_minority` in `crates/sim/tests/sick_nodes.rs` is expected to fail.
+**Fix.** Once a view has stalled, the leader's probe [calls on the data lane too](../link-progress.md#calls-on-the-data-lane). One view then leaves all sick nodes out, and none is tried again while its links are dead.
 
-**Review.** None, as there is no fix.
+**Test.** `nobody_else_refuses_while_the_roles_leave_a_sick_minority` in `crates/sim/tests/sick_nodes.rs`, which was expected to fail, and `a_sick_node_is_not_tried_again_until_its_links_are_mended`.
 
-**Cost.** None.
+**Review.** None yet.
 
-**Known issue.** If the data links of role holders or of the leader fail, or lose large packets, while their heartbeats pass, commits pause until the roles have reached sound nodes. With several such nodes that takes 10 to 20 s, or half a minute and more if the leader is among them, and sound nodes may refuse meanwhile. An outage of the majority may leave even a single such node as the leader. The pause may come back, ever more seldom, while the fault lasts. Stop the faulty nodes, or mend their links, and send refused requests again with their tokens.
+**Cost.** Such a probe opens data connections among its sample. A fault that lets a small call pass, and that small segments do not get past, is still found by trial: see [bug 670](670-faults-that-pass-a-call.md).

@@ -249,8 +249,8 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [217](217-a-flattened-option-hides-an-error.md) | A flattened `Option` that no longer fits reads as `None` | fixed |
 | [218](218-detours-on-a-narrow-line.md) | On a line that is only narrow, a member takes detours, and refuses more | fixed |
 | [219](219-three-detours-then-refusals.md) | After three detours a member refuses for a minute, even if each has worked | fixed |
-| [220](220-several-bad-ways.md) | A member refuses while it tries several ways that lose large packets | open |
-| [221](221-large-write-on-a-narrow-line.md) | A large write over a narrow line is refused | open |
+| [220](220-several-bad-ways.md) | A member refuses while it tries several ways that lose large packets | fixed |
+| [221](221-large-write-on-a-narrow-line.md) | A large write over a narrow line is refused | fixed |
 | [222](222-not-serving-while-it-commits.md) | `status` calls a cluster unavailable while it commits | fixed |
 | [223](223-crash-loop-holds-up-a-forced-start.md) | A node in a crash loop holds up the forced start that is to remove it | fixed |
 | [224](224-old-root-of-a-forced-view.md) | One node of an older release makes a forced start drop a slow survivor's log | fixed |
@@ -266,7 +266,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | limit |
 | [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | fixed |
 | [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
-| [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | open |
+| [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | fixed |
 | [238](238-forged-place-in-a-listing.md) | A forged place in a listing overflows | fixed |
 | [239](239-a-variant-reads-as-a-smaller-one.md) | A variant of an untagged enum that no longer fits reads as a smaller one | fixed |
 | [240](240-an-upgrade-is-given-invented-data.md) | A typed `get` gives a type's own code data that nobody stored | fixed |
@@ -279,7 +279,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [247](247-field-that-is-only-read.md) | A field that is read and no longer written can be changed with no error | fixed |
 | [248](248-hung-disk-during-a-removal.md) | One disk that hangs during a `remove` stops a sound majority | fixed |
 | [249](249-change-of-membership-keeps-failing.md) | A change of membership that cannot be stored stops a sound majority | fixed |
-| [250](250-tries-at-a-change-of-membership.md) | Tries at a change of membership fail requests while the new members' data links are dead | open |
+| [250](250-tries-at-a-change-of-membership.md) | Tries at a change of membership fail requests while the new members' data links are dead | fixed |
 | [251](251-up-waits-for-a-removed-node.md) | `cluster up` waits for a node that has been removed | fixed |
 | [357](357-joiner-with-no-http-port.md) | `add` cannot admit an embedded joiner that has no HTTP port | fixed |
 | [252](252-failed-forced-start-drops-later-writes.md) | A forced start that has failed drops the later writes of nodes that turn up | fixed |
@@ -378,6 +378,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [530](530-hottest-objects-keep-their-backlog.md) | At the peak, the hottest objects do not work off a backlog | open |
 | [540](540-guest-lingers-with-the-minority.md) | A guest lingers at members that are cut off | fixed |
 | [560](560-python-errors-mislead.md) | Two of Python's errors send the user the wrong way | fixed |
+| [670](670-faults-that-pass-a-call.md) | Roles leave nodes whose data links pass only a call by trial | open |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
