@@ -81,7 +81,7 @@ In the third only the client was starved, and it took a minute for 160 to 280 co
 | `EVAL_RO` on a large hash waits for a writer | Real: [bug 157](bugs/157-reader-of-large-collection-waits.md) |
 | Long bodies on other nodes exhaust a shutdown's patience | Real: [bug 158](bugs/158-shutdown-gives-up-in-a-queue.md) |
 | An overfull list cannot be renamed to a very long key | Real: [bug 159](bugs/159-overfull-collection-cannot-be-renamed.md) |
-| A fallback that is called off gives roles back to a node that is still sick | Real, if that node is preferred for roles, but no promise is broken. Commits pause for 4 to 9 s, half as often each time, down to once in nine minutes. On 3 to 16 simulated nodes that refused nothing: `a_fallback_that_is_called_off_too_soon_fails_no_transaction`. The search found [bug 241](bugs/241-sick-hub-of-an-old-view.md) |
+| A fallback that is called off gives roles back to a node that is still sick | Real, if that node is preferred for roles, but no promise is broken. Commits pause for 4 to 9 s, half as often each time, down to once in nine minutes. On 3 to 16 simulated nodes that refused nothing. Now [a probe comes first](link-progress.md#calls-on-the-data-lane). The search found [bug 241](bugs/241-sick-hub-of-an-old-view.md) |
 | A `wipe` fails an `add` | Real: [bug 160](bugs/160-wipe-fails-an-add.md) |
 | Large writers of a hot key are overtaken without bound: 210 had a worst wait of 13 to 19 s, where it was 4 s before they waited for the budget with their objects | Not in the simulator, but the wait can be long: see below |
 

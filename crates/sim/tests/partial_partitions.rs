@@ -445,7 +445,8 @@ fn a_link_that_carries_calls_but_no_data_costs_one_end_its_role() {
     story.submit(view.cells[0].hub, txn().add("berth", 1));
     story.run_for(ms(7000));
     story.commit(view.cells[2].hub, txn().add("berth", 1));
-    assert_eq!(story.view().id.0, view.id.0 + 2);
+    assert_eq!(story.view().id.0, view.id.0 + 1);
+    assert!(view.cells[..2].iter().any(|cell| !story.view().holders.contains_key(&cell.hub)));
 }
 
 #[test]
