@@ -32,6 +32,11 @@ fn every_promise_holds_with_two_processes_under_one_id() {
 }
 
 #[test]
+fn every_promise_holds_though_disks_are_lost_just_after_each_change_of_members() {
+    all_pass(200, Skew::Resizing);
+}
+
+#[test]
 fn the_majority_serves_while_disks_hang_and_logs_load() {
     all_pass(200, Skew::Disks);
 }

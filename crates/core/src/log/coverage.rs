@@ -2,8 +2,8 @@
 //!
 //! Finding one walks the whole log, and a node that is not caught up asks after each disk operation.
 
-use crate::types::Epoch;
 use crate::types::recovery_point::{Coverage, History, LogPosition, ViewTag};
+use crate::types::{Epoch, NodeId};
 
 /// Forget it when the history changes, or the disk loses anything but by trimming.
 #[derive(Default)]
@@ -18,6 +18,7 @@ impl LastCoverage {
     pub fn renew(
         &mut self,
         history: &History,
+        node: NodeId,
         log_start: Epoch,
         to: LogPosition,
         holds: impl Fn(ViewTag, Epoch) -> bool,
@@ -25,7 +26,7 @@ impl LastCoverage {
         let is_filled = |epoch| history.view_span_of(epoch).is_some_and(|span| holds(span.tag, epoch));
         let last = self.0.filter(|last| (last.0, last.1) == (log_start, to)).map(|last| last.2);
         let last = last.filter(|&last| !matches!(last, Coverage::Lacks(epoch) if is_filled(epoch)));
-        let coverage = last.unwrap_or_else(|| history.coverage(log_start, to, &holds));
+        let coverage = last.unwrap_or_else(|| history.coverage(node, log_start, to, &holds));
         self.0 = Some((log_start, to, coverage));
         coverage
     }
@@ -45,7 +46,7 @@ mod tests {
                 looks.set(looks.get() + 1);
                 epoch != Epoch(lacks)
             };
-            (last.renew(&history, Epoch(log_start), to, holds), looks.take() > 1)
+            (last.renew(&history, NodeId(0), Epoch(log_start), to, holds), looks.take() > 1)
         };
         assert_eq!(ask(1, 5), (Coverage::Lacks(Epoch(5)), true));
         assert_eq!(ask(1, 5), (Coverage::Lacks(Epoch(5)), false));

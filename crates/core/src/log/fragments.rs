@@ -2,10 +2,14 @@
 
 use super::block;
 use super::code::{self, Row};
+use crate::types::recovery_point::RecoveryPoint;
+use crate::types::{Epoch, NodeId};
 
 /// What some members hold of the same epochs.
 pub(super) struct Fragments {
+    /// Their code: any k of so many members.
     k: usize,
+    coded_for: usize,
     /// The blocks of each epoch.
     epochs: Vec<Vec<Block>>,
     /// From each member: the fragments of all coded blocks.
@@ -19,11 +23,17 @@ enum Block {
 }
 
 impl Fragments {
-    /// One member's batch of each epoch. `index` is its place among the members.
-    pub fn of<'a>(index: usize, k: usize, batches: impl IntoIterator<Item = &'a [u8]>) -> Option<Fragments> {
+    /// One member's batch of each epoch from `first` on, all in one view span of `point`.
+    pub fn of<'a>(
+        point: &RecoveryPoint,
+        member: NodeId,
+        first: Epoch,
+        batches: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Option<Fragments> {
+        let (index, k) = (point.place_of(member, first)?, point.history.view_span_of(first)?.k);
         let mut bytes = Vec::new();
         let epochs = batches.into_iter().map(|batch| unpack(batch, k, &mut bytes)).collect::<Option<_>>()?;
-        Some(Fragments { k, epochs, rows: vec![Row { index, bytes }] })
+        Some(Fragments { k, coded_for: point.coded_for(first), epochs, rows: vec![Row { index, bytes }] })
     }
 
     /// Takes other members' fragments of the same blocks, as far as they are needed.
@@ -38,7 +48,7 @@ impl Fragments {
 
     /// Takes further epochs, so that one call decodes them all. They are handed back unless the same members hold them.
     pub fn append(&mut self, other: Fragments) -> Result<(), Fragments> {
-        if self.k != other.k || !self.members().eq(other.members()) {
+        if (self.k, self.coded_for) != (other.k, other.coded_for) || !self.members().eq(other.members()) {
             return Err(other);
         }
         self.epochs.extend(other.epochs);
@@ -59,12 +69,12 @@ impl Fragments {
         self.epochs.iter().flatten().map(len).sum()
     }
 
-    /// The blocks of each epoch, from [enough](Fragments::are_enough) of so many members.
-    pub fn decode(self, members: usize) -> Option<Vec<Vec<Vec<u8>>>> {
+    /// The blocks of each epoch, from [enough](Fragments::are_enough) members.
+    pub fn decode(self) -> Option<Vec<Vec<Vec<u8>>>> {
         let len_if_coded = |block: &Block| if let Block::Coded { len } = block { Some(*len) } else { None };
         let lens: Vec<usize> = self.epochs.iter().flatten().filter_map(len_if_coded).collect();
         let decoded =
-            if lens.is_empty() { Vec::new() } else { code::decode(self.rows, &lens, members).ok()? };
+            if lens.is_empty() { Vec::new() } else { code::decode(self.rows, &lens, self.coded_for).ok()? };
         let mut decoded = decoded.into_iter();
         let mut bytes_of =
             |block| if let Block::Replicated(bytes) = block { Some(bytes) } else { decoded.next() };

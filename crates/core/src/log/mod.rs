@@ -309,6 +309,7 @@ impl Log {
             loading: self.is_loading(),
             watermark: self.watermark().max(store.progress().durable),
             k: self.roles.as_ref().map_or(0, |roles| roles.view.k),
+            earlier_members: self.server.earlier_members(),
             disk_bytes: store.disk_bytes(),
             scrubbed_bytes: store.scrubbed_bytes(),
             damaged_batches: store.damaged_batches(),

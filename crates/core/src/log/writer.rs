@@ -91,6 +91,9 @@ impl LogWriter {
     ) {
         self.phase = WriterPhase::Live(before(recovery_point.first_epoch));
         self.fanout.go_live(recovery_point.progress());
+        if let Some(roster) = recovery_point.history.rosters.last() {
+            self.home.trim.members_since = roster.last.next();
+        }
         self.apply(cx, view, replicas);
     }
 
@@ -105,7 +108,8 @@ impl LogWriter {
 
     /// Trimming takes epochs. One at a time is enough, and leaves room for transactions.
     pub fn wants_epoch(&self) -> bool {
-        (self.shrunk || self.bloated || self.fanout.has_needy_member())
+        let is_recoding = self.fanout.has_member_that_starts_before(self.home.trim.members_since);
+        (self.shrunk || self.bloated || is_recoding || self.fanout.has_needy_member())
             && self.epochs().is_some_and(|epochs| epochs.applied >= epochs.closed)
     }
 

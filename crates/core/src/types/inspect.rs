@@ -156,6 +156,9 @@ pub struct LogStatus {
     pub loading: bool,
     pub watermark: Epoch,
     pub k: usize,
+    /// The earlier memberships for which some of the log is still coded, as far as its disk knows.
+    #[serde(default)]
+    pub earlier_members: Vec<Vec<NodeId>>,
     pub disk_bytes: u64,
     /// Since the start: how much the scrub has read back, and how many fragment batches were found damaged.
     pub scrubbed_bytes: u64,

@@ -1,4 +1,6 @@
 //! Which fragments count: the log as a series of view spans, one for each view that went live.
+//!
+//! An epoch is coded for the members of its view, and keeps that code when they change. `journal/resizing.md` has the rules.
 
 use super::format::Format;
 use super::ids::{Epoch, Incarnation, LARGEST_COUNT, NodeId, ViewId};
@@ -8,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Which epochs of earlier views count, once and for all. `views` stores it and does not look inside.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryPoint {
-    /// The membership under which everything through this recovery point is durable.
+    /// Those of the view that it opens.
     pub members: Vec<Member>,
     /// The first epoch that hubs fill in the view that this recovery point opens.
     pub first_epoch: Epoch,
@@ -28,6 +30,8 @@ pub struct History {
     /// Each ends where the next begins. The last is that of the view that the recovery point opens, and has
     /// no end yet.
     pub(crate) view_spans: Vec<ViewSpan>,
+    /// Oldest first. All later epochs are coded for the recovery point's own members.
+    pub(crate) rosters: Vec<Roster>,
     /// Members that have not reported in this log id, and so may never have begun a log.
     pub(crate) unheard: Vec<NodeId>,
 }
@@ -37,6 +41,14 @@ pub(crate) struct ViewSpan {
     pub tag: ViewTag,
     pub first: Epoch,
     pub k: usize,
+}
+
+/// An earlier membership. The view spans from the end of the roster before it, through epoch `last`, are coded for it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    /// Sorted. A member's place here is the index of its fragments.
+    pub members: Vec<NodeId>,
+    pub last: Epoch,
 }
 
 /// Names a view on disk. With its root's process, it names no view of another history.
@@ -88,11 +100,40 @@ pub(crate) fn before(epoch: Epoch) -> Epoch {
 impl RecoveryPoint {
     /// Whether a recovery point from a peer or a disk is safe to work with, as that of this many members.
     pub(crate) fn fits(&self, members: usize) -> bool {
-        let History { shards, log_start, view_spans, .. } = &self.history;
-        (1..=members).contains(shards)
+        let History { shards, log_start, view_spans, rosters, .. } = &self.history;
+        let coded_for = |epoch| self.history.roster_of(epoch).map_or(members, |roster| roster.members.len());
+        (1..=2 * members).contains(shards)
             && *log_start <= self.first_epoch
             && !view_spans.is_empty()
-            && view_spans.iter().all(|view_span| (1..=members).contains(&view_span.k))
+            && view_spans.iter().all(|view_span| (1..=coded_for(view_span.first)).contains(&view_span.k))
+            && rosters.is_sorted_by(|a, b| a.last < b.last)
+            && rosters.iter().all(|it| it.last < self.first_epoch && it.members.is_sorted_by(|a, b| a < b))
+    }
+
+    /// For how many members that epoch is coded.
+    pub(crate) fn coded_for(&self, epoch: Epoch) -> usize {
+        self.history.roster_of(epoch).map_or(self.members.len(), |roster| roster.members.len())
+    }
+
+    /// The node's place among those, which is the index of its fragments.
+    pub(crate) fn place_of(&self, node: NodeId, epoch: Epoch) -> Option<usize> {
+        match self.history.roster_of(epoch) {
+            Some(roster) => roster.members.binary_search(&node).ok(),
+            None => self.members.binary_search_by_key(&node, |member| member.id).ok(),
+        }
+    }
+
+    /// Its history, [continued](History::continued) by a view of these members.
+    pub(crate) fn continued(&self, log_start: Epoch, view_span: ViewSpan, members: &[Member]) -> History {
+        let ids = |members: &[Member]| Vec::from_iter(members.iter().map(|member| member.id));
+        let (old, new, last) = (ids(&self.members), ids(members), before(view_span.first));
+        let mut history = self.history.continued(log_start, view_span);
+        if old != new && log_start <= last && history.roster_of(last).is_none() {
+            history.rosters.push(Roster { members: old.clone(), last });
+        }
+        history.unheard.retain(|node| new.binary_search(node).is_ok());
+        history.unheard.extend(new.iter().filter(|node| old.binary_search(node).is_err()));
+        history
     }
 
     /// Whether that node is a member, and has reported in this log id.
@@ -143,16 +184,27 @@ impl History {
         self.view_spans.iter().rev().find(|view_span| view_span.first <= epoch).copied()
     }
 
+    /// The earlier memberships that have epochs at or after `from`.
+    pub(crate) fn rosters_from(&self, from: Epoch) -> &[Roster] {
+        &self.rosters[self.rosters.partition_point(|roster| roster.last < from)..]
+    }
+
+    fn roster_of(&self, epoch: Epoch) -> Option<&Roster> {
+        self.rosters_from(epoch).first()
+    }
+
     /// This history, trimmed to `log_start`, with everything from `view_span.first` on replaced by
     /// `view_span`.
     pub(crate) fn continued(&self, log_start: Epoch, view_span: ViewSpan) -> History {
         let kept =
             self.spans(log_start).filter(|(_, span)| span.first < view_span.first).map(|(kept, _)| kept);
-        History { log_start, view_spans: kept.chain([view_span]).collect(), ..self.clone() }
+        let rosters = self.rosters_from(log_start).to_vec();
+        History { log_start, view_spans: kept.chain([view_span]).collect(), rosters, ..self.clone() }
     }
 
     pub(crate) fn coverage(
         &self,
+        node: NodeId,
         log_start: Epoch,
         to: LogPosition,
         holds: impl Fn(ViewTag, Epoch) -> bool,
@@ -163,6 +215,10 @@ impl History {
             let last = if view_span.tag.view == to.view { span.last.min(to.epoch) } else { span.last };
             if last == ENDLESS {
                 return Coverage::Unknown;
+            }
+            // It was sent nothing before it joined.
+            if self.roster_of(span.first).is_some_and(|roster| roster.members.binary_search(&node).is_err()) {
+                continue;
             }
             if let Some(epoch) = (span.first.0..=last.0).rev().map(Epoch).find(|&r| !holds(view_span.tag, r))
             {

@@ -20,7 +20,7 @@ pub struct View {
     /// other, and some have several cells, there are none, and hubs speak straight to the root.
     pub sites: Vec<NodeId>,
     pub root: NodeId,
-    /// Their number depends on the membership alone. Every home is a hub; a hub may be home to several.
+    /// Their number follows the size of the cluster, loosely. Every home is a hub; a hub may be home to several.
     pub shards: Vec<Shard>,
     /// The incarnation of every role holder.
     pub holders: BTreeMap<NodeId, Incarnation>,

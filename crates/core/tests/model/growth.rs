@@ -38,7 +38,7 @@ pub struct Growth {
 }
 
 /// A bit for each node.
-type Set = u8;
+pub type Set = u8;
 
 /// What Raft's log says, after some step.
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -246,19 +246,19 @@ impl State {
     }
 }
 
-fn size(set: Set) -> usize {
+pub fn size(set: Set) -> usize {
     set.count_ones() as usize
 }
 
-fn ids(set: Set) -> impl Iterator<Item = usize> {
+pub fn ids(set: Set) -> impl Iterator<Item = usize> {
     (0..8).filter(move |id| set >> id & 1 == 1)
 }
 
-fn first(count: usize, of: Set) -> Set {
+pub fn first(count: usize, of: Set) -> Set {
     ids(of).take(count).fold(0, |all, id| all | 1 << id)
 }
 
-fn subsets(of: Set) -> impl Iterator<Item = Set> {
+pub fn subsets(of: Set) -> impl Iterator<Item = Set> {
     std::iter::successors(Some(of), move |set| Some(set.checked_sub(1)? & of))
 }
 

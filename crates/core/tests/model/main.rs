@@ -6,17 +6,19 @@ mod elections;
 mod growth;
 mod loans;
 mod marks;
+mod spans;
 
 use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
 use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
 use growth::{Growth, ONE_CLUSTER};
 use harbor_core::quorum::{
     early_votes, fewest_to_start, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority,
-    may_be_durable, may_hide_growth, most_members, write_quorum,
+    may_be_durable, may_hide_growth, may_keep_code, most_members, spare_disks, write_quorum,
 };
 use loans::HubStep::{Flush, Receipt, Write};
 use loans::{LENT_WRITE_SURVIVES, Loans};
 use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
+use spans::{MARGIN_IS_TRUE, PROMISE_HOLDS, Spans};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const RULES: Rules = Rules {
@@ -207,6 +209,57 @@ fn each_rule_of_founding_is_needed() {
         let path = checker.discovery(ONE_CLUSTER).expect("the weakened rule went unnoticed");
         let start = growth.second_cluster(path.last_state());
         println!("{:?}, and then {start:?}", path.into_actions());
+    }
+}
+
+const SPANS: Spans = Spans {
+    nodes: 6,
+    changes: 2,
+    k: 1,
+    may_keep_code,
+    spare_disks,
+    asks_who_stays: true,
+    awaits_disks: true,
+};
+
+fn keeps_the_log(spans: Spans) {
+    let checker = spans.checker().threads(2).spawn_dfs().join();
+    println!(
+        "{} nodes, {} changes, k = {}: {} states",
+        spans.nodes,
+        spans.changes,
+        spans.k,
+        checker.unique_state_count()
+    );
+    checker.assert_properties();
+}
+
+#[test]
+fn old_epochs_outlast_as_many_losses_as_the_status_allows() {
+    [SPANS, Spans { k: 2, ..SPANS }].into_iter().for_each(keeps_the_log);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn old_epochs_outlast_as_many_losses_in_longer_histories() {
+    [Spans { nodes: 7, ..SPANS }, Spans { changes: 3, ..SPANS }].into_iter().for_each(keeps_the_log);
+}
+
+#[test]
+fn each_rule_for_old_epochs_is_needed() {
+    let one_more = |coded_for, gone, members, dead| may_keep_code(coded_for, gone, members, dead + 1);
+    for (property, spans) in [
+        (PROMISE_HOLDS, Spans { may_keep_code: one_more, ..SPANS }),
+        (MARGIN_IS_TRUE, Spans { spare_disks: |coded_for, gone| spare_disks(coded_for + 1, gone), ..SPANS }),
+        (MARGIN_IS_TRUE, Spans { asks_who_stays: false, ..SPANS }),
+        (MARGIN_IS_TRUE, Spans { awaits_disks: false, ..SPANS }),
+    ] {
+        let checker =
+            spans.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+        println!(
+            "{:?}",
+            checker.discovery(property).expect("the weakened rule went unnoticed").into_actions()
+        );
     }
 }
 

@@ -144,6 +144,10 @@ impl Chaos {
             kinds.extend(has_endless_loads(seed).then_some(Kind::EndlessLoad));
             kinds.push(Kind::Kill);
         }
+        if skew == Skew::Resizing {
+            kinds.truncate(2);
+            kinds.extend([Kind::Grow, Kind::Shrink].repeat(3));
+        }
         Chaos {
             kinds,
             twins: Twins::new(rng.fork(), setup.settings.timing.suspect_after),
@@ -192,10 +196,14 @@ impl Chaos {
         self.active.iter().map(|fault| fault.until).fold(self.twins.next_step(), Time::min)
     }
 
-    /// Whether every fault has been undone, and the membership is what it will stay.
+    /// Whether every fault has been undone, and the whole log is coded for the members that will stay.
     pub fn is_over(&self) -> bool {
         let evicting = self.evicts && !self.gone.is_disjoint(&self.membership.members);
-        self.active.is_empty() && self.twins.nodes().is_empty() && !self.membership.is_changing() && !evicting
+        self.active.is_empty()
+            && self.twins.nodes().is_empty()
+            && !self.membership.is_changing()
+            && !self.membership.is_recoding()
+            && !evicting
     }
 
     /// The `victim`, if there is one, is the first to be struck.
@@ -231,6 +239,22 @@ impl Chaos {
             },
         }
         *self.struck.entry(kind).or_default() += 1;
+    }
+
+    /// Before a checkpoint can have followed a change of members: another change, or the loss of as many disks as
+    /// the status allows, perhaps with a blackout.
+    fn strike_at_switch(&mut self, world: &mut World<impl Body>) {
+        if self.rng.one_in(3) {
+            return self.strike(world, None);
+        }
+        let candidates = self.candidates(world);
+        let wiped = self.within_budget(world, Kind::Wipe, candidates);
+        self.inflict(world, Kind::Wipe, wiped);
+        *self.struck.entry(Kind::Wipe).or_default() += 1;
+        if !self.keeps_majority() && self.rng.bool() {
+            self.black_out(world);
+            *self.struck.entry(Kind::Blackout).or_default() += 1;
+        }
     }
 
     /// Some nodes may stay down for long enough that the others start without them.
@@ -432,11 +456,20 @@ impl Chaos {
             3 => candidates.len().saturating_sub(1) / 2,
             _ => self.rng.usize(..=candidates.len()),
         };
+        candidates.truncate(most.max(1));
+        self.within_budget(world, kind, candidates)
+    }
+
+    fn within_budget(
+        &self,
+        world: &World<impl Body>,
+        kind: Kind,
+        mut candidates: Vec<NodeId>,
+    ) -> Vec<NodeId> {
         let mut spent = match self.keeps_majority() {
             true => Some(self.impaired(world)),
             false => kind.loses_data().then(|| self.emptied.clone()),
         };
-        candidates.truncate(most.max(1));
         candidates.retain(|&id| {
             let Some(spent) = &mut spent else { return true };
             let added = spent.insert(id);
@@ -502,12 +535,20 @@ impl Chaos {
         let is_struck = |id| self.active.iter().any(|fault| fault.nodes.contains(&id));
         let twins = self.twins.nodes();
         self.emptied.retain(|&id| is_struck(id) || twins.contains(&id) || !world.is_caught_up(id));
+        let members = self.membership.members.clone();
         for id in self.membership.observe(world, self.evicts) {
             assert!(!self.evicts || self.gone.contains(&id), "node {id} was evicted, though it never failed");
             // A removed node that is left running must do no harm.
             if self.rng.bool() {
                 world.kill(id);
             }
+        }
+        let has_switched = members != self.membership.members;
+        if has_switched || self.membership.is_recoding() {
+            self.membership.read_status(world);
+        }
+        if has_switched && self.skew == Skew::Resizing {
+            self.strike_at_switch(world);
         }
         if self.rng.one_in(20) {
             self.membership.insist(world, &mut self.rng);

@@ -12,6 +12,8 @@ pub(super) type Nodes = BTreeSet<NodeId>;
 pub(super) struct Membership {
     /// The members of the newest view that was seen live.
     pub members: Nodes,
+    /// The memberships for which some of the log may still be coded.
+    earlier: BTreeSet<Vec<NodeId>>,
     seen_in: ViewId,
     change: Option<Change>,
 }
@@ -25,11 +27,20 @@ struct Change {
 
 impl Membership {
     pub fn new(founders: Vec<NodeId>) -> Membership {
-        Membership { members: founders.into_iter().collect(), seen_in: ViewId(0), change: None }
+        Membership {
+            members: founders.into_iter().collect(),
+            earlier: BTreeSet::new(),
+            seen_in: ViewId(0),
+            change: None,
+        }
     }
 
     pub fn is_changing(&self) -> bool {
         self.change.is_some()
+    }
+
+    pub fn is_recoding(&self) -> bool {
+        !self.earlier.is_empty()
     }
 
     /// Not before the cluster has first served.
@@ -46,12 +57,40 @@ impl Membership {
         self.both().flatten().copied().collect::<Nodes>().into_iter().collect()
     }
 
-    /// Whether these nodes are a minority before, during and after the change that is under way.
+    /// Whether these nodes are a minority before, during and after the change that is under way, and no more than
+    /// the status allows while the log is coded for earlier members.
     pub fn can_spare(&self, nodes: &Nodes) -> bool {
         // Newcomers may join in several steps. At worst, those that fail join first.
         let joined_first =
             self.everyone().into_iter().filter(|id| self.members.contains(id) || nodes.contains(id));
         self.both().chain([&joined_first.collect()]).all(|members| is_minority(nodes, members))
+            && self.earlier.iter().all(|earlier| self.lost_of(earlier, nodes) <= earlier.len() / 2)
+    }
+
+    /// How many of these earlier members are removed, or `failing`.
+    fn lost_of(&self, earlier: &[NodeId], failing: &Nodes) -> usize {
+        earlier.iter().filter(|id| failing.contains(id) || !self.members.contains(id)).count()
+    }
+
+    /// Asks the members that are up, as `harbor status` does. Only newcomers may take anything from the minority.
+    pub fn read_status(&mut self, world: &World<impl Body>) {
+        let statuses = self.members.iter().filter_map(|&id| Some(world.node(id)?.status()));
+        let up = Vec::from_iter(
+            statuses.filter(|it| it.counts() && it.views.live && it.views.view == self.seen_in),
+        );
+        if 2 * up.len() > self.members.len() {
+            self.earlier.clear();
+        }
+        for earlier in BTreeSet::from_iter(up.into_iter().flat_map(|status| status.log.earlier_members)) {
+            let newcomers = self.members.iter().filter(|id| !earlier.contains(id)).count();
+            let promised = ((self.members.len() - 1) / 2).saturating_sub(newcomers);
+            assert!(
+                self.lost_of(&earlier, &Nodes::new()) + promised <= earlier.len() / 2,
+                "a minority of {:?} could lose what is coded for {earlier:?}",
+                self.members
+            );
+            self.earlier.insert(earlier);
+        }
     }
 
     /// Returns the newcomers. The order may also name a former member that is not `failing`, and runs on the disk that
@@ -120,11 +159,10 @@ impl Membership {
         let Some(view) = world.view().filter(|view| view.id > self.seen_in).cloned() else {
             return Nodes::new();
         };
-        let mut statuses =
-            view.holders.keys().filter_map(|&id| world.node(id)).map(|node| node.status().views);
-        if !statuses.any(|status| status.view == view.id && status.live) {
+        let mut statuses = view.holders.keys().filter_map(|&id| world.node(id)).map(|node| node.status());
+        let Some(live) = statuses.find(|status| status.views.view == view.id && status.views.live) else {
             return Nodes::new();
-        }
+        };
         self.seen_in = view.id;
         let before =
             std::mem::replace(&mut self.members, view.members.iter().map(|member| member.id).collect());
@@ -138,6 +176,7 @@ impl Membership {
         self.change.take_if(|change| change.members == self.members);
         if before != self.members {
             world.update_configs(&view.members);
+            self.earlier.extend(live.log.earlier_members);
         }
         &before - &self.members
     }

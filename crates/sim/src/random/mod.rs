@@ -202,6 +202,7 @@ impl fmt::Display for Failed {
             Skew::Disks => " --hung-disks",
             Skew::Waiting => " --waiting",
             Skew::Arrivals => " --arrivals",
+            Skew::Resizing => " --resizing",
             Skew::Guests => " --guests",
             Skew::Collections => " --collections",
         };

@@ -42,6 +42,8 @@ pub enum Skew {
     Arrivals,
     /// Guests that come, freeze and vanish, while a minority of the members fails. These too have a way of their own.
     Guests,
+    /// Changes of members, with disks lost and the power cut just after each.
+    Resizing,
 }
 
 impl Skew {
@@ -69,9 +71,12 @@ pub(super) fn draw(seed: u64, skew: Skew, rng: &mut Rng) -> (Setup, Severity) {
     let nodes = if skew == Skew::Partitions { nodes.clamp(5, 60) } else { nodes };
     let nodes = if matches!(skew, Skew::StandIns | Skew::Guests) { nodes.clamp(3, 9) } else { nodes };
     let nodes = if skew == Skew::Disks { nodes.clamp(3, 30) } else { nodes };
+    let nodes = if skew == Skew::Resizing { nodes.min(12) } else { nodes };
     let severity = match rng.u32(..100) {
         _ if matches!(skew, Skew::Partitions | Skew::Disks | Skew::Guests) => Severity::Minority,
-        _ if skew == Skew::StandIns => rng.pick(&[Severity::Minority, Severity::Rough, Severity::Rough]),
+        _ if matches!(skew, Skew::StandIns | Skew::Resizing) => {
+            rng.pick(&[Severity::Minority, Severity::Rough, Severity::Rough])
+        }
         0..10 => Severity::Calm,
         10..50 => Severity::Minority,
         50..54 if nodes > 1 && !matches!(skew, Skew::Waiting | Skew::Collections) => Severity::Beyond,

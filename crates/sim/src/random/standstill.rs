@@ -8,7 +8,6 @@ use harbor_core::settings::Timing;
 use std::time::Duration;
 
 /// A record's bytes may cross one link as objects, as writes for a home, and as fragments, which count double.
-/// So may a table's, when the members change: as a copy for its home, as one for its standby, and as fragments.
 const MOST_CROSSINGS: usize = 4;
 
 pub(super) struct Standstill {
@@ -16,9 +15,6 @@ pub(super) struct Standstill {
     widest_rtt: Duration,
     /// How many transactions had ended, on the nodes that run, and since when.
     ended: (u64, Time),
-    /// How many whole windows the tables have filled, and whether a recovery has been logging them again since then.
-    table_windows: usize,
-    has_rewritten: bool,
 }
 
 impl Standstill {
@@ -27,8 +23,6 @@ impl Standstill {
             limit: plan::ample_wait(timing.suspect_after),
             widest_rtt: timing.widest_rtt,
             ended: (0, Time(0)),
-            table_windows: 0,
-            has_rewritten: false,
         }
     }
 
@@ -44,8 +38,6 @@ impl Standstill {
                 && !world.is_out_of_threads(*id)
         };
         let waiter = nodes().find(waits).map(|(id, _)| id);
-        self.table_windows = self.table_windows.max(world.windows_in_tables());
-        self.has_rewritten |= world.is_rewriting();
         match waiter.filter(|_| ended == self.ended.0) {
             Some(id) => assert!(
                 now - self.ended.1 <= self.limit + self.time_in_transit(world),
@@ -53,7 +45,7 @@ impl Standstill {
                 world.describe()
             ),
             None => {
-                (self.ended, self.has_rewritten) = ((ended, now), false);
+                self.ended = (ended, now);
                 world.forget_carried_bytes();
             }
         }
@@ -61,9 +53,8 @@ impl Standstill {
 
     /// A link carries a window in a round trip, and all commits wait behind a record of many windows. Such time must
     /// be accounted for twice over: one link has carried that much meanwhile, and one record can explain it.
-    /// While the members change, so can the tables.
     fn time_in_transit(&self, world: &World<impl Body>) -> Duration {
-        let windows = world.windows_in_a_record() + if self.has_rewritten { self.table_windows } else { 0 };
+        let windows = world.windows_in_a_record();
         self.widest_rtt * world.windows_carried().min(MOST_CROSSINGS * windows) as u32
     }
 }

@@ -706,40 +706,26 @@ mod tests {
         (trial, node)
     }
 
-    fn write_while_a_member_is_removed(trial: &mut Trial, node: NodeId) -> Duration {
+    #[test]
+    fn no_commit_waits_for_the_tables_to_cross_a_tiny_window_when_a_member_is_removed() {
+        let (mut trial, node) = fill_tables_through_a_tiny_window();
         let leaver = trial.world.nodes().into_iter().rfind(|&id| id != node).unwrap();
         trial.world.command(node, harbor_core::views::Command::Remove(vec![leaver]));
         let began = trial.world.now();
-        while !trial.world.is_rewriting() {
+        while trial.world.view().unwrap().cell_of(leaver).is_some() {
             assert!(trial.world.now() - began < ms(60_000), "the member is not removed");
             trial.standstill.look(&mut trial.world, &trial.chaos);
             trial.world.run_for(ms(10));
         }
         trial.world.submit(node, Job::Story(Box::new(txn().set("tugs", 1))));
-        watch_until_answered(trial, node)
-    }
-
-    #[test]
-    fn tables_on_their_way_through_a_tiny_window_are_no_standstill() {
-        let (mut trial, node) = fill_tables_through_a_tiny_window();
-        let took = write_while_a_member_is_removed(&mut trial, node);
-        assert!(took > plan::ample_wait(trial.settings.timing.suspect_after));
+        let took = watch_until_answered(&mut trial, node);
+        assert!(took < plan::ample_wait(trial.settings.timing.suspect_after));
         assert_eq!(trial.world.counters().failed, 0);
     }
 
-    /// Only the check is told of a shorter round trip.
     #[test]
     #[should_panic(expected = "the majority stands still")]
-    fn tables_that_are_slower_than_their_window_are_a_standstill() {
-        let (mut trial, node) = fill_tables_through_a_tiny_window();
-        trial.settings.timing.widest_rtt /= 8;
-        trial.standstill = Standstill::new(&trial.settings.timing);
-        write_while_a_member_is_removed(&mut trial, node);
-    }
-
-    #[test]
-    #[should_panic(expected = "the majority stands still")]
-    fn tables_explain_no_busy_link_while_the_members_stay() {
+    fn tables_explain_no_busy_link() {
         let (mut trial, node) = fill_tables_through_a_tiny_window();
         trial.world.submit(node, Job::Story(Box::new(txn().set("tugs", 1).padded_to(500_000))));
         watch_without_knowing_of_the_record(&mut trial, node);

@@ -149,20 +149,6 @@ impl<B: Body> World<B> {
         homes.map(|home| home.status().log.object_bytes).sum()
     }
 
-    pub(crate) fn windows_in_tables(&self) -> usize {
-        self.table_bytes() as usize / self.setup.settings.limits.window_bytes
-    }
-
-    /// Whether the newest view changes the members, and so must log all tables again before it is live.
-    pub(crate) fn is_rewriting(&self) -> bool {
-        let Some(view) = self.view() else { return false };
-        let ids = || view.members.iter().map(|member| member.id);
-        view.previous
-            .as_ref()
-            .is_some_and(|previous| previous.members.iter().map(|member| member.id).ne(ids()))
-            && self.node(view.root).is_some_and(|root| !root.status().views.live)
-    }
-
     /// How many whole windows the largest record has filled.
     pub(crate) fn windows_in_a_record(&self) -> usize {
         self.bytes.largest_record / self.setup.settings.limits.window_bytes

@@ -6,6 +6,7 @@ mod lending;
 mod log;
 mod rebuilding;
 mod recovery;
+mod resizing;
 mod salvage;
 mod scans;
 mod scrub;
@@ -93,4 +94,14 @@ fn await_members(story: &mut Story, members: usize) {
     story.settle();
     let view = story.view();
     story.update_configs(&view.members);
+}
+
+/// Runs until `harbor status` would count a minority among the present members alone.
+fn await_recoding(story: &mut Story) {
+    story.run_until("the whole log is coded for the members", |story| {
+        let mut members = story.view().members.clone().into_iter().filter(|member| story.is_up(member.id));
+        members.all(|member| {
+            story.serves_newest(member.id) && status(story, member.id).earlier_members.is_empty()
+        })
+    });
 }

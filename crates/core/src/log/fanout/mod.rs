@@ -142,7 +142,12 @@ impl Fanout {
 
     /// Whether one has missed the epochs of a trim. It hears of that only with another.
     pub fn has_untrimmed_member(&self) -> bool {
-        self.streams.iter().any(|stream| stream.has_missed(self.announced_start))
+        self.has_member_that_starts_before(self.announced_start)
+    }
+
+    /// Whether one has stored all that it was sent, and has yet to hear that the log starts at this epoch.
+    pub fn has_member_that_starts_before(&self, log_start: Epoch) -> bool {
+        log_start > Epoch(0) && self.streams.iter().any(|stream| stream.has_missed(log_start))
     }
 
     pub fn set_full(&mut self, cx: &Context, full: bool) {

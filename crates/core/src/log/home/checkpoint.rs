@@ -49,7 +49,7 @@ struct Checkpoint {
 
 /// How far the log should be trimmed, and how fast.
 #[derive(Default)]
-pub(super) struct TrimTarget {
+pub(in crate::log) struct TrimTarget {
     target: Epoch,
     /// The log start when `target` was chosen. All homes see it move together, and so choose together.
     chosen_at: Option<Epoch>,
@@ -58,7 +58,9 @@ pub(super) struct TrimTarget {
     /// What all hubs had logged at the last update. And how much that was since the one before, for each byte of the tables.
     logged: u64,
     growth: f64,
-    /// All members are caught up once the log is trimmed to this epoch.
+    /// The epochs before this one are coded for other members.
+    pub members_since: Epoch,
+    /// Once the log is trimmed to this epoch, all members are caught up, and all of it is coded for them.
     needed: Epoch,
     /// Whether so many are not caught up that a few more failures would stop the cluster.
     urgent: bool,
@@ -162,7 +164,7 @@ impl TrimTarget {
         self.excess = store.log_bytes().max(sent) as f64 / budget - 1.0;
         self.growth = (ledger.logged - self.logged) as f64 / table_bytes.max(1) as f64;
         self.logged = ledger.logged;
-        self.needed = cluster.needs.unwrap_or_default();
+        self.needed = cluster.needs.unwrap_or_default().max(self.members_since);
         self.urgent = 4 * usize::from(cluster.needy) >= view.f();
         let log_start = Some(store.synced_progress().log_start);
         if self.excess > 0.0 && self.chosen_at != log_start {

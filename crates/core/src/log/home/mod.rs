@@ -37,7 +37,7 @@ pub(super) struct Home {
     carried: Epoch,
     /// The writes of epochs that some hubs have closed, and how many hubs that is.
     closing: BTreeMap<Epoch, (Writes, usize)>,
-    trim: TrimTarget,
+    pub trim: TrimTarget,
     pub scatter: Scatter,
 }
 

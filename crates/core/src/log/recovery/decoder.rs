@@ -25,12 +25,11 @@ struct Answers {
 impl Decoder {
     pub fn add(&mut self, view: &View, member: NodeId, Fetched { fetch, batches }: Fetched) {
         let Some(previous) = &view.previous else { return };
-        let Ok(index) = previous.members.binary_search_by_key(&member, |member| member.id) else { return };
-        let Some(k) = previous.history.view_span_of(fetch.epochs.first).map(|span| span.k) else { return };
         if matches!(self.answers.get(&fetch.number), Some(None)) {
             return;
         }
-        let Some(fragments) = Fragments::of(index, k, batches.iter().map(|batch| &batch[..])) else { return };
+        let batches = batches.iter().map(|batch| &batch[..]);
+        let Some(fragments) = Fragments::of(previous, member, fetch.epochs.first, batches) else { return };
         // The root has since given up on these.
         self.answers.retain(|&number, _| fetch.number.saturating_sub(number) as usize <= 4 * window(view));
         let place = self.answers.entry(fetch.number).or_default();
@@ -81,7 +80,7 @@ impl Answers {
     /// For each wanted shard, the update of each epoch.
     fn decode(self, view: &View) -> Option<BTreeMap<usize, Vec<ShardUpdate>>> {
         let mut updates = BTreeMap::<_, Vec<_>>::new();
-        for blocks in self.fragments.decode(view.previous.as_ref()?.members.len())? {
+        for blocks in self.fragments.decode()? {
             let wanted = |shard| self.fetch.shards.contains(&shard).then(ShardUpdate::default);
             let mut by_shard: Vec<_> = (0..view.shards.len()).map(wanted).collect();
             block::merge(blocks, &mut by_shard)?;

@@ -229,7 +229,7 @@ impl Fetcher {
         // Spares hide a slow member. But a long rebuild feels their bytes if k is small, and the decoding of
         // whatever they replace if it is large.
         let originals =
-            reach.iter().zip(&previous.members).take(k).all(|(holder, member)| holder.0 == member.id);
+            reach.iter().zip(0..k).all(|(holder, place)| previous.place_of(holder.0, first) == Some(place));
         let thrifty = (spreads || originals) && self.misses == 0 && run.last < last;
         reach.truncate(k + if thrifty { 0 } else { (k / 8 + 1) << (2 * self.misses.min(8)) });
         let epochs = Span { first, last: reach.last()?.1 };

@@ -4,8 +4,8 @@
 //! 2. [`reports`]: with enough reports, the root knows every epoch that can have been durable.
 //! 3. [`loader`]: each home brings its tables up to the last epoch *known* durable, from its own, from
 //!    another node's, or from fragments, which all hubs [decode](decoder). It also rebuilds the *tail*: the epochs that only may have been.
-//! 4. The homes *carry* the tail into the new view, by logging it again under the new k. If the membership
-//!    changes, they log their whole tables as well.
+//! 4. The homes *carry* the tail into the new view, by logging it again under the new k. Older epochs
+//!    keep their code, even if the members change. Where they [cannot](rewrite), the homes log their whole tables as well.
 //! 5. Once that is durable, the root proposes the *recovery point*, which says which old epochs count.
 //! 6. A shard that had no table left is rebuilt from fragments in the live view, while the others serve.
 //!
@@ -17,6 +17,7 @@ mod fetcher;
 mod headway;
 mod loader;
 mod reports;
+mod rewrite;
 mod supplier;
 
 pub(super) use fetcher::run_bytes;
@@ -140,13 +141,14 @@ impl RecoveryCoordinator {
         self.has_proposed = true;
         let view_span = ViewSpan { tag: ViewTag::of(view), first: plan.durable.next(), k: view.k };
         let mut history = match &view.previous {
-            Some(previous) if !plan.rewrite => previous.history.continued(plan.log_start, view_span),
+            Some(previous) if !plan.rewrite => previous.continued(plan.log_start, view_span, &view.members),
             _ => History {
                 log_id: view_span.tag,
                 format: Format::NEWEST,
                 shards: view.shards.len(),
                 log_start: view_span.first,
                 view_spans: vec![view_span],
+                rosters: Vec::new(),
                 unheard: view.members.iter().map(|member| member.id).collect(),
             },
         };

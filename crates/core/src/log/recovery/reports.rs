@@ -7,16 +7,17 @@
 //! An epoch that k report may still be on too few disks to be durable, and those may be unable to supply it. So once a
 //! recovery has failed, the next leaves out [whatever it safely can](may_be_durable).
 
+use super::rewrite;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{Complaint, Plan, RecoveryReport};
 use crate::types::planted::Bug;
 use crate::types::quorum::{has_heard_enough, largest_minority, may_be_durable};
-use crate::types::recovery_point::{RecoveryPoint, Span, before};
+use crate::types::recovery_point::{Progress, RecoveryPoint, Span, before};
 use crate::types::trouble::{Trouble, Wait};
 use crate::types::view::View;
-use crate::types::{Epoch, Format, NodeId, Time};
+use crate::types::{Epoch, NodeId, Time};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -182,8 +183,19 @@ impl Reports {
             }
         }
         let (log_start, durable) = (progress.log_start, progress.durable);
+        let sources =
+            tables.iter().map(|table| table.filter(|table| table.0.next() >= log_start).map(|table| table.1));
+        let (last, gaps) = self.extent(previous, &previous.members, progress);
+        let is_whole_on = |members: &[Member]| self.extent(previous, members, progress).1.is_empty();
+        let rewrite = rewrite::is_needed(view, previous, log_start, |node| self.has_heard(node), is_whole_on);
+        (Plan { log_start, durable, last, sources: sources.collect(), rewrite }, gaps)
+    }
+
+    /// By the reports of these members: the last epoch that counts, and the gaps before it.
+    fn extent(&self, previous: &RecoveryPoint, members: &[Member], progress: Progress) -> (Epoch, Vec<Span>) {
+        let Progress { log_start, durable, .. } = progress;
         let (mut next, mut gaps) = (log_start, Vec::new());
-        for span in self.rebuildable(previous).into_iter().filter(|span| span.last >= log_start) {
+        for span in self.rebuildable(previous, members).into_iter().filter(|span| span.last >= log_start) {
             if span.first > next.max(durable.next()) {
                 break;
             }
@@ -191,14 +203,7 @@ impl Reports {
             next = span.last.next();
         }
         gaps.extend((next <= durable).then_some(Span { first: next, last: durable }));
-        let sources =
-            tables.iter().map(|table| table.filter(|table| table.0.next() >= log_start).map(|table| table.1));
-        let ids = |members: &[Member]| members.iter().map(|member| member.id).collect::<Vec<_>>();
-        let rewrite = history.format != Format::NEWEST
-            || view.shards.len() != history.shards
-            || ids(&view.members) != ids(&previous.members);
-        let last = before(next).max(durable);
-        (Plan { log_start, durable, last, sources: sources.collect(), rewrite }, gaps)
+        (before(next).max(durable), gaps)
     }
 
     /// Ends the tail before the first epoch that cannot be durable. Any majority that has caught up can supply the rest.
@@ -222,11 +227,11 @@ impl Reports {
         Plan { last: first_dropped.map_or(plan.last, before), ..plan }
     }
 
-    /// The epochs of which k fragments were reported, in order.
-    fn rebuildable(&self, previous: &RecoveryPoint) -> Vec<Span> {
+    /// The epochs of which these members have reported k fragments, in order.
+    fn rebuildable(&self, previous: &RecoveryPoint, members: &[Member]) -> Vec<Span> {
         let mut changes: BTreeMap<Epoch, isize> =
             previous.history.view_spans.iter().map(|view_span| (view_span.first, 0)).collect();
-        for run in self.reports_of(&previous.members).flat_map(|(_, report)| &report.runs) {
+        for run in self.reports_of(members).flat_map(|(_, report)| &report.runs) {
             *changes.entry(run.first).or_default() += 1;
             *changes.entry(Epoch(run.last.0.saturating_add(1))).or_default() -= 1;
         }
@@ -262,6 +267,7 @@ fn founding() -> Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::types::Format;
     use crate::types::recovery_point::{History, ViewSpan, ViewTag};
 
     #[test]
@@ -275,6 +281,7 @@ mod tests {
             shards: 1,
             log_start: first,
             view_spans: vec![ViewSpan { tag, first, k: 1 }],
+            rosters: Vec::new(),
             unheard: Default::default(),
         };
         let previous = RecoveryPoint { members: members.collect(), first_epoch: first, history };

@@ -106,7 +106,7 @@ impl<'a> Merger<'a> {
         let first = firsts.iter().copied().min().unwrap_or(log_start);
         epochs.retain(|epoch, _| (first..=last).contains(epoch));
         for (numbers, fragments) in batches(epochs) {
-            let mut decoded = fragments.decode(self.chosen.point.members.len()).into_iter().flatten();
+            let mut decoded = fragments.decode().into_iter().flatten();
             for epoch in numbers {
                 if decoded.next().and_then(|blocks| latest.replay(epoch, blocks, &firsts)).is_none() {
                     rebuilt.remove(&epoch);

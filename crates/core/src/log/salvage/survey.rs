@@ -31,14 +31,13 @@ impl<'a> Survey<'a> {
         segments: impl Iterator<Item = Result<Vec<u8>, String>>,
     ) -> Result<SourcePosition, String> {
         let history = &self.chosen.point.history;
-        let index = self.chosen.point.members.binary_search_by_key(&node, |member| member.id).ok();
         let (mut remains, mut held, mut tags) = (Remains::default(), BTreeSet::new(), BTreeSet::new());
         for segment in segments {
             for ((tag, epoch), batch) in remains.read(self.salt, &segment?)? {
                 tags.insert(tag);
                 let span = history.view_span_of(epoch).filter(|span| span.tag == tag);
-                let Some((index, span)) = index.zip(span) else { continue };
-                let Some(fragments) = Fragments::of(index, span.k, [batch]) else { continue };
+                let fragments = span.and_then(|_| Fragments::of(&self.chosen.point, node, epoch, [batch]));
+                let Some(fragments) = fragments else { continue };
                 held.insert(epoch);
                 match self.epochs.entry(epoch) {
                     Entry::Vacant(place) => _ = place.insert(fragments),
@@ -55,8 +54,9 @@ impl<'a> Survey<'a> {
         if progress.log_id == history.log_id {
             log_start = log_start.max(progress.log_start);
         }
-        let coverage =
-            remains.born().map(|born| history.coverage(log_start, born, |_, epoch| held.contains(&epoch)));
+        let coverage = remains
+            .born()
+            .map(|born| history.coverage(node, log_start, born, |_, epoch| held.contains(&epoch)));
         Ok(SourcePosition {
             view: progress.view.0,
             epochs: held.first().zip(held.last()).map(|(first, last)| (first.0, last.0)),

@@ -116,6 +116,12 @@ impl ClusterState {
         self.newest.as_ref().map(|newest| &newest.placement)
     }
 
+    /// How many the last recovery point has.
+    pub fn shards(&self) -> Option<usize> {
+        let newest = self.newest.as_ref().and_then(|newest| newest.recovery_point.as_ref());
+        Some(newest.or(self.recovery_point_before.as_ref())?.history.shards)
+    }
+
     /// How many views have tried to recover from the same recovery point, the newest included.
     pub fn recoveries_in_a_row(&self) -> u64 {
         let both = self.recovery_point_before.as_ref().zip(self.last_placement());

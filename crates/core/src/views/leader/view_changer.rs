@@ -461,6 +461,7 @@ impl ViewChanger {
             up: storing,
             leader: cx.node.me,
             last: state.last_placement(),
+            shards: state.shards().filter(|_| reason != Reason::ColdStart),
             cell_size: settings.cell_size,
             widest_rtt: settings.timing.widest_rtt,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),

@@ -1,6 +1,6 @@
 //! The cells that a cluster would have if every member were up.
 //!
-//! Placement calls each a *group*, to tell it from the real cells of a view, which follow who is up. There is one
+//! Placement calls each a *group*, to tell it from the real cells of a view, which follow who is up. There is about one
 //! shard for each group. It has nothing to do with Raft's group.
 
 use crate::types::membership::Member;
@@ -43,6 +43,12 @@ pub(super) fn groups(
         }
     }
     groups
+}
+
+/// One for each group. But another number than the log `has` takes a rewrite, so that stays until there are over half
+/// as many groups again, or only half as many.
+pub(super) fn shard_count(groups: usize, has: Option<usize>) -> usize {
+    has.filter(|&shards| shards < 2 * groups && 2 * groups <= 3 * shards).unwrap_or(groups)
 }
 
 /// Whether a hub for each group would leave most of the cluster's cores idle: a hub is one thread, and a few

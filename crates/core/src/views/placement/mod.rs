@@ -13,7 +13,7 @@ use crate::types::membership::Member;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Cell, Placement, Reason, Shard, View};
 use crate::types::{Incarnation, NodeId, ViewId};
-use layout::{FAR, groups, lacks_hubs, split_evenly};
+use layout::{FAR, groups, lacks_hubs, shard_count, split_evenly};
 use loads::Loads;
 use preference::homes_after;
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +31,8 @@ pub(super) struct PlacementInput<'a> {
     pub up: usize,
     pub leader: NodeId,
     pub last: Option<&'a Placement>,
+    /// How many shards the log has, if keeping them would spare a pause.
+    pub shards: Option<usize>,
     pub cell_size: Option<usize>,
     pub widest_rtt: Duration,
     pub max_k: Option<usize>,
@@ -189,7 +191,7 @@ impl<'a> Assigner<'a> {
 
     /// Each shard's home and standby, as far as they survive. A standby whose home is gone takes its place.
     fn inherit_shards(&mut self) -> (Vec<Option<NodeId>>, Vec<Option<NodeId>>) {
-        let count = self.group_roles.len();
+        let count = shard_count(self.group_roles.len(), self.table.shards);
         let Some(last) = self.table.last.filter(|last| last.shards.len() == count) else {
             return (vec![None; count], vec![None; count]);
         };
@@ -342,7 +344,8 @@ fn house_the_homeless(homes: Vec<Option<NodeId>>, hubs: &[Vec<NodeId>]) -> Vec<N
     let mut loads: BTreeMap<NodeId, usize> = hubs.iter().flatten().map(|&hub| (hub, 0)).collect();
     homes.iter().flatten().for_each(|&home| *loads.entry(home).or_default() += 1);
     let mut house = |shard: usize| {
-        let best = loads.iter_mut().min_by_key(|(hub, load)| (**load, !hubs[shard].contains(hub)));
+        let best =
+            loads.iter_mut().min_by_key(|(hub, load)| (**load, !hubs[shard % hubs.len()].contains(hub)));
         let (&hub, load) = best.expect("there is a hub");
         *load += 1;
         hub

@@ -1,6 +1,7 @@
 //! In plain words: what is wrong, how much more the cluster can take, and what to do.
 
 use super::disks::{Disks, Outlook};
+use super::recoding::Recoding;
 use super::{ClusterPoll, NodeStatus, Problem, State, growth};
 use crate::http::words::{self, count};
 use crate::troubles;
@@ -21,6 +22,9 @@ pub struct Diagnosis {
     pub summary: String,
     /// How many more nodes may fail, disks and all, while the rest keep serving.
     pub can_lose: usize,
+    /// Some of the log is still coded for earlier members, so that number may yet rise.
+    #[serde(default)]
+    pub recoding: bool,
     /// The nodes may work, but they refuse clients.
     pub half_restored: bool,
     /// The nodes that are down, and whose disks may all be emptied: the others hold every write.
@@ -59,10 +63,13 @@ impl Diagnosis {
     pub(super) fn new(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) -> Diagnosis {
         let counts = MemberCounts::of(nodes);
         let serving = poll.serves(nodes);
-        let can_lose = if serving { counts.up.saturating_sub(counts.majority()) } else { 0 };
+        let recoding = Recoding::of(poll, nodes);
+        let spare = recoding.as_ref().map_or(Some(usize::MAX), |recoding| recoding.spare);
+        let can_lose =
+            if serving { counts.up.saturating_sub(counts.majority()).min(spare.unwrap_or(0)) } else { 0 };
         let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
         let in_doubt = !half_restored && hinges_on_hung_disks(poll, nodes, &counts);
-        let disks = Disks::of(poll, nodes, serving);
+        let disks = Disks::of(poll, nodes, serving, spare.is_some());
 
         let mut problems = missing_nodes(poll, nodes, serving, in_doubt);
         problems.extend(disks.problem());
@@ -70,6 +77,7 @@ impl Diagnosis {
         problems.extend(quoted_troubles(poll, nodes, disks.outlook));
         problems.extend(refusals(poll, nodes));
         problems.extend(growth::obstacle(poll, nodes));
+        problems.extend(recoding.as_ref().map(Recoding::problem));
         problems.extend(damaged_disks(poll));
         problems.extend(file_mismatches(poll, config, nodes));
         problems.extend(fragile_site(nodes, can_lose));
@@ -83,7 +91,15 @@ impl Diagnosis {
             false if in_doubt => (Health::Unavailable, IN_DOUBT.into()),
             false => (Health::Unavailable, counts.describe_outage()),
         };
-        Diagnosis { health, summary, can_lose, half_restored, can_empty: disks.spare(), problems }
+        Diagnosis {
+            health,
+            summary,
+            can_lose,
+            recoding: recoding.is_some(),
+            half_restored,
+            can_empty: disks.spare(),
+            problems,
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod disks;
 mod growth;
 mod hot;
 mod poll;
+mod recoding;
 mod report;
 mod sampler;
 mod status;

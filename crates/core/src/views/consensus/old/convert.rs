@@ -81,6 +81,7 @@ impl Convert<RecoveryPoint> for OldRecoveryPoint {
             shards,
             log_start: epoch(log_start)?,
             view_spans: view_spans.into_iter().map(span).collect::<Option<_>>()?,
+            rosters: Vec::new(),
             unheard: nodes(unheard),
         };
         Some(RecoveryPoint { members: members(self.members), first_epoch: epoch(self.first_epoch)?, history })

@@ -1,0 +1,44 @@
+//! Whether a recovery must log the whole state afresh, which pauses commits for as long as that takes.
+//!
+//! Invariant: each epoch that keeps its code outlasts a minority of the members, if those who have joined since count
+//! among that minority. After one member has come or gone, it does so even if they do not. `tests/model/spans.rs`
+//! checks both.
+
+use crate::types::membership::Member;
+use crate::types::quorum::may_keep_code;
+use crate::types::recovery_point::RecoveryPoint;
+use crate::types::view::View;
+use crate::types::{Epoch, Format, NodeId};
+
+/// `is_whole_on` says whether these members have reported enough of every epoch that is known to be durable.
+pub(super) fn is_needed(
+    view: &View,
+    previous: &RecoveryPoint,
+    log_start: Epoch,
+    has_reported: impl Fn(NodeId) -> bool,
+    is_whole_on: impl Fn(&[Member]) -> bool,
+) -> bool {
+    let history = &previous.history;
+    if history.format != Format::NEWEST || view.shards.len() != history.shards {
+        return true;
+    }
+    let is_gone = |node: &&NodeId| Member::find(&view.members, **node).is_none();
+    let old = Vec::from_iter(previous.members.iter().map(|member| member.id));
+    let leavers = Vec::from_iter(old.iter().filter(is_gone).copied());
+    if leavers.is_empty() {
+        return false;
+    }
+    let joiners = view.members.len() + leavers.len() - old.len();
+    let for_the_dead = if leavers.into_iter().any(has_reported) { 0 } else { joiners };
+    let may_keep = |coded_for: &Vec<NodeId>| {
+        may_keep_code(
+            coded_for.len(),
+            coded_for.iter().filter(is_gone).count(),
+            view.members.len(),
+            for_the_dead,
+        )
+    };
+    let earlier = history.rosters_from(log_start).iter().map(|roster| &roster.members);
+    // More than a minority of those who stay may be behind already. This is the last view that can ask the leavers.
+    !(earlier.chain([&old]).all(may_keep) && is_whole_on(&view.members))
+}

@@ -1,0 +1,179 @@
+//! The log while the members change: old epochs keep their code, until a checkpoint has made them needless.
+//!
+//! Each membership logs one epoch, on a bare write quorum, and any `k` disks rebuild it. A removed member's disk is
+//! erased at once. Disks hear one by one that a checkpoint has ended, and a recovery believes the best of those that are left.
+
+use crate::growth::{Set, first, ids, size, subsets};
+use harbor_core::quorum::{largest_minority, write_quorum};
+use stateright::{Model, Property};
+
+pub const MARGIN_IS_TRUE: &str = "the log outlasts as many losses as the status allows";
+pub const PROMISE_HOLDS: &str = "the status allows a minority, less those who are behind or new";
+const ONE_IS_FREE: &str = "a member that comes or goes alone takes nothing from that minority";
+const KEEPS_TWO_CODES: &str = "the log has epochs of two earlier memberships";
+
+#[derive(Clone, Copy)]
+pub struct Spans {
+    pub nodes: usize,
+    pub changes: u8,
+    pub k: usize,
+    pub may_keep_code: fn(usize, usize, usize, usize) -> bool,
+    pub spare_disks: fn(usize, usize) -> Option<usize>,
+    /// A change keeps the old epochs only if those who stay can rebuild them.
+    pub asks_who_stays: bool,
+    /// The status goes by the disk that knows least of the log's start, and not by the hubs' memory.
+    pub awaits_disks: bool,
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Epoch {
+    coded_for: Set,
+    on: Set,
+}
+
+#[derive(Clone, Debug, Hash, PartialEq)]
+pub struct State {
+    /// The last is of the present members.
+    log: Vec<Epoch>,
+    /// Whether a checkpoint has put everything in that one, and which disks say so.
+    is_trimmed: bool,
+    know_it: Set,
+    /// Emptied, and not caught up.
+    behind: Set,
+    ever: Set,
+    changes: u8,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    Change { to: Set, on: Set, leavers_report: bool },
+    Wipe(Set),
+    Checkpoint,
+    HearOfIt(Set),
+}
+
+impl Model for Spans {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let founded = |founders| {
+            let ever = first(founders, Set::MAX);
+            let log = vec![Epoch { coded_for: ever, on: first(self.quorum(ever), ever) }];
+            State { log, is_trimmed: false, know_it: 0, behind: 0, ever, changes: 0 }
+        };
+        (1..=self.nodes).map(founded).collect()
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let each = |set| ids(set).map(|node| 1 << node);
+        if self.can_lose(state) > 0 {
+            steps.extend(each(state.up()).map(Step::Wipe));
+        }
+        if state.is_trimmed {
+            steps.extend(each(state.up() & !state.know_it).map(Step::HearOfIt));
+        } else if state.log.len() > 1 {
+            steps.push(Step::Checkpoint);
+        }
+        let unused = first(self.nodes, Set::MAX) & !state.ever;
+        let is_change = |&to: &Set| to != state.members() && to & unused == first(size(to & unused), unused);
+        for to in subsets(state.members() | unused).filter(is_change) {
+            if state.changes < self.changes && to & state.members() != 0 {
+                for on in subsets(to).filter(|&on| size(on) == self.quorum(to)) {
+                    steps.extend([false, true].map(|leavers_report| Step::Change { to, on, leavers_report }));
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        match step {
+            Step::Change { to, on, leavers_report } => {
+                let needed = state.needed(state.is_trimmed).iter();
+                next.log = needed.map(|&epoch| Epoch { on: epoch.on & to, ..epoch }).collect();
+                let for_the_dead = if leavers_report { 0 } else { size(to & !state.members()) };
+                let may_keep = |epoch: &Epoch| {
+                    (self.may_keep_code)(
+                        size(epoch.coded_for),
+                        size(epoch.coded_for & !to),
+                        size(to),
+                        for_the_dead,
+                    ) && (!self.asks_who_stays || self.outlasts(epoch, 0))
+                };
+                if state.members() & !to != 0 && !next.log.iter().all(may_keep) {
+                    (next.log, next.behind) = (Vec::new(), 0);
+                }
+                next.log.push(Epoch { coded_for: to, on });
+                (next.is_trimmed, next.know_it, next.behind) = (false, 0, next.behind & to);
+                (next.ever, next.changes) = (state.ever | to, state.changes + 1);
+            }
+            Step::Wipe(node) => {
+                next.log.iter_mut().for_each(|epoch| epoch.on &= !node);
+                (next.behind, next.know_it) = (state.behind | node, state.know_it & !node);
+            }
+            Step::Checkpoint => next.is_trimmed = true,
+            Step::HearOfIt(node) => next.know_it |= node,
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(MARGIN_IS_TRUE, |spans: &Spans, state: &State| {
+                let can_lose = spans.can_lose(state);
+                subsets(state.up()).filter(|&lost| size(lost) == can_lose).all(|lost| {
+                    state.needed(state.know_it & !lost != 0).iter().all(|epoch| spans.outlasts(epoch, lost))
+                })
+            }),
+            Property::always(PROMISE_HOLDS, |spans: &Spans, state: &State| {
+                let new = state.members() & !state.log[0].coded_for;
+                spans.can_lose(state) + size(state.behind | new) >= largest_minority(size(state.members()))
+            }),
+            Property::always(ONE_IS_FREE, |spans: &Spans, state: &State| {
+                let is_one = state.log.len() == 2 && size(state.log[0].coded_for ^ state.members()) == 1;
+                !is_one
+                    || spans.can_lose(state) + size(state.behind) >= largest_minority(size(state.members()))
+            }),
+            Property::sometimes(KEEPS_TWO_CODES, |_, state: &State| state.log.len() == 3),
+        ]
+    }
+}
+
+impl Spans {
+    /// As `harbor status` has it.
+    fn can_lose(&self, state: &State) -> usize {
+        let is_past = if self.awaits_disks { state.up() & !state.know_it == 0 } else { state.is_trimmed };
+        let earlier = &state.log[..if is_past { 0 } else { state.log.len() - 1 }];
+        let spare =
+            |epoch: &Epoch| (self.spare_disks)(size(epoch.coded_for), size(epoch.coded_for & !state.up()));
+        let of_majority = largest_minority(size(state.members())).saturating_sub(size(state.behind));
+        earlier.iter().map(|epoch| spare(epoch).unwrap_or(0)).fold(of_majority, usize::min)
+    }
+
+    fn k(&self, members: Set) -> usize {
+        self.k.min(size(members).div_ceil(2))
+    }
+
+    fn quorum(&self, members: Set) -> usize {
+        write_quorum(size(members), self.k(members))
+    }
+
+    fn outlasts(&self, epoch: &Epoch, lost: Set) -> bool {
+        size(epoch.on & !lost) >= self.k(epoch.coded_for)
+    }
+}
+
+impl State {
+    fn members(&self) -> Set {
+        self.log.last().expect("it was founded").coded_for
+    }
+
+    fn up(&self) -> Set {
+        self.members() & !self.behind
+    }
+
+    fn needed(&self, knows_of_checkpoint: bool) -> &[Epoch] {
+        &self.log[if knows_of_checkpoint { self.log.len() - 1 } else { 0 }..]
+    }
+}

@@ -1,0 +1,135 @@
+//! Changes of members that leave the old epochs as they are coded.
+
+use super::*;
+use harbor_core::quorum::largest_minority;
+use harbor_sim::ms;
+use std::time::Duration;
+
+const OBJECTS: i64 = 2000;
+
+/// Its checkpoint takes many epochs.
+fn filled(setup: Setup, objects: i64) -> Story {
+    let mut story = Story::with(small_log(setup));
+    let root = story.view().root;
+    fill(&mut story, root, objects);
+    story
+}
+
+fn members(story: &Story) -> Vec<NodeId> {
+    story.view().members.iter().map(|member| member.id).collect()
+}
+
+/// The sizes of the earlier memberships whose epochs the root still counts on.
+fn earlier(story: &Story) -> Vec<usize> {
+    status(story, story.view().root).earlier_members.iter().map(Vec::len).collect()
+}
+
+/// Their disks are erased as soon as the others serve.
+fn remove(story: &mut Story, leavers: &[NodeId]) {
+    let (leader, left) = (story.leader().expect("there is a leader"), members(story).len() - leavers.len());
+    story.command(leader, Command::Remove(leavers.to_vec()));
+    await_members(story, left);
+    leavers.iter().for_each(|&leaver| story.wipe(leaver));
+}
+
+/// Cuts the power, wipes so many of the oldest members, and reads everything back from the fragments that are left.
+fn survives_the_loss_of(story: &mut Story, disks: usize) {
+    let members = members(story);
+    cut_all_power(story);
+    members[..disks].iter().for_each(|&node| story.wipe(node));
+    members.iter().for_each(|&node| story.start(node));
+    expect_filled(story, OBJECTS);
+}
+
+#[test]
+fn a_minority_may_be_lost_as_soon_as_a_member_has_joined() {
+    for nodes in 1..=7 {
+        let mut story = filled(Setup::new(nodes), OBJECTS);
+        grow(&mut story, 1);
+        assert_eq!(earlier(&story), [nodes]);
+        survives_the_loss_of(&mut story, largest_minority(nodes + 1));
+    }
+}
+
+#[test]
+fn a_minority_may_be_lost_as_soon_as_the_home_has_left() {
+    for nodes in 2..=8 {
+        let mut story = filled(Setup::new(nodes), OBJECTS);
+        let home = story.view().shards[0].home;
+        remove(&mut story, &[home]);
+        assert_eq!(earlier(&story), [nodes]);
+        survives_the_loss_of(&mut story, largest_minority(nodes - 1));
+    }
+}
+
+#[test]
+fn epochs_of_three_memberships_are_each_read_with_their_own_code() {
+    let mut story = filled(three_cells(), OBJECTS);
+    remove(&mut story, &[NodeId(1)]);
+    let root = story.view().root;
+    story.commit(root, txn().set("berth", 7).padded_to(3000));
+    grow(&mut story, 2);
+    assert_eq!(earlier(&story), [15, 14]);
+    survives_the_loss_of(&mut story, 6);
+    story.expect("berth", 7);
+}
+
+#[test]
+fn an_idle_cluster_that_has_more_than_doubled_soon_needs_no_founder() {
+    let mut story = filled(Setup::new(3), OBJECTS);
+    grow(&mut story, 5);
+    assert_eq!(earlier(&story), [3]);
+    await_recoding(&mut story);
+    story.run_for(ms(1000));
+    let watermark = |story: &Story| status(story, story.view().cells[0].hub).watermark;
+    let at_rest = watermark(&story);
+    story.run_for(ms(1000));
+    assert_eq!(watermark(&story), at_rest);
+    survives_the_loss_of(&mut story, 3);
+}
+
+#[test]
+fn the_state_is_logged_afresh_if_two_members_leave_before_a_checkpoint() {
+    for steps in [&[&[NodeId(3), NodeId(4)][..]][..], &[&[NodeId(3)], &[NodeId(4)]]] {
+        let mut story = filled(Setup::new(5), OBJECTS);
+        steps.iter().for_each(|leavers| remove(&mut story, leavers));
+        assert!(earlier(&story).is_empty());
+        survives_the_loss_of(&mut story, 1);
+    }
+}
+
+#[test]
+fn a_dead_member_is_replaced_with_no_rewrite() {
+    let mut story = filled(Setup::new(5), OBJECTS);
+    let dead = story.view().shards[0].home;
+    story.wipe(dead);
+    let old = story.view().id;
+    await_view_after(&mut story, old);
+    add(&mut story, 1);
+    story.run_for(ms(2000));
+    let leader = story.leader().expect("there is a leader");
+    story.command(leader, Command::Remove(vec![dead]));
+    story.run_until("it is replaced", |story| !members(story).contains(&dead));
+    await_members(&mut story, 5);
+    assert_eq!(earlier(&story), [5]);
+    survives_the_loss_of(&mut story, 1);
+}
+
+/// Of one commit after another, from the order until the checkpoint has ended.
+fn longest_wait_as_a_member_joins(objects: i64) -> Duration {
+    let mut story = filled(Setup::new(5), objects);
+    let (node, mut longest) = (story.view().root, Duration::ZERO);
+    add(&mut story, 1);
+    while members(&story).len() == 5 || !story.serves_newest(node) || !earlier(&story).is_empty() {
+        let ended = story.commit(node, txn().add("tugs", 1));
+        longest = longest.max(ended.ended_at - ended.submitted_at);
+        assert!(story.now().0 < 600_000_000, "the change does not end");
+    }
+    longest
+}
+
+#[test]
+fn the_pause_is_the_same_with_ten_times_the_data() {
+    let [small, large] = [OBJECTS, 10 * OBJECTS].map(longest_wait_as_a_member_joins);
+    assert!(large < small * 3 / 2, "{small:?} became {large:?}");
+}
