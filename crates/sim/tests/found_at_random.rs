@@ -30,8 +30,9 @@ fn a_long_change_of_membership_leaves_nobody_in_doubt() {
         let load = (0..100).fold(txn(), |load, number| load.set(&format!("stack {batch} {number}"), 1));
         story.commit(NodeId(0), load.padded_to(2000));
     }
-    let (old_view, newcomer) = (story.view().id, story.start_newcomer(0, 0));
-    story.command(NodeId(0), Command::Add(vec![newcomer]));
+    // With two at once, the whole state is logged afresh.
+    let (old_view, newcomers) = (story.view().id, [(); 2].map(|()| story.start_newcomer(0, 0)));
+    story.command(NodeId(0), Command::Add(newcomers.into()));
     story.run_until("the change begins", |story| story.view().id > old_view);
     let booking = story.submit(NodeId(0), txn().add("berth", 1));
     let ended = story.expect_commit(booking);

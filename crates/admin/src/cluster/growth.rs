@@ -12,6 +12,9 @@ use std::time::{Duration, Instant};
 /// For a member that is down, and may only be restarting.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// More joiners than this come in one change, which pauses commits: each step would log all the data once more.
+const MOST_IN_STEPS: usize = 8;
+
 /// How nodes are to join.
 #[derive(Clone, Copy, Default)]
 pub struct Addition {
@@ -87,7 +90,21 @@ impl Cluster {
     }
 
     /// Makes members of these joiners of the file. They must be running.
-    pub fn admit_joiners(&mut self, joiners: &[NodeId], how: Addition) -> Result<()> {
+    pub fn admit_joiners(&mut self, mut joiners: &[NodeId], how: Addition) -> Result<()> {
+        if joiners.len() > MOST_IN_STEPS || how.replaces.is_some() {
+            return self.admit_together(joiners, how);
+        }
+        while !joiners.is_empty() {
+            // An even cluster's log has a disk to spare, so it can take two with no rewrite.
+            let most = 2 - member_ids(&self.status()).len() % 2;
+            let (now, later) = joiners.split_at(most.min(joiners.len()));
+            self.admit_together(now, how)?;
+            joiners = later;
+        }
+        Ok(())
+    }
+
+    fn admit_together(&mut self, joiners: &[NodeId], how: Addition) -> Result<()> {
         let listed =
             self.joiners().filter(|node| joiners.contains(&node.id)).map(|node| node.member()).collect();
         let command =

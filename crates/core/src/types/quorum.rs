@@ -31,7 +31,7 @@ pub fn spare_disks(coded_for: usize, gone: usize) -> Option<usize> {
     (coded_for / 2).checked_sub(gone)
 }
 
-/// Whether such an epoch may keep its code, in a change that removes somebody and leaves so many `members`. It must
+/// Whether such an epoch may keep its code, in a change that leaves so many `members`. It must
 /// outlast a minority of those. But joiners that come in the place of dead members count against it, as the dead did.
 pub fn may_keep_code(coded_for: usize, gone: usize, members: usize, for_the_dead: usize) -> bool {
     spare_disks(coded_for, gone).is_some_and(|spare| spare + for_the_dead >= largest_minority(members))

@@ -83,6 +83,12 @@ impl View {
         quorum::write_quorum(self.members.len(), self.k)
     }
 
+    /// Whether the last view that went live had others.
+    pub(crate) fn changes_members(&self) -> bool {
+        let id = |member: &Member| member.id;
+        self.previous.as_ref().is_some_and(|last| last.members.iter().map(id).ne(self.members.iter().map(id)))
+    }
+
     /// An index into `cells`. It searches, so look once a view.
     pub fn cell_of(&self, member: NodeId) -> Option<usize> {
         self.cells.iter().position(|cell| cell.members.binary_search(&member).is_ok())

@@ -8,8 +8,9 @@ use harbor_core::quorum::{largest_minority, write_quorum};
 use stateright::{Model, Property};
 
 pub const MARGIN_IS_TRUE: &str = "the log outlasts as many losses as the status allows";
-pub const PROMISE_HOLDS: &str = "the status allows a minority, less those who are behind or new";
-const ONE_IS_FREE: &str = "a member that comes or goes alone takes nothing from that minority";
+pub const PROMISE_HOLDS: &str =
+    "the status allows a minority, less those who are behind or came for the dead";
+const ONE_IS_FREE: &str = "a member that comes or goes alone needs no rewrite";
 const KEEPS_TWO_CODES: &str = "the log has epochs of two earlier memberships";
 
 #[derive(Clone, Copy)]
@@ -92,7 +93,7 @@ impl Model for Spans {
             Step::Change { to, on, leavers_report } => {
                 let needed = state.needed(state.is_trimmed).iter();
                 next.log = needed.map(|&epoch| Epoch { on: epoch.on & to, ..epoch }).collect();
-                let for_the_dead = if leavers_report { 0 } else { size(to & !state.members()) };
+                let for_the_dead = if leavers_report { 0 } else { swapped(state.members(), to) };
                 let may_keep = |epoch: &Epoch| {
                     (self.may_keep_code)(
                         size(epoch.coded_for),
@@ -101,7 +102,7 @@ impl Model for Spans {
                         for_the_dead,
                     ) && (!self.asks_who_stays || self.outlasts(epoch, 0))
                 };
-                if state.members() & !to != 0 && !next.log.iter().all(may_keep) {
+                if !next.log.iter().all(may_keep) {
                     (next.log, next.behind) = (Vec::new(), 0);
                 }
                 next.log.push(Epoch { coded_for: to, on });
@@ -127,13 +128,17 @@ impl Model for Spans {
                 })
             }),
             Property::always(PROMISE_HOLDS, |spans: &Spans, state: &State| {
-                let new = state.members() & !state.log[0].coded_for;
-                spans.can_lose(state) + size(state.behind | new) >= largest_minority(size(state.members()))
+                let last = state.log.iter().nth_back(1).map_or(state.members(), |epoch| epoch.coded_for);
+                spans.can_lose(state) + size(state.behind) + swapped(last, state.members())
+                    >= largest_minority(size(state.members()))
             }),
             Property::always(ONE_IS_FREE, |spans: &Spans, state: &State| {
-                let is_one = state.log.len() == 2 && size(state.log[0].coded_for ^ state.members()) == 1;
-                !is_one
-                    || spans.can_lose(state) + size(state.behind) >= largest_minority(size(state.members()))
+                let is_settled = state.needed(state.is_trimmed).len() == 1 && state.behind == 0;
+                let others = (0..spans.nodes).map(|node| state.members() ^ 1 << node);
+                others.filter(|&to| is_settled && to != 0).all(|to| {
+                    let next = spans.next_state(state, Step::Change { to, on: to, leavers_report: true });
+                    next.is_some_and(|next| next.log.len() == 2)
+                })
             }),
             Property::sometimes(KEEPS_TWO_CODES, |_, state: &State| state.log.len() == 3),
         ]
@@ -162,6 +167,11 @@ impl Spans {
     fn outlasts(&self, epoch: &Epoch, lost: Set) -> bool {
         size(epoch.on & !lost) >= self.k(epoch.coded_for)
     }
+}
+
+/// How many have come in the place of others.
+fn swapped(from: Set, to: Set) -> usize {
+    size(to & !from).min(size(from & !to))
 }
 
 impl State {

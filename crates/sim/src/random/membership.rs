@@ -72,20 +72,24 @@ impl Membership {
         earlier.iter().filter(|id| failing.contains(id) || !self.members.contains(id)).count()
     }
 
-    /// Asks the members that are up, as `harbor status` does. Only newcomers may take anything from the minority.
+    /// Whether epochs that are coded for these outlast a minority, among which those count that came in others' place.
+    fn may_keep(&self, earlier: &[NodeId]) -> bool {
+        let gone = self.lost_of(earlier, &Nodes::new());
+        let stand_ins = self.members.iter().filter(|id| !earlier.contains(id)).count().min(gone);
+        gone + ((self.members.len() - 1) / 2).saturating_sub(stand_ins) <= earlier.len() / 2
+    }
+
+    /// Asks the members that are up, as `harbor status` does.
     pub fn read_status(&mut self, world: &World<impl Body>) {
         let statuses = self.members.iter().filter_map(|&id| Some(world.node(id)?.status()));
-        let up = Vec::from_iter(
-            statuses.filter(|it| it.counts() && it.views.live && it.views.view == self.seen_in),
-        );
+        let up =
+            Vec::from_iter(statuses.filter(|it| it.counts() && it.serving && it.views.view == self.seen_in));
         if 2 * up.len() > self.members.len() {
             self.earlier.clear();
         }
         for earlier in BTreeSet::from_iter(up.into_iter().flat_map(|status| status.log.earlier_members)) {
-            let newcomers = self.members.iter().filter(|id| !earlier.contains(id)).count();
-            let promised = ((self.members.len() - 1) / 2).saturating_sub(newcomers);
             assert!(
-                self.lost_of(&earlier, &Nodes::new()) + promised <= earlier.len() / 2,
+                self.may_keep(&earlier),
                 "a minority of {:?} could lose what is coded for {earlier:?}",
                 self.members
             );
@@ -159,10 +163,11 @@ impl Membership {
         let Some(view) = world.view().filter(|view| view.id > self.seen_in).cloned() else {
             return Nodes::new();
         };
-        let mut statuses = view.holders.keys().filter_map(|&id| world.node(id)).map(|node| node.status());
-        let Some(live) = statuses.find(|status| status.views.view == view.id && status.views.live) else {
+        let mut statuses =
+            view.holders.keys().filter_map(|&id| world.node(id)).map(|node| node.status().views);
+        if !statuses.any(|status| status.view == view.id && status.live) {
             return Nodes::new();
-        };
+        }
         self.seen_in = view.id;
         let before =
             std::mem::replace(&mut self.members, view.members.iter().map(|member| member.id).collect());
@@ -176,7 +181,8 @@ impl Membership {
         self.change.take_if(|change| change.members == self.members);
         if before != self.members {
             world.update_configs(&view.members);
-            self.earlier.extend(live.log.earlier_members);
+            let last = view.previous.iter().map(|last| last.members.iter().map(|member| member.id).collect());
+            self.earlier = self.earlier.iter().cloned().chain(last).filter(|it| self.may_keep(it)).collect();
         }
         &before - &self.members
     }

@@ -64,20 +64,20 @@ fn a_minority_may_be_lost_as_soon_as_the_home_has_left() {
 
 #[test]
 fn epochs_of_three_memberships_are_each_read_with_their_own_code() {
-    let mut story = filled(three_cells(), OBJECTS);
+    let mut story = filled(Setup::new(16).spread(3, 1), OBJECTS);
     remove(&mut story, &[NodeId(1)]);
     let root = story.view().root;
     story.commit(root, txn().set("berth", 7).padded_to(3000));
-    grow(&mut story, 2);
-    assert_eq!(earlier(&story), [15, 14]);
-    survives_the_loss_of(&mut story, 6);
+    grow(&mut story, 1);
+    assert_eq!(earlier(&story), [16, 15]);
+    survives_the_loss_of(&mut story, 7);
     story.expect("berth", 7);
 }
 
 #[test]
-fn an_idle_cluster_that_has_more_than_doubled_soon_needs_no_founder() {
+fn an_idle_cluster_codes_its_data_for_the_new_members_and_comes_to_rest() {
     let mut story = filled(Setup::new(3), OBJECTS);
-    grow(&mut story, 5);
+    grow(&mut story, 1);
     assert_eq!(earlier(&story), [3]);
     await_recoding(&mut story);
     story.run_for(ms(1000));
@@ -85,7 +85,9 @@ fn an_idle_cluster_that_has_more_than_doubled_soon_needs_no_founder() {
     let at_rest = watermark(&story);
     story.run_for(ms(1000));
     assert_eq!(watermark(&story), at_rest);
-    survives_the_loss_of(&mut story, 3);
+    grow(&mut story, 2);
+    assert_eq!(earlier(&story), [4]);
+    survives_the_loss_of(&mut story, 2);
 }
 
 #[test]

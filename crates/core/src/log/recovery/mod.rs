@@ -116,9 +116,10 @@ impl RecoveryCoordinator {
         if !wants.is_empty() {
             return self.fetcher.tick(cx, view, plan, &self.reports, &wants);
         }
-        // At least one epoch, so that a new log id always begins with something durable.
-        let carried =
-            Epoch(plan.last.0.saturating_add(if plan.rewrite { longest_rewrite.max(1) } else { 0 }));
+        // At least one epoch, so that a new log id always begins with something durable, and new members show that they
+        // store while the change can still be taken back.
+        let added = if plan.rewrite { longest_rewrite.max(1) } else { view.changes_members().into() };
+        let carried = Epoch(plan.last.0.saturating_add(added));
         self.carried = Some(carried);
         if !self.rebuilding.is_empty() {
             self.fetcher.turn_to_rebuilds();

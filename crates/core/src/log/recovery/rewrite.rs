@@ -1,8 +1,7 @@
 //! Whether a recovery must log the whole state afresh, which pauses commits for as long as that takes.
 //!
-//! Invariant: each epoch that keeps its code outlasts a minority of the members, if those who have joined since count
-//! among that minority. After one member has come or gone, it does so even if they do not. `tests/model/spans.rs`
-//! checks both.
+//! Invariant: each epoch that keeps its code outlasts a minority of the members. Only a joiner that took a dead member's
+//! place counts among that minority, as the dead one did. `tests/model/spans.rs` checks it.
 
 use crate::types::membership::Member;
 use crate::types::quorum::may_keep_code;
@@ -22,14 +21,14 @@ pub(super) fn is_needed(
     if history.format != Format::NEWEST || view.shards.len() != history.shards {
         return true;
     }
+    if !view.changes_members() {
+        return false;
+    }
     let is_gone = |node: &&NodeId| Member::find(&view.members, **node).is_none();
     let old = Vec::from_iter(previous.members.iter().map(|member| member.id));
     let leavers = Vec::from_iter(old.iter().filter(is_gone).copied());
-    if leavers.is_empty() {
-        return false;
-    }
     let joiners = view.members.len() + leavers.len() - old.len();
-    let for_the_dead = if leavers.into_iter().any(has_reported) { 0 } else { joiners };
+    let for_the_dead = if leavers.iter().copied().any(has_reported) { 0 } else { joiners.min(leavers.len()) };
     let may_keep = |coded_for: &Vec<NodeId>| {
         may_keep_code(
             coded_for.len(),

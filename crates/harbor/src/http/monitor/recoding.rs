@@ -26,7 +26,7 @@ impl Recoding {
     pub fn problem(&self) -> Problem {
         Problem {
             what: "The members have changed, and the data is still being spread over their disks.".into(),
-            advice: Some("This ends by itself. Removing a node before then may pause commits.".into()),
+            advice: Some("This ends by itself. Another change before then may pause commits.".into()),
         }
     }
 }
