@@ -356,3 +356,10 @@ That and the fix change what each seed does, so the seeds that catch the weakene
 | `operate/lending.rs` | Each test waits until all members lend, where one was enough. The hub is frozen at a moment when it has a segment of every member, since only then must all give one up | Not yet read |
 | `a_body_that_gets_a_share_of_the_gil...` | It has a lock of its own. Another test held the same one | Not yet read |
 | `a_node_halts_though_callbacks_block_all_its_threads` | Two waits with no end now fail after 60 s | Not yet read |
+
+## With [resizing](resizing.md)
+| Test | Change | A second reader's verdict |
+|---|---|---|
+| Random runs: the check for a standstill | Strict again: the tables' size explains no wait. One test, in which a removal must now be quick, replaces the two of that allowance | Not yet read |
+| Random runs: the budget of faults | After a dead member is replaced, it counts against the minority until the checkpoint, as `harbor status` has it. A run has settled only after that checkpoint, so the last blackout and the count of copies come later. `--resizing` strikes before it | Not yet read |
+| `a_long_change_of_membership_leaves_nobody_in_doubt` | It adds two nodes, since adding one is now "too quick to show anything". Its limits are the same | Not yet read |

@@ -23,7 +23,7 @@ move all data to a new membership; and no word on what a forced start leaves beh
 that counts. When the membership changes, or the log is of an older format (or once, when a forced start may have lost something), the homes log their whole tables
 too, and the history starts afresh. A view that never goes live has written only under its own tag, which no recovery point names.
 
-The price is that a change of membership stops commits while the whole state is written once.
+The price was that a change of membership stopped commits while the whole state was written once. [Most changes no longer do](resizing.md).
 
 ## Why it is safe
 Assume that at any time at most f members have lost acknowledged data and not caught up since.

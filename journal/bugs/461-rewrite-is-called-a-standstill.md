@@ -12,8 +12,10 @@ A change of members logs all tables again before it commits anything. The new ho
 **Fix.** The limit is the same, and time beyond it must still be accounted for twice over. If the members have been changing since the last answer, the tables' whole windows count beside the largest record's.
 Idle links earn no time, and nothing changes in a run whose tables are smaller than a window.
 
-**Test.** `tables_on_their_way_through_a_tiny_window_are_no_standstill` in `crates/sim/src/random/trial.rs`.
-`tables_that_are_slower_than_their_window_are_a_standstill` and `tables_explain_no_busy_link_while_the_members_stay` show that the check can still fail.
+**Since then** that allowance is gone again, because [most changes log no tables](../resizing.md). One that still does, through so small a window, fails the check.
+
+**Test.** `no_commit_waits_for_the_tables_to_cross_a_tiny_window_when_a_member_is_removed` in `crates/sim/src/random/trial.rs`.
+`tables_explain_no_busy_link` shows that the check can still fail.
 
 **Review.** See [the changed tests](../changed-tests.md).
 

@@ -30,6 +30,7 @@ impl Harbor {
 impl<'a> Admin<'a> {
     /// Asks for these nodes to become members. Each must run as a [`joiner`](NodeConfig::joiner), under a new id:
     /// that of a removed node is ignored. They join once every member has stored the order, so remove any that is dead.
+    /// If several join at once, or soon after another change, commits may pause while all the data is written again.
     ///
     /// It fails with [`Error::Config`], and orders nothing, if the cluster would grow past twice the fewest nodes that
     /// could ever start it. See [`Admin::add_nodes_with_old_copies_destroyed`].
@@ -49,7 +50,7 @@ impl<'a> Admin<'a> {
         self.0.runtime().command(Command::AddVouched(nodes.iter().map(NodeConfig::member).collect()));
     }
 
-    /// Asks for these members to be removed.
+    /// Asks for these members to be removed. As in [`Admin::add_nodes`], several at once may pause commits.
     pub fn remove_nodes(self, nodes: &[NodeId]) {
         self.0.runtime().command(Command::Remove(nodes.to_vec()));
     }

@@ -1,0 +1,43 @@
+# Changing the members with no rewrite
+
+**Decision.** An epoch keeps the code of the members for whom it was logged. The recovery point lists those earlier memberships, as *rosters*, until a hurried checkpoint has made their epochs needless.
+The root logs the whole state afresh only if an old epoch would not outlast a minority of the new members, or if the number of shards changes.
+
+## The problem
+A fragment's index was its member's place in one list. So each change of that list logged every table again before the view opened.
+With 12 million keys on five nodes and a busy machine, adding a node paused commits for 25 s, and removing the home for 46 s.
+
+## Why it is safe
+Quorums serve only to find the tail, which is in the newest span, and is carried to the new members as before. The recovery point fixes all older epochs, and a gap in those stops a recovery.
+What is left is arithmetic. An epoch of N members has ⌊N/2⌋ disks to spare, less one for each that has been removed.
+
+| Change | Spare | The new f | So |
+|---|--:|--:|---|
+| 5 to 6; 6 to 8 | 2; 3 | 2; 3 | Kept |
+| 5 to 4; 6 to 5 | 1; 2 | 1; 2 | Kept |
+| 3 to 5 | 1 | 2 | Rewritten. `harbor cluster add` goes by way of 4 |
+| 5 to 3, or to 4 and then 3 before the checkpoint | 0 | 1 | Rewritten |
+| One of 5 is dead, and is replaced | 1 | 2 | Kept. The newcomer counts against f, as the dead one did |
+
+- The root also rewrites if those who stay cannot rebuild the log by themselves. It is the last time that the leavers can be asked.
+- `harbor status` goes by the member whose *disk* knows least of the log's start. The hubs know sooner, but a power cut takes their word away.
+- The commands wait for the checkpoint. So the leader needs no rule of its own, and an impatient operator gets a pause, not a risk.
+
+## The options
+| Option | Verdict |
+|---|---|
+| Never rewrite for joiners, and count them against f until the checkpoint | Built first. The promise allows it, but both tests of trap 4 failed: just after 3 had become 5, two disks could lose a write. Steps keep the whole minority, and cost only time |
+| Replace a dead member in two steps | Not built. The smaller size would for ever lower [how far the cluster may grow](founding.md) |
+| Have the leader take the steps | Not built. Doubling 300 nodes would take 150 checkpoints, so somebody must choose anyway |
+| Keep the number of shards for ever | A cluster that grew from 3 to 100 would have one home. It now stays until it is far off, or until a cold start |
+
+**A wrong guess:** that a change with no tail need log nothing. It then went live though half of the new members' disks hung, and could no longer be taken back. It now logs one empty epoch first.
+
+## What it costs
+- Until the checkpoint, an even cluster has no disk to spare beyond f. If it loses f disks and its power, it may need all members to start.
+- Each step logs all the data once, in the background. From 5 to 10 takes three.
+- A cluster that has grown may have a third fewer homes than a new one of its size.
+
+## How we know
+`crates/core/tests/model/spans.rs` has every two changes among six nodes, with disks wiped at any step: 2,210,314 states at k = 1, and 507,925 at k = 2. Four weakened rules are each caught, in one or two steps.
+The stories in `crates/sim/tests/log/resizing.rs` cut the power and wipe the largest minority just after a switch, on 1 to 8 nodes. `harbor sim --resizing` does so at random.
