@@ -361,5 +361,5 @@ That and the fix change what each seed does, so the seeds that catch the weakene
 | Test | Change | A second reader's verdict |
 |---|---|---|
 | Random runs: the check for a standstill | Strict again: the tables' size explains no wait. One test, in which a removal must now be quick, replaces the two of that allowance | Not yet read |
-| Random runs: the budget of faults | After a dead member is replaced, it counts against the minority until the checkpoint, as `harbor status` has it. A run has settled only after that checkpoint, so the last blackout and the count of copies come later. `--resizing` strikes before it | Not yet read |
+| Random runs: when one has settled | Only after the checkpoint that follows a change of members, which must therefore end. So the last blackout and the count of copies, which demand a spare disk of an even cluster, come later. `--resizing` strikes before it | Not yet read |
 | `a_long_change_of_membership_leaves_nobody_in_doubt` | It adds two nodes, since adding one is now "too quick to show anything". Its limits are the same | Not yet read |

@@ -17,21 +17,24 @@ What is left is arithmetic. An epoch of N members has ⌊N/2⌋ disks to spare, 
 | 5 to 4; 6 to 5 | 1; 2 | 1; 2 | Kept |
 | 3 to 5 | 1 | 2 | Rewritten. `harbor cluster add` goes by way of 4 |
 | 5 to 3, or to 4 and then 3 before the checkpoint | 0 | 1 | Rewritten |
-| One of 5 is dead, and is replaced | 1 | 2 | Kept. The newcomer counts against f, as the dead one did |
+| One of 5 is dead, and is replaced | 1 | 2 | Kept. The newcomer is `catching-up` until the checkpoint, and so counts against f, as the dead one did |
 
 - The root also rewrites if those who stay cannot rebuild the log by themselves. It is the last time that the leavers can be asked.
-- `harbor status` goes by the member whose *disk* knows least of the log's start. The hubs know sooner, but a power cut takes their word away.
+- So `harbor status` needs no new arithmetic: a minority may fail, less those who are not up.
 - The commands wait for the checkpoint. So the leader needs no rule of its own, and an impatient operator gets a pause, not a risk.
 
 ## The options
 | Option | Verdict |
 |---|---|
 | Never rewrite for joiners, and count them against f until the checkpoint | Built first. The promise allows it, but both tests of trap 4 failed: just after 3 had become 5, two disks could lose a write. Steps keep the whole minority, and cost only time |
+| Call a dead member's successor caught up, and have only `harbor status` know better | Built. [It could lose data](bugs/690-successor-is-caught-up-too-soon.md) |
 | Replace a dead member in two steps | Not built. The smaller size would for ever lower [how far the cluster may grow](founding.md) |
 | Have the leader take the steps | Not built. Doubling 300 nodes would take 150 checkpoints, so somebody must choose anyway |
 | Keep the number of shards for ever | A cluster that grew from 3 to 100 would have one home. It now stays until it is far off, or until a cold start |
 
 **A wrong guess:** that a change with no tail need log nothing. It then went live though half of the new members' disks hung, and could no longer be taken back. It now logs one empty epoch first.
+
+A standby's pages and a hurried checkpoint's epochs are now no larger than a link's window. Through the simulator's tiny ones, a commit had waited 8 s behind them.
 
 ## What it costs
 - Until the checkpoint, an even cluster has no disk to spare beyond f. If it loses f disks and its power, it may need all members to start.
@@ -39,5 +42,5 @@ What is left is arithmetic. An epoch of N members has ⌊N/2⌋ disks to spare, 
 - A cluster that has grown may have a third fewer homes than a new one of its size.
 
 ## How we know
-`crates/core/tests/model/spans.rs` has every two changes among six nodes, with disks wiped at any step: 2,210,314 states at k = 1, and 507,925 at k = 2. Four weakened rules are each caught, in one or two steps.
+`crates/core/tests/model/spans.rs` has every two changes among six nodes, with disks wiped at any step: 2,210,314 states at k = 1, and 507,925 at k = 2. Four weakened rules are each caught, in a few steps.
 The stories in `crates/sim/tests/log/resizing.rs` cut the power and wipe the largest minority just after a switch, on 1 to 8 nodes. `harbor sim --resizing` does so at random.

@@ -1,6 +1,6 @@
 //! Adding members, and replacing one.
 
-use super::membership::{is_joining, is_member, is_recoded, is_removed};
+use super::membership::{is_at_rest, is_joining, is_member, is_removed};
 use super::{CONFIG_FILE, Cluster};
 use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport, State, refusal_to_grow};
 use crate::words;
@@ -121,7 +121,7 @@ impl Cluster {
             }
         }
         let poll =
-            self.repeat_until(&command, |poll, status| is_done(poll, status) && is_recoded(poll, status))?;
+            self.repeat_until(&command, |poll, status| is_done(poll, status) && is_at_rest(poll, status))?;
         let (removed, added): (Vec<NodeId>, Vec<NodeId>) =
             joiners.iter().partition(|&&id| is_removed(&poll, id));
         // Another command may have listed more joiners meanwhile.

@@ -150,7 +150,7 @@ impl Log {
             return false;
         };
         roles.live = true;
-        self.server.go_live(recovery_point);
+        self.server.go_live(cx.me, recovery_point);
         let (me, shards) = (cx.me, &roles.view.shards);
         self.replicas.retain(cx, |shard, count, _| {
             count == shards.len() && (shards[shard].home == me || shards[shard].standby == Some(me))
@@ -310,6 +310,7 @@ impl Log {
             watermark: self.watermark().max(store.progress().durable),
             k: self.roles.as_ref().map_or(0, |roles| roles.view.k),
             earlier_members: self.server.earlier_members(),
+            copying: self.roles.as_ref().is_some_and(|roles| roles.standby.is_copying()),
             disk_bytes: store.disk_bytes(),
             scrubbed_bytes: store.scrubbed_bytes(),
             damaged_batches: store.damaged_batches(),

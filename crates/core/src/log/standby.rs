@@ -38,6 +38,10 @@ impl Standby {
         Standby { shards: own.map(|shard| (shard, adrift(cx))).collect() }
     }
 
+    pub fn is_copying(&self) -> bool {
+        self.shards.values().any(|(warmth, _)| matches!(warmth, Warmth::Cold(_)))
+    }
+
     pub fn receive(
         &mut self,
         cx: &mut Context,

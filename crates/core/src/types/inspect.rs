@@ -159,6 +159,9 @@ pub struct LogStatus {
     /// The earlier memberships for which some of the log is still coded, as far as its disk knows.
     #[serde(default)]
     pub earlier_members: Vec<Vec<NodeId>>,
+    /// As a standby, it still copies a table from its home.
+    #[serde(default)]
+    pub copying: bool,
     pub disk_bytes: u64,
     /// Since the start: how much the scrub has read back, and how many fragment batches were found damaged.
     pub scrubbed_bytes: u64,

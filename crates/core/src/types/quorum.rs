@@ -26,15 +26,10 @@ pub fn may_be_durable(members: usize, k: usize, lack: usize) -> bool {
     members - lack >= write_quorum(members, k)
 }
 
-/// How many more disks an epoch can lose that was coded for so many members, of which so many are `gone`.
-pub fn spare_disks(coded_for: usize, gone: usize) -> Option<usize> {
-    (coded_for / 2).checked_sub(gone)
-}
-
-/// Whether such an epoch may keep its code, in a change that leaves so many `members`. It must
+/// Whether an epoch may keep its code, once so many of its own members are `gone`, and there are so many `members`. It must
 /// outlast a minority of those. But joiners that come in the place of dead members count against it, as the dead did.
 pub fn may_keep_code(coded_for: usize, gone: usize, members: usize, for_the_dead: usize) -> bool {
-    spare_disks(coded_for, gone).is_some_and(|spare| spare + for_the_dead >= largest_minority(members))
+    (coded_for / 2).checked_sub(gone).is_some_and(|spare| spare + for_the_dead >= largest_minority(members))
 }
 
 /// How many of those that are known to be behind must vote in a cold start, beside the `others` who are there.

@@ -5,6 +5,7 @@
 use super::format::Format;
 use super::ids::{Epoch, Incarnation, LARGEST_COUNT, NodeId, ViewId};
 use super::membership::Member;
+use super::quorum::may_keep_code;
 use serde::{Deserialize, Serialize};
 
 /// Which epochs of earlier views count, once and for all. `views` stores it and does not look inside.
@@ -121,6 +122,16 @@ impl RecoveryPoint {
             Some(roster) => roster.members.binary_search(&node).ok(),
             None => self.members.binary_search_by_key(&node, |member| member.id).ok(),
         }
+    }
+
+    /// If the node took a dead member's place: the last epoch from `log_start` on that is a disk short for it.
+    pub(crate) fn owed_by(&self, node: NodeId, log_start: Epoch) -> Option<Epoch> {
+        let is_owed = |Roster { members, .. }: &&Roster| {
+            let gone = members.iter().filter(|&&id| Member::find(&self.members, id).is_none());
+            members.binary_search(&node).is_err()
+                && !may_keep_code(members.len(), gone.count(), self.members.len(), 0)
+        };
+        self.history.rosters_from(log_start).iter().rfind(is_owed).map(|roster| roster.last)
     }
 
     /// Its history, [continued](History::continued) by a view of these members.

@@ -13,12 +13,12 @@ use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WA
 use growth::{Growth, ONE_CLUSTER};
 use harbor_core::quorum::{
     early_votes, fewest_to_start, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority,
-    may_be_durable, may_hide_growth, may_keep_code, most_members, spare_disks, write_quorum,
+    may_be_durable, may_hide_growth, may_keep_code, most_members, write_quorum,
 };
 use loans::HubStep::{Flush, Receipt, Write};
 use loans::{LENT_WRITE_SURVIVES, Loans};
 use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
-use spans::{MARGIN_IS_TRUE, PROMISE_HOLDS, Spans};
+use spans::{MARGIN_IS_TRUE, Spans};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const RULES: Rules = Rules {
@@ -217,7 +217,7 @@ const SPANS: Spans = Spans {
     changes: 2,
     k: 1,
     may_keep_code,
-    spare_disks,
+    stand_ins_owe: true,
     asks_who_stays: true,
     awaits_disks: true,
 };
@@ -248,18 +248,16 @@ fn old_epochs_outlast_as_many_losses_in_longer_histories() {
 #[test]
 fn each_rule_for_old_epochs_is_needed() {
     let one_more = |coded_for, gone, members, dead| may_keep_code(coded_for, gone, members, dead + 1);
-    for (property, spans) in [
-        (PROMISE_HOLDS, Spans { may_keep_code: one_more, ..SPANS }),
-        (MARGIN_IS_TRUE, Spans { spare_disks: |coded_for, gone| spare_disks(coded_for + 1, gone), ..SPANS }),
-        (MARGIN_IS_TRUE, Spans { asks_who_stays: false, ..SPANS }),
-        (MARGIN_IS_TRUE, Spans { awaits_disks: false, ..SPANS }),
+    for spans in [
+        Spans { may_keep_code: one_more, ..SPANS },
+        Spans { stand_ins_owe: false, ..SPANS },
+        Spans { asks_who_stays: false, ..SPANS },
+        Spans { awaits_disks: false, ..SPANS },
     ] {
         let checker =
-            spans.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
-        println!(
-            "{:?}",
-            checker.discovery(property).expect("the weakened rule went unnoticed").into_actions()
-        );
+            spans.checker().finish_when(HasDiscoveries::AnyOf([MARGIN_IS_TRUE].into())).spawn_bfs().join();
+        let path = checker.discovery(MARGIN_IS_TRUE).expect("the weakened rule went unnoticed");
+        println!("{:?}", path.into_actions());
     }
 }
 

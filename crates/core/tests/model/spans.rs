@@ -7,9 +7,7 @@ use crate::growth::{Set, first, ids, size, subsets};
 use harbor_core::quorum::{largest_minority, write_quorum};
 use stateright::{Model, Property};
 
-pub const MARGIN_IS_TRUE: &str = "the log outlasts as many losses as the status allows";
-pub const PROMISE_HOLDS: &str =
-    "the status allows a minority, less those who are behind or came for the dead";
+pub const MARGIN_IS_TRUE: &str = "the log outlasts a minority, less those who have not caught up";
 const ONE_IS_FREE: &str = "a member that comes or goes alone needs no rewrite";
 const KEEPS_TWO_CODES: &str = "the log has epochs of two earlier memberships";
 
@@ -19,10 +17,11 @@ pub struct Spans {
     pub changes: u8,
     pub k: usize,
     pub may_keep_code: fn(usize, usize, usize, usize) -> bool,
-    pub spare_disks: fn(usize, usize) -> Option<usize>,
+    /// A joiner in a dead member's place is not caught up before the checkpoint.
+    pub stand_ins_owe: bool,
     /// A change keeps the old epochs only if those who stay can rebuild them.
     pub asks_who_stays: bool,
-    /// The status goes by the disk that knows least of the log's start, and not by the hubs' memory.
+    /// It goes by its own disk's word on that, and not by the hubs' memory.
     pub awaits_disks: bool,
 }
 
@@ -93,7 +92,8 @@ impl Model for Spans {
             Step::Change { to, on, leavers_report } => {
                 let needed = state.needed(state.is_trimmed).iter();
                 next.log = needed.map(|&epoch| Epoch { on: epoch.on & to, ..epoch }).collect();
-                let for_the_dead = if leavers_report { 0 } else { swapped(state.members(), to) };
+                let replaces_the_dead = !leavers_report && size(to) == size(state.members());
+                let for_the_dead = if replaces_the_dead { size(to & !state.members()) } else { 0 };
                 let may_keep = |epoch: &Epoch| {
                     (self.may_keep_code)(
                         size(epoch.coded_for),
@@ -127,11 +127,6 @@ impl Model for Spans {
                     state.needed(state.know_it & !lost != 0).iter().all(|epoch| spans.outlasts(epoch, lost))
                 })
             }),
-            Property::always(PROMISE_HOLDS, |spans: &Spans, state: &State| {
-                let last = state.log.iter().nth_back(1).map_or(state.members(), |epoch| epoch.coded_for);
-                spans.can_lose(state) + size(state.behind) + swapped(last, state.members())
-                    >= largest_minority(size(state.members()))
-            }),
             Property::always(ONE_IS_FREE, |spans: &Spans, state: &State| {
                 let is_settled = state.needed(state.is_trimmed).len() == 1 && state.behind == 0;
                 let others = (0..spans.nodes).map(|node| state.members() ^ 1 << node);
@@ -146,14 +141,16 @@ impl Model for Spans {
 }
 
 impl Spans {
-    /// As `harbor status` has it.
+    /// A minority, less those who have not caught up.
     fn can_lose(&self, state: &State) -> usize {
-        let is_past = if self.awaits_disks { state.up() & !state.know_it == 0 } else { state.is_trimmed };
-        let earlier = &state.log[..if is_past { 0 } else { state.log.len() - 1 }];
-        let spare =
-            |epoch: &Epoch| (self.spare_disks)(size(epoch.coded_for), size(epoch.coded_for & !state.up()));
-        let of_majority = largest_minority(size(state.members())).saturating_sub(size(state.behind));
-        earlier.iter().map(|epoch| spare(epoch).unwrap_or(0)).fold(of_majority, usize::min)
+        let members = state.members();
+        let is_short = |epoch: &&Epoch| {
+            !(self.may_keep_code)(size(epoch.coded_for), size(epoch.coded_for & !members), size(members), 0)
+        };
+        let short = state.needed(state.is_trimmed && !self.awaits_disks).iter().filter(is_short);
+        let owing = short.fold(0, |all, epoch| all | members & !epoch.coded_for) & !state.know_it;
+        largest_minority(size(members))
+            .saturating_sub(size(state.behind | if self.stand_ins_owe { owing } else { 0 }))
     }
 
     fn k(&self, members: Set) -> usize {
@@ -167,11 +164,6 @@ impl Spans {
     fn outlasts(&self, epoch: &Epoch, lost: Set) -> bool {
         size(epoch.on & !lost) >= self.k(epoch.coded_for)
     }
-}
-
-/// How many have come in the place of others.
-fn swapped(from: Set, to: Set) -> usize {
-    size(to & !from).min(size(from & !to))
 }
 
 impl State {

@@ -196,14 +196,10 @@ impl Chaos {
         self.active.iter().map(|fault| fault.until).fold(self.twins.next_step(), Time::min)
     }
 
-    /// Whether every fault has been undone, and the whole log is coded for the members that will stay.
+    /// Whether every fault has been undone, and the membership is what it will stay.
     pub fn is_over(&self) -> bool {
         let evicting = self.evicts && !self.gone.is_disjoint(&self.membership.members);
-        self.active.is_empty()
-            && self.twins.nodes().is_empty()
-            && !self.membership.is_changing()
-            && !self.membership.is_recoding()
-            && !evicting
+        self.active.is_empty() && self.twins.nodes().is_empty() && !self.membership.is_changing() && !evicting
     }
 
     /// The `victim`, if there is one, is the first to be struck.
@@ -242,7 +238,7 @@ impl Chaos {
     }
 
     /// Before a checkpoint can have followed a change of members: another change, or the loss of as many disks as
-    /// the status allows, perhaps with a blackout.
+    /// the promise allows, perhaps with a blackout.
     fn strike_at_switch(&mut self, world: &mut World<impl Body>) {
         if self.rng.one_in(3) {
             return self.strike(world, None);
@@ -543,11 +539,7 @@ impl Chaos {
                 world.kill(id);
             }
         }
-        let has_switched = members != self.membership.members;
-        if has_switched || self.membership.is_recoding() {
-            self.membership.read_status(world);
-        }
-        if has_switched && self.skew == Skew::Resizing {
+        if members != self.membership.members && self.skew == Skew::Resizing {
             self.strike_at_switch(world);
         }
         if self.rng.one_in(20) {

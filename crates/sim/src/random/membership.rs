@@ -12,8 +12,6 @@ pub(super) type Nodes = BTreeSet<NodeId>;
 pub(super) struct Membership {
     /// The members of the newest view that was seen live.
     pub members: Nodes,
-    /// The memberships for which some of the log may still be coded.
-    earlier: BTreeSet<Vec<NodeId>>,
     seen_in: ViewId,
     change: Option<Change>,
 }
@@ -27,20 +25,11 @@ struct Change {
 
 impl Membership {
     pub fn new(founders: Vec<NodeId>) -> Membership {
-        Membership {
-            members: founders.into_iter().collect(),
-            earlier: BTreeSet::new(),
-            seen_in: ViewId(0),
-            change: None,
-        }
+        Membership { members: founders.into_iter().collect(), seen_in: ViewId(0), change: None }
     }
 
     pub fn is_changing(&self) -> bool {
         self.change.is_some()
-    }
-
-    pub fn is_recoding(&self) -> bool {
-        !self.earlier.is_empty()
     }
 
     /// Not before the cluster has first served.
@@ -57,44 +46,12 @@ impl Membership {
         self.both().flatten().copied().collect::<Nodes>().into_iter().collect()
     }
 
-    /// Whether these nodes are a minority before, during and after the change that is under way, and no more than
-    /// the status allows while the log is coded for earlier members.
+    /// Whether these nodes are a minority before, during and after the change that is under way.
     pub fn can_spare(&self, nodes: &Nodes) -> bool {
         // Newcomers may join in several steps. At worst, those that fail join first.
         let joined_first =
             self.everyone().into_iter().filter(|id| self.members.contains(id) || nodes.contains(id));
         self.both().chain([&joined_first.collect()]).all(|members| is_minority(nodes, members))
-            && self.earlier.iter().all(|earlier| self.lost_of(earlier, nodes) <= earlier.len() / 2)
-    }
-
-    /// How many of these earlier members are removed, or `failing`.
-    fn lost_of(&self, earlier: &[NodeId], failing: &Nodes) -> usize {
-        earlier.iter().filter(|id| failing.contains(id) || !self.members.contains(id)).count()
-    }
-
-    /// Whether epochs that are coded for these outlast a minority, among which those count that came in others' place.
-    fn may_keep(&self, earlier: &[NodeId]) -> bool {
-        let gone = self.lost_of(earlier, &Nodes::new());
-        let stand_ins = self.members.iter().filter(|id| !earlier.contains(id)).count().min(gone);
-        gone + ((self.members.len() - 1) / 2).saturating_sub(stand_ins) <= earlier.len() / 2
-    }
-
-    /// Asks the members that are up, as `harbor status` does.
-    pub fn read_status(&mut self, world: &World<impl Body>) {
-        let statuses = self.members.iter().filter_map(|&id| Some(world.node(id)?.status()));
-        let up =
-            Vec::from_iter(statuses.filter(|it| it.counts() && it.serving && it.views.view == self.seen_in));
-        if 2 * up.len() > self.members.len() {
-            self.earlier.clear();
-        }
-        for earlier in BTreeSet::from_iter(up.into_iter().flat_map(|status| status.log.earlier_members)) {
-            assert!(
-                self.may_keep(&earlier),
-                "a minority of {:?} could lose what is coded for {earlier:?}",
-                self.members
-            );
-            self.earlier.insert(earlier);
-        }
     }
 
     /// Returns the newcomers. The order may also name a former member that is not `failing`, and runs on the disk that
@@ -181,8 +138,6 @@ impl Membership {
         self.change.take_if(|change| change.members == self.members);
         if before != self.members {
             world.update_configs(&view.members);
-            let last = view.previous.iter().map(|last| last.members.iter().map(|member| member.id).collect());
-            self.earlier = self.earlier.iter().cloned().chain(last).filter(|it| self.may_keep(it)).collect();
         }
         &before - &self.members
     }

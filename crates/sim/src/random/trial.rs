@@ -331,7 +331,9 @@ impl Trial {
             let is_at_rest = world.node(id).is_some_and(|node| node.status().open_txns == 0);
             world.open_txns(id).into_iter().all(|ticket| is_patient(ticket) && is_at_rest)
         };
-        let is_ready = |id: NodeId| world.serves_newest(id) && world.is_caught_up(id) && is_idle(id);
+        let is_recoded = |id| world.node(id).is_some_and(|node| node.status().log.earlier_members.is_empty());
+        let is_ready =
+            |id: NodeId| world.serves_newest(id) && world.is_caught_up(id) && is_idle(id) && is_recoded(id);
         self.next_due() == Time::NEVER
             && self.chaos.is_over()
             && self.redis.as_ref().is_none_or(Redis::is_idle)

@@ -112,9 +112,11 @@ fn a_dead_member_is_replaced_with_no_rewrite() {
     let leader = story.leader().expect("there is a leader");
     story.command(leader, Command::Remove(vec![dead]));
     story.run_until("it is replaced", |story| !members(story).contains(&dead));
-    await_members(&mut story, 5);
+    story.run_until("the root serves", |story| story.serves_newest(story.view().root));
     assert_eq!(earlier(&story), [5]);
-    survives_the_loss_of(&mut story, 1);
+    assert!(!story.is_caught_up(NodeId(5)));
+    await_members(&mut story, 5);
+    survives_the_loss_of(&mut story, 2);
 }
 
 /// Of one commit after another, from the order until the checkpoint has ended.
@@ -134,4 +136,38 @@ fn longest_wait_as_a_member_joins(objects: i64) -> Duration {
 fn the_pause_is_the_same_with_ten_times_the_data() {
     let [small, large] = [OBJECTS, 10 * OBJECTS].map(longest_wait_as_a_member_joins);
     assert!(large < small * 3 / 2, "{small:?} became {large:?}");
+}
+
+#[test]
+fn bug_690_a_minority_may_be_lost_once_all_count_after_a_healthy_member_is_swapped() {
+    let mut story = filled(Setup::new(5), OBJECTS);
+    let (view, leader) = (story.view(), story.leader().unwrap());
+    let mut nodes = members(&story);
+    nodes.sort_by_key(|&n| (n == leader || view.needs(n), view.holders.contains_key(&n)));
+    let (leaver, laggards, lost) = (nodes[0], &nodes[1..3], &nodes[3..]);
+    let cut = story.isolate(laggards);
+    story.run_for(ms(5000));
+    story.commit(view.root, txn().set("berth", 7));
+    (0..3).for_each(|_| fill(&mut story, view.root, 600));
+    (0..300).for_each(|_| _ = story.commit(view.root, txn().add("tugs", 1)));
+    story.run_for(ms(3000));
+    story.mend(cut);
+    story.run_for(ms(3000));
+    story.settle();
+    story.slow(leaver, ms(3));
+    let newcomer = story.start_newcomer(0, 1);
+    let (id, leader) = (newcomer.id, story.leader().unwrap());
+    story.command(leader, Command::AddVouched(vec![newcomer]));
+    story.command(leader, Command::Remove(vec![leaver]));
+    story.run_until("it is replaced", |story| {
+        !members(story).contains(&leaver) && members(story).contains(&id)
+    });
+    await_members(&mut story, 5);
+    let now = members(&story);
+    story.run_until("all count", |story| now.iter().all(|&n| story.node(n).unwrap().status().counts()));
+    cut_all_power(&mut story);
+    lost.iter().for_each(|&node| story.wipe(node));
+    now.into_iter().for_each(|node| story.start(node));
+    story.settle();
+    story.expect("berth", 7);
 }

@@ -198,7 +198,8 @@ impl TrimTarget {
         let steady = steady.max((share * (pace / (1.0 + pace)).min(0.5)) as usize);
         // A checkpoint for the sake of a few members must not show in transactions' latency.
         let fill = hurried_bytes(cx, view, table_bytes) / if self.urgent { 1 } else { 4 };
-        let hurried = fill.max(page).saturating_sub(written).max(written / 4);
+        let hurried =
+            fill.min(cx.settings.limits.window_bytes).max(page).saturating_sub(written).max(written / 4);
         if self.needed > log_start { steady.max(hurried) } else { steady }.max(1)
     }
 }

@@ -1,7 +1,8 @@
 //! Whether a recovery must log the whole state afresh, which pauses commits for as long as that takes.
 //!
 //! Invariant: each epoch that keeps its code outlasts a minority of the members. Only a joiner that took a dead member's
-//! place counts among that minority, as the dead one did. `tests/model/spans.rs` checks it.
+//! place counts among that minority, as the dead one did: it is not caught up while the log needs such an epoch.
+//! `tests/model/spans.rs` checks it.
 
 use crate::types::membership::Member;
 use crate::types::quorum::may_keep_code;
@@ -27,8 +28,8 @@ pub(super) fn is_needed(
     let is_gone = |node: &&NodeId| Member::find(&view.members, **node).is_none();
     let old = Vec::from_iter(previous.members.iter().map(|member| member.id));
     let leavers = Vec::from_iter(old.iter().filter(is_gone).copied());
-    let joiners = view.members.len() + leavers.len() - old.len();
-    let for_the_dead = if leavers.iter().copied().any(has_reported) { 0 } else { joiners.min(leavers.len()) };
+    let replaces_the_dead = view.members.len() == old.len() && !leavers.iter().copied().any(has_reported);
+    let for_the_dead = if replaces_the_dead { leavers.len() } else { 0 };
     let may_keep = |coded_for: &Vec<NodeId>| {
         may_keep_code(
             coded_for.len(),

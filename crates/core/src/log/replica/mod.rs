@@ -179,7 +179,8 @@ impl Replicas {
         replica.apply(request.durable);
         let (have, want) = (range_of(source, source_shards), range_of(request.shard, shards));
         let range = request.from.max(*have.start()).max(*want.start())..=*have.end().min(want.end());
-        let size = PageSize { objects: 4096, bytes: 2 * batch_bytes(cx) };
+        let size =
+            PageSize { objects: 4096, bytes: (2 * batch_bytes(cx)).min(cx.settings.limits.window_bytes) };
         let (page, next) = replica.objects.page(range, size);
         copied.objects =
             page.into_iter().map(|(id, entry)| (id, entry.logged, entry.value.clone())).collect();

@@ -1,7 +1,6 @@
 //! In plain words: what is wrong, how much more the cluster can take, and what to do.
 
 use super::disks::{Disks, Outlook};
-use super::recoding::Recoding;
 use super::{ClusterPoll, NodeStatus, Problem, State, growth};
 use crate::http::words::{self, count};
 use crate::troubles;
@@ -22,7 +21,7 @@ pub struct Diagnosis {
     pub summary: String,
     /// How many more nodes may fail, disks and all, while the rest keep serving.
     pub can_lose: usize,
-    /// Some of the log is still coded for earlier members, so that number may yet rise.
+    /// Some of the log is still coded for earlier members.
     #[serde(default)]
     pub recoding: bool,
     /// The nodes may work, but they refuse clients.
@@ -63,13 +62,11 @@ impl Diagnosis {
     pub(super) fn new(poll: &ClusterPoll, config: &Config, nodes: &[NodeStatus]) -> Diagnosis {
         let counts = MemberCounts::of(nodes);
         let serving = poll.serves(nodes);
-        let recoding = Recoding::of(poll, nodes);
-        let spare = recoding.as_ref().map_or(Some(usize::MAX), |recoding| recoding.spare);
-        let can_lose =
-            if serving { counts.up.saturating_sub(counts.majority()).min(spare.unwrap_or(0)) } else { 0 };
+        let can_lose = if serving { counts.up.saturating_sub(counts.majority()) } else { 0 };
         let half_restored = poll.reports.values().any(|report| report.restore_is_unfinished == Some(true));
         let in_doubt = !half_restored && hinges_on_hung_disks(poll, nodes, &counts);
-        let disks = Disks::of(poll, nodes, serving, spare.is_some());
+        let recoding = is_recoding(poll, nodes);
+        let disks = Disks::of(poll, nodes, serving);
 
         let mut problems = missing_nodes(poll, nodes, serving, in_doubt);
         problems.extend(disks.problem());
@@ -77,7 +74,7 @@ impl Diagnosis {
         problems.extend(quoted_troubles(poll, nodes, disks.outlook));
         problems.extend(refusals(poll, nodes));
         problems.extend(growth::obstacle(poll, nodes));
-        problems.extend(recoding.as_ref().map(Recoding::problem));
+        problems.extend(recoding.then(unfinished_change));
         problems.extend(damaged_disks(poll));
         problems.extend(file_mismatches(poll, config, nodes));
         problems.extend(fragile_site(nodes, can_lose));
@@ -91,15 +88,7 @@ impl Diagnosis {
             false if in_doubt => (Health::Unavailable, IN_DOUBT.into()),
             false => (Health::Unavailable, counts.describe_outage()),
         };
-        Diagnosis {
-            health,
-            summary,
-            can_lose,
-            recoding: recoding.is_some(),
-            half_restored,
-            can_empty: disks.spare(),
-            problems,
-        }
+        Diagnosis { health, summary, can_lose, recoding, half_restored, can_empty: disks.spare(), problems }
     }
 }
 
@@ -154,6 +143,18 @@ fn hinges_on_hung_disks(poll: &ClusterPoll, nodes: &[NodeStatus], counts: &Membe
         .filter(|status| status.views.disk_hangs && status.views.live && status.views.leader.is_some())
         .filter(|status| nodes.iter().any(|node| node.member && node.id == status.id));
     counts.answering < counts.majority() && counts.answering + hung.count() >= counts.majority()
+}
+
+fn is_recoding(poll: &ClusterPoll, nodes: &[NodeStatus]) -> bool {
+    let running = nodes.iter().filter(|node| node.member && node.state != State::Down);
+    running.filter_map(|node| poll.reports.get(&node.id)).any(|it| !it.status.log.earlier_members.is_empty())
+}
+
+fn unfinished_change() -> Problem {
+    Problem {
+        what: "The members have changed, and the data is still being spread over their disks.".into(),
+        advice: Some("This ends by itself. Another change before then may pause commits.".into()),
+    }
 }
 
 fn unfinished_restore() -> Problem {

@@ -19,7 +19,7 @@ pub(super) struct Disks {
 pub(super) enum Outlook {
     /// The cluster serves, and a majority has caught up.
     Safe,
-    /// It serves, but that majority needs nodes that have yet to catch up, or that have only just joined.
+    /// It serves, but that majority needs nodes that have yet to catch up.
     NotYet,
     /// It does not serve, and no more than a minority is down or known to have lost its disk. Nodes that have restarted
     /// cannot show that theirs are current, and nobody can show who the members are.
@@ -28,8 +28,7 @@ pub(super) enum Outlook {
 }
 
 impl Disks {
-    /// `has_old_epochs` says that those who are up hold all that is coded for earlier members.
-    pub fn of(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool, has_old_epochs: bool) -> Disks {
+    pub fn of(poll: &ClusterPoll, nodes: &[NodeStatus], serving: bool) -> Disks {
         let members = nodes.iter().filter(|node| node.member);
         let is_minority = |count: usize| count <= largest_minority(members.clone().count().max(1));
         let not_up = members.clone().filter(|node| node.state != State::Up).count();
@@ -41,7 +40,7 @@ impl Disks {
         let can_spare = |trouble: &Trouble| matches!(trouble, Trouble::Waits { can_spare: true, .. });
         let is_dire = troubles.clone().any(Trouble::stops_the_cluster) && !troubles.clone().any(can_spare);
         let outlook = match serving {
-            true if is_minority(not_up) && has_old_epochs => Outlook::Safe,
+            true if is_minority(not_up) => Outlook::Safe,
             true => Outlook::NotYet,
             false if is_minority(down.len()) && !is_dire => Outlook::Minority,
             false => Outlook::Needed,

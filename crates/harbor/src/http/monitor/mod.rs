@@ -8,7 +8,6 @@ mod disks;
 mod growth;
 mod hot;
 mod poll;
-mod recoding;
 mod report;
 mod sampler;
 mod status;

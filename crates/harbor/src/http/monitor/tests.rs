@@ -197,19 +197,3 @@ fn a_node_that_has_caught_up_and_does_not_serve_is_not_said_to_mend_by_itself() 
         diagnose_after(&[Sound; 2], true, |status| status.serving = status.id == NodeId(0)).to_string();
     assert!(said.contains("nothing may commit") && !said.contains("ends by itself"), "{said}");
 }
-
-#[test]
-fn a_dead_member_counts_against_the_minority_until_every_disk_has_left_its_epochs_behind() {
-    let after = |nodes: &[Node], earlier: [u16; 5]| {
-        diagnose_after(nodes, true, |status| {
-            status.log.earlier_members.extend((status.id == NodeId(2)).then(|| earlier.map(NodeId).into()))
-        })
-    };
-    assert_eq!(diagnose(&[Sound; 5], true).can_lose, 2);
-    let replaced = after(&[Sound; 5], [0, 2, 3, 4, 9]);
-    assert_eq!((replaced.can_lose, replaced.recoding), (1, true));
-    assert_eq!(after(&[Sound; 6], [0, 1, 2, 3, 4]).can_lose, 2);
-    // The newcomer's disk has none of the old epochs.
-    assert_eq!(after(&[Sound, Stopped, Sound, Sound, Sound], [0, 2, 3, 4, 9]).can_lose, 1);
-    assert_eq!(after(&[Sound, Sound, Sound, Stopped, Stopped], [0, 2, 3, 4, 9]).can_empty, []);
-}
