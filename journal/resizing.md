@@ -42,5 +42,5 @@ A standby's pages and a hurried checkpoint's epochs are now no larger than a lin
 - A cluster that has grown may have a third fewer homes than a new one of its size.
 
 ## How we know
-`crates/core/tests/model/spans.rs` has every two changes among six nodes, with disks wiped at any step: 2,210,314 states at k = 1, and 507,925 at k = 2. Four weakened rules are each caught, in a few steps.
+`crates/core/tests/model/spans.rs` has every two changes among six nodes, with disks wiped at any step: 2,094,266 states at k = 1, and 499,354 at k = 2. Four weakened rules are each caught, in a few steps.
 The stories in `crates/sim/tests/log/resizing.rs` cut the power and wipe the largest minority just after a switch, on 1 to 8 nodes. `harbor sim --resizing` does so at random.
