@@ -379,6 +379,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [540](540-guest-lingers-with-the-minority.md) | A guest lingers at members that are cut off | fixed |
 | [560](560-python-errors-mislead.md) | Two of Python's errors send the user the wrong way | fixed |
 | [670](670-faults-that-pass-a-call.md) | Roles leave nodes whose data links pass only a call by trial | open |
+| [690](690-successor-is-caught-up-too-soon.md) | A dead member's successor calls itself caught up too soon | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.
