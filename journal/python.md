@@ -124,6 +124,32 @@ A new user's first hour met all three as gaps, and [two errors that misled](bugs
 | Should a plain `set` keep an expiry? | No. Programs rely on its ending one, as in Redis. `keep_ttl` keeps it |
 | New tags for times and UUIDs in stored keys, or ints and bytes? | Neither: text of a fixed width. It needs no new format, it is a `String` in Rust as such values are, and a handle with no type shows something legible. It costs 29 bytes for a time, where an int takes 8. `msgspec`'s own spelling would not do: it keeps the offset, and leaves out a fraction of zero, so it sorts wrongly |
 
+## Ranges
+A user's trial found a range 10 to 19 times slower than in Rust. Each entry was sorted by a key that Python computed, and then converted and checked in Python, with a dozen calls if its key was a tuple. Three things changed:
+
+- The native half makes the very pairs that the caller gets. If keys and values are of the declared types already, that list is the result.
+- Keys of one type are stored in their order by value, so they are not sorted again.
+- Other values are converted and checked 128 at a time, by the same rule. A batch that does not fit exactly is read one by one, so a class's `__post_init__` may run twice.
+
+They were measured only together. `python/benchmarks/ranges.py`, in nanoseconds of the body's thread an entry, in two runs taken in turn. Dev builds, CPython 3.11, a 32-core virtual machine at a load of about 4.
+
+| Map | Before | After |
+|---|--:|--:|
+| `int` to `int` | 1,608, 1,486 | 577, 662 |
+| `tuple[str, int]` to `str` | 10,995, 10,556 | 1,540, 1,204 |
+| `datetime` to `int` | 4,521, 8,054 | 2,648, 2,777 |
+| `int` to a dataclass | 7,699, 7,836 | 4,095, 5,105 |
+| `int` to `int` read as a `float`, so that every batch fails | 6,601, 6,521 | 5,553, 5,791 |
+
+A guest of five nodes read a whole map of ints in these milliseconds, in one run each, at a load of about 100. That did not show the trial's ratio; tuple keys might, but were not run beside Rust.
+
+| Entries | Rust | Python before | After |
+|--:|--:|--:|--:|
+| 1,000 | 0.62 | 1.36 | 0.79 |
+| 100,000 | 38 | 262 | 98 |
+
+Records and times gain least. A record is still copied into a native value twice for its check, and a time is spelled again in Python.
+
 ## How we know
 `scripts/test-python.sh` tests the installed wheel. Members under load are killed, paused, emptied and all killed at once, and every answer is replayed in order against a model.
 Once, by hand, wheels from before the rule and of 86b2857 each stored 20,000 values of random types, and all read back equal by their own types.

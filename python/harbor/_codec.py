@@ -13,6 +13,7 @@ import re
 import reprlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
+from types import GenericAlias
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -29,6 +30,8 @@ Upgrades = Mapping[Any, Callable[[Any], T]]
 # How well a type fits, as `Stored.fit` ranks it.
 _EXACT, _ADDS_FIELDS, _CHANGES_KIND = range(3)
 _CURE = "if the type has changed, declare the old one with `upgrade_from`; if a newer program stored it, add its fields"
+# Values that are checked together. One of an older type slows only so many.
+_BATCH = 128
 _BINARY = (bytes, bytearray)
 # As for Redis's INCR, a number has one spelling.
 _DIGITS = re.compile("0|-?[1-9][0-9]{0,38}")
@@ -62,6 +65,33 @@ class Codec(Generic[T]):
         except Misfit as problem:
             raise self._error(problem) from None
         return value
+
+    def decode_all(self, plains: list[Any]) -> list[T]:
+        """`decode` of each. If that would change none, it returns the same list."""
+        if self._type is Any or self._are_as_stored(plains):
+            return plains
+        values: list[T] = []
+        for first in range(0, len(plains), _BATCH):
+            values += self._decode_batch(plains[first : first + _BATCH])
+        return values
+
+    def _are_as_stored(self, plains: list[Any]) -> bool:
+        return all(kind is self._type and kind in SCALARS for kind in {*map(type, plains)})
+
+    def _decode_batch(self, plains: list[Any]) -> list[T]:
+        """If all fit the present type exactly, one check shows it. Otherwise each is read by itself."""
+        try:
+            stored = Stored(plains)
+        except EncodingError:
+            # The list is one level more than a value may have.
+            return [self.decode(plain) for plain in plains]
+        # Whatever is raised here is raised again below, for the first value that deserves it.
+        with suppress(Exception):
+            values: list[T] = convert(plains, GenericAlias(list, self._type))
+            if Stored(to_plain(values)) == stored and not (self._upgrades and _own_defaults(values)):
+                return values
+        # A class's own code may have changed the data that it was given.
+        return [self.decode(plain) for plain in stored.plain()]
 
     def _read_any_version(self, plain: Any) -> Any:
         """By the first of the types that fit best. So neither a default nor another kind of data can hide an upgrade."""

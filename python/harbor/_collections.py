@@ -110,7 +110,7 @@ class Queue(_Collection, Generic[T]):
 
     def range(self, tx: Tx, start: int = 0, end: int | None = None) -> list[T]:
         """The items from index `start` up to, and not including, `end`. Neither may be negative."""
-        return [self._items.decode(item) for item in self._ask(tx, "range", start, end)]
+        return self._items.decode_all(self._ask(tx, "range", start, end))
 
     def _pop(self, tx: Tx, end: str) -> list[T]:
         """An item that cannot be read stays where it was."""
@@ -231,7 +231,9 @@ class Map(_Collection, Generic[K, T]):
         return self._pop(tx, "last")
 
     def _entries(self, found: list[Any]) -> list[tuple[K, T]]:
-        return [(self._keys.decode(key), self._values.decode(value)) for key, value in found]
+        plain_keys, plain_values = [key for key, _ in found], [value for _, value in found]
+        keys, values = self._keys.decode_all(plain_keys), self._values.decode_all(plain_values)
+        return found if keys is plain_keys and values is plain_values else [*zip(keys, values)]
 
     def _look_up(self, tx: Tx, request: str, key: K) -> Any:
         plain = self._keys.encode(key)

@@ -1,7 +1,9 @@
 """The keys of maps, as stored data and back. `_order.py` sorts them."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from datetime import date, datetime, timezone
+from types import GenericAlias
 from typing import Any, TypeVar
 from uuid import UUID
 
@@ -9,7 +11,7 @@ from msgspec import inspect
 
 from ._codec import Codec, Misfit, convert, fetch, store, to_plain, unchanged
 from ._compare import SCALARS
-from ._order import Path, order
+from ._order import Path, one_type, order
 
 T = TypeVar("T")
 
@@ -37,13 +39,25 @@ class KeyCodec(Codec[T]):
         key: T = plain
         if not self._is_as_stored(plain):
             try:
-                key = convert(_with_tuples(plain), self._type)
+                key = convert(plain, self._type)
                 # Nothing may be added, and no number rounded: it would be another key.
                 if order(to_plain(_spelled(key))) != order(plain):
                     raise Misfit(f"the stored key {plain!r} would be written back as {_spelled(key)!r}")
             except Misfit as problem:
                 raise self._error(problem) from None
         return key
+
+    def _are_as_stored(self, plains: list[Any]) -> bool:
+        return (kind := one_type(plains)) is not None and bool(kind == self._type)
+
+    def _decode_batch(self, plains: list[Any]) -> list[T]:
+        with suppress(Misfit):
+            keys: list[T] = convert(plains, GenericAlias(list, self._type))
+            again = [*map(_spelled, keys)]
+            # To `==` alone, `True` is `1`.
+            if again == plains and (kind := one_type(again)) and kind == one_type(plains):
+                return keys
+        return [self.decode(plain) for plain in plains]
 
     def _is_as_stored(self, key: Any) -> bool:
         return type(key) in SCALARS and (self._type is Any or self._type is type(key))

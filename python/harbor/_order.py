@@ -7,7 +7,8 @@ key, and expects one order. So a range by value is several stored ranges, which 
 import math
 import operator
 from collections.abc import Callable, Iterator
-from itertools import groupby
+from itertools import chain, groupby
+from types import GenericAlias
 from typing import Any
 
 from ._errors import EncodingError
@@ -28,6 +29,17 @@ def order(key: Any, as_stored: bool = False) -> tuple[int, Any]:
         raise EncodingError(f"{key!r} cannot be part of a map's key")
     rank = _RANKS[int if kind is float and not as_stored else kind]
     return rank, [order(field, as_stored) for field in key] if kind in (list, tuple) else key
+
+
+def one_type(keys: list[Any]) -> Any:
+    """The type of all these stored keys, such as `tuple[int, str]`. `None` if they have several."""
+    kinds = {*map(type, keys)}
+    if kinds != {tuple}:
+        return kinds.pop() if len(kinds) == 1 else None
+    if len({*map(len, keys)}) > 1:
+        return None
+    fields = [one_type([*map(operator.itemgetter(at), keys)]) for at in range(len(keys[0]))]
+    return None if None in fields else GenericAlias(tuple, (*fields,))
 
 
 class ByValue:
@@ -75,9 +87,12 @@ class ByValue:
         starts = [(next(run), is_within) for is_within, run in runs]
         found, most = [], limit + 1 if limit and limit > 0 else limit
         for (start, is_within), (end, _) in zip(starts, [*starts[1:], (None, False)]):
-            if is_within:
-                found += self._read(start, end, most, reverse)
-        return sorted(found, key=lambda entry: order(entry[0]), reverse=reverse)
+            if is_within and (entries := self._read(start, end, most, reverse)):
+                found.append(entries)
+        # Keys of one type are stored in their order by value.
+        if len(found) == 1 and one_type([key for key, _ in found[0]]):
+            return found[0]
+        return sorted(chain(*found), key=lambda entry: order(entry[0]), reverse=reverse)
 
     def _cuts(self, key: Any, numbers: list[tuple[Path, float]]) -> Iterator[Any]:
         """Keys such that, from one up to the next in the stored order, all compare alike with this key by value."""

@@ -7,9 +7,7 @@ use crate::collections;
 use crate::errors::{raised, to_exception};
 use crate::held::Held;
 use crate::interpreter::{enter, return_greenlet, take_greenlet};
-use crate::requests::{self, Request, RunState};
-use crate::values::to_python;
-use ciborium::Value;
+use crate::requests::{self, Reply, Request, RunState};
 use harbor::{Error, Result, Tx};
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -44,8 +42,8 @@ pub fn run<T>(tx: &mut Tx, function: &Held, convert: Convert<T>) -> Result<T> {
     }
 }
 
-fn reply(py: Python<'_>, answer: Result<Value>) -> (Option<Bound<'_, PyAny>>, Option<PyErr>) {
-    match answer.map_err(|error| to_exception(py, error)).and_then(|value| to_python(py, &value)) {
+fn reply(py: Python<'_>, answer: Result<Reply>) -> (Option<Bound<'_, PyAny>>, Option<PyErr>) {
+    match answer.map_err(|error| to_exception(py, error)).and_then(|reply| reply.into_python(py)) {
         Ok(value) => (Some(value), None),
         Err(exception) => (None, Some(exception)),
     }

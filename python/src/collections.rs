@@ -1,7 +1,7 @@
 //! [Requests](crate::requests) of a queue or a map: `("collection", handle, name, arguments...)`.
 
-use crate::requests::{Request, list, none, unknown, with};
-use crate::values::{EncodingError, from_python};
+use crate::requests::{Reply, Request, list, none, unknown, with};
+use crate::values::{from_python, to_key};
 use ciborium::Value;
 use harbor::collections::AnyKey;
 use harbor::{Map, Queue};
@@ -103,30 +103,6 @@ fn count(count: usize) -> Value {
     Value::from(count as u64)
 }
 
-fn entries(entries: impl IntoIterator<Item = (AnyKey, Value)>) -> Value {
-    list(entries.into_iter().map(|(key, value)| list([from_key(key), value])))
-}
-
-fn to_key(value: Value) -> PyResult<AnyKey> {
-    Ok(match value {
-        Value::Bool(truth) => AnyKey::Bool(truth),
-        Value::Float(float) => AnyKey::Float(float),
-        Value::Bytes(bytes) => AnyKey::Bytes(bytes),
-        Value::Text(text) => AnyKey::Text(text),
-        Value::Array(fields) => AnyKey::Tuple(fields.into_iter().map(to_key).collect::<PyResult<_>>()?),
-        other => AnyKey::Int(other.deserialized().map_err(|_| {
-            EncodingError::new_err("a map's key is an int, float, bool, str or bytes, or a tuple of those")
-        })?),
-    })
-}
-
-fn from_key(key: AnyKey) -> Value {
-    match key {
-        AnyKey::Bool(truth) => truth.into(),
-        AnyKey::Int(integer) => integer.into(),
-        AnyKey::Float(float) => float.into(),
-        AnyKey::Bytes(bytes) => bytes.into(),
-        AnyKey::Text(text) => text.into(),
-        AnyKey::Tuple(fields) => list(fields.into_iter().map(from_key)),
-    }
+fn entries(entries: impl IntoIterator<Item = (AnyKey, Value)>) -> Reply {
+    Reply::Entries(entries.into_iter().collect())
 }

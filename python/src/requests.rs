@@ -3,14 +3,39 @@
 //! A request is read with the GIL, on the thread's stack. It is carried out on the run's stack, where it may be
 //! suspended, and so holds no Python object.
 
-use crate::values::{duration, from_python};
+use crate::values::{duration, from_python, key_to_python, to_python};
 use ciborium::Value;
+use harbor::collections::AnyKey;
 use harbor::{Mode, Object, Result, Savepoint, Tx};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
-pub type Request = Box<dyn FnOnce(&mut Tx, &mut RunState) -> Result<Value> + Send>;
+pub type Request = Box<dyn FnOnce(&mut Tx, &mut RunState) -> Result<Reply> + Send>;
+
+pub enum Reply {
+    Plain(Value),
+    /// Of a map. They become the pairs that the caller gets, with tuples in their keys.
+    Entries(Vec<(AnyKey, Value)>),
+}
+
+impl From<Value> for Reply {
+    fn from(value: Value) -> Reply {
+        Reply::Plain(value)
+    }
+}
+
+impl Reply {
+    pub fn into_python(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+        match self {
+            Reply::Plain(value) => to_python(py, &value),
+            Reply::Entries(entries) => {
+                let pair = |(key, value)| (key_to_python(py, key)?, to_python(py, &value)?).into_pyobject(py);
+                entries.into_iter().map(pair).collect::<PyResult<Vec<_>>>()?.into_pyobject(py)
+            }
+        }
+    }
+}
 
 /// What one run keeps between requests.
 #[derive(Default)]
@@ -62,7 +87,7 @@ pub fn parse(name: &str, words: &Bound<PyTuple>) -> PyResult<Request> {
         }),
         "savepoint" => Ok(Box::new(|tx, state| {
             state.savepoints.push(tx.savepoint());
-            Ok(Value::Null)
+            Ok(Value::Null.into())
         })),
         "release" | "roll_back" => {
             let rolls_back = name == "roll_back";
@@ -70,7 +95,7 @@ pub fn parse(name: &str, words: &Bound<PyTuple>) -> PyResult<Request> {
                 if let Some(savepoint) = state.savepoints.pop().filter(|_| rolls_back) {
                     tx.rollback_to(savepoint);
                 }
-                Ok(Value::Null)
+                Ok(Value::Null.into())
             }))
         }
         _ => unknown(name),
@@ -79,11 +104,11 @@ pub fn parse(name: &str, words: &Bound<PyTuple>) -> PyResult<Request> {
 
 type Keys = Vec<Vec<u8>>;
 
-pub fn with<A: Send + 'static>(
+pub fn with<A: Send + 'static, R: Into<Reply>>(
     arguments: A,
-    work: impl FnOnce(&mut Tx, A) -> Result<Value> + Send + 'static,
+    work: impl FnOnce(&mut Tx, A) -> Result<R> + Send + 'static,
 ) -> PyResult<Request> {
-    Ok(Box::new(move |tx, _| work(tx, arguments)))
+    Ok(Box::new(move |tx, _| work(tx, arguments).map(Into::into)))
 }
 
 pub fn unknown(name: &str) -> PyResult<Request> {

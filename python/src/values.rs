@@ -2,6 +2,7 @@
 
 use crate::stored::Stored;
 use ciborium::Value;
+use harbor::collections::AnyKey;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -94,6 +95,34 @@ fn convert<'py>(py: Python<'py>, value: &Value, is_key: bool) -> PyResult<Bound<
             value.deserialized::<i128>().map_err(|_| foreign())?.into_bound_py_any(py)
         }
         _ => Err(foreign()),
+    }
+}
+
+pub fn to_key(value: Value) -> PyResult<AnyKey> {
+    Ok(match value {
+        Value::Bool(truth) => AnyKey::Bool(truth),
+        Value::Float(float) => AnyKey::Float(float),
+        Value::Bytes(bytes) => AnyKey::Bytes(bytes),
+        Value::Text(text) => AnyKey::Text(text),
+        Value::Array(fields) => AnyKey::Tuple(fields.into_iter().map(to_key).collect::<PyResult<_>>()?),
+        other => AnyKey::Int(other.deserialized().map_err(|_| {
+            EncodingError::new_err("a map's key is an int, float, bool, str or bytes, or a tuple of those")
+        })?),
+    })
+}
+
+pub fn key_to_python(py: Python<'_>, key: AnyKey) -> PyResult<Bound<'_, PyAny>> {
+    convert(py, &from_key(key), true)
+}
+
+fn from_key(key: AnyKey) -> Value {
+    match key {
+        AnyKey::Bool(truth) => truth.into(),
+        AnyKey::Int(integer) => integer.into(),
+        AnyKey::Float(float) => float.into(),
+        AnyKey::Bytes(bytes) => bytes.into(),
+        AnyKey::Text(text) => text.into(),
+        AnyKey::Tuple(fields) => Value::Array(fields.into_iter().map(from_key).collect()),
     }
 }
 

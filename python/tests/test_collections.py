@@ -3,6 +3,7 @@
 import collections
 import operator
 import random
+import sys
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, NamedTuple
@@ -283,3 +284,76 @@ def test_a_pop_that_raises_anything_removes_nothing(node: Harbor) -> None:
             assert (Queue("queue").len(tx), jobs.len(tx)) == (1, 1)
 
     node.atomically(body)
+
+
+@dataclass
+class Visit:
+    ship: str
+    minutes: int = 0
+
+
+@pytest.mark.parametrize("keys", [int, tuple[str, int], Any])
+@pytest.mark.parametrize("value", [7, "free", Visit("Aurora")])
+def test_a_range_calls_no_python_function_for_each_entry(node: Harbor, keys: Any, value: Any) -> None:
+    slots, queue = Map("slots", keys, type(value)), Queue("queue", type(value))
+    entries = [(at if keys is int else ("north", at), value) for at in range(2000)]
+
+    def fill(tx: Tx) -> None:
+        for key, _ in entries:
+            slots.insert(tx, key, value)
+            queue.push_back(tx, value)
+
+    def count_calls(tx: Tx) -> int:
+        # With all parts at hand, the body is not suspended while it has the thread's profiler.
+        slots.range(tx), queue.range(tx)
+        events: list[str] = []
+        sys.setprofile(lambda frame, event, argument: events.append(event))
+        try:
+            found = slots.range(tx), queue.range(tx)
+        finally:
+            sys.setprofile(None)
+        assert found == (entries, [value] * len(entries))
+        return events.count("call")
+
+    node.atomically(fill)
+    assert 0 < node.atomically(count_calls) < len(entries) / 4
+
+
+def test_one_odd_value_in_a_long_range_is_read_as_it_would_be_alone(node: Harbor) -> None:
+    @dataclass
+    class VisitV1:
+        ship: str
+
+    @dataclass
+    class Emptied:
+        cranes: Any
+
+        def __post_init__(self) -> None:
+            self.cranes.clear()
+
+    def read(usual: Any, odd: Any, queue: Queue[Any]) -> Any:
+        def body(tx: Tx) -> Any:
+            queue.clear(tx)
+            for at in range(300):
+                Queue("queue").push_back(tx, odd if at == 200 else usual)
+            return queue.range(tx)[199:202]
+
+        return node.atomically(body)
+
+    usual, old, visit = {"ship": "Aurora", "minutes": 5}, {"ship": "Old"}, Visit("Aurora", 5)
+    upgrading = Queue("queue", Visit, upgrade_from={VisitV1: lambda old: Visit(old.ship, 60)})
+    assert read(usual, old, Queue("queue", Visit)) == [visit, Visit("Old", 0), visit]
+    assert read(usual, old, upgrading) == [visit, Visit("Old", 60), visit]
+    assert (
+        repr(read(1, "2", Queue("queue", int)) + read(0.5, 2, Queue("queue", float)))
+        == "[1, 2, 1, 0.5, 2.0, 0.5]"
+    )
+    refused: list[Any] = [
+        (usual, {**usual, "pilot": "Ingrid"}, upgrading),
+        (1, True, Queue("queue", int)),
+        (0.5, 2**53 + 1, Queue("queue", float)),
+        ({"cranes": []}, {"cranes": [1]}, Queue("queue", Emptied)),
+    ]
+    for case in refused:
+        with pytest.raises(EncodingError):
+            read(*case)
