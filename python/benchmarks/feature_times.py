@@ -8,6 +8,7 @@ import secrets
 import statistics
 import sys
 from collections.abc import Callable
+from functools import partial
 from time import perf_counter, sleep
 
 from harbor import Harbor, Map, Object, Queue, Tx
@@ -165,9 +166,9 @@ def waiting(node: Harbor, n: int) -> None:
     time("Show a change to n/100 followers", change, lambda round: [round] * waiters)
 
 
-def load(node: Harbor, items: list[int], put: Callable[[Tx, int], object]) -> None:
+def load(node: Harbor, items: list[int], put: Callable[[Tx, list[int]], object]) -> None:
     for first in range(0, len(items), BATCH):
-        node.atomically(lambda tx: [put(tx, item) for item in items[first : first + BATCH]])
+        node.atomically(lambda tx: put(tx, items[first : first + BATCH]))
 
 
 def queue(node: Harbor, n: int) -> None:
@@ -177,7 +178,11 @@ def queue(node: Harbor, n: int) -> None:
         node.atomically(lambda tx: queue.push_back(tx, n + round))
         return node.atomically(queue.pop_front)
 
-    time("Queue: load n", lambda round: load(node, items, Queue(f"key:{round}", int).push_back))
+    def fill(round: int) -> None:
+        new = Queue(f"key:{round}", int)
+        load(node, items, lambda tx, batch: [*map(partial(new.push_back, tx), batch)])
+
+    time("Queue: load n", fill)
     time("Queue: read all n", lambda _: node.atomically(queue.range), lambda _: items)
     time("Queue: push, then pop", turn, lambda round: round)
 
@@ -193,7 +198,11 @@ def ordered_map(node: Harbor, n: int) -> None:
 
     def fill(round: int) -> None:
         new = Map(f"key:{round}", int, int)
-        load(node, order, lambda tx, at: new.insert(tx, 2 * at, at))
+        load(node, order, lambda tx, batch: new.extend(tx, [(2 * at, at) for at in batch]))
+
+    def fill_singly(round: int) -> None:
+        new = Map(f"singly:{round}", int, int)
+        load(node, order, lambda tx, batch: [new.insert(tx, 2 * at, at) for at in batch])
 
     def ten(round: int) -> list[tuple[int, int]]:
         return node.atomically(lambda tx: map.range(tx, 2 * place(round), limit=10))
@@ -203,6 +212,7 @@ def ordered_map(node: Harbor, n: int) -> None:
         return node.atomically(lambda tx: map.remove(tx, 2 * place(round) + 1))
 
     time("Map: load n", fill)
+    time("Map: load n, a call for each", fill_singly)
     time("Map: read all n", lambda _: node.atomically(map.range), lambda _: entries(0, n))
     time("Map: read a range of 10", ten, lambda round: entries(place(round), 10))
     time("Map: read one", lambda round: node.atomically(lambda tx: map.get(tx, 2 * place(round))), place)

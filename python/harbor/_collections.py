@@ -5,6 +5,7 @@ and logs only what it touches. Keep the handle: it remembers where things were, 
 """
 
 import operator
+from collections.abc import Iterable, Mapping
 from typing import Any, Generic, TypeVar, overload
 
 from . import _native
@@ -182,14 +183,25 @@ class Map(_Collection, Generic[K, T]):
 
     def insert(self, tx: Tx, key: K, value: T) -> bool:
         """Adds or replaces an entry. Returns whether the key is new."""
-        plain, item = self._keys.encode(key), self._values.encode(value)
-        if not self._ask(tx, "insert", plain, item):
-            return False
-        if (twin := self._stored_twin(tx, plain)) is None:
-            return True
-        # An entry keeps the spelling of its key, which a reader in Rust depends on.
-        self._ask(tx, "remove", plain)
-        return bool(self._ask(tx, "insert", twin, item))
+        return self._insert(tx, self._keys.encode(key), self._values.encode(value))
+
+    def extend(self, tx: Tx, entries: Iterable[tuple[K, T]]) -> int:
+        """Inserts all these pairs. Returns how many of the keys are new.
+
+        It takes a few trips however many they are, but a key with a number that might be a float goes in by itself.
+        A body may run again, so make any iterator within it.
+        """
+        if isinstance(entries, Mapping):
+            raise TypeError("`extend` takes pairs: give it the mapping's `items()`")
+        encoded = [(self._keys.encode(key), self._values.encode(value)) for key, value in entries]
+        has_numbers = self._by_value(tx).has_numbers
+        alone: list[tuple[Any, Any]] = []
+        together: list[tuple[Any, Any]] = []
+        for entry in encoded:
+            (alone if has_numbers(entry[0]) else together).append(entry)
+        return tx._all_or_nothing(
+            lambda: int(self._ask(tx, "extend", together)) + sum(self._insert(tx, *entry) for entry in alone)
+        )
 
     def remove(self, tx: Tx, key: K) -> T | None:
         """Returns the value that it had."""
@@ -234,6 +246,15 @@ class Map(_Collection, Generic[K, T]):
         plain_keys, plain_values = [key for key, _ in found], [value for _, value in found]
         keys, values = self._keys.decode_all(plain_keys), self._values.decode_all(plain_values)
         return found if keys is plain_keys and values is plain_values else [*zip(keys, values)]
+
+    def _insert(self, tx: Tx, plain: Any, item: Any) -> bool:
+        if not self._ask(tx, "insert", plain, item):
+            return False
+        if (twin := self._stored_twin(tx, plain)) is None:
+            return True
+        # An entry keeps the spelling of its key, which a reader in Rust depends on.
+        self._ask(tx, "remove", plain)
+        return bool(self._ask(tx, "insert", twin, item))
 
     def _look_up(self, tx: Tx, request: str, key: K) -> Any:
         plain = self._keys.encode(key)

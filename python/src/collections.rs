@@ -81,6 +81,15 @@ fn of_map<'py>(
         "insert" => with((key(0)?, from_python(&argument(1)?)?), move |tx, (key, value)| {
             map.insert(tx, &key, &value).map(Value::Bool)
         }),
+        "extend" => {
+            let entry = |(key, value): (Bound<PyAny>, Bound<PyAny>)| {
+                Ok((to_key(from_python(&key)?)?, from_python(&value)?))
+            };
+            let entries = argument(0)?.extract::<Vec<_>>()?.into_iter().map(entry);
+            with(entries.collect::<PyResult<Vec<_>>>()?, move |tx, entries| {
+                map.extend(tx, entries).map(count)
+            })
+        }
         "remove" => with(key(0)?, move |tx, key| map.remove(tx, &key).map(list)),
         "range" => with(range()?, move |tx, (bounds, limit)| map.range(tx, bounds, limit).map(entries)),
         "range_rev" => {

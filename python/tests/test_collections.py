@@ -357,3 +357,28 @@ def test_one_odd_value_in_a_long_range_is_read_as_it_would_be_alone(node: Harbor
     for case in refused:
         with pytest.raises(EncodingError):
             read(*case)
+
+
+@pytest.mark.parametrize("keys", [int, Any])
+def test_a_map_is_extended_as_a_dict_is_updated(node: Harbor, keys: Any) -> None:
+    map, rng = Map("map", keys, int), random.Random(1)
+    model: dict[float, int] = {}
+    for count in 0, 5, 2000, 300:
+        entries = [
+            (rng.choice([int, int if keys is int else float])(rng.randrange(3000)), at) for at in range(count)
+        ]
+        before = len(model)
+        model.update(entries)
+        assert node.atomically(lambda tx: map.extend(tx, entries)) == len(model) - before
+        assert repr(node.atomically(map.range)) == repr(sorted(model.items()))
+
+
+def test_an_extension_that_is_refused_adds_nothing(node: Harbor) -> None:
+    def body(tx: Tx) -> bool:
+        with pytest.raises(EncodingError):
+            Map("map").extend(tx, [("good", 1), (float("nan"), 2)])
+        with pytest.raises(TypeError):
+            Map("map").extend(tx, {("a", "pair"): 1})
+        return Map("map").is_empty(tx)
+
+    assert node.atomically(body)

@@ -178,12 +178,19 @@ fn map(harbor: &Harbor, n: u64) -> Result<()> {
     let load = |round| {
         let map = Map::<u64, u64>::new(key(round));
         order.chunks(BATCH).map(Vec::from).try_for_each(|batch| {
+            on(harbor, &map, move |map, tx| map.extend(tx, batch.iter().map(|&at| (2 * at, at))).map(drop))
+        })
+    };
+    time("Map: load n", load, drop)?;
+    let load_singly = |round| {
+        let map = Map::<u64, u64>::new(format!("singly:{round}"));
+        order.chunks(BATCH).map(Vec::from).try_for_each(|batch| {
             on(harbor, &map, move |map, tx| {
                 batch.iter().try_for_each(|at| map.insert(tx, &(2 * at), at).map(drop))
             })
         })
     };
-    time("Map: load n", load, drop)?;
+    time("Map: load n, a call for each", load_singly, drop)?;
     let range = |first: u64, limit| on(harbor, &map, move |map, tx| map.range(tx, 2 * first.., limit));
     time("Map: read all n", |_| range(0, usize::MAX), |_| entries(0, n))?;
     time("Map: read a range of 10", |round| range(place(round), 10), |round| entries(place(round), 10))?;

@@ -146,6 +146,14 @@ fn sorted_set(server: &mut Connection, n: u64) -> Result<()> {
     let place = |round: u64| order[(round % n) as usize].min(n - 10);
     let entries = |first, count| Vec::from_iter((first..first + count).map(|at: u64| (at, 2 * at)));
     load(server, "Map: load n", "ZADD", &order, |at| (2 * at, at))?;
+    let load_singly = |round| {
+        order.chunks(BATCH).try_for_each(|batch| {
+            let mut pipeline = redis::pipe();
+            batch.iter().for_each(|at| _ = pipeline.zadd(format!("singly:{round}"), at, 2 * at));
+            pipeline.exec(server)
+        })
+    };
+    time("Map: load n, a call for each", load_singly, drop)?;
     time("Map: read all n", |_| server.zrange_withscores(key(0), 0, -1), |_| entries(0, n))?;
     let range = |round| server.zrangebyscore_limit_withscores(key(0), 2 * place(round), "+inf", 0, 10);
     time("Map: read a range of 10", range, |round| entries(place(round), 10))?;
