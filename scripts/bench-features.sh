@@ -2,6 +2,7 @@
 # Times each feature through Rust, Python and the Redis protocol, beside a Redis that syncs every write, and prints the
 # table of docs/features.md. It fails at a wrong answer. Under 4 minutes after its build; needs scripts/test-tools.sh.
 # Both stores keep their data in TMPDIR, which should be on a disk. PROFILE=dev uses the tests' build.
+# Arguments choose among the GROUPS of python/benchmarks/feature_table.py. With --build it only builds.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 profile=${PROFILE:-release}
@@ -21,6 +22,7 @@ if ! { hash redis-server redis-cli && python3 -c 'import greenlet, msgspec'; } 2
     exit 1
 fi
 cargo build --quiet --locked --profile "$profile" --workspace --lib --bin harbor --example feature_times
+[[ ${1:-} != --build ]] || exit 0
 mkdir "$work/site"
 cp -r python/harbor "$work/site"
 cp "$built/libharbor_python.so" "$work/site/harbor/_native.abi3.so"
@@ -37,7 +39,7 @@ until [[ $(redis-cli -p "$port" info server 2>&1) == *process_id:$redis_pid$'\r'
     sleep 0.1
 done
 
-python3 python/benchmarks/feature_table.py "$built/examples/feature_times" "$work/cluster/cluster.toml" "redis://127.0.0.1:$port"
+python3 python/benchmarks/feature_table.py "$built/examples/feature_times" "$work/cluster/cluster.toml" "redis://127.0.0.1:$port" "$@"
 echo
 echo "Commit $(git describe --always --dirty), $profile build, $(python3 --version), Redis $(redis-server --version | grep -oP 'v=\K\S+')."
-echo "$(nproc) cores, data on $(findmnt -no FSTYPE -T "$work"). Load average $load_before before and $(cut -d' ' -f1 /proc/loadavg) after. It took $SECONDS s."
+echo "$(nproc) cores, data on $(findmnt -no FSTYPE -T "$work" | tail -1). Load average $load_before before and $(cut -d' ' -f1 /proc/loadavg) after. It took $SECONDS s."

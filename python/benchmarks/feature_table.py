@@ -1,6 +1,6 @@
 """Runs the clients of `scripts/bench-features.sh` in turn, and prints their times as a Markdown table.
 
-Usage: feature_table.py RUST_CLIENT CLUSTER_FILE REDIS_URL
+Usage: feature_table.py RUST_CLIENT CLUSTER_FILE REDIS_URL [GROUP...]
 """
 
 import itertools
@@ -21,7 +21,7 @@ PEER = "Redis"
 Run = tuple[str, int]
 
 
-def main(rust: str, cluster_file: str, peer: str) -> None:
+def main(rust: str, cluster_file: str, peer: str, *groups: str) -> None:
     def address(kind: str) -> str:
         return str(re.findall(f'^{kind} = "(.*)"', Path(cluster_file).read_text(), re.MULTILINE)[-1])
 
@@ -34,7 +34,7 @@ def main(rust: str, cluster_file: str, peer: str) -> None:
     }
     print(f"| Milliseconds, at n = {SIZES[0]} / {SIZES[1]:,} | {' | '.join(clients)} | Worst ratio |")
     print("|---|" + "--:|" * (len(clients) + 1))
-    for group in GROUPS:
+    for group in groups or GROUPS:
         features: dict[str, dict[Run, float]] = defaultdict(dict)
         cut_short: set[Run] = set()
         for size, (name, command) in itertools.product(SIZES, clients.items()):
