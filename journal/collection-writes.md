@@ -41,7 +41,19 @@ The limiter went from 554 calls a second to 5,480. It now reaches its limit, so 
 | `SADD` of 1,000, to 100,000 | 31 | 23 | 1.0 |
 | One `ZADD`, to 40 at most / to 100,000 | 0.56 / 0.58 | 0.63 / 0.67 | 0.03 / 0.04 |
 
-**Loading in random order is not yet in proportion to size.** A command logs each leaf that it touches, 1.5 KB for a member of 30 bytes. So a member costs more until the set has more leaves than the command has members, and only then stays level.
+**Loading in random order is not yet in proportion to size.** A command logs each leaf that it touches, 1.5 KB for a member of 30 bytes. So a member costs more until the set has more leaves than the command has members, and only then levels off.
+
+| Processor µs a member, on all nodes, 1,000 a command | Up to 10,000 | to 100,000 | to 200,000 | to 400,000 |
+|---|--:|--:|--:|--:|
+| `SADD` | 9 | 31 | 47 | 60 |
+| `ZADD` | 17 | 102 | 162 | 163 |
+
+A profile of such a load is flat. Copying leads with 12%, page faults come next, and no function of the tree has 2%. So only fewer bytes would help.
+
+| Processor µs a command, adding and removing one member | A set of 40 | of 100,000 | A sorted set of 40 | of 100,000 |
+|---|--:|--:|--:|--:|
+| One at a time | 1,137 | 1,064 | 1,233 | 1,145 |
+| In pipelines of 16 | 80 | 92 | 72 | 136 |
 
 ## Options not built
 | Option | Why not |
@@ -50,7 +62,8 @@ The limiter went from 554 calls a second to 5,480. It now reaches its limit, so 
 | Trimmed names on the garbage list | Every call would write that one object of the whole cluster |
 | Purging trimmed names 64 at a time | All who wait would find the purge due, and fetch its leaves |
 | One transaction for all of a node's callers of a key | Budgets, hang-ups and errors are each connection's own |
-| Buffers of changes in inner nodes | The one cure for scattered loads, but a new stored form, and every reader would need the whole path |
+| Buffers of changes in inner nodes | A scattered load would log far less. But it is a new stored form, every reader would need the whole path, and `ZADD` would still read each name's leaf, to count the new members |
+| Smaller leaves | A read of a whole collection would reach the limit on objects sooner than the manual says |
 
 ## What it costs
 - While a set has stale names, `ZSCORE` of a member reads a second leaf, which is not foreseen. That used to last seconds, and now holds for any large set that is popped from its low end.
@@ -64,3 +77,6 @@ The simulator found that in 2 seeds of 200. Now only names that are really given
 
 ## How we know
 `change` is compared with a `BTreeMap`, and wide commands with a real Redis. Tests count the trips of wide commands, and the calls of a window that need a part which they had not declared 50 calls before. One takes a split's name beforehand.
+
+Real names all but never collide, so once we cut them to 20,000 values. Nine seeds of the comparisons then met a taken name 198 times, and gave Redis's answers.
+That trial also needs `Tree::name` to pass over a name that comes twice in one split, or it loses members. With 63 bits we accept that chance, as for a collection's id.
