@@ -1,6 +1,6 @@
 # 270. A script that only reads waits for writers when its text is new
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester.
 
@@ -8,11 +8,9 @@
 
 **Cause.** `script::eval` stores the text in the script's own transaction. That write leaves the snapshot, so the script takes a turn on all its keys.
 
-**Tried.** No fix was built. The text could be stored by a transaction of its own, before the reply. But the script quota, the memory limit's second try, and the splitting of a batch that fails all
-count on its being part of the script's job. That change seemed riskier than a wait that `SCRIPT LOAD` avoids.
+**Fix.** A batch that declares only reads, and has only such texts to write, leaves them out. A transaction of their own stores them before the reply (`keyspace/script_texts.rs`).
+If that fails, so does the batch, which has changed nothing. So the script quota, the memory limit's second try and the splitting of a batch work as before. We had feared that they could not.
 
-**Test.** `a_script_that_only_reads_keeps_to_its_snapshot_though_its_text_is_new` in `crates/redis/tests/redis/readers.rs`, which is expected to fail.
+**Test.** `a_script_that_only_reads_keeps_to_its_snapshot_though_its_text_is_new` in `crates/redis/tests/redis/readers.rs`.
 
-**Review.** None, as there is no fix.
-
-**Cost.** None.
+**Cost.** None: it was a snapshot and then a turn before, too. In a full cluster the second try still takes a turn.

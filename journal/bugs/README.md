@@ -300,7 +300,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [267](267-confirm-shows-an-expired-key.md) | After `confirm`, a key that was found expired comes back | fixed |
 | [268](268-run-outlives-the-start-of-a-restore.md) | A run that began before a restore sees half of it, and a `WATCH` turn commits there | fixed |
 | [269](269-early-cancel-in-python.md) | In Python, an early cancel or Ctrl-C does not stop the body | fixed |
-| [270](270-new-read-only-script-waits.md) | A script that only reads waits for writers when its text is new | open |
+| [270](270-new-read-only-script-waits.md) | A script that only reads waits for writers when its text is new | fixed |
 | [271](271-restore-refuses-a-cluster-with-no-keys.md) | `restore` says that a cluster with no keys holds some | fixed |
 | [272](272-files-vanish-under-a-running-node.md) | A node goes on writing to files that were deleted or replaced | fixed |
 | [273](273-ended-run-commits-in-mid-restore.md) | A run that had ended before a restore commits in the middle of it | fixed |

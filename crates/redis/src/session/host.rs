@@ -2,10 +2,9 @@
 //!
 //! A session starts no thread and never blocks. So a few threads can serve many, and the simulator can run them.
 
-use crate::commands::holds_script;
 use crate::error::Outcome;
 pub use crate::keyspace::Declared;
-use crate::keyspace::{KeySet, is_reserved};
+use crate::keyspace::{KeySet, holds_script, is_reserved};
 use async_lock::Semaphore;
 use futures_channel::oneshot;
 use futures_lite::future::or;

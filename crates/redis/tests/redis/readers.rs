@@ -63,7 +63,9 @@ fn a_script_that_only_reads_keeps_to_its_snapshot_though_its_text_is_new() {
     client.ask("SET berth 1");
     let before = outgrown();
     assert_eq!(client.call(&["EVAL_RO", "return redis.call('get', KEYS[1])", "1", "berth"]), "\"1\"");
-    harbor_known_bugs::expect_failure(270, "took a turn", || assert!(outgrown() == before, "it took a turn"));
+    assert!(outgrown() == before, "it took a turn");
+    let digest = "4e6d8fc8bb01276962cce5371fa795a7763657ae";
+    assert_eq!(cluster.client(0).call(&["EVALSHA_RO", digest, "1", "berth"]), "\"1\"");
 }
 
 #[test]

@@ -18,7 +18,7 @@ mod sandbox;
 
 use crate::commands::{Request, args::integer};
 use crate::error::{Outcome, settle};
-use crate::keyspace::{Entry, KeySet, Keyspace, Kind, is_reserved, reserved_key};
+use crate::keyspace::{Entry, KeySet, Keyspace, Kind, reserved_key};
 use crate::limits;
 use crate::resp::{Arg, Reply};
 use caller::Caller;
@@ -92,7 +92,7 @@ pub fn exists(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     known.collect::<Outcome<_>>().map(Reply::Array)
 }
 
-/// Adds the scripts that a request needs. They are only read, except the first time, which costs a retry.
+/// Adds the scripts that a request needs. They are only read, except the first time.
 pub fn declare(request: &Request, keys: &mut KeySet) {
     let mut reads = |key: Vec<u8>| keys.add(&key, Mode::Read);
     match (request.command.name, &request.args[1..]) {
@@ -106,11 +106,6 @@ pub fn declare(request: &Request, keys: &mut KeySet) {
 /// Where the script with this digest is kept.
 pub fn key(digest: &[u8]) -> Vec<u8> {
     reserved_key("script", &digest[..digest.len().min(41)].to_ascii_lowercase())
-}
-
-/// Whether this is where some script is kept. Whatever runs a script declares that key.
-pub fn holds_script(key: &[u8]) -> bool {
-    is_reserved(key) && key.starts_with(&self::key(b""))
 }
 
 fn key_of(source: &[u8]) -> Vec<u8> {
