@@ -43,6 +43,16 @@ Processor time for each command, in µs, on one node with 200 clients of `redis-
 | `GET` | 42, 44, 50 | 45, 50, 52 |
 | `SET`, 16 in a pipeline | 8.3, 9.9, 9.9 | 10.1, 10.6, 11.8 |
 
+## Health checks
+A cut-off node [answered `PING`](bugs/572-cut-off-node-looks-sound.md), so no pool or proxy left it. Now it fails `PING`, and tells `ROLE`, `INFO` and `HELLO` that it is a replica with no master (`session/health.rs`).
+
+| Option | Verdict |
+|---|---|
+| Fail when it is out of service, as above | A failover of over 500 ms would have a proxy drop every node at once |
+| Make `PING` a read | It would hang for 8 s, and on a busy node wait behind others |
+| Also refuse commands at once | A node learns late that a cut is over, so it would refuse what was sent after that. Promise 4 gives each transaction the whole time |
+| **Fail when it has had no working majority for an election's time, or its lease has run out** | Chosen, and the only one built. It needs no traffic |
+
 ## What is left
 [The Redis page](../docs/redis.md#a-client-that-hangs-up) lists what can still be applied. A record that has been sent cannot be taken back. After a pause, a run that had passed its check races with the sweep.
 

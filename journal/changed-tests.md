@@ -363,3 +363,6 @@ That and the fix change what each seed does, so the seeds that catch the weakene
 | Random runs: the check for a standstill | Strict again: the tables' size explains no wait. One test, in which a removal must now be quick, replaces the two of that allowance | Not yet read |
 | Random runs: when one has settled | Only after the checkpoint that follows a change of members, which must therefore end. So the last blackout and the count of copies, which demand a spare disk of an even cluster, come later. `--resizing` strikes before it | Not yet read |
 | `a_long_change_of_membership_leaves_nobody_in_doubt` | It adds two nodes, since adding one is now "too quick to show anything". Its limits are the same | Not yet read |
+
+## `a_close_is_seen_under_tls`, for bug 572
+It finished each handshake with a `PING`, one of them on the cut-off node, which now fails that on purpose. It sends `ECHO` instead. Its fault, times and assertions are otherwise the same. It awaits a second reader.

@@ -111,7 +111,7 @@ The one crate that we found with cjson's own C code binds another Lua wrapper; t
 
 ## Expiry
 A heap of deadlines at the writing node would be prompt, but dies with the node, so a scan is needed anyway. A
-durable index would add a contended object to every such write. We kept only the scan: one node reads 2,560 objects
+durable index would add a contended object to every such write. We kept the scan, and the homes now have [an index in memory](memory-limit.md) for when there is haste: one node reads 2,560 objects
 a second, and does not rest while over 5% have expired. Each page [costs a round](scans.md). On 5 million objects a pass takes over half an hour, which costs memory and never an answer.
 
 ## What the real Redis taught us

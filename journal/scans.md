@@ -41,3 +41,15 @@ no such fault, for they decide inside their transactions. But their batches, lik
 The random runs begin walks on any node, before faults and during them. Each object in a live page's range enters the history as a reader between the
 question and its answer, so a missing object shows too. A refusal on a node that stayed with the majority fails the run. With the
 wait for the epoch taken out (`ScanWithoutEpoch`), seed 1 failed with a stale read.
+
+## Counting
+`DBSIZE` read every key twice: once to delete those that had expired, and once in a snapshot. Now each home keeps [a census](memory-limit.md). `Scan::Ended` lists only the expired objects, and `Scan::Count` is a snapshot of which each home keeps one number.
+The answer is the same as before. `KEYS` and the library's `snapshot` lose their first pass too.
+The count of `harbor status` would not do: it has parts, receipts and expired keys in it, and is of no one moment.
+
+Three processes, test builds, at a load of about 90 on 32 cores. Five calls each, in ms:
+
+| Keys | Before | With the census |
+|---|--:|--:|
+| 10,000 | 5.6 to 11 | 1.1 to 8.8 |
+| 1,000,000 | 409 to 566 | 0.8 to 8.2 |

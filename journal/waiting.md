@@ -49,6 +49,27 @@ Simulated: 60 nodes in 6 cells, one queue, 2 s of pushes from all nodes, one see
 
 With rounds cut off after 25 ms, a tour outlasted them, their commits did not count, and the third row was 405 ms. At 200 ms it is as at 100.
 
+## Fairness between cells
+The pusher's hub wakes its waiter as the push commits, and the others hear only that their copy is gone. So [it took every item](bugs/573-nearest-cell-takes-every-item.md).
+
+| Option | Verdict |
+|---|---|
+| A hub that loses its copy lets a waiter in, without fetching first | Its request still climbs the tree, and the near one does not. Not built |
+| Every hub delays each round at random | All pay, though no other cell waits. Not built |
+| A hub that has won several times holds back | The second nearest then wins. Not built |
+| **A hub that has been passed over for 200 ms tells the others, and each yields once to the oldest claim** | `hub/waiters/claims.rs`. The directory knows nothing of it |
+
+A yield ends when the claimant's waiter commits, or after 100 ms. A hub cannot tell a waiter that was passed over from one that wants another value, so a fruitless claim is repeated after 0.4 s, 0.8 s and so on, up to 6.4 s.
+Waiters that only read the object neither claim nor yield. A claim and its withdrawal are one message each to every other hub. Within a cell, a waiter that is woken in vain now keeps its place.
+
+Simulated: 60 nodes in 6 cells, one seed. The pusher's cell has a waiter for every item, and each other cell has three. Without claims, 60 items that are 50 ms apart serve none of those 15.
+
+| An item every | Items until all 15 are served |
+|---|--:|
+| 1 s | 18 |
+| 50 ms | 18 |
+| 2 ms | 45 |
+
 ## Why no wake-up is lost
 1. A transaction is suspended only in a turn in which what it read still holds. One that ran on a snapshot or on cached objects takes a turn first. So the hub has those values, and a copy of each object.
 2. A write at that hub goes through its copy. A write elsewhere takes the copy away, and the hub then fetches it again. A watched copy is not evicted, even of an object that does not exist.
@@ -90,6 +111,6 @@ Of 8,000 fresh seeds on a draft one failed, because the simulator had sent a can
 
 ## What it is bad at
 - **An object that never returns to the same bytes,** such as a berth with its ship's name, or a queue with counters. Every change runs every waiter, as in Haskell. Let them wait on a `Queue` of free berths instead.
-- **Fairness between cells.** The pusher's own cell usually wins, if it has a waiter.
+- **Equal shares.** In a fast stream the pusher's own cell still gets most, and a pop that has not waited may get in first.
 - **A view change** runs every waiter's body once. Keeping the values at the member too would spare the runs but not the turns, at the price of a copy for each waiter.
 - **Memory.** Nothing bounds the waiters, or the copies that they pin at a hub.

@@ -378,6 +378,10 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [530](530-hottest-objects-keep-their-backlog.md) | At the peak, the hottest objects do not work off a backlog | open |
 | [540](540-guest-lingers-with-the-minority.md) | A guest lingers at members that are cut off | fixed |
 | [560](560-python-errors-mislead.md) | Two of Python's errors send the user the wrong way | fixed |
+| [570](570-full-queue-cannot-be-drained.md) | A full job queue cannot be drained | fixed |
+| [571](571-waste-counts-against-the-limit.md) | Expired keys and dropped collections make a cluster refuse writes | fixed |
+| [572](572-cut-off-node-looks-sound.md) | A cut-off node passes every health check of a Redis client | fixed |
+| [573](573-nearest-cell-takes-every-item.md) | The nearest cell takes every item of a queue | fixed |
 | [670](670-faults-that-pass-a-call.md) | Roles leave nodes whose data links pass only a call by trial | open |
 | [690](690-successor-is-caught-up-too-soon.md) | A dead member's successor calls itself caught up too soon | fixed |
 

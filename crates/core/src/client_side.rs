@@ -5,6 +5,7 @@ use crate::link::Links;
 use crate::member::{LocalMember, Posting};
 use crate::types::client::{Failure, ProcedureCall, Reads, RunId, Step, TxnId, Wants};
 use crate::types::membership::Generation;
+use crate::types::memory::{Excuse, Memory};
 use crate::types::messages::{ControlMessage, LogMessage, Message, ProbeMessage};
 use crate::types::packet::Packet;
 use crate::types::scan::{Scan, ScanId};
@@ -79,10 +80,14 @@ impl Client {
         self.member.charge_body(&mut self.cx, run, span);
     }
 
-    /// Lets a run that is about to step add so many bytes, though the cluster is at its memory limit. If they are
-    /// negative, it must free as many.
-    pub fn excuse_growth(&mut self, run: RunId, bytes: isize) {
-        self.member.excuse_growth(run, bytes);
+    /// Lets a run that is about to step add data, though the cluster is at its memory limit.
+    pub fn excuse_growth(&mut self, run: RunId, excuse: Excuse) {
+        self.member.excuse_growth(run, excuse);
+    }
+
+    /// How full the homes are, as its hub has last said.
+    pub fn memory(&self) -> Memory {
+        self.member.memory
     }
 
     /// For a run that has used the time, and is about to finish or confirm. It starts over if it has had to get its objects

@@ -98,6 +98,10 @@ impl Party {
         self.as_member().map_or_else(|| self.is_serving(), Node::is_in_touch)
     }
 
+    pub fn is_cut_off(&self) -> bool {
+        self.as_member().map_or_else(|| !self.is_serving(), Node::is_cut_off)
+    }
+
     /// A guest lets no packets gather.
     pub fn next_look(&self, last: Time) -> Time {
         self.as_member().map_or(Time(0), |node| node.next_look(last))

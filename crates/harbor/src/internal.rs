@@ -186,6 +186,16 @@ impl Internal<'_> {
         self.0.runtime().driver.lock().node.is_in_touch()
     }
 
+    /// Whether it has been without a working majority for longer than a failover explains.
+    pub fn is_cut_off(self) -> bool {
+        self.0.runtime().driver.lock().node.is_cut_off()
+    }
+
+    /// How many keys there are in one consistent state, without the library's own or the Redis layer's.
+    pub fn count_keys(self) -> Result<u64> {
+        self.0.count_keys()
+    }
+
     /// Like [`Harbor::scan`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
     pub fn scan_stored(self, cursor: u64, count: usize) -> Result<Page> {
         self.0.live_page(cursor, count, Listing::Stored)

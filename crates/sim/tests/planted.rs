@@ -46,7 +46,7 @@ macro_rules! caught {
             | Bug::CountWithoutReceipt | Bug::CountUnheardLender | Bug::LeaveLoanOpen | Bug::ReportBeforeRecalling | Bug::ReuseBorrowedSegment
             | Bug::TrustLateWrite | Bug::WriteBehindLateListing | Bug::LendOverLateRecord | Bug::LendOverStray | Bug::ListOlderCopy
             | Bug::LendRestOverStray | Bug::SkipFlushOfLoans | Bug::LoanOutlivesLender
-            | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::SleepThroughLostSession | Bug::NeverPingHub | Bug::AnswerWaiterEarly
+            | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::NeverYield | Bug::SleepThroughLostSession | Bug::NeverPingHub | Bug::AnswerWaiterEarly
             | Bug::ServeWithoutMajority | Bug::HideLoad | Bug::HideHungDisk | Bug::CallAllSound
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart
             | Bug::ReadOnInThePresent | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub => {} };

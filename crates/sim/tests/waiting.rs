@@ -139,6 +139,53 @@ fn a_cell_serves_its_oldest_waiter_first() {
     }
 }
 
+/// All pushes come from one cell, which has a waiter for each of them. Returns how many of the 15 in other cells are served.
+fn far_waiters_served(bug: Option<Bug>, gap_ms: u64, items: usize, discovers: bool) -> usize {
+    let mut story = planted(bug);
+    let (_, [ship, near]) = cell(&story, 0);
+    let take = |number: usize| match discovers {
+        true => txn().take("jobs").discover().add(&format!("crane {number}"), 1),
+        false => txn().take("jobs"),
+    };
+    suspend(&mut story, (0..items).map(|number| (near, take(number))));
+    let cranes = Vec::from_iter((1..story.view().cells.len()).flat_map(|other| cell::<3>(&story, other).1));
+    let far = suspend(&mut story, cranes.into_iter().zip((items..).map(take)));
+    let needed = (1..=items).find(|_| {
+        story.submit(ship, txn().add("jobs", 1));
+        story.run_for(ms(gap_ms));
+        far.iter().all(|&ticket| story.outcome(ticket) == Some(Outcome::Committed))
+    });
+    let served = far.iter().filter(|&&ticket| story.outcome(ticket).is_some()).count();
+    println!("an item each {gap_ms} ms: {served} of {} far waiters are served by {needed:?}", far.len());
+    served
+}
+
+#[test]
+fn no_cell_goes_without_while_the_pushers_own_has_waiters() {
+    for (gap_ms, items) in [(1000, 30), (50, 60), (2, 1000)] {
+        assert_eq!(
+            [false, true].map(|discovers| far_waiters_served(None, gap_ms, items, discovers)),
+            [15; 2]
+        );
+    }
+    assert_eq!(far_waiters_served(Some(Bug::NeverYield), 50, 60, false), 0);
+}
+
+#[test]
+fn a_waiter_that_wants_another_value_seldom_holds_others_up_and_not_for_long() {
+    let mut story = Story::with(port());
+    let ((_, [ship, near]), (_, [far])) = (cell(&story, 0), cell(&story, 4));
+    suspend_one(&mut story, far, txn().await_value("jobs", 1000..=1000).add("jobs", 1));
+    let tickets = suspend(&mut story, (0..100).map(|_| (near, txn().take("jobs"))));
+    let waits = Vec::from_iter(tickets.into_iter().map(|ticket| {
+        let pushed = story.commit(ship, txn().add("jobs", 1)).submitted_at;
+        story.run_for(ms(200));
+        story.expect_commit(ticket).ended_at - pushed
+    }));
+    let held_up = waits.iter().filter(|&&wait| wait > ms(100)).count();
+    assert!((1..=8).contains(&held_up) && waits.iter().all(|&wait| wait < ms(200)), "{waits:?}");
+}
+
 #[test]
 fn a_timeout_a_deadline_and_a_cancelling_leave_nothing_at_the_hub() {
     let mut story = Story::with(port());

@@ -115,7 +115,7 @@ impl Hub {
             admission_queue: AdmissionQueue::new(cx.now, view.cells.len()),
             turns: Turns::default(),
             snapshots: Snapshots::new(view.clone()),
-            waiters: Waiters::default(),
+            waiters: Waiters::new(view.hubs().filter(|&hub| hub != cx.me).collect()),
             roll_calls: RollCalls::new(view.clone()),
             head_count: HeadCount::new(view.clone(), cell),
             sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
@@ -144,6 +144,8 @@ impl Hub {
             ToHub::Answer(answer) => self.snapshots.take_answer(cx, from, *answer),
             ToHub::RollCall(cutoff) => self.head_count.take_call(cx, from, cutoff, &self.epochs),
             ToHub::RollCallAnswer(cutoff) => self.roll_calls.take_answer(from, cutoff),
+            ToHub::Claim { object, hunger_ms } => self.waiters.take_claim(cx.now, from, object, hunger_ms),
+            ToHub::WithdrawClaim(object) => self.waiters.withdraw_claim(from, object),
             _ => self.hear_member(cx, from, message),
         }
     }
@@ -341,9 +343,9 @@ impl Hub {
 
     /// A home says whether it is full once it has loaded its shard, and so before it closes the view's first epoch.
     fn follow_memory(&mut self, cx: &mut Context, log: &Log) {
-        if log.watermark() >= self.first_epoch || log.memory_full() {
-            self.sessions.tell_memory(cx, log.memory_full());
-        } else if self.sessions.memory_full().is_none() && self.epochs.open() == self.first_epoch {
+        if log.watermark() >= self.first_epoch || log.memory().is_full() {
+            self.sessions.tell_memory(cx, log.memory());
+        } else if self.sessions.memory().is_none() && self.epochs.open() == self.first_epoch {
             self.epochs.want();
         }
     }

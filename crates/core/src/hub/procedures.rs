@@ -122,7 +122,7 @@ impl Hub {
             self.procedures.expired.get(&member_index).filter(|_| !cx.planted(Bug::HostExpiredCall));
         offer.deadline.zip(expired).is_none_or(|(deadline, &expired)| deadline > expired)
             && self.sessions.result_bytes(member_index) < cx.settings.limits.result_bytes()
-            && self.sessions.memory_full() == Some(false)
+            && self.sessions.memory().is_some_and(|memory| !memory.is_full())
     }
 
     /// A thread has come to a hosted run. Returns whether it may start.

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::link::LinkSpeed;
 use crate::table::{Map, Set};
 use crate::types::client::TxnId;
+use crate::types::memory::Memory;
 use crate::types::messages::{AcceptedRecords, Ticket, ToMember};
 use crate::types::seats::{Tenancy, Tenant};
 use crate::types::settings::Timing;
@@ -30,7 +31,7 @@ pub(super) struct SessionTable {
     /// All who owe something or wait for turns, and some who lately did. No walk looks at others, so an idle guest is free.
     watched: Vec<MemberIndex>,
     /// `None` until the homes have been heard in this view. Members meanwhile go by what they were last told.
-    memory_full: Option<bool>,
+    memory: Option<Memory>,
     /// A round trip of up to this is put down to the load, and not to the link.
     excused: Duration,
     /// One that needs longer deadlines is slow, whatever the cause.
@@ -109,7 +110,7 @@ impl SessionTable {
             cell_size: members.len(),
             indexes: members.iter().copied().zip((0..).map(MemberIndex)).collect(),
             watched: Vec::new(),
-            memory_full: cx.settings.memory_limit.is_none().then_some(false),
+            memory: cx.settings.memory_limit.is_none().then(Memory::default),
             excused: Duration::ZERO,
             most_excused: longest_plain_lag(&cx.settings.timing),
         }
@@ -171,8 +172,8 @@ impl SessionTable {
         self.at(member_index).accepted.result_bytes()
     }
 
-    pub fn memory_full(&self) -> Option<bool> {
-        self.memory_full
+    pub fn memory(&self) -> Option<Memory> {
+        self.memory
     }
 
     pub fn attach(
@@ -182,7 +183,7 @@ impl SessionTable {
         incarnation: Incarnation,
         attempt: u32,
     ) {
-        let memory_full = self.memory_full;
+        let memory = self.memory;
         let member = self.at_mut(member_index);
         if member.accepted.incarnation != incarnation {
             member.accepted = AcceptedRecords::new(incarnation);
@@ -194,8 +195,8 @@ impl SessionTable {
         member.attached = true;
         let (accepted, durable) = (Box::new(member.accepted.clone()), Box::new(member.durable.clone()));
         cx.send_now(member.id, ToMember::Attached { attempt, accepted, durable });
-        if let Some(full) = memory_full {
-            cx.send_now(member.id, ToMember::MemoryFull(full));
+        if let Some(memory) = memory {
+            cx.send_now(member.id, ToMember::Memory(memory));
         }
     }
 
@@ -221,10 +222,10 @@ impl SessionTable {
         member.durable = records;
     }
 
-    pub fn tell_memory(&mut self, cx: &mut Context, full: bool) {
-        if self.memory_full.replace(full) != Some(full) {
+    pub fn tell_memory(&mut self, cx: &mut Context, memory: Memory) {
+        if self.memory.replace(memory) != Some(memory) {
             for member in self.members.iter().filter(|member| member.attached) {
-                cx.send(member.id, ToMember::MemoryFull(full));
+                cx.send(member.id, ToMember::Memory(memory));
             }
         }
     }

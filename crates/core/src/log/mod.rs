@@ -12,6 +12,7 @@
 //! begins with [`recovery`], which decides what counts of the views before.
 
 mod block;
+mod census;
 mod code;
 mod coverage;
 mod epochs;
@@ -36,6 +37,7 @@ pub(crate) use epochs::Epochs;
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::{Holdings, LogStatus};
+use crate::types::memory::Memory;
 use crate::types::messages::{Lineage, LogMessage};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
@@ -269,9 +271,9 @@ impl Log {
         cluster.answering.saturating_sub(cluster.needy).into()
     }
 
-    /// On a hub: whether some home is over `Settings::memory_limit`.
-    pub fn memory_full(&self) -> bool {
-        self.writer().is_some_and(|writer| writer.fanout.cluster().full)
+    /// On a hub: how full the homes are.
+    pub fn memory(&self) -> Memory {
+        self.writer().map(|writer| writer.fanout.cluster().memory.news()).unwrap_or_default()
     }
 
     /// On a hub: the shards that were still being rebuilt, when it last heard.

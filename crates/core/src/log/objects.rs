@@ -1,7 +1,9 @@
 //! One shard's objects in memory.
 
 use super::block::weight;
+use super::census::Census;
 use crate::table::ObjectMap;
+use crate::types::memory::Appraisal;
 use crate::types::messages::ValueRef;
 use crate::types::{Epoch, ObjectId, Value};
 use std::ops::RangeInclusive;
@@ -17,6 +19,7 @@ pub(super) struct ShardObjects {
     parts: Vec<ObjectMap<StoredObject>>,
     len: u64,
     bytes: u64,
+    pub census: Census,
 }
 
 #[derive(Clone)]
@@ -47,12 +50,13 @@ pub(super) fn overlapping(shard: usize, shards: usize, others: usize) -> RangeIn
 
 impl ShardObjects {
     /// For any one of this many shards.
-    pub fn new(shards: usize) -> ShardObjects {
+    pub fn new(shards: usize, appraise: fn(&[u8]) -> Appraisal) -> ShardObjects {
         ShardObjects {
             shards: shards as u64,
             parts: (0..PARTS).map(|_| ObjectMap::default()).collect(),
             len: 0,
             bytes: 0,
+            census: Census::new(appraise),
         }
     }
 
@@ -95,9 +99,15 @@ impl ShardObjects {
         let part = self.part_of(object);
         if let ValueRef::Packed(bytes) = value
             && let Some(stored) = self.parts[part].get_mut(object)
+            && let old = self.census.appraise(object, &stored.value)
             && stored.value.overwrite(bytes)
         {
             stored.logged = logged;
+            let new = self.census.appraise(object, bytes);
+            if new != old {
+                self.census.remove(object, old, weight(&stored.value));
+                self.census.add(object, new, weight(&stored.value));
+            }
         } else {
             self.write(object, StoredObject { value: value.into_value(), logged });
         }
@@ -116,10 +126,12 @@ impl ShardObjects {
     /// Keeps even an empty value.
     pub fn insert(&mut self, object: ObjectId, entry: StoredObject) {
         self.len += u64::from(!object.is_internal());
-        self.bytes += weight(&entry.value) as u64;
+        let (appraisal, bytes) = (self.census.appraise(object, &entry.value), weight(&entry.value));
+        self.bytes += bytes as u64;
         let part = self.part_of(object);
         let old = self.parts[part].insert(object, entry);
-        self.forget(object, old)
+        self.forget(object, old);
+        self.census.add(object, appraisal, bytes);
     }
 
     /// The first objects in `range`, which lies within the shard, in order; and where the rest begin.
@@ -158,6 +170,7 @@ impl ShardObjects {
         let Some(StoredObject { value, .. }) = old else { return };
         self.len -= u64::from(!object.is_internal());
         self.bytes -= weight(&value) as u64;
+        self.census.remove(object, self.census.appraise(object, &value), weight(&value));
     }
 }
 
@@ -175,7 +188,7 @@ mod tests {
                 (0..3000).map(|_| ObjectId(rng.u64(range.start().0..=range.end().0))).collect();
             ids.extend([range.start(), range.end()]);
             ids.sort();
-            let mut objects = ShardObjects::new(shards);
+            let mut objects = ShardObjects::new(shards, |_| Appraisal::default());
             for &id in &ids {
                 objects.write(id, StoredObject { value: b"x"[..].into(), logged: Epoch(1) });
             }

@@ -9,6 +9,7 @@ use super::replica::Replicas;
 use super::store::FragmentStore;
 use super::{batch_bytes, standby};
 use crate::context::Context;
+use crate::types::memory::{Fullness, Memory};
 use crate::types::messages::{LogMessage, ToFanout, ToLoader, ToRoot};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{RecoveryPoint, before};
@@ -228,6 +229,8 @@ impl LogWriter {
                 self.answer_questions(cx, view, replicas);
                 if self.applied < self.applicable() {
                     self.apply(cx, view, replicas);
+                } else {
+                    self.weigh(cx, view, replicas);
                 }
                 let log_bytes = store.log_bytes().max(self.fanout.ledger.held_bytes);
                 self.longest_log = self.longest_log.max(log_bytes);
@@ -286,6 +289,20 @@ impl LogWriter {
         self.home.shards().for_each(|shard| replicas.own(shard, view.shards.len()).apply(self.applied));
         let (_, bytes) = self.size(view, replicas);
         (self.shrunk, self.bytes) = (bytes + batch_bytes(cx) as u64 <= self.bytes / 2, bytes);
-        self.fanout.set_full(cx, cx.settings.memory_limit.is_some_and(|limit| bytes > limit));
+        self.weigh(cx, view, replicas);
+    }
+
+    /// Objects end with no write, so this is also done as an epoch arrives. The news is then out before a refusal in that epoch is acknowledged.
+    fn weigh(&mut self, cx: &Context, view: &View, replicas: &mut Replicas) {
+        let Some(limit) = cx.settings.memory_limit else { return };
+        let (date, mut ended, mut has_garbage) = ((cx.settings.appraiser.date)(), 0, false);
+        for shard in self.home.shards() {
+            let census = &mut replicas.own(shard, view.shards.len()).objects.census;
+            census.set_date(date);
+            ended += census.ended_bytes();
+            has_garbage |= census.has_garbage();
+        }
+        let level = Fullness::of(self.bytes, ended, limit, cx.settings.memory_reserve);
+        self.fanout.set_memory(cx, Memory { level, has_ended: ended > 0, has_garbage });
     }
 }

@@ -69,6 +69,7 @@ use crate::admission::{Asking, Budget, BudgetGrantee, KeptValues, Place, Places}
 use crate::context::Context;
 use crate::table::Map;
 use crate::types::client::TxnId;
+use crate::types::memory::Memory;
 use crate::types::messages::{Answer, Ask, GrantId, OWN_BUSINESS, Report, ToHub, ToMember};
 use crate::types::scan::{Scan, ScanId};
 use crate::types::{NodeId, ObjectId, Time, Value};
@@ -127,7 +128,7 @@ pub(crate) struct LocalMember {
     sleepers: BTreeSet<(Time, TxnId)>,
     /// Transactions whose runs had long waited for their first thread, at the last check. Oldest first.
     threadless: BTreeSet<(Time, TxnId)>,
-    memory_full: bool,
+    pub memory: Memory,
     /// When its hub last told it of a durable epoch.
     acknowledged_at: Option<Time>,
     /// Until when it counts on the tick that its hub has promised.
@@ -226,7 +227,7 @@ impl LocalMember {
                 self.cached.insert(cx, &self.session, object, mode, value)
             }
             ToMember::Recall(object) => self.cached.give_back(cx, &self.session, object),
-            ToMember::MemoryFull(full) => self.memory_full = full,
+            ToMember::Memory(memory) => self.memory = memory,
             ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
             ToMember::Revoked(_)
             | ToMember::RunDiscarded(_)

@@ -102,6 +102,10 @@ impl LocalMember {
         self.lease.has_missed_test(cx.settings.timing.give_up_after)
     }
 
+    pub fn has_given_up(&self) -> bool {
+        self.lease.has_run_out()
+    }
+
     /// Whether transactions have waited for a whole lease with nothing made durable, whatever has renewed it since.
     pub fn waits_in_vain(&self, cx: &Context) -> bool {
         self.lease.is_fruitless(cx.settings.timing.give_up_after)

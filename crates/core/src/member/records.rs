@@ -30,8 +30,10 @@ impl LocalMember {
         let replaced =
             writes.iter().filter_map(|&(object, _)| value_in(objects, object)).map(|value| value.len());
         let confirms = matches!(state, Some(RunState::NeedsConfirmation(_)));
-        let excused = txn.run.as_ref().map_or(0, |run| run.excused_growth);
-        if self.memory_full && bytes as isize - replaced.sum::<usize>() as isize > excused {
+        let excuse = txn.run.as_ref().map(|run| run.excuse).unwrap_or_default();
+        if self.memory.is_full()
+            && !excuse.covers(bytes as isize - replaced.sum::<usize>() as isize, self.memory)
+        {
             return match confirms {
                 true => self.confirm(cx, id, true),
                 false => self.refuse(cx, id, Failure::OutOfMemory),
@@ -125,7 +127,7 @@ impl LocalMember {
                 self.confirm_refusal(cx, id, failure);
             } else if matches!(txn.hold(), Hold::Reported) {
                 self.finish(cx, id, Ok(()));
-            } else if txn.has_refused_writes() && !self.memory_full {
+            } else if txn.has_refused_writes() && !self.memory.is_full() {
                 self.proceed(cx, id);
             } else {
                 txn.resume_confirmed(cx);

@@ -11,11 +11,12 @@ use super::txn::Txn;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{Failure, RunId, TxnId};
+use crate::types::memory::Excuse;
 
 impl LocalMember {
-    pub fn excuse_growth(&mut self, id: RunId, bytes: isize) {
+    pub fn excuse_growth(&mut self, id: RunId, excuse: Excuse) {
         if let Some(run) = self.run(id) {
-            run.excused_growth = bytes;
+            run.excuse = excuse;
         }
     }
 
@@ -56,7 +57,7 @@ impl LocalMember {
     /// Its record is acknowledged, and so it has had the hub's news of the memory, which may have been held up.
     #[cold]
     pub(super) fn confirm_refusal(&mut self, cx: &mut Context, id: TxnId, failure: Failure) {
-        let has_room = failure == Failure::OutOfMemory && !self.memory_full;
+        let has_room = failure == Failure::OutOfMemory && !self.memory.is_full();
         if has_room && !std::mem::replace(&mut self.txns[id].has_heard_of_room, true) {
             cx.reached(Rare::RefusalNoLongerHolds);
             self.txns[id].count_retry(cx);

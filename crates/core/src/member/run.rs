@@ -11,6 +11,7 @@ use super::hold::Hold;
 use super::shelf::ShelfMark;
 use crate::context::Context;
 use crate::types::client::{Mode, Objects, RunId, Want};
+use crate::types::memory::Excuse;
 use crate::types::planted::Bug;
 use crate::types::{ObjectId, Time, Value};
 use std::time::Duration;
@@ -38,8 +39,7 @@ pub(super) struct Run {
     pub regained_at: Time,
     /// Whether it has had the priority token all along, so that nobody has written what it has read.
     pub is_shielded: bool,
-    /// In a cluster that is full, its next record may make its objects larger by so many bytes at most.
-    pub excused_growth: isize,
+    pub excuse: Excuse,
     /// For how long it has run.
     pub spent: Duration,
     /// For how long it has waited for a thread, since it was last handed objects.
@@ -89,7 +89,7 @@ impl Run {
             stands_until: Time::NEVER,
             regained_at: Time(0),
             is_shielded,
-            excused_growth: 0,
+            excuse: Excuse::default(),
             spent: Duration::ZERO,
             queued: Duration::ZERO,
             stalled: Duration::ZERO,

@@ -60,6 +60,11 @@ impl Node {
             && !member.is_stalled(cx)
     }
 
+    /// Whether it has lacked a majority for longer than an election takes, or its lease has run out. A change of view is neither.
+    pub fn is_cut_off(&self) -> bool {
+        !self.views.has_working_majority() || self.client.member.has_given_up()
+    }
+
     pub fn status(&self) -> Status {
         let at_hub = self.hub().map_or(0, |hub| hub.objects_held());
         Status {

@@ -10,6 +10,7 @@ pub mod ids;
 pub mod inspect;
 pub mod line;
 pub(crate) mod membership;
+pub mod memory;
 pub(crate) mod messages;
 pub(crate) mod packet;
 pub(crate) mod path;

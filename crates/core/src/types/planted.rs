@@ -61,6 +61,8 @@ pub enum Bug {
     /// A hub does not fetch again what its waiters have read.
     LoseWatchedCopy,
     WakeOnlyOne,
+    /// A hub lets no other cell's waiters go first.
+    NeverYield,
     SleepThroughLostSession,
     NeverPingHub,
     /// A woken transaction that writes nothing is acknowledged with no record.

@@ -13,6 +13,10 @@ pub enum Scan {
     Snapshot,
     /// Goes on with a `Snapshot`, from the cursor of its last page.
     SnapshotFrom { cursor: u64 },
+    /// One page of the objects that [end](super::memory::Appraisal::ends) before this date. Delete them to get the next.
+    Ended { before: i64 },
+    /// No objects, but their [count](super::memory::Appraisal::count) in one consistent state.
+    Count,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,6 +24,8 @@ pub struct Page {
     pub objects: Vec<(ObjectId, Value)>,
     /// `None` at the end.
     pub cursor: Option<u64>,
+    /// The answer to [`Scan::Count`].
+    pub count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

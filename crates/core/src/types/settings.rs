@@ -2,6 +2,7 @@
 
 use super::ids::NodeId;
 use super::membership::Member;
+use super::memory::Appraiser;
 use super::planted::Bug;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -43,6 +44,9 @@ pub struct Settings {
     /// Writes that add data are refused while any home's shards hold more than this many bytes. Off by default:
     /// the cluster file's `memory_limit_mb` says why.
     pub memory_limit: Option<u64>,
+    /// What only waits to be deleted may take a home so far past that limit, and transactions that remove something twice as far.
+    pub memory_reserve: u64,
+    pub appraiser: Appraiser,
     /// Each node reads its whole log back once in this span, to find corruption.
     pub scrub_every: Duration,
     pub timing: Timing,
@@ -85,6 +89,8 @@ impl Settings {
             reservations: true,
             evict_after: None,
             memory_limit: None,
+            memory_reserve: 0,
+            appraiser: Appraiser::default(),
             scrub_every: Duration::from_hours(24),
             timing: Timing::default(),
             limits: Limits::default(),

@@ -15,10 +15,27 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 const PAUSE: Duration = Duration::from_secs(5);
+/// Under a memory limit, the sweeper and the collector look so often whether they are needed. That takes no message.
+pub(super) const MEMORY_LOOK: Duration = Duration::from_millis(50);
 
 pub(super) fn schedule(node: &Arc<LocalNode>) {
-    let (from, weak) = (node.runtime.clock.now() + PAUSE, Arc::downgrade(node));
-    let callback = Box::new(move || step(weak, 0));
+    rest(node, PAUSE);
+}
+
+/// The root cuts it short if the garbage takes room that is needed.
+fn rest(node: &Arc<LocalNode>, pause: Duration) {
+    let is_root = || node.runtime.view().is_none_or(|view| view.root == node.runtime.id);
+    let span = if node.runtime.config.settings.memory_limit_mb.is_some() && is_root() {
+        pause.min(MEMORY_LOOK)
+    } else {
+        pause
+    };
+    let (from, weak) = (node.runtime.clock.now() + span, Arc::downgrade(node));
+    let is_needed = |node: &LocalNode| node.runtime.driver.lock().node.client().memory().needs_collecting();
+    let callback = Box::new(move || match weak.upgrade() {
+        Some(node) if span < pause && !is_needed(&node) => rest(&node, pause - span),
+        _ => step(weak, 0),
+    });
     node.runtime.inbox.post(Input::Timer(from, callback));
 }
 

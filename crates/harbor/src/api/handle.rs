@@ -80,6 +80,7 @@ impl Harbor {
     fn launch(config: Config, id: NodeId, directory: Directory) -> Result<Harbor> {
         let mut settings = config.settings_for(id)?;
         settings.founder &= directory.is_founder();
+        settings.appraiser = crate::body::appraisal::APPRAISER;
         let node =
             Arc::new(LocalNode::new(runtime::start(config, settings, Footing::Member(Arc::new(directory)))?));
         super::collector::schedule(&node);

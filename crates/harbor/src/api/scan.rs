@@ -129,8 +129,7 @@ impl Harbor {
         Ok(Page { entries: without_expired(self, page.entries, now)?, ..page })
     }
 
-    /// One consistent state of all keys. Its first page waits for a whole [scan](Harbor::scan), which deletes the keys
-    /// that have expired.
+    /// One consistent state of all keys. Its first page waits until the keys that have expired are deleted.
     ///
     /// ```
     /// # let dir = tempfile::tempdir().unwrap();
@@ -145,12 +144,30 @@ impl Harbor {
     }
 
     /// For before a snapshot. Afterwards, a key that was renewed could not be told from one that was written anew.
-    fn delete_expired(&self) -> Result<()> {
-        let mut next = Some(0);
-        while let Some(cursor) = next {
-            next = self.scan(cursor, SNAPSHOT_PAGE)?.cursor;
+    pub(super) fn delete_expired(&self) -> Result<()> {
+        if self.node().guest.is_some_and(|terms| !terms.may_write) {
+            return Ok(());
         }
-        Ok(())
+        let (now, mut last) = (unix_millis(), Vec::new());
+        loop {
+            let page = self.page(Scan::Ended { before: now }, SNAPSHOT_PAGE, Listing::Stored)?;
+            // The same ones come again if the clock has been set back.
+            if page.objects.is_empty() || page.objects == last {
+                return Ok(());
+            }
+            let keys = Vec::from_iter(Listing::Stored.entries(&page)?.into_iter().map(|entry| entry.key));
+            in_batches(&keys, |batch| {
+                let transaction = self.transaction().writes(&batch);
+                transaction.run(move |tx| batch.iter().map(|key| tx.expire(Key::plain(key))).collect())
+            })?;
+            last = page.objects;
+        }
+    }
+
+    /// How many of the user's keys a [snapshot](Harbor::snapshot) would list. The homes keep count, so this reads only the expired ones.
+    pub(crate) fn count_keys(&self) -> Result<u64> {
+        self.delete_expired()?;
+        Ok(self.page(Scan::Count, 1, Listing::Values)?.count)
     }
 
     pub(crate) fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
@@ -195,7 +212,7 @@ impl Harbor {
                 Ok(page) => return Ok(page),
                 Err(ScanFailure::Unavailable) => return Err(Failure::Unavailable.into()),
                 // Nobody has seen any of it.
-                Err(ScanFailure::SnapshotLost) if *scan == Scan::Snapshot => {}
+                Err(ScanFailure::SnapshotLost) if matches!(scan, Scan::Snapshot | Scan::Count) => {}
                 Err(ScanFailure::SnapshotLost) => return Err(Error::SnapshotLost),
             }
         }

@@ -1,9 +1,10 @@
 //! Deletes the expired keys that nobody looks at, and the receipts that have had their time.
 //!
 //! The root of the view scans all objects slowly, and at full speed while it finds much to delete. It keeps no list of
-//! keys, so nothing is lost with it, and a write pays nothing for having an expiry.
+//! keys, so nothing is lost with it. When expired keys take room that is needed, it asks the homes for just those.
 
 use super::batches::in_batches;
+use super::collector::MEMORY_LOOK;
 use super::handle::Harbor;
 use super::receipts;
 use super::retention::{Horizon, Retention, Sightings, Stamp};
@@ -73,9 +74,28 @@ impl Sweeper {
 
     fn run(mut self) {
         let mut pause = Duration::ZERO;
-        while self.rest(pause) {
+        while self.stand_by(pause) {
             pause = self.sweep_page().unwrap_or(PAUSE_AFTER_PASS);
         }
+    }
+
+    /// Rests, but for making room. Returns as [`Sweeper::rest`] does.
+    fn stand_by(&self, mut pause: Duration) -> bool {
+        while self.harbor.config().settings.memory_limit_mb.is_some() {
+            let memory = self.harbor.runtime().driver.lock().node.client().memory();
+            // Only a pass finds the receipts that have had their time.
+            if memory.is_full() && self.cursor != 0 {
+                pause = pause.min(MEMORY_LOOK);
+            }
+            if memory.needs_sweeping() && self.harbor.delete_expired().is_err() || pause <= MEMORY_LOOK {
+                break;
+            }
+            if !self.rest(MEMORY_LOOK) {
+                return false;
+            }
+            pause -= MEMORY_LOOK;
+        }
+        self.rest(pause)
     }
 
     /// Returns whether the node still runs, in the same view.

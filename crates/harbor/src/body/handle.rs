@@ -4,6 +4,7 @@ use super::stopwatch::Stopwatch;
 use crate::encoding::keys::Names;
 use harbor_core::Time;
 use harbor_core::client::{Handing, Objects, Step};
+use harbor_core::memory::Excuse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicIsize, AtomicU8, Ordering};
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
     handing: AtomicU8,
     pub(super) stopwatch: Stopwatch,
     bookkeeping: AtomicIsize,
+    removes: AtomicBool,
     stands_until: AtomicI64,
     on_wake: F,
 }
@@ -38,6 +40,7 @@ impl RunHandle {
             handing: AtomicU8::new(Handing::Plain as u8),
             stopwatch: Stopwatch::default(),
             bookkeeping: AtomicIsize::new(0),
+            removes: AtomicBool::new(false),
             stands_until: AtomicI64::new(i64::MAX),
             on_wake,
         })
@@ -85,8 +88,14 @@ impl RunHandle {
         self.bookkeeping.fetch_add(bytes, Ordering::Relaxed);
     }
 
-    pub(crate) fn take_bookkeeping(&self) -> isize {
-        self.bookkeeping.swap(0, Ordering::Relaxed)
+    /// They delete a key or take an item out of a collection, and so may pass the memory limit, up to its ceiling.
+    pub fn note_removal(&self) {
+        self.removes.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn take_excuse(&self) -> Excuse {
+        let bytes = self.bookkeeping.swap(0, Ordering::Relaxed);
+        Excuse { bytes, removes: self.removes.swap(false, Ordering::Relaxed) }
     }
 
     /// The run's next record must come after no write that is later than this, in Unix milliseconds.

@@ -3,6 +3,7 @@
 //! Nothing here knows who drives it. The runtime and the simulator use it alike.
 
 pub(crate) mod alert;
+pub(crate) mod appraisal;
 mod bookkeeping;
 mod expiry;
 mod habits;

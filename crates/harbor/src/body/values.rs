@@ -80,6 +80,7 @@ impl Tx {
         let key = Key::plain(&key);
         let existed = self.value(key, Intent::Known(Mode::Write))?.is_some();
         if existed {
+            self.handle().note_removal();
             self.write(key, None)?;
         }
         Ok(existed)

@@ -119,6 +119,7 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
         let Some(value) = map.get_in_mode(tx, &key, Mode::Write)? else { return Ok(None) };
         let value = self.handle.decode(&value, &self.upgrades)?;
         map.remove(tx, &key)?;
+        tx.handle().note_removal();
         self.handle.save(tx, map.root()).map(|()| Some(value))
     }
 
@@ -202,6 +203,7 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
         };
         let entry = self.decode(&stored)?;
         map.remove(tx, &stored.0)?;
+        tx.handle().note_removal();
         self.handle.save(tx, map.root()).map(|()| Some(entry))
     }
 

@@ -135,6 +135,7 @@ impl<T: Element> Queue<T> {
         let Some(item) = queue.peek(tx, end, Mode::Write)? else { return Ok(None) };
         let item = self.handle.decode(&item, &self.upgrades)?;
         queue.pop(tx, end, 1)?;
+        tx.handle().note_removal();
         self.handle.save(tx, queue.root()).map(|()| Some(item))
     }
 

@@ -43,7 +43,8 @@ pub struct Tuning {
     /// cluster shrinks unasked, and that minority with it, and an evicted node can come back only under a new id. Set
     /// it where machines go for good and nobody removes them. See `journal/bugs/04-reused-ids.md`.
     pub evict_after_s: Option<f64>,
-    /// Writes that add data are refused while any home holds more than this.
+    /// Writes that add data are refused while any home holds more than this, not counting what only waits to be deleted.
+    /// Those that also remove something go on up to a ceiling, which is a quarter higher, and 32 MiB at least.
     ///
     /// A full cluster then refuses writes, and can still read and delete, where it would run out of memory; no gain was
     /// measured. It is off because no one size suits all machines. Set it if the data may outgrow them. See
@@ -134,6 +135,7 @@ impl Tuning {
         settings.handoff = self.handoff.unwrap_or(settings.handoff);
         settings.evict_after = self.evict_after_s.map(Duration::from_secs_f64);
         settings.memory_limit = self.memory_limit_mb.map(|mb| mb.saturating_mul(1 << 20));
+        settings.memory_reserve = settings.memory_limit.map_or(0, |limit| (limit / 8).max(16 << 20));
         settings.scrub_every = self.scrub_every_s.map_or(settings.scrub_every, Duration::from_secs_f64);
         settings.limits.open_txns = self.open_txns.unwrap_or(settings.limits.open_txns);
     }

@@ -13,6 +13,7 @@ use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use harbor_core::Time;
 use harbor_core::client::{Call, Failure, Handing, HostedRun, Objects, RunId, Step, Thread, Trace};
+use harbor_core::memory::Excuse;
 
 impl Driver {
     pub(super) fn submit(&mut self, now: Time, mut open: Box<Open>) {
@@ -157,14 +158,14 @@ impl Driver {
         open.will_pause |= matches!(progress, Progress::Paused(_));
         let running = open.running.as_mut().expect("it has this run");
         let excused = match &progress {
-            _ if open.submission.ignores_memory_limit => isize::MAX,
+            _ if open.submission.ignores_memory_limit => Excuse { bytes: isize::MAX, removes: false },
             Progress::Finished(Step::Finished { writes, .. }, _)
             | Progress::Paused(Pause::Step(Step::Confirm { writes, .. }, _))
                 if !writes.is_empty() =>
             {
-                running.handle.take_bookkeeping()
+                running.handle.take_excuse()
             }
-            _ => 0,
+            _ => Excuse::default(),
         };
         let stands_until = match &progress {
             Progress::Finished(step, _) | Progress::Paused(Pause::Step(step, _)) => {

@@ -46,11 +46,7 @@ pub fn keys(harbor: &Harbor, _: &Cancel, args: &[Arg]) -> Outcome {
 }
 
 pub fn dbsize(harbor: &Harbor, _: &Cancel, _: &[Arg]) -> Outcome {
-    let count = fold_all_keys(harbor, 0, |count, _| {
-        *count += 1;
-        Ok(())
-    });
-    count.map(Reply::count)
+    Ok(Reply::count(harbor.internal().count_keys()? as usize))
 }
 
 /// Goes over the keys of one snapshot. If a change of view ends that, it starts over with another.

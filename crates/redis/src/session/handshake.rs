@@ -13,6 +13,7 @@ pub fn run(session: &mut Session, command: SessionCommand, args: &[Arg]) -> Outc
         SessionCommand::ClientGetname => client_getname(session, args),
         SessionCommand::ClientId => client_id(session, args),
         SessionCommand::ClientInfo => client_info(session, args),
+        SessionCommand::Role => Ok(session.service.role()),
         SessionCommand::ClientSetname => client_setname(session, args),
         SessionCommand::ConfigResetstat => config_resetstat(session),
         SessionCommand::Hello => hello(session, args),
@@ -80,7 +81,7 @@ fn hello(session: &mut Session, args: &[Arg]) -> Outcome {
         ("proto", Reply::count(version(protocol))),
         ("id", Reply::count(session.id)),
         ("mode", Reply::bulk("standalone")),
-        ("role", Reply::bulk("master")),
+        ("role", Reply::bulk(session.service.role_name())),
         ("modules", Reply::Array(Vec::new())),
     ]))
 }
@@ -138,7 +139,7 @@ fn info(session: &mut Session, args: &[Arg]) -> Outcome {
         ("Clients", format!("connected_clients:{open} blocked_clients:{blocked}")),
         ("Persistence", "loading:0 aof_enabled:1".into()),
         ("Stats", format!("total_connections_received:{}", service.sessions_counted.load(Relaxed))),
-        ("Replication", "role:master connected_slaves:0".into()),
+        ("Replication", service.replication().into()),
         ("Cluster", "cluster_enabled:0".into()),
     ];
     let asked = |title: &str| args[1..].iter().any(|arg| is(arg, title));

@@ -108,7 +108,7 @@ fn a_close_is_seen_under_tls() {
         let trust = harbor::tls::connector(cluster.nodes[2].config()).unwrap().unwrap();
         let tls = ClientConnection::new(trust, harbor::tls::server_name(NodeId(2))).unwrap();
         let mut client = Client(BufReader::new(StreamOwned::new(tls, cluster.client(2).0.into_inner())));
-        assert_eq!(client.ask("PING"), "+PONG");
+        assert_eq!(client.ask("ECHO ahoy"), "\"ahoy\"");
         client
     };
     let mut stayer = connect();
@@ -184,4 +184,20 @@ fn a_healthy_server_that_stops_takes_no_client_for_gone() {
     // On a slow machine, the time for stopping may run out first.
     let reply = client.reply();
     assert!(reply == ":1" || reply == "closed", "{reply}");
+}
+
+#[test]
+fn health_checks_tell_an_idle_node_that_is_cut_off() {
+    let cluster = Cluster::start_with(3, |_, _| {});
+    let mut client = cluster.client(2);
+    let mut says = |words: [&str; 4]| {
+        let checks = ["PING", "ROLE", "INFO replication", "HELLO"];
+        checks.into_iter().zip(words).all(|(check, word)| client.ask(check).contains(word))
+    };
+    let sound = ["+PONG", "master", "role:master", "master"];
+    eventually("it looks sound", || says(sound));
+    isolate(&cluster, 2);
+    eventually("it looks cut off", || says(["-TRYAGAIN ", "slave", "master_link_status:down", "replica"]));
+    cluster.nodes[2].internal().inject(Fault::Heal).unwrap();
+    eventually("it looks sound again", || says(sound));
 }

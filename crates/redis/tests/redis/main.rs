@@ -14,6 +14,7 @@ mod hostile;
 mod large;
 mod library;
 mod limits;
+mod nearly_full;
 mod other_clients;
 mod readers;
 mod script_time;

@@ -3,6 +3,7 @@
 use crate::*;
 use harbor_core::Rare;
 use harbor_core::client::Failure;
+use harbor_core::memory::Appraisal;
 use harbor_sim::{Outcome, ms};
 
 #[test]
@@ -96,6 +97,32 @@ fn a_full_home_refuses_growth_until_something_is_deleted() {
     story.commit(member, txn().set("ship", 0));
     story.run_for(ms(50));
     story.commit(member, txn().set("berth", 1));
+}
+
+/// Here an object that holds 7 has ended, and one that holds 9 lists garbage.
+#[test]
+fn waste_takes_no_room_within_the_reserve_whichever_home_knows_of_it() {
+    let mut story = Story::with(three_cells().with(|settings| {
+        (settings.memory_limit, settings.memory_reserve) = (Some(10_000), 20_000);
+        settings.appraiser.appraise = |value| Appraisal {
+            ends: (value[0] == 7).then_some(-1),
+            lists_garbage: value[0] == 9,
+            ..Appraisal::default()
+        };
+    }));
+    let (_, member) = story.hub_and_member();
+    let elsewhere = story.view().hubs().find(|&hub| hub != story.home_of("ship")).unwrap();
+    let list = story.name_at(elsewhere, "list");
+    let states = [(7, 20_000, 1, true), (1, 20_000, 1, false), (1, 20_000, 9, true), (7, 40_000, 9, false)];
+    story.commit(member, txn().set(&list, 1));
+    for (number, (ship, bytes, listed, has_room)) in states.into_iter().enumerate() {
+        story.commit(member, txn().set("ship", ship).padded_to(bytes));
+        story.commit(member, txn().set(&list, listed));
+        story.run_for(ms(50));
+        let berth = story.submit(member, txn().set(&format!("berth{number}"), 1));
+        let expected = if has_room { Outcome::Committed } else { Outcome::Failed(Failure::OutOfMemory) };
+        assert_eq!(story.wait_for(berth).outcome, expected, "{number}");
+    }
 }
 
 #[test]

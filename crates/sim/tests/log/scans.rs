@@ -46,6 +46,27 @@ fn a_snapshot_sees_none_of_what_happens_during_the_walk() {
     assert_eq!(seen, expected(300).into_iter().collect::<Vec<_>>());
 }
 
+/// Each move deletes one object and makes another, mostly at another home.
+#[test]
+fn a_count_is_of_one_state_though_objects_move_between_homes() {
+    let mut story = Story::with(three_cells());
+    let (hub, member) = story.hub_and_member();
+    fill(&mut story, hub, 300);
+    let slow = story.view().cells[1].hub;
+    story.slow(slow, ms(10));
+    let counts = Vec::from_iter((0..300).map(|number| {
+        story.submit(hub, txn().set(&format!("stack{number}"), 0).set(&format!("ship{number}"), 1));
+        story.run_for(ms(2));
+        story.scan(member, Scan::Count, 1)
+    }));
+    for id in counts {
+        assert_eq!(answer(&mut story, member, id), Ok(Page { count: 300, ..Page::default() }));
+    }
+    story.commit(hub, txn().set("ship0", 0));
+    story.kill(hub);
+    assert_eq!(page(&mut story, member, Scan::Count).map(|page| page.count), Ok(299));
+}
+
 #[test]
 fn a_live_cursor_outlasts_a_change_in_the_number_of_shards() {
     let mut story = Story::new(3);

@@ -193,7 +193,7 @@ impl Hub {
         require(writes.iter().all(|(object, _)| !object.is_internal()), "guest: writes an internal object")?;
         // A sound guest may not have heard yet, and some of its writes are excused. It earns nothing by a deletion, which
         // the hub may yet refuse.
-        self.seats.overdraft = if self.sessions.memory_full() == Some(true) {
+        self.seats.overdraft = if self.sessions.memory().is_some_and(|memory| memory.is_at_ceiling()) {
             let size = |object| self.table.size(object);
             let added: usize =
                 writes.iter().map(|(object, value)| value.len().saturating_sub(size(*object))).sum();

@@ -33,7 +33,7 @@ pub(super) struct Seats {
     kept: BTreeMap<u64, usize>,
     departures: u64,
     account: Arc<Account>,
-    /// What guests have added to the data, since the cluster has been at its memory limit.
+    /// What guests have added to the data, since the cluster has been at the ceiling of its memory.
     overdraft: usize,
 }
 

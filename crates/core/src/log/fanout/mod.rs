@@ -13,6 +13,7 @@ use super::{block, code};
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::disk::OpId;
+use crate::types::memory::Memory;
 use crate::types::messages::{CellFragments, CellState, Complaint, ToFanout, ToLogServer, ToRoot};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{Progress, before};
@@ -150,8 +151,8 @@ impl Fanout {
         log_start > Epoch(0) && self.streams.iter().any(|stream| stream.has_missed(log_start))
     }
 
-    pub fn set_full(&mut self, cx: &Context, full: bool) {
-        if std::mem::replace(&mut self.state.full, full) != full {
+    pub fn set_memory(&mut self, cx: &Context, memory: Memory) {
+        if std::mem::replace(&mut self.state.memory, memory) != memory {
             self.tell_at = cx.now;
         }
     }

@@ -76,7 +76,7 @@ impl Quorum {
                 lending: all.lending.saturating_add(cell.lending),
                 needy: all.needy.saturating_add(cell.needy),
                 needs: all.needs.max(cell.needs),
-                full: all.full || cell.full,
+                memory: all.memory.and(cell.memory),
             });
         }
         for &(epoch, count) in counts.iter().filter(|&&(epoch, _)| epoch > self.durable) {

@@ -10,6 +10,7 @@ use super::objects::{PageSize, ShardObjects, StoredObject, range_of};
 use crate::context::Context;
 use crate::table::Set;
 use crate::types::client::Objects;
+use crate::types::memory::Appraisal;
 use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, Write, WriteRef};
 use crate::types::recovery_point::{History, ViewSpan, ViewTag, before};
 use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
@@ -69,6 +70,8 @@ struct Snapshot {
     epoch: Epoch,
     /// The values as of `epoch`, of objects that have been written since.
     before: ShardObjects,
+    /// The count as of `epoch`, once the table is past that.
+    count: Option<u64>,
 }
 
 impl Replicas {
@@ -88,7 +91,7 @@ impl Replicas {
     /// Replaces the table with an empty, incomplete one.
     pub fn reset(&mut self, cx: &mut Context, shard: usize, shards: usize, log_id: ViewTag, through: Epoch) {
         let replica = Replica {
-            objects: ShardObjects::new(shards),
+            objects: ShardObjects::new(shards, cx.settings.appraiser.appraise),
             log_id,
             through,
             state: ReplicaState::Copying,
@@ -257,6 +260,9 @@ impl Replica {
     pub fn replay(&mut self, epoch: Epoch, mut update: ShardUpdate) {
         assert!(epoch > self.through, "{epoch:?} is applied to a table that is as of {:?}", self.through);
         self.through = epoch;
+        for snapshot in self.snapshots.values_mut().filter(|snapshot| snapshot.epoch < epoch) {
+            snapshot.count.get_or_insert(self.objects.census.count());
+        }
         update.checkpoint.into_iter().for_each(|entry| self.replay_checkpoint(entry));
         let mut writes = update.writes.take_last().into_iter();
         while let Some(WriteRef { object, value, .. }) = writes.next() {
@@ -318,12 +324,32 @@ impl Replica {
     /// Keeps the state as of `epoch`, unless the table is past it.
     pub fn begin_snapshot(&mut self, id: SnapshotId, epoch: Epoch, shards: usize) {
         if self.through <= epoch {
-            self.snapshots.insert(id, Snapshot { epoch, before: ShardObjects::new(shards) });
+            let before = ShardObjects::new(shards, |_| Appraisal::default());
+            self.snapshots.insert(id, Snapshot { epoch, before, count: None });
         }
     }
 
     pub fn end_snapshot(&mut self, cx: &mut Context, id: SnapshotId) {
         discard(cx, self.snapshots.remove(&id));
+    }
+
+    /// `None` if there is no such snapshot.
+    pub fn count(&self, id: SnapshotId) -> Option<u64> {
+        Some(self.snapshots.get(&id)?.count.unwrap_or(self.objects.census.count()))
+    }
+
+    /// A page of the objects that end before this date.
+    pub fn ended_before(&self, date: i64, size: PageSize) -> Objects {
+        let (mut page, mut bytes) = (Objects::new(), 0);
+        for object in self.objects.census.ended_before(date).take(size.objects.max(1)) {
+            let value = self.read(object);
+            bytes += value.len();
+            page.push((object, value));
+            if bytes >= size.bytes {
+                break;
+            }
+        }
+        page
     }
 
     /// A page of the table or of a snapshot, and where the next begins. `None` if there is no such snapshot.

@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::log::objects::{PageSize, range_of};
 use crate::log::replica::{Replica, Replicas};
 use crate::types::ObjectId;
-use crate::types::messages::{Read, Scanning};
+use crate::types::messages::{Read, Scanning, Sought};
 use crate::types::scan::Page;
 use crate::types::view::View;
 
@@ -34,7 +34,15 @@ impl PageReads {
 fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
     let end = *range_of(view.shard_of(read.from), view.shards.len()).end();
     let snapshot = read.snapshot_id.map(|snapshot_id| (read.hub, snapshot_id));
-    let Some((objects, next)) = replica.page(read.from..=end, room(&read), snapshot) else {
+    let found = match read.sought {
+        Sought::All => replica.page(read.from..=end, room(&read), snapshot),
+        Sought::EndedBefore(date) => Some((replica.ended_before(date, room(&read)), None)),
+        Sought::Count(earlier) => snapshot.and_then(|id| replica.count(id)).map(|count| {
+            read.sought = Sought::Count(earlier.saturating_add(count));
+            Default::default()
+        }),
+    };
+    let Some((objects, next)) = found else {
         return cx.send_now(read.hub, Scanning::Found(Box::new(read), None));
     };
     read.found.extend(objects.into_iter().filter(|(object, _)| !object.is_internal()));
@@ -42,8 +50,12 @@ fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
     if let (None, Some(from), 1.., 1..) = (next, next_shard, room.objects, room.bytes) {
         return cx.send_now(view.home_of(from), Scanning::Read(Box::new(Read { from, ..read })));
     }
-    let page =
-        Page { objects: std::mem::take(&mut read.found), cursor: next.or(next_shard).map(|next| next.0) };
+    let count = if let Sought::Count(count) = read.sought { count } else { 0 };
+    let page = Page {
+        objects: std::mem::take(&mut read.found),
+        cursor: next.or(next_shard).map(|next| next.0),
+        count,
+    };
     cx.send_now(read.hub, Scanning::Found(Box::new(read), Some(Box::new(page))));
 }
 

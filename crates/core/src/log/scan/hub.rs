@@ -2,7 +2,7 @@
 //! here.
 
 use crate::context::Context;
-use crate::types::messages::{Answer, Question, Read, Scanning};
+use crate::types::messages::{Answer, Question, Read, Scanning, Sought};
 use crate::types::planted::Bug;
 use crate::types::scan::{Page, Scan, snapshot_cursor, snapshot_of};
 use crate::types::view::View;
@@ -22,7 +22,7 @@ pub(in crate::log) struct Walks {
     /// Questions that would begin a snapshot, oldest first.
     starts: VecDeque<(NodeId, Question)>,
     /// All others, each with the epoch that was open when it came.
-    pages: VecDeque<(NodeId, Question, Epoch)>,
+    pages: VecDeque<(NodeId, Question, Epoch, Sought)>,
     reads: usize,
     /// The last epoch that a page waits for.
     pub wanted: Epoch,
@@ -38,10 +38,12 @@ pub(in crate::log) struct OpenSnapshot {
 
 impl Walks {
     pub(super) fn enqueue(&mut self, asker: NodeId, question: Question, closed: Epoch) {
-        match question.scan {
-            Scan::Snapshot => self.starts.push_back((asker, question)),
-            _ => self.pages.push_back((asker, question, closed.next())),
-        }
+        let sought = match question.scan {
+            Scan::Snapshot | Scan::Count => return self.starts.push_back((asker, question)),
+            Scan::Ended { before } => Sought::EndedBefore(before),
+            Scan::Live { .. } | Scan::SnapshotFrom { .. } => Sought::All,
+        };
+        self.pages.push_back((asker, question, closed.next(), sought));
     }
 
     pub(super) fn tick(&mut self, cx: &mut Context, view: &View, closed: Epoch) -> Time {
@@ -51,13 +53,14 @@ impl Walks {
             && let Some((asker, question)) = self.starts.pop_front()
         {
             let cursor = self.begin(cx, view, asker, closed.next());
+            let sought = if question.scan == Scan::Count { Sought::Count(0) } else { Sought::All };
             let question = Question { scan: Scan::SnapshotFrom { cursor }, ..question };
-            self.pages.push_back((asker, question, closed.next()));
+            self.pages.push_back((asker, question, closed.next(), sought));
         }
         while self.reads < MAX_READS
-            && let Some((asker, question, open)) = self.pages.pop_front()
+            && let Some((asker, question, open, sought)) = self.pages.pop_front()
         {
-            self.read(cx, view, asker, question, open);
+            self.read(cx, view, asker, question, open, sought);
         }
         self.snapshots.values().map(|snapshot| snapshot.expires).min().unwrap_or(Time::NEVER)
     }
@@ -75,7 +78,15 @@ impl Walks {
         snapshot_cursor(snapshot_id, 0)
     }
 
-    fn read(&mut self, cx: &mut Context, view: &View, asker: NodeId, question: Question, open: Epoch) {
+    fn read(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        asker: NodeId,
+        question: Question,
+        open: Epoch,
+        sought: Sought,
+    ) {
         let Question { id, scan, max_objects, .. } = question;
         let place = match scan {
             Scan::Live { cursor } if cx.planted(Bug::ScanWithoutEpoch) => {
@@ -85,7 +96,8 @@ impl Walks {
             Scan::SnapshotFrom { cursor } => (self.snapshots.get(&snapshot_of(cursor)))
                 .filter(|snapshot| cursor == snapshot_cursor(snapshot_of(cursor), snapshot.pages))
                 .map(|snapshot| (snapshot.next, snapshot.epoch, Some(snapshot_of(cursor)))),
-            Scan::Snapshot => unreachable!("a snapshot is begun before it is read"),
+            Scan::Ended { .. } => Some((ObjectId(0), open, None)),
+            Scan::Snapshot | Scan::Count => unreachable!("a snapshot is begun before it is read"),
         };
         let Some((from, after, snapshot_id)) = place else {
             return cx.send_now(asker, Answer { id, snapshot_id: None, page: None });
@@ -97,9 +109,10 @@ impl Walks {
             hub: cx.me,
             start: from,
             from,
-            max_objects,
+            max_objects: max_objects.max(1),
             after,
             snapshot_id,
+            sought,
             found: Vec::new(),
         };
         cx.send_now(view.home_of(from), Scanning::Read(Box::new(read)));

@@ -4,6 +4,7 @@ use super::{HomeQuestion, Message, Writes};
 use crate::types::charge::Charge;
 use crate::types::disk::LoanId;
 use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, Value};
+use crate::types::memory::Memory;
 use crate::types::recovery_point::{Progress, Span, ViewTag};
 use crate::types::scan::{Page, Scan, ScanId};
 use serde::{Deserialize, Serialize};
@@ -107,8 +108,8 @@ pub(crate) struct CellState {
     /// How many of those wait to be caught up, and the log start that would make them all so.
     pub needy: u16,
     pub needs: Option<Epoch>,
-    /// Whether the hub, as a home, is over the memory limit.
-    pub full: bool,
+    /// The hub's, as a home.
+    pub memory: Memory,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -294,9 +295,18 @@ pub(crate) struct Read {
     pub max_objects: usize,
     /// A home answers once it has applied this epoch.
     pub after: Epoch,
+    pub sought: Sought,
     pub snapshot_id: Option<u32>,
     /// By the homes of earlier shards.
     pub found: Vec<(ObjectId, Value)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Sought {
+    All,
+    EndedBefore(i64),
+    /// With that of the earlier shards.
+    Count(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

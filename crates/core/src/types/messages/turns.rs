@@ -14,6 +14,7 @@ use super::snapshots::{Cutoff, HomeAnswer};
 use crate::types::charge::Charge;
 use crate::types::client::{Failure, Mode, Objects, ProcedureCall, TxnId, Want};
 use crate::types::ids::{CellId, Epoch, Incarnation, NodeId, ObjectId, Value};
+use crate::types::memory::Memory;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +89,12 @@ pub(crate) enum ToHub {
         grant: GrantId,
         wants: Vec<Want>,
     },
+    /// From another hub: its waiters for this object have been passed over for so long. Let them go first, once.
+    Claim {
+        object: ObjectId,
+        hunger_ms: u32,
+    },
+    WithdrawClaim(ObjectId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,7 +150,7 @@ pub(crate) enum ToMember {
     Recall(ObjectId),
     /// These records are durable.
     Durable(Box<AcceptedRecords>),
-    MemoryFull(bool),
+    Memory(Memory),
     /// Is the member still in this view?
     HeadCount(u64),
     /// This packet is one of the cell's tick. Unless it is the last, the next follows after about so long.

@@ -1,0 +1,119 @@
+//! Running totals of one shard's objects, and an index of those that end, so that nobody need walk them all.
+//!
+//! Invariant: it is a function of the table's values and of the last date that it was told. So nothing of it is stored.
+
+use crate::types::ObjectId;
+use crate::types::memory::Appraisal;
+use std::collections::BTreeMap;
+
+pub(super) struct Census {
+    appraise: fn(&[u8]) -> Appraisal,
+    count: i64,
+    garbage_lists: i64,
+    /// Each with its bytes, and whether it has parts.
+    endings: BTreeMap<(i64, ObjectId), (u32, bool)>,
+    /// The next two are of the endings before this.
+    date: i64,
+    ended_bytes: i64,
+    ended_with_parts: i64,
+}
+
+impl Census {
+    pub fn new(appraise: fn(&[u8]) -> Appraisal) -> Census {
+        let (endings, date) = (BTreeMap::new(), i64::MIN);
+        Census { appraise, count: 0, garbage_lists: 0, endings, date, ended_bytes: 0, ended_with_parts: 0 }
+    }
+
+    pub fn appraise(&self, object: ObjectId, value: &[u8]) -> Appraisal {
+        if object.is_internal() { Appraisal::default() } else { (self.appraise)(value) }
+    }
+
+    pub fn add(&mut self, object: ObjectId, appraisal: Appraisal, bytes: usize) {
+        self.tally(appraisal, bytes, 1);
+        if let Some(ends) = appraisal.ends {
+            self.endings.insert((ends, object), (bytes as u32, appraisal.has_parts));
+        }
+    }
+
+    pub fn remove(&mut self, object: ObjectId, appraisal: Appraisal, bytes: usize) {
+        self.tally(appraisal, bytes, -1);
+        if let Some(ends) = appraisal.ends {
+            self.endings.remove(&(ends, object));
+        }
+    }
+
+    fn tally(&mut self, appraisal: Appraisal, bytes: usize, sign: i64) {
+        self.count += sign * i64::from(appraisal.count);
+        self.garbage_lists += sign * i64::from(appraisal.lists_garbage);
+        if appraisal.ends.is_some_and(|ends| ends < self.date) {
+            self.ended_bytes += sign * bytes as i64;
+            self.ended_with_parts += sign * i64::from(appraisal.has_parts);
+        }
+    }
+
+    /// A clock may also be set back.
+    pub fn set_date(&mut self, date: i64) {
+        let old = std::mem::replace(&mut self.date, date);
+        let sign = if date > old { 1 } else { -1 };
+        let between = (old.min(date), ObjectId(0))..(old.max(date), ObjectId(0));
+        for (_, &(bytes, has_parts)) in self.endings.range(between) {
+            self.ended_bytes += sign * i64::from(bytes);
+            self.ended_with_parts += sign * i64::from(has_parts);
+        }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count as u64
+    }
+
+    pub fn ended_bytes(&self) -> u64 {
+        self.ended_bytes as u64
+    }
+
+    pub fn has_garbage(&self) -> bool {
+        self.garbage_lists + self.ended_with_parts > 0
+    }
+
+    /// The earliest first.
+    pub fn ended_before(&self, date: i64) -> impl Iterator<Item = ObjectId> {
+        self.endings.range(..(date, ObjectId(0))).map(|(&(_, object), _)| object)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::block::weight;
+    use super::super::objects::ShardObjects;
+    use super::*;
+    use crate::types::Epoch;
+    use crate::types::messages::ValueRef;
+
+    fn appraise(value: &[u8]) -> Appraisal {
+        let ends = (value[0] < 8).then_some(value[0].into());
+        Appraisal {
+            count: u32::from(value[0] % 3),
+            ends,
+            has_parts: value[0] == 5,
+            lists_garbage: value[0] == 9,
+        }
+    }
+
+    #[test]
+    fn a_census_always_agrees_with_a_walk_of_its_table() {
+        let (mut rng, mut table) = (fastrand::Rng::with_seed(1), ShardObjects::new(1, appraise));
+        let objects = Vec::from_iter((0..8).map(|_| ObjectId::from_hash(rng.u64(..))));
+        for _ in 0..5000 {
+            let (value, date) = (vec![rng.u8(..12); rng.usize(..3) * 40], rng.i64(0..10));
+            table.overwrite(objects[rng.usize(..8)], ValueRef::Packed(&value), Epoch(1));
+            table.census.set_date(date);
+            let all =
+                || table.iter().map(|(_, stored)| (appraise(&stored.value), weight(&stored.value) as u64));
+            let ended = || all().filter(|(it, _)| it.ends.is_some_and(|ends| ends < date));
+            assert_eq!(table.census.count(), all().map(|(it, _)| u64::from(it.count)).sum::<u64>());
+            assert_eq!(table.census.ended_bytes(), ended().map(|(_, bytes)| bytes).sum::<u64>());
+            assert_eq!(table.census.ended_before(date).count(), ended().count());
+            let has_garbage = all().any(|(it, _)| it.lists_garbage) || ended().any(|(it, _)| it.has_parts);
+            assert_eq!(table.census.has_garbage(), has_garbage);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! What the homes know of their data, though they cannot read it, and how full they are. `journal/memory-limit.md` has the reasons.
+
+use serde::{Deserialize, Serialize};
+
+/// The driver's knowledge of values and dates. A date decides whether there is room, and what a scan offers for deletion, but never a value.
+#[derive(Clone, Copy, Debug)]
+pub struct Appraiser {
+    /// It must depend on the bytes alone.
+    pub appraise: fn(&[u8]) -> Appraisal,
+    /// The present, in the unit of [`Appraisal::ends`]. It is asked only under a memory limit.
+    pub date: fn() -> i64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Appraisal {
+    /// What the object adds to [`Scan::Count`](super::scan::Scan::Count).
+    pub count: u32,
+    /// After this date it only waits to be deleted.
+    pub ends: Option<i64>,
+    /// Whether other objects, of unknown size, end with it.
+    pub has_parts: bool,
+    /// Whether it lists such parts, which have ended.
+    pub lists_garbage: bool,
+}
+
+impl Default for Appraiser {
+    /// Each object counts once, and none ends.
+    fn default() -> Appraiser {
+        Appraiser { appraise: |_| Appraisal { count: 1, ..Appraisal::default() }, date: || 0 }
+    }
+}
+
+/// How full a home is, or the fullest of several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Fullness {
+    #[default]
+    Roomy,
+    /// Over the limit only with what has ended.
+    Littered,
+    /// Over it without that, but perhaps only with garbage.
+    OverLimit,
+    /// Over the limit and one reserve, with all that it holds.
+    OverReserve,
+    /// Over the limit and two reserves.
+    OverCeiling,
+}
+
+/// The state of one home's memory, or of all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Memory {
+    pub(crate) level: Fullness,
+    pub(crate) has_ended: bool,
+    /// Whether some parts have ended. Any home may hold them.
+    pub(crate) has_garbage: bool,
+}
+
+impl Fullness {
+    /// For a home that holds so many bytes, of which so many have ended.
+    pub fn of(bytes: u64, ended: u64, limit: u64, reserve: u64) -> Fullness {
+        match bytes.saturating_sub(limit) {
+            0 => Fullness::Roomy,
+            excess if excess > reserve.saturating_mul(2) => Fullness::OverCeiling,
+            excess if excess > reserve => Fullness::OverReserve,
+            excess if excess > ended => Fullness::OverLimit,
+            _ => Fullness::Littered,
+        }
+    }
+}
+
+impl Memory {
+    pub(crate) fn and(self, other: Memory) -> Memory {
+        Memory {
+            level: self.level.max(other.level),
+            has_ended: self.has_ended || other.has_ended,
+            has_garbage: self.has_garbage || other.has_garbage,
+        }
+    }
+
+    /// Without what matters only over the limit, so that members hear nothing while there is room.
+    pub(crate) fn news(self) -> Memory {
+        if self.level == Fullness::Roomy { Memory::default() } else { self }
+    }
+
+    /// Whether a transaction that only adds data is refused.
+    pub fn is_full(self) -> bool {
+        self.level >= if self.has_garbage { Fullness::OverReserve } else { Fullness::OverLimit }
+    }
+
+    /// Whether one that also removes something is too.
+    pub(crate) fn is_at_ceiling(self) -> bool {
+        self.level == Fullness::OverCeiling
+    }
+
+    /// Whether objects that have ended take room that is needed.
+    pub fn needs_sweeping(self) -> bool {
+        self.news().has_ended
+    }
+
+    /// The same for garbage.
+    pub fn needs_collecting(self) -> bool {
+        self.news().has_garbage
+    }
+}
+
+/// What a run's next record may add to a cluster that is full.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Excuse {
+    /// If they are negative, it must free as many.
+    pub bytes: isize,
+    /// It takes something out, as a worker takes a job. So it may add any amount, unless a home is at its ceiling.
+    pub removes: bool,
+}
+
+impl Excuse {
+    pub(crate) fn covers(self, growth: isize, memory: Memory) -> bool {
+        growth <= self.bytes || self.removes && !memory.is_at_ceiling()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a producer and a worker may add, with a limit of 100 and a reserve of 10.
+    fn admits(bytes: u64, ended: u64, has_garbage: bool) -> [bool; 2] {
+        let home = Memory { level: Fullness::of(bytes, ended, 100, 10), ..Memory::default() };
+        let all = home.and(Memory { has_garbage, ..Memory::default() }).news();
+        [false, true].map(|removes| !all.is_full() || Excuse { bytes: 0, removes }.covers(1, all))
+    }
+
+    #[test]
+    fn waste_may_take_one_reserve_and_workers_a_second() {
+        assert_eq!(admits(100, 0, false), [true, true]);
+        assert_eq!(admits(101, 0, false), [false, true]);
+        assert_eq!(admits(110, 10, false), [true, true]);
+        assert_eq!(admits(110, 9, false), [false, true]);
+        assert_eq!(admits(110, 0, true), [true, true]);
+        assert_eq!(admits(111, 111, true), [false, true]);
+        assert_eq!(admits(120, 0, false), [false, true]);
+        assert_eq!(admits(121, 121, true), [false, false]);
+    }
+}
