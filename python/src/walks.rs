@@ -7,7 +7,6 @@ use crate::errors::to_exception;
 use crate::values::to_python;
 use ciborium::Value;
 use futures_channel::oneshot;
-use harbor::internal::REDIS_RESERVED;
 use harbor::{Entry, Harbor, Kind, Result};
 use pyo3::prelude::*;
 use std::sync::{Arc, mpsc};
@@ -27,7 +26,7 @@ impl Walker {
             let mut pages: Box<dyn Iterator<Item = Result<Vec<Entry>>>> =
                 if is_snapshot { Box::new(harbor.snapshot()) } else { Box::new(live_pages(harbor)) };
             let wanted = |mut page: Vec<Entry>| {
-                page.retain(|entry| entry.key.starts_with(&prefix) && !entry.key.starts_with(REDIS_RESERVED));
+                page.retain(|entry| entry.key.starts_with(&prefix));
                 page.into_iter().map(|entry| Listed(entry.into())).collect()
             };
             for question in questions {

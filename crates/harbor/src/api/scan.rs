@@ -5,7 +5,7 @@ use super::handle::Harbor;
 use super::restore_check::{LAST_ORDER, MARKER};
 use crate::body::nesting;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
-use crate::encoding::keys::{self, Key, REDIS_RESERVED};
+use crate::encoding::keys::{self, Key};
 use crate::encoding::typed;
 use crate::error::{Error, Result};
 use harbor_core::client::{Failure, Mode};
@@ -53,7 +53,7 @@ pub struct Snapshot {
 /// Which entries a walk returns.
 #[derive(Clone, Copy)]
 pub(crate) enum Listing {
-    /// The keys that have a value, expired or not. An expired one may have been renewed by a transaction that has yet
+    /// The user's keys that have a value, expired or not. An expired one may have been renewed by a transaction that has yet
     /// to commit, so only another transaction can tell that it is gone.
     Values,
     /// Placeholders too.
@@ -94,7 +94,7 @@ impl Listing {
     fn shows(self, key: Key, envelope: Envelope) -> bool {
         let is_value = envelope.kind != Kind::Placeholder;
         match self {
-            Listing::Values => !key.hidden && is_value,
+            Listing::Values => key.is_users() && is_value,
             Listing::Stored => !key.hidden,
             Listing::Backup { .. } => is_value && key != SIGHTINGS && key != LAST_ORDER,
             Listing::Everything => true,
@@ -231,9 +231,8 @@ impl Entry {
         (self.key.len() + self.value.len()) as u64
     }
 
-    /// Whether it is neither the library's own, nor the Redis layer's.
     pub(crate) fn is_users(&self) -> bool {
-        !self.hidden && !self.key.starts_with(REDIS_RESERVED)
+        self.as_key().is_users()
     }
 
     pub(crate) fn as_key(&self) -> Key<'_> {

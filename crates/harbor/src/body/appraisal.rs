@@ -1,7 +1,7 @@
 //! What a home is told of each bucket that it holds: how many of the user's keys it has, and when it is mere waste.
 
 use crate::encoding::envelope::{Kind, unix_millis};
-use crate::encoding::keys::{self, REDIS_RESERVED};
+use crate::encoding::keys;
 use crate::tree::{garbage, is_large};
 use harbor_core::memory::{Appraisal, Appraiser};
 
@@ -14,7 +14,7 @@ fn appraise(bucket: &[u8]) -> Appraisal {
             sum.lists_garbage |= key == garbage::LIST.key();
             continue;
         }
-        sum.count += u32::from(envelope.kind != Kind::Placeholder && !key.name.starts_with(REDIS_RESERVED));
+        sum.count += u32::from(envelope.kind != Kind::Placeholder && key.is_users());
         if let Some(expires) = envelope.expires {
             sum.ends = Some(sum.ends.map_or(expires, |other| other.min(expires)));
             sum.has_parts |= is_large(envelope.kind, &bucket[place]);

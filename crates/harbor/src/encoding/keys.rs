@@ -30,6 +30,11 @@ impl<'a> Key<'a> {
         Key { name: name.as_ref(), hidden: false }
     }
 
+    /// Whether it is neither the library's own, nor the Redis layer's.
+    pub fn is_users(self) -> bool {
+        !self.hidden && !self.name.starts_with(REDIS_RESERVED)
+    }
+
     pub fn encoding_error(self, problem: impl ToString) -> Error {
         Error::Encoding { key: String::from_utf8_lossy(self.name).into(), problem: problem.to_string() }
     }

@@ -4,7 +4,7 @@ use super::args::is;
 use super::filter::{Filter, Glob, page, parse_cursor};
 use super::script;
 use crate::error::{Error, GONE, Outcome, REPLY_TOO_LARGE, SYNTAX};
-use crate::keyspace::{Keyspace, Kind, is_reserved, type_name};
+use crate::keyspace::{Keyspace, is_reserved, type_name};
 use crate::limits;
 use crate::resp::{Arg, Reply};
 use harbor::{Cancel, Failure, Harbor};
@@ -23,12 +23,12 @@ pub fn scan(harbor: &Harbor, _: &Cancel, args: &[Arg]) -> Outcome {
             break;
         };
         let page = harbor.scan(from, left)?;
-        let seen = visible(page.entries);
-        (cursor, left) = (page.cursor, left.saturating_sub(seen.len()));
-        let found = seen.into_iter().filter(|(key, kind)| {
-            filter.pattern.matches(key) && filter.kind.is_none_or(|wanted| is(wanted, type_name(*kind)))
+        (cursor, left) = (page.cursor, left.saturating_sub(page.entries.len()));
+        let found = page.entries.into_iter().filter(|harbor::Entry { key, envelope, .. }| {
+            filter.pattern.matches(key)
+                && filter.kind.is_none_or(|wanted| is(wanted, type_name(envelope.kind)))
         });
-        keys.extend(found.map(|(key, _)| key));
+        keys.extend(found.map(|entry| entry.key));
     }
     Ok(page(cursor.unwrap_or(0), keys))
 }
@@ -59,7 +59,7 @@ fn fold_all_keys<T: Clone>(
         let mut sum = start.clone();
         let walked = harbor
             .snapshot()
-            .try_for_each(|page| visible(page?).into_iter().try_for_each(|(key, _)| add(&mut sum, key)));
+            .try_for_each(|page| page?.into_iter().try_for_each(|entry| add(&mut sum, entry.key)));
         if !matches!(walked, Err(Error::Harbor(harbor::Error::SnapshotLost))) {
             return walked.map(|()| sum);
         }
@@ -96,12 +96,6 @@ fn delete_all(harbor: &Harbor, gone: &Cancel, doomed: impl Fn(&[u8]) -> bool) ->
         let Some(from) = page.cursor else { return Ok(Reply::OK) };
         page = harbor.internal().scan_stored(from, limits::BATCH_SIZE).map_err(partly)?;
     }
-}
-
-/// The keys of a page that clients can see.
-fn visible(page: Vec<harbor::Entry>) -> Vec<(Arg, Kind)> {
-    let entries = page.into_iter().filter(|entry| !is_reserved(&entry.key));
-    entries.map(|entry| (entry.key, entry.envelope.kind)).collect()
 }
 
 /// Acts in as many transactions as it takes. The values may have grown since they were listed.

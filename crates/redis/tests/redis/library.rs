@@ -54,6 +54,18 @@ fn the_library_sees_no_placeholder() {
 }
 
 #[test]
+fn only_a_backup_lists_scripts_and_receipts() {
+    let cluster = Cluster::start(1);
+    let (harbor, mut client) = (&cluster.nodes[0], cluster.client(0));
+    client.ask("SCRIPT LOAD return(1)");
+    assert_eq!(client.ask("ONCE receipt INCR fees"), ":1");
+    assert_eq!(keys(harbor.scan(0, 100).unwrap().entries), ["fees"]);
+    assert_eq!(keys(entries(harbor.snapshot())), ["fees"]);
+    let is_reserved = |entry: &&harbor::Entry| entry.key.starts_with(harbor::internal::REDIS_RESERVED);
+    assert_eq!(entries(harbor.admin().backup()).iter().filter(is_reserved).count(), 2);
+}
+
+#[test]
 fn the_library_sees_no_expired_key_and_deletes_one_that_it_meets() {
     let cluster = Cluster::start(1);
     let harbor = &cluster.nodes[0];

@@ -3,7 +3,7 @@
 use super::{await_view_after, expect_filled, fill, three_cells};
 use harbor_core::views::Command;
 use harbor_core::{Lane, NodeId, Rare};
-use harbor_sim::{Story, ms, txn};
+use harbor_sim::{Setup, Story, ms, txn};
 
 /// The standby of the first shard is struck, misses some writes, and comes back. Then it must take over.
 fn outlives(strike: impl Fn(&mut Story, NodeId, NodeId), mend: impl Fn(&mut Story, NodeId)) -> Story {
@@ -101,5 +101,25 @@ fn a_standby_that_misses_the_start_of_a_view_applies_no_epoch_that_its_recovery_
         assert_eq!(story.home_of(&berth), standby);
         story.expect(&berth, 2);
         story.expect(&crane, dropped);
+    }
+}
+
+/// Each of the two that stay is a hub and the other's standby, so commits and pages share one link.
+#[test]
+fn no_commit_waits_behind_a_whole_table_on_its_way_to_a_standby() {
+    let mut setup = Setup::new(3).spread(3, 1).with(|settings| settings.limits.window_bytes = 2 << 10);
+    let round_trip = ms(20);
+    (setup.network.wide_rtt, setup.settings.timing.widest_rtt) = (round_trip, round_trip);
+    let mut story = Story::with(setup);
+    let (view, writer, leaver) = (story.view(), NodeId(0), NodeId(2));
+    for n in 0..400 {
+        story.commit(writer, txn().set(&format!("crate{n}"), 1).padded_to(1000));
+    }
+    story.command(writer, Command::Remove(vec![leaver]));
+    await_view_after(&mut story, view.id);
+    for _ in 0..50 {
+        let ended = story.commit(writer, txn().add("berth", 1));
+        let took = ended.ended_at - ended.submitted_at;
+        assert!(took < 20 * round_trip, "a commit took {took:?}, and a table needs over 100 round trips");
     }
 }
