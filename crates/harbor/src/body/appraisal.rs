@@ -7,7 +7,11 @@ use harbor_core::memory::{Appraisal, Appraiser};
 
 pub(crate) const APPRAISER: Appraiser = Appraiser { appraise, date: unix_millis };
 
+/// A home and its standby each call this twice for every write.
 fn appraise(bucket: &[u8]) -> Appraisal {
+    if let Some(key) = keys::lone_plain_key(bucket) {
+        return Appraisal { count: key.is_users().into(), ..Appraisal::default() };
+    }
     let mut sum = Appraisal::default();
     for (key, envelope, place) in keys::entries(bucket).flatten() {
         if key.hidden {

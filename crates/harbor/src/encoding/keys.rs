@@ -97,6 +97,13 @@ pub(crate) fn entries(bucket: &[u8]) -> impl Iterator<Item = Result<(Key<'_>, En
     })
 }
 
+/// The key of a bucket that has one entry, with no header. Most are such, and this is several times quicker than [`entries`].
+#[inline(always)]
+pub(crate) fn lone_plain_key(bucket: &[u8]) -> Option<Key<'_>> {
+    bucket.first().filter(|&head| head % 2 == 0)?;
+    entry_at(bucket, 0).filter(|(.., place)| place.end == bucket.len()).map(|(key, ..)| key)
+}
+
 /// Whether the key is hidden, and the envelope.
 type Header = (bool, Envelope);
 
