@@ -24,6 +24,7 @@ Only the last was built (`crates/redis/src/session/presence.rs`).
 - Each run checks the connection as its last step. That is for a transaction that had no place yet, and for the rest of a pipeline. `FLUSHALL` checks before each page.
 - **A pause** shows as a gap of 500 ms between two looks. On waking, a run may end before that task has run, so the run's check reads the time of the last look, and asks the kernel itself if that is old.
   The node stays out of service for 500 ms more, since connections wait in the listener's queue.
+- **A close that came before the outage** [does not count](bugs/732-stall-drops-what-was-sent-before.md), if the node has answered a read in between.
 - **With no client, the task sleeps,** for its wake-ups were 4.6% of a plain member's processor time. It then cannot see a pause. So for 500 ms after it wakes, each new connection is asked how old its input is (`TCP_INFO`), and one that has waited for longer is given up if it is closed.
   An outage that began during that sleep counts from the first client's coming.
 

@@ -386,6 +386,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [690](690-successor-is-caught-up-too-soon.md) | A dead member's successor calls itself caught up too soon | fixed |
 | [730](730-commits-wait-behind-a-standbys-page.md) | Commits wait behind a standby's page of many windows | fixed |
 | [731](731-scans-list-reserved-keys.md) | The library's scans list the Redis layer's own keys | fixed |
+| [732](732-stall-drops-what-was-sent-before.md) | A stall drops the requests of a client that had closed long before it | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

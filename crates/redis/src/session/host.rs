@@ -160,12 +160,16 @@ impl dyn Host {
             if let Some(outcome) = or(&mut wait, lapse).await {
                 return Ok(outcome);
             }
-            let keys = KeySet::from_iter([(&b""[..], Mode::Read)]);
-            let (read, _) = self.commit(&keys, Reads::Snapshot, None, |tx| tx.get_raw("").map(drop)).await;
-            if let Err(error @ harbor::Error::Failed(Failure::Unavailable)) = read {
+            if let Err(error @ harbor::Error::Failed(Failure::Unavailable)) = self.probe(None).await {
                 return Err(error);
             }
         }
+    }
+
+    /// A read, which only a node that is in touch with its cluster can answer.
+    pub(super) async fn probe(&self, cancel: Option<Cancel>) -> harbor::Result<()> {
+        let keys = KeySet::from_iter([(&b""[..], Mode::Read)]);
+        self.commit(&keys, Reads::Snapshot, cancel, |tx| tx.get_raw("").map(drop)).await.0
     }
 
     /// Runs `walk`, which blocks, on a thread that serves no connection.

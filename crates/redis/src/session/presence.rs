@@ -2,16 +2,17 @@
 //!
 //! Such a client hangs up, and sends its request again. But one that sends and closes looks the same, and wants to be
 //! served. Only the node's own state tells them apart. So the rule is: **a connection that is found closed while the node
-//! is out of service runs nothing more.** `journal/abandoned-requests.md` has the reasons.
+//! is out of service runs nothing more,** unless the node has been seen to work since the close.
+//! `journal/abandoned-requests.md` has the reasons.
 
-use super::Service;
 use super::host::Clock;
+use super::{Service, Session};
 use event_listener::Event;
 use harbor::Cancel;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 /// A node that has not served for so long is out of service. So is one that was paused for so long, until as long again
@@ -42,6 +43,8 @@ pub struct Presence {
     is_closed: Box<dyn Fn() -> bool + Send + Sync>,
     clock: Arc<dyn Clock>,
     calm_at: Arc<AtomicU64>,
+    /// It closed while the node worked, so no later outage is its reason.
+    only_sends: AtomicBool,
     /// Ends the session's own transactions, unless they have committed. It is cancelled once the client is gone.
     pub(super) gone: Cancel,
     /// Ends the `WATCH` turn that it last used.
@@ -62,8 +65,14 @@ impl Clients {
             self.calm_at.store(now.as_micros() as u64, SeqCst);
             self.first_has_come.notify(1);
         }
-        let presence =
-            Arc::new(Presence { is_closed, clock, calm_at, gone: Cancel::new(), turn: None.into() });
+        let presence = Arc::new(Presence {
+            is_closed,
+            clock,
+            calm_at,
+            only_sends: false.into(),
+            gone: Cancel::new(),
+            turn: None.into(),
+        });
         open.by_session.insert(id, presence.clone());
         presence
     }
@@ -134,6 +143,26 @@ impl Service {
     }
 }
 
+impl Session {
+    /// May go on beside [`Session::receive`]. If the node works once the client `has_closed`, all its requests will run.
+    pub fn heed_close<F: Future<Output = ()>>(&self, has_closed: F) -> impl Future<Output = ()> + use<F> {
+        let (service, client) = (self.service.clone(), self.presence.clone());
+        async move {
+            if client.only_sends.load(SeqCst) {
+                return;
+            }
+            has_closed.await;
+            // The second check is for a pause, after which the read may be answered before any sweep.
+            if client.check().is_ok()
+                && service.host.probe(Some(client.gone.clone())).await.is_ok()
+                && client.check().is_ok()
+            {
+                client.only_sends.store(true, SeqCst);
+            }
+        }
+    }
+}
+
 impl Presence {
     /// Fails if the client is gone. Whatever writes must ask this last, for after a pause it may run before the sweep does.
     pub fn check(&self) -> harbor::Result<()> {
@@ -149,7 +178,7 @@ impl Presence {
     }
 
     fn give_up_if_closed(&self) {
-        if self.gone.is_cancelled() || (self.is_closed)() {
+        if self.gone.is_cancelled() || !self.only_sends.load(SeqCst) && (self.is_closed)() {
             self.gone.cancel();
             self.turn.lock().take().inspect(Cancel::cancel);
         }

@@ -32,6 +32,29 @@ fn node() -> (Harbor, tempfile::TempDir) {
 }
 
 #[test]
+fn a_pause_drops_only_the_clients_that_may_have_closed_because_of_it() {
+    struct Seconds(AtomicU64);
+    impl Clock for Seconds {
+        fn now(&self) -> Duration {
+            Duration::from_secs(self.0.load(Relaxed))
+        }
+
+        fn sleep(&self, _: Duration) -> host::Sleep {
+            Box::pin(std::future::pending())
+        }
+    }
+    let ((harbor, _dir), clock) = (node(), Arc::new(Seconds(0.into())));
+    let mut service = Service::new(&harbor);
+    Arc::get_mut(&mut service).unwrap().clock = clock.clone();
+    let [mut early, mut late] = [(); 2].map(|()| Session::over(&service, || true));
+    block_on(early.heed_close(async {}));
+    clock.0.store(1, Relaxed);
+    block_on(late.heed_close(async {}));
+    assert!(say(&mut late, "INCR fees").starts_with("-TRYAGAIN "));
+    assert_eq!(say(&mut early, "INCR fees"), ":1\r\n");
+}
+
+#[test]
 fn a_pop_that_waited_for_room_gives_it_back_when_it_waits_for_an_item() {
     let (harbor, _dir) = node();
     let service = Service::new(&harbor);
