@@ -30,7 +30,18 @@ Nothing hung. In these runs a lack of cores, even with 32 clusters at once, fail
 - A lost wake-up in `os/locks.rs`. We found none by reading.
 - `a_node_halts_though_callbacks_block_all_its_threads` could wait for ever, if a callback before the last took the watchdog. It passed 99 runs of 99 on a stalling disk. Its waits now have a limit.
 
+## Failures that became hangs
+A scope waits for its threads even after a panic, and the runner shows a test's output only when it ends. So we read every scope, barrier and open loop of the tests that use real time.
+
+| Where | What waited for ever | Now |
+|---|---|---|
+| Redis's `watch_bound.rs`, `limits.rs` and `faults.rs`; the library's `threads.rs` and `cluster.rs` | A busy client, for a flag | The flag is set on unwinding too (`scopeguard`) |
+| `redis/src/server/tests.rs` | Clients, at a barrier | The barrier fails them |
+| The library's `collections.rs` and `waiting.rs` | Consumers and a follower, for a writer that had failed | They fail too |
+| The library's `overload.rs` | A caller, for nodes that were never started, for ten minutes | They are started on unwinding too |
+| Redis's `blocking.rs` | Clients that tried again after each refusal | They give up after five minutes |
+
+A later failure, at a load of over 100, led to [bug 732](bugs/732-stall-drops-what-was-sent-before.md).
+
 ## Still open
 - In that one run of `signed_packets_go_around_dead_links`, a node committed nothing for 60 s. No node reaches all others there, and the disk kept stalling. It passed 32 further runs, half of them with stalls. Not traced.
-- Some tests turn a failure into a hang, since a scoped thread waits for a flag that a panic never sets: `watch_bound.rs` and `limits.rs` of the Redis tests, and those with barriers in `redis/src/server/tests.rs`.
-- Later, at a load of over 100, `a_node_that_serves_runs_all_that_a_client_sent_before_it_closed...` failed once with its data in memory. A node that is kept from the cores for 500 ms [drops closed connections](abandoned-requests.md), which would explain it. That is a guess; the test now says what it saw.

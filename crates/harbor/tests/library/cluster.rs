@@ -113,13 +113,14 @@ fn a_rolling_restart_under_load_refuses_nothing_on_other_nodes() {
                 });
                 1 + commits.take_while(|_| !restarted.load(SeqCst)).count() as i64
             });
+            let end_load = scopeguard::guard((), |()| restarted.store(true, SeqCst));
             let open: Vec<_> = (0..50)
                 .map(|_| leaving.transaction().writes(["n"]).run_async(|tx| add(tx, "n", 1)))
                 .collect();
             let outcome =
                 leaving.shutdown().and_then(|()| Harbor::start(cluster.config.clone(), leaving.id()));
             let outcome = outcome.and_then(|node| node.wait_until_serving(TIMEOUT).map(|()| node));
-            restarted.store(true, SeqCst);
+            drop(end_load);
             cluster.nodes[index] = outcome.unwrap();
             open.into_iter().for_each(|pending| _ = pending.wait().unwrap());
             committed += 50 + load.join().unwrap();

@@ -101,10 +101,12 @@ fn ends_and_distant_keys_do_not_conflict_but_a_range_sees_a_new_key() {
 fn items_pass_from_a_queue_to_a_map_once_each_and_in_order() {
     const EACH: u64 = 300;
     let cluster = Cluster::start(3, |_, _| {});
+    let has_failed = &AtomicBool::new(false);
     let popped: Vec<Vec<(u64, u64)>> = thread::scope(|scope| {
         for (producer, node) in (0..6).zip(cluster.nodes.iter().cycle()) {
             let queue = Queue::<(u64, u64, String)>::new("work");
             scope.spawn(move || {
+                scopeguard::defer!(has_failed.fetch_or(thread::panicking(), SeqCst););
                 for serial in 0..EACH {
                     let queue = queue.clone();
                     node.atomically(move |tx| queue.push_back(tx, &(producer, serial, bulky(serial))))
@@ -126,6 +128,7 @@ fn items_pass_from_a_queue_to_a_map_once_each_and_in_order() {
                 done.insert(tx, &(producer, serial), &load).map(|_| Some((producer, serial)))
             };
             std::iter::repeat_with(|| node.atomically(take.clone()).unwrap())
+                .inspect(|_| assert!(!has_failed.load(SeqCst), "a producer has failed"))
                 .flatten()
                 .take(2 * EACH as usize)
                 .collect()

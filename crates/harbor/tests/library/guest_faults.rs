@@ -54,12 +54,6 @@ fn be_a_worker() {
 /// Each guest keeps adding to one number, with no token, and nothing may fail. `disturb` is given a function that waits
 /// until all have got further.
 fn count_during(guests: &[Harbor], disturb: impl FnOnce(&dyn Fn())) {
-    struct Stop<'a>(&'a AtomicBool);
-    impl Drop for Stop<'_> {
-        fn drop(&mut self) {
-            self.0.store(true, SeqCst);
-        }
-    }
     let (is_over, counts) =
         (AtomicBool::new(false), Vec::from_iter(guests.iter().map(|_| AtomicI64::new(0))));
     std::thread::scope(|scope| {
@@ -71,7 +65,7 @@ fn count_during(guests: &[Harbor], disturb: impl FnOnce(&dyn Fn())) {
                 }
             });
         }
-        let _stop = Stop(&is_over);
+        scopeguard::defer!(is_over.store(true, SeqCst));
         disturb(&|| {
             let before = Vec::from_iter(counts.iter().map(|count| count.load(SeqCst)));
             eventually(|| counts.iter().zip(&before).all(|(count, before)| count.load(SeqCst) > before + 6));

@@ -54,10 +54,9 @@ fn a_caller_that_only_leaves_callbacks_is_held_back() {
                 submitted.fetch_add(1, SeqCst);
             }
         });
+        scopeguard::defer!(cluster.start_others());
         eventually(|| node.internal().status().open_txns >= CAPACITY);
-        let held_at = submitted.load(SeqCst);
-        cluster.start_others();
-        assert!(held_at <= CAPACITY);
+        assert!(submitted.load(SeqCst) <= CAPACITY);
     });
     eventually(|| committed.load(SeqCst) == CAPACITY + 1000);
 }

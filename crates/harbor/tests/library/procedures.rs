@@ -3,7 +3,6 @@
 use super::{Cluster, add, alone, eventually, one_node, read};
 use harbor::{Error, Failure, Harbor, Pending, Procedure};
 use std::collections::BTreeSet;
-use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -82,13 +81,11 @@ fn each_call_counts_once_when_the_hub_dies_under_load() {
                 sums
             };
             let callers = Vec::from_iter(members.iter().map(|node| scope.spawn(move || caller(node))));
-            // The callers must stop whatever happens, or a failure would hang the test.
-            let hosted = std::panic::catch_unwind(AssertUnwindSafe(|| {
-                eventually(|| hub.internal().counters().hosted_calls > 200)
-            }));
-            hub.halt();
-            stop.store(true, SeqCst);
-            hosted.expect("the hub runs calls");
+            {
+                scopeguard::defer!(stop.store(true, SeqCst));
+                scopeguard::defer!(hub.halt());
+                eventually(|| hub.internal().counters().hosted_calls > 200);
+            }
             callers.into_iter().flat_map(|caller| caller.join().unwrap()).collect()
         });
         assert_eq!(BTreeSet::from_iter(sums.iter().copied()), BTreeSet::from_iter(1..=sums.len() as i64));

@@ -174,6 +174,7 @@ fn a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_to
                 node.transaction().writes(["berth"]).run(|tx| add(tx, "berth", 1)).unwrap();
             }
         });
+        scopeguard::defer!(is_done.store(true, SeqCst));
         // A run takes 1.6 s, of which 80 ms are its own.
         let starved = node.atomically(move |tx| {
             let count = add(tx, "berth", 1)?;
@@ -185,7 +186,6 @@ fn a_body_that_gets_a_share_of_the_gil_meets_no_time_limit_under_the_priority_to
             }
             Ok(count)
         });
-        is_done.store(true, SeqCst);
         starved.unwrap();
     });
 }

@@ -225,7 +225,7 @@ fn a_follower_sees_creation_changes_deletion_and_expiry_in_order() {
         scope.spawn(|| (0..100).for_each(|_| put(writer, "tide", 1)));
         let mut last = None;
         while last != Some(100) {
-            let next = blocking.next().unwrap().unwrap();
+            let next = blocking.next_within(TIMEOUT).unwrap().unwrap();
             assert!(next > last, "{next:?} after {last:?}");
             last = next;
         }

@@ -1,6 +1,7 @@
 //! Connections whose shared buffers are small.
 
 use super::*;
+use parking_lot::{Condvar, Mutex};
 use std::io::Read;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -63,12 +64,46 @@ fn clients_that_send_all_before_they_read_do_not_wait_for_each_other() {
     assert_eq!(resets.into_inner(), 0, "connections were reset");
 }
 
-type Part<'a> = &'a (dyn Fn(&mut TcpStream, &Arc<Pool>, &Barrier) + Sync);
+/// A barrier that fails those who wait at it, if one who should come has failed.
+#[derive(Default)]
+struct Meeting {
+    size: usize,
+    /// How many have ever come, and whether one has failed.
+    state: Mutex<(usize, bool)>,
+    changed: Condvar,
+}
+
+impl Meeting {
+    fn wait(&self) {
+        let mut state = self.state.lock();
+        state.0 += 1;
+        let all = state.0.next_multiple_of(self.size);
+        self.changed.notify_all();
+        self.changed.wait_while(&mut state, |&mut (come, has_failed)| come < all && !has_failed);
+        assert!(state.0 >= all, "another client has failed");
+    }
+
+    fn leave(&self) {
+        self.state.lock().1 |= thread::panicking();
+        self.changed.notify_all();
+    }
+}
+
+type Part<'a> = &'a (dyn Fn(&mut TcpStream, &Arc<Pool>, &Meeting) + Sync);
 
 /// Each client plays its own part.
 fn play(room: usize, parts: &[Part]) {
-    let (next, all) = (AtomicUsize::new(0), Barrier::new(parts.len()));
-    converse(parts.len(), room, |mut stream, pool| parts[next.fetch_add(1, SeqCst)](&mut stream, pool, &all));
+    let (next, all) = (AtomicUsize::new(0), Meeting { size: parts.len(), ..Meeting::default() });
+    converse(parts.len(), room, |mut stream, pool| {
+        scopeguard::defer!(all.leave());
+        parts[next.fetch_add(1, SeqCst)](&mut stream, pool, &all)
+    });
+}
+
+#[test]
+#[should_panic(expected = "a scoped thread panicked")]
+fn a_part_that_fails_ends_the_play() {
+    play(0, &[&|_, _, all| all.wait(), &|_, _, _| panic!("it fails")]);
 }
 
 fn expect(stream: &mut TcpStream, reply: &[u8]) {
@@ -81,7 +116,7 @@ fn expect(stream: &mut TcpStream, reply: &[u8]) {
 /// Returns whether it was answered too.
 fn trickle(room: usize) -> bool {
     let (served, answered) = (AtomicUsize::new(0), AtomicUsize::new(0));
-    let trickler = |stream: &mut TcpStream, pool: &Arc<Pool>, all: &Barrier| {
+    let trickler = |stream: &mut TcpStream, pool: &Arc<Pool>, all: &Meeting| {
         let mut others = pool.allowance();
         others.resize(limits::OWN_BUFFER_BYTES + room).unwrap();
         let request = [b"*2\r\n$4\r\nECHO\r\n", &bulk(3 * MIB)[..]].concat();
@@ -97,7 +132,7 @@ fn trickle(room: usize) -> bool {
         let reply = stream.write_all(rest).and_then(|()| stream.read_exact(&mut bulk(3 * MIB)));
         answered.store(reply.is_ok().into(), SeqCst);
     };
-    let other = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+    let other = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Meeting| {
         all.wait();
         echo(stream, 3 * MIB);
         expect(stream, &bulk(3 * MIB));
@@ -119,14 +154,14 @@ fn a_client_that_trickles_does_not_keep_the_pass_if_the_reserve_is_empty() {
 
 #[test]
 fn clients_that_never_read_keep_no_pipeline_out() {
-    let hoarder = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+    let hoarder = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Meeting| {
         rustix::net::sockopt::set_socket_recv_buffer_size(&stream, 64 << 10).unwrap();
         echo(stream, 20 * MIB);
         stream.read_exact(&mut [0]).unwrap();
         all.wait();
         all.wait();
     };
-    let other = |stream: &mut TcpStream, pool: &Arc<Pool>, all: &Barrier| {
+    let other = |stream: &mut TcpStream, pool: &Arc<Pool>, all: &Meeting| {
         all.wait();
         let mut rest = pool.allowance();
         (1..).map(|step| step * limits::OWN_BUFFER_BYTES).find(|&bytes| rest.resize(bytes).is_err());
@@ -143,7 +178,7 @@ fn clients_that_never_read_keep_no_pipeline_out() {
 #[test]
 fn a_pipeline_that_never_ends_does_not_keep_the_pass() {
     let (served, reply) = (AtomicUsize::new(0), bulk(MIB));
-    let streamer = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+    let streamer = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Meeting| {
         rustix::net::sockopt::set_socket_recv_buffer_size(&stream, 256 << 10).unwrap();
         let value = "x".repeat(MIB - 1000);
         write!(stream, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n${}\r\n{value}\r\n", value.len()).unwrap();
@@ -161,7 +196,7 @@ fn a_pipeline_that_never_ends_does_not_keep_the_pass() {
         }
         panic!("it has kept the pass for most of a minute");
     };
-    let other = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+    let other = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Meeting| {
         all.wait();
         echo(stream, MIB);
         expect(stream, &reply);
@@ -174,7 +209,7 @@ fn a_pipeline_that_never_ends_does_not_keep_the_pass() {
 /// closes before that or not. Returns whether the item is gone.
 fn send_behind_a_pop(room: usize, count: usize, closes: bool) -> bool {
     let (request, is_gone) = ([b"*2\r\n$6\r\nEXISTS\r\n", &bulk(100_000)[..]].concat(), AtomicUsize::new(0));
-    let worker = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+    let worker = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Meeting| {
         stream.write_all(b"LLEN jobs\r\n").unwrap();
         expect(stream, b":0\r\n");
         let bytes = [b"BLPOP jobs 0\r\n", &request.repeat(count)[..]].concat();
@@ -199,7 +234,7 @@ fn send_behind_a_pop(room: usize, count: usize, closes: bool) -> bool {
             assert!(got == replies.as_bytes());
         }
     };
-    let producer = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Barrier| {
+    let producer = |stream: &mut TcpStream, _: &Arc<Pool>, all: &Meeting| {
         all.wait();
         stream.write_all(b"RPUSH jobs a\r\n").unwrap();
         expect(stream, b":1\r\n");

@@ -155,11 +155,15 @@ fn many_blocked_clients_hold_nobody_up_and_are_served_one_item_each() {
 fn every_job_is_delivered_once_while_the_hub_is_cut_off() {
     const EACH: usize = 40;
     let cluster = Cluster::start_with(5, |config, _| config.settings.give_up_after_ms = Some(2000.0));
-    let insist = |mut node: usize, line: String| loop {
-        let reply = cluster.client(node).ask(&line);
-        node += 1;
-        if !is_refusal(&reply) {
-            return reply;
+    let insist = |mut node: usize, line: String| {
+        let began = Instant::now();
+        loop {
+            let reply = cluster.client(node).ask(&line);
+            node += 1;
+            if !is_refusal(&reply) {
+                return reply;
+            }
+            assert!(began.elapsed() < Duration::from_secs(300), "{line} is still refused: {reply}");
         }
     };
     let delivered = AtomicUsize::new(0);

@@ -194,10 +194,9 @@ fn a_change_of_view_ends_no_command_over_all_keys_on_a_node_that_stays() {
                 }
             });
         }
+        scopeguard::defer!(has_left.store(true, SeqCst));
         begun.wait();
         std::thread::sleep(Duration::from_millis(100));
-        let left = cluster.nodes[hub].shutdown();
-        has_left.store(true, SeqCst);
-        left.unwrap();
+        cluster.nodes[hub].shutdown().unwrap();
     });
 }

@@ -79,7 +79,8 @@ fn assert_bounded_when_full(commands: [&[&str]; 3]) {
                 writer.ask("INCR hot");
             }
         });
-        let failures = commands.map(|command| {
+        scopeguard::defer!(is_over.store(true, SeqCst));
+        commands.map(|command| {
             let mut client = cluster.client(0);
             let fails = |attempt: &usize| {
                 let words =
@@ -90,9 +91,7 @@ fn assert_bounded_when_full(commands: [&[&str]; 3]) {
                 client.exec(&["INCR hot"]) == "*-1"
             };
             (0..=BOUND).take_while(fails).count()
-        });
-        is_over.store(true, SeqCst);
-        failures
+        })
     });
     assert!(failures.iter().all(|&failures| failures <= BOUND), "it lost {failures:?} times");
 }

@@ -20,12 +20,12 @@ fn failures(fields: usize, attempt: impl Fn(&mut Client, usize) -> String) -> us
                 writer.ask("HINCRBY hot 0 1");
             }
         });
+        scopeguard::defer!(is_over.store(true, SeqCst));
         let fails = |number: &usize| {
             client.ask("WATCH hot");
             attempt(&mut client, *number) == "*-1"
         };
         let failures = (0..=BOUND).take_while(fails).count();
-        is_over.store(true, SeqCst);
         println!("{failures} failures");
         failures
     })
