@@ -366,3 +366,6 @@ That and the fix change what each seed does, so the seeds that catch the weakene
 
 ## `a_close_is_seen_under_tls`, for bug 572
 It finished each handshake with a `PING`, one of them on the cut-off node, which now fails that on purpose. It sends `ECHO` instead. Its fault, times and assertions are otherwise the same. It awaits a second reader.
+
+## Tests that hung when they failed
+[These](steady-tests.md#failures-that-became-hangs) now fail. No assertion or limit was loosened. They await a second reader.

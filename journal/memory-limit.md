@@ -35,7 +35,8 @@ Keys expire with no write. So a home weighs itself when an epoch arrives too, an
 Three processes with a limit of 8 MiB, a queue of 4,000 jobs of 2 KB, and ten workers: none was drained before, and all are now, with no refusal.
 
 ## Cost
-A home and its standby parse the header of the old and the new value of each write, and keep an entry of 24 bytes in a B-tree for each key that expires. Neither was timed.
+A home and its standby parse the header of the old and the new value of each write, and keep an entry of 24 bytes in a B-tree for each key that expires. One parse took 32 ns in a test build (the best of 200 loops over 1,000 buckets like the main job's). That job makes 3 million a second, which is a tenth of one core of 32.
+A bucket of one plain key has since got a shorter way. The B-tree was not timed.
 The hub's bound on a hostile guest now begins at the ceiling.
 
 ## What is left

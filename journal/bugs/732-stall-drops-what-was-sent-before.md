@@ -14,5 +14,6 @@ Stopping the test's process for 0.7 s, some 2 to 3 s after its start, failed it 
 **Test.** `a_pause_drops_only_the_clients_that_may_have_closed_because_of_it` in `crates/redis/src/session/tests.rs`. The simulator's connections do not look.
 
 **What is left.** An outage that begins between the close and that answer still drops the client. The kernel does not say when a close came.
+So does one that is just over when a close arrives from behind more input than the socket holds. The test's pipeline is so long, and a stall that ends as its key is freed still fails it, at reply 12,116. That cause is inferred.
 
 **Cost.** One timer for each batch of input that has to wait. It was not timed.

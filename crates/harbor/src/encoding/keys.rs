@@ -97,7 +97,7 @@ pub(crate) fn entries(bucket: &[u8]) -> impl Iterator<Item = Result<(Key<'_>, En
     })
 }
 
-/// The key of a bucket that has one entry, with no header. Most are such, and this is several times quicker than [`entries`].
+/// The key of a bucket that has one entry, with no header. Most are such, and need no walk of [`entries`].
 #[inline(always)]
 pub(crate) fn lone_plain_key(bucket: &[u8]) -> Option<Key<'_>> {
     bucket.first().filter(|&head| head % 2 == 0)?;
