@@ -38,3 +38,13 @@ A dial that times out shows a partition, and ends that.
 | **Small writes** | They can be undone. A partition of about 4 to 8 s costs up to 15 s of them |
 
 The simulator's older fault, `lose_large_packets`, stops a large packet however it is cut, and we left it so. `lose_large_segments` is the wrong MTU.
+
+## On real nodes
+[`bad_loopback.py`](../experiments/link-progress/bad_loopback.py) runs three nodes over TCP on a private loopback, whose queue makes the fault on every link. One client writes for 75 s, with 2 s between writes. One run each, in debug builds, on a busy machine.
+
+| Fault | Before | After |
+|---|---|---|
+| Segments over 1,400 bytes are lost; values of 20 kB | 7 of 7 `UNKNOWN` | 31 of 31 commit. Three took 7.6, 4.5 and 2.3 s, and the rest about 10 ms or less |
+| All links share 1 Mbit/s; values of 250 kB | 3 of 3 `UNKNOWN`, after 17 to 37 s | 7 of 7 commit, in 10 s each |
+
+Calls on a dead data lane were tested only in the simulator. What small segments cost a busy hub was not measured, nor were they run under TLS.
