@@ -41,6 +41,7 @@ Redis's *widening* went: a script no longer begins again, up to 16 times, on a l
 
 The first 32 trips stay turns. A turn needs no epoch, and for a short writer it is the last step too. The number was not tuned.
 Reading ahead and reservations stay for writers that contend, which would lose every run in a snapshot. Dry runs stay because they save trips.
+We did not measure what it would cost to take away any of those, or extensions.
 
 ## Figures
 Milliseconds for 1,000 and for 10,000 undeclared keys, and their ratio. Each is the median of three runs of a test build, on a nearly idle machine, with all nodes in one process and their data in memory. The aim was a ratio of 12.
@@ -53,6 +54,21 @@ Milliseconds for 1,000 and for 10,000 undeclared keys, and their ratio. Each is 
 
 **Rust on 9 nodes missed it,** and we did not find out why. The time there is that of 10,000 round trips between sleeping threads, which varied by a third from run to run.
 In the simulator both time and work stay within 12 times on 9 nodes, and a test asserts that. The cost of old values to a busy home was not measured.
+
+The same after the second reader's changes, with fresh keys in each run. Nothing was done to make a first walk's trip cheaper, so the differences are noise.
+
+| | 1 node: sets | gets | 9 nodes: sets | gets |
+|---|---|---|---|---|
+| Rust | 12, 102: 8.4 | 8, 84: 10.2 | 172, 1,463: 8.5 | 177, 1,622: 9.1 |
+| Python | 21, 182: 8.7 | 14, 150: 10.9 | 173, 2,099: **12.1** | 218, 1,698: 7.8 |
+| Lua | 16, 150: 9.2 | 11, 97: 9.0 | 199, 2,094: 10.5 | 193, 2,024: 10.5 |
+| Python, the same gets again | | 6, 63: 10.2 | | 6, 60: 10.1 |
+
+Python's 10,000 sets on 9 nodes took from 1.6 to 3.9 s. The last row is what reading ahead in a snapshot gains by itself: 28 times on 9 nodes.
+
+Scattered inserts into a Map of 200,000, from Python on one node, went at 26,600, 31,400, 31,900 and 38,700 a second, in batches of 100, 500, 2,000 and 5,000 (one run). The user had seen them fall from 10,300 to 460.
+
+Five members and a guest, each a process, made 48,509 transfers among 400 undeclared accounts while members were killed ten times. Beside those were 5,969 sums, of which 1,391 also wrote. No run of any saw a wrong total.
 
 ## What is left
 - A run does not enter a snapshot from its fourth retry on, after a confirmation, or once it has lost a run to the clock. If it then finds thousands of keys that no earlier run had, it pays the square.
