@@ -2,7 +2,9 @@
 
 import json
 import multiprocessing
+import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -67,6 +69,10 @@ def measure() -> None:
         longest.value, commits.value, began = 0, 0, time.monotonic()
         if step == "nothing":
             time.sleep(2)
+        elif step == "replace-dead":
+            dead = next(node for node in nodes() if not node["roles"] and node["resp"] != plain)
+            os.kill(dead["pid"], signal.SIGKILL)
+            harbor(f"cluster replace --node {dead['id']}")
         else:
             harbor("cluster add --nodes 1" if step == "add" else f"cluster {step} --node {home}")
         took = time.monotonic() - began
