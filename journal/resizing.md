@@ -44,3 +44,21 @@ A standby's pages and a hurried checkpoint's epochs are now no larger than a lin
 ## How we know
 `crates/core/tests/model/spans.rs` has every two changes among six nodes, with disks wiped at any step: 2,094,266 states at k = 1, and 499,354 at k = 2. Four weakened rules are each caught, in a few steps.
 The stories in `crates/sim/tests/log/resizing.rs` cut the power and wipe the largest minority just after a switch, on 1 to 8 nodes. `harbor sim --resizing` does so at random.
+
+Of 4,000 such seeds, three failed. Seed 40003 was [bug 691](bugs/691-joiner-falls-behind-again.md), and one more failed the same check. In seed 80301 a scan was refused while its page was crossing a tiny window.
+By the trace, the run itself had just cut the lease from 12 s to its drawn length, beneath that open scan. That is a fault of the test, and is not mended. 1,600 seeds of the usual faults passed.
+
+## The pause
+Five processes on one machine with one disk, values of 32 bytes, and 16 clients that each write one key after another ([the script](../experiments/resizing/pause.py)).
+One run in each row. **The machine was busy with other work,** at a load of 40 to 300 on 32 cores. The longest wait for a commit in ms, and in brackets the seconds that the command took:
+
+| Keys | No change | Add one | Remove the home | Replace the home | Replace a dead member |
+|---|--:|--:|--:|--:|--:|
+| 1 million | 15 | 49 (1) | 29 (2) | 48 (3) | |
+| 10 million | 23 | 145 (24) | 249 (34) | 115 (50) | |
+| 10 million, on a quieter machine | 4 | 31 (4) | 115 (17) | | 46 (6) |
+| 10 million, before the commands waited for standbys | 33 | 200 (13) | 135 (17) | **7,501** (39) | |
+
+- The last row removed two homes in a row. We take it that the second had a cold standby, which then copied the table during the recovery. The commands now wait until no standby copies.
+- The waits are longer with ten times the keys. We did not find out how much of that is the switch, the checkpoint after it, or the other work.
+- While a command ran on 10 million keys, those clients committed 14 to 43% as often as before it.

@@ -384,6 +384,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [573](573-nearest-cell-takes-every-item.md) | The nearest cell takes every item of a queue | fixed |
 | [670](670-faults-that-pass-a-call.md) | Roles leave nodes whose data links pass only a call by trial | open |
 | [690](690-successor-is-caught-up-too-soon.md) | A dead member's successor calls itself caught up too soon | fixed |
+| [691](691-joiner-falls-behind-again.md) | A joiner that already serves calls itself behind again | fixed |
 | [730](730-commits-wait-behind-a-standbys-page.md) | Commits wait behind a standby's page of many windows | fixed |
 | [731](731-scans-list-reserved-keys.md) | The library's scans list the Redis layer's own keys | fixed |
 | [732](732-stall-drops-what-was-sent-before.md) | A stall drops the requests of a client that had closed long before it | fixed |

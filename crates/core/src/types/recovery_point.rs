@@ -127,7 +127,7 @@ impl RecoveryPoint {
     /// If the node took a dead member's place: the last epoch from `log_start` on that is a disk short for it.
     pub(crate) fn owed_by(&self, node: NodeId, log_start: Epoch) -> Option<Epoch> {
         let is_owed = |Roster { members, .. }: &&Roster| {
-            let gone = members.iter().filter(|&&id| Member::find(&self.members, id).is_none());
+            let gone = members.iter().filter(|&&id| !self.has_member(id));
             members.binary_search(&node).is_err()
                 && !may_keep_code(members.len(), gone.count(), self.members.len(), 0)
         };
@@ -147,9 +147,13 @@ impl RecoveryPoint {
         history
     }
 
+    pub(crate) fn has_member(&self, node: NodeId) -> bool {
+        Member::find(&self.members, node).is_some()
+    }
+
     /// Whether that node is a member, and has reported in this log id.
     pub(crate) fn has_heard(&self, node: NodeId) -> bool {
-        Member::find(&self.members, node).is_some() && !self.history.unheard.contains(&node)
+        self.has_member(node) && !self.history.unheard.contains(&node)
     }
 
     /// How many views have followed the one that it opened, up to and including `view`.

@@ -119,6 +119,27 @@ fn a_dead_member_is_replaced_with_no_rewrite() {
     survives_the_loss_of(&mut story, 2);
 }
 
+#[test]
+fn bug_691_a_joiner_that_serves_stays_caught_up_when_a_dead_member_is_replaced() {
+    let mut story = filled(Setup::new(4), 20 * OBJECTS);
+    grow(&mut story, 1);
+    let (leader, view) = (story.leader().expect("there is a leader"), story.view());
+    let dead = (0..4).map(NodeId).find(|&node| node != leader && !view.needs(node)).expect("one has no role");
+    story.wipe(dead);
+    add(&mut story, 1);
+    story.run_until("the joiner is admitted", |story| {
+        story.node(NodeId(5)).is_some_and(|node| node.status().views.admitted)
+    });
+    story.run_for(ms(300));
+    story.command(leader, Command::Remove(vec![dead]));
+    story.run_until("it is replaced", |story| {
+        assert!(story.is_caught_up(NodeId(4)));
+        !members(story).contains(&dead) && story.serves_newest(NodeId(4))
+    });
+    assert_eq!((members(&story).len(), earlier(&story)), (5, vec![4, 5]));
+    assert!(!story.is_caught_up(NodeId(5)));
+}
+
 /// Of one commit after another, from the order until the checkpoint has ended.
 fn longest_wait_as_a_member_joins(objects: i64) -> Duration {
     let mut story = filled(Setup::new(5), objects);
