@@ -45,8 +45,9 @@ A standby's pages and a hurried checkpoint's epochs are now no larger than a lin
 `crates/core/tests/model/spans.rs` has every two changes among six nodes, with disks wiped at any step: 2,094,266 states at k = 1, and 499,354 at k = 2. Four weakened rules are each caught, in a few steps.
 The stories in `crates/sim/tests/log/resizing.rs` cut the power and wipe the largest minority just after a switch, on 1 to 8 nodes. `harbor sim --resizing` does so at random.
 
-Of 4,000 such seeds, three failed. Seed 40003 was [bug 691](bugs/691-joiner-falls-behind-again.md), and one more failed the same check. In seed 80301 a scan was refused while its page was crossing a tiny window.
+Of 4,000 such seeds, three failed. Seed 40003 was [bug 691](bugs/691-joiner-falls-behind-again.md), and so was 40024. In seed 80301 a scan was refused while its page was crossing a tiny window.
 By the trace, the run itself had just cut the lease from 12 s to its drawn length, beneath that open scan. That is a fault of the test, and is not mended. 1,600 seeds of the usual faults passed.
+After the fix, 2,000 fresh seeds of `--resizing` passed, and so did 40003 and 40024.
 
 ## The pause
 Five processes on one machine with one disk, values of 32 bytes, and 16 clients that each write one key after another ([the script](../experiments/resizing/pause.py)).
