@@ -50,3 +50,6 @@ All serve whole members. It ran on another machine, which built a fifth sooner, 
 
 **Wrong guesses:** that the table alone explained the collapse, and that a hub's repeats of slow handoffs were waste. A longer grace made the warm-up worse.
 **Not tried:** dialling the cell ahead, granting turns before the hot object comes, and handoffs across cells.
+
+## Stability
+The fresh seeds, written down before the run: 63000 to 63127.
