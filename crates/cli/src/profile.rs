@@ -26,17 +26,17 @@ pub enum MemoryProfile {
 pub fn follow_roles(harbor: &Harbor) {
     let (me, initial) = (harbor.id(), getpriority_process(None).unwrap_or(0));
     let cores = Cores::allowed();
-    let allotted = Mutex::new(cores.undivided());
+    let followed = Mutex::new((0, cores.undivided()));
     harbor.internal().watch_views(move |view, leads| {
+        // A call that is slow may be overtaken by the next.
+        let Some(mut followed) = followed.lock().ok().filter(|last| last.0 <= view.id.0) else { return };
         let holds_role = view.holders.contains_key(&me);
         set_memory(if holds_role { MemoryProfile::Large } else { MemoryProfile::Small });
         // On a full machine a hub would get the share of one member, while it does the work of twenty.
         // The leader has little to do, but a view change waits for it, and so does every failure detector.
         set_nice(if holds_role || leads { initial - ROLE_BOOST } else { initial });
         let allotment = cores.allot(view, me);
-        if let Ok(mut allotted) = allotted.lock()
-            && std::mem::replace(&mut *allotted, allotment) != allotment
-        {
+        if std::mem::replace(&mut *followed, (view.id.0, allotment)).1 != allotment {
             move_to(allotment);
         }
     });
@@ -50,7 +50,8 @@ fn set_nice(nice: i32) {
 
 /// The main thread only waits. Its cores are those whose load sets the tick, and a longer tick relieves plain members.
 fn move_to(Allotment { own, common }: Allotment) {
-    for thread in threads() {
+    // Twice, for a thread that began meanwhile may have inherited a core that is now another hub's.
+    for thread in std::iter::repeat_with(threads).take(2).flatten() {
         let _ = sched_setaffinity(Some(thread), if thread == getpid() { &common } else { &own });
     }
 }
