@@ -7,7 +7,7 @@
 2. **A full batch serves whole members.** The objects used to share it equally, so it visited nearly every member, and the hottest took all the loss ([bug 530](bugs/530-hottest-objects-keep-their-backlog.md)).
    Now the members take turns, each with all of its requests. So a longer backlog means fewer handoffs and packets for each turn.
 
-Runs are of `shift-peak` on 600 processes and 32 EPYC cores, with a million objects, 3 s of warm-up, and a burst of 75,000 at second 3. Each row is **one run,** and all verified. Waits are in ms.
+The first two sweeps are of `shift-peak` on 600 processes and 32 EPYC cores, with a million objects, 3 s of warm-up, and a burst of 75,000 at second 3. Each row is **one run,** and all verified. Waits are in ms.
 *Stolen* is the core-seconds that the host took. Second 2 shows what the warm-up left. Later seconds flatter every row, since the load stops at 7 or 8 s.
 
 ## The first sweep
@@ -48,8 +48,64 @@ All serve whole members. It ran on another machine, which built a fifth sooner, 
 - **Its price** is that all parked work shares the wait. On the busy host the median was 890, worse than in any run of the old rule.
 - **No run was back to normal within 2 s of the burst.** Only 5,000 to 15,000 commits a second are spare.
 
-**Wrong guesses:** that the table alone explained the collapse, and that a hub's repeats of slow handoffs were waste. A longer grace made the warm-up worse.
-**Not tried:** dialling the cell ahead, granting turns before the hot object comes, and handoffs across cells.
+## The critical path
+From here on, runs have 5 million objects, and all verified. We traced every turn for 3 s, and walked back along the latest cause of each. **The path is the hottest objects' own.**
+Each cell is the share of the path, and the mean step in ms. *Robbed* means that [a process](../experiments/peak/thief.c) took a sixth of each core.
+
+| A step of the three hottest | Quiet, at 1.15 times the rate | Robbed | Robbed, with a backlog |
+|---|--:|--:|--:|
+| A handoff, with 0.1 or 0.25 ms of wire | 50%, 0.36 | 50%, 0.42 | 12%, 0.64 |
+| To the next cell, with 0.45 to 0.75 | 24%, 0.95 | 23%, 1.6 | 31%, 4.5 |
+| To the next site, with 2.2 to 2.5 | 25%, 3.0 | 18%, 3.8 | 16%, 6.6 |
+
+So a quiet lap is 17.5 ms / (1 − 1,400 × 0.36 ms), or 35 ms. A hot request waits for up to two laps, and then 29 ms for the log. Only quicker handoffs, or handoffs across cells, can shorten that much.
+
+## The third sweep
+[The switches](../experiments/peak/switches.patch) changed every 2 or 3 s within a run, and hubs had their own cores. Each cell is the time that a batch took, in ms, which is about a lap.
+The first column is the median of four phases. The others are single phases, so trust nothing within the first row's range.
+
+| | Quiet | At 1.15 times the rate | Robbed |
+|---|--:|--:|--:|
+| No switch | 35 | 35 to 42 | 55 to 79 |
+| **At each member the busiest object goes first** | | 37 | 57; 59 |
+| A member that awaits a handoff has a short time slice; also `nice` −12 | 36; 32 | | With both, 49 |
+| A grant that nobody awaits rides the tick, if it is young; always | 34; 36 | | |
+| New transactions begin only at a tick | 36 | | |
+| Cold turns ahead of a batch are hurried | | 34 | 52 |
+| No followers | 40 | | |
+| Followers go last; wait until their objects are free | | 35, 40; 36 to 40 | Waiting, 74 |
+| Each queue gives two requests regardless | | 40 | 94 |
+| Hot from eight hot turns | | 46 | 82 |
+| Two unfinished, with hubs that always listen | 30, but a lap is 47 | | |
+
+We kept only the order. After a stop of 400 ms on the robbed machine, the third second's p99 was 326 with it, and 572 to 762 with each of three other switches. That is weak evidence, for one line.
+The raised priority gains about 3 ms a lap, but the library would have to change its host's threads, with privilege.
+
+A second's p99 was mostly 85 to 115 ms in the first column, and 90 to 110 in the second. After a stop of 300 ms it was normal within 2 s, in two tries of two, and with two unfinished, though not with a lap of 1,200.
+The robbed machine needed over 8 s after a stop of 500 ms.
+
+**Four runs on a slower host ranked nothing.** It stole 26 to 203 core-seconds from each, and the log's mean was 220 to 320 ms. All fell seconds behind, and gave up 22,000 to 1,393,000 transactions.
+One was at 1.25 times the rate. Another stopped for 500 ms every 5 s, and never recovered. Laps of 4,800 and 9,600 committed least there.
+
+## Whole runs
+The thin link and default settings, in turn on one busy host. *Before* is 9c53c42b. Waits are p50 / p99 in ms, with the core-seconds stolen.
+
+| | Before | After |
+|---|--:|--:|
+| `shift-peak`, 60 s | 2,312 / none, 18% given up (169) | 87 / 4,207, 0.08% given up (127); 70 / 637 (68) |
+| `one-berth`, 8 s: the storm; the other stream | 770 / 1,319; 75 / 431 (1) | 311 / 568; 72 / 114 (1) |
+| `thousand`, 8 s | 110 / 221 (3) | **144 / 246** (13) |
+| `zipf-80`, 6 s, a million objects | 6,589 / none, 248,000 given up (30) | 1,785 / none, 77,000 given up (13) |
+
+**So the peak misses its 100 ms by far on a busy host.** We have no whole run on a quiet one.
 
 ## Stability
-The fresh seeds, written down before the run: 63000 to 63127.
+The fresh seeds, written down before the run, were 63000 to 63127. Before, 9 failed `harbor sim --stability`. **Now 12 do:** the same, and 63000, 63122 and 63127, which recover too slowly.
+The first two follow a view change, and also fail with the old lap, or the old order at a member. The third is near its limit, and passed in a trial's build of these rules. We have not found the cause.
+
+## Wrong guesses
+- That the table alone explained the collapse, and that a hub's repeats of slow handoffs were waste. A longer grace made the warm-up worse.
+- That the peak lacked processor time. A third of a quiet machine is idle, and no function of ours takes over 3% of the time.
+- That followers and cold turns lengthen the lap. They were 6% of a quiet path at most, and a tenth with a backlog.
+
+**Not tried:** dialling the cell ahead, granting turns before the hot object comes, and handoffs across cells.

@@ -1,6 +1,6 @@
 # The ring by sites, and hubs that speak to the root
 
-**Decision.** Sites under 5 ms apart have no vertices, [unless each has one cell](bugs/506-bursts-collapse-between-near-sites.md). The ring admits a site at a time, with two batches unfinished; small or distant clusters have three.
+**Decision.** Sites under 5 ms apart have no vertices, [unless each has one cell](bugs/506-bursts-collapse-between-near-sites.md). The ring admits a site at a time, with two batches unfinished, and [now three](peak.md).
 A batch's orders and objects leave at once, a hub listens while it has such turns, and it reports the end of its last one at once. In a cluster of over twelve cells the hubs divide twelve windows.
 
 **The peak is not held.** With cells of 25, about 130,000 of its 150,000 a second commit, and the hottest objects wait for seconds. The cap on a batch and the followers stay, though we had meant to delete both.

@@ -6,6 +6,6 @@
 
 **How it showed.** After the warm-up, or a burst of half a second's work, p99 stayed at several seconds, and some transactions missed their deadline of 10 s. Every history verified.
 
-**Cause.** The objects share a full batch equally, so the hottest get less than they are asked for. [Three changes](../peak.md) lessen it.
+**Cause.** The objects shared a full batch equally, and members waited behind busy hubs for a core. [With both mended](../peak.md), a quiet machine recovers. A host that steals a core or two still leaves the hottest object too little to spare.
 
 **Test.** None in the suite. Run `experiments/peak/backlog.toml`.
