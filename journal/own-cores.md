@@ -1,6 +1,7 @@
 # Cores of their own for hubs and the root
 
-**Decision.** Where 500 nodes or more crowd one machine, `harbor node` gives each hub and the root a core, and plain members share the rest (`crates/cli/src/cores.rs`).
+**Decision.** It is off by default, and a further row beside the headline: it assumes that nothing else uses the machine, and we have not ruled out that it hurts when something does.
+With `HARBOR_OWN_CORES=1`, where 500 nodes or more crowd one machine, `harbor node` gives each hub and the root a core, and plain members share the rest (`crates/cli/src/cores.rs`).
 It does not if that would take over three sevenths of the cores, or under a quota. It needs no privilege. A program that embeds the library is left as it is.
 
 ## The problem

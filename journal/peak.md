@@ -1,6 +1,6 @@
 # The peak's warm-up, and working off its backlog
 
-**Decision.** Two changes, and [cores of their own for the hubs](own-cores.md). A lap has 2,400 visits, three batches may be unfinished, and queues of one or two go regardless.
+**Decision.** Two changes, and a switch for [cores of their own for the hubs](own-cores.md). A lap has 2,400 visits, three batches may be unfinished, and queues of one or two go regardless.
 
 1. **Grow the table of descriptors at the start.** We think that members pass 64 descriptors as they dial their cell, and that Linux then makes a threaded process sleep while it doubles the table.
    Each such sleep would lie on a hot object's path. We measured the remedy, and did not trace the sleep.
@@ -88,7 +88,7 @@ The robbed machine needed over 8 s after a stop of 500 ms.
 One was at 1.25 times the rate. Another stopped for 500 ms every 5 s, and never recovered. Laps of 4,800 and 9,600 committed least there.
 
 ## Whole runs
-The thin link and default settings, in turn on one busy host. *Before* is 9c53c42b. Waits are p50 / p99 in ms, with the core-seconds stolen.
+The thin link, in turn on one busy host. *Before* is 9c53c42b. *After* has the hubs' own cores too, which are not the default. Waits are p50 / p99 in ms, with the core-seconds stolen.
 
 | | Before | After |
 |---|--:|--:|

@@ -1,4 +1,4 @@
-//! Where a large cluster crowds one machine, each hub and the root get a core to themselves.
+//! Where a large cluster crowds one machine, each hub and the root may be given a core to themselves.
 //!
 //! Linux often queues a woken member on the core of the hub that woke it, though others are idle. It then waits for
 //! as long as that hub is busy, and so does any hot object that is bound for it. See `journal/own-cores.md`.
@@ -11,7 +11,14 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 const FEWEST_NODES: usize = 500;
 const NODES_PER_CORE: usize = 16;
 
-/// The cores that the process was given as it started.
+/// Set to 1 in every node's environment, this divides the cores.
+///
+/// In one run of the peak with a backlog, that took commits from 139,000 to 167,000 a second. It is off because it takes
+/// the machine for Harbor's alone: a hub cannot leave a core that another program is using. Turn it on where 500 nodes
+/// or more have one machine to themselves. See `journal/own-cores.md`.
+const SWITCH: &str = "HARBOR_OWN_CORES";
+
+/// The cores that the process was given as it started, if they may be divided.
 pub struct Cores(Vec<usize>);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,7 +35,8 @@ impl Cores {
         let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)));
         // Under a quota they are shared with strangers.
         let are_ours = std::thread::available_parallelism().is_ok_and(|usable| usable.get() == cores.len());
-        Cores(if are_ours { cores } else { Vec::new() })
+        let is_wanted = std::env::var_os(SWITCH).is_some_and(|value| value == "1");
+        Cores(if is_wanted && are_ours { cores } else { Vec::new() })
     }
 
     pub fn undivided(&self) -> Allotment {
