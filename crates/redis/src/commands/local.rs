@@ -32,12 +32,10 @@ pub fn ping(args: &[Arg]) -> Outcome {
 }
 
 pub fn time(_: &[Arg]) -> Outcome {
-    time_from(Duration::ZERO)
+    time_reply(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
-/// The clock's time, unless that is before `earliest`.
-pub fn time_from(earliest: Duration) -> Outcome {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(earliest);
+pub fn time_reply(now: Duration) -> Outcome {
     Ok(Reply::bulks([now.as_secs().to_string(), now.subsec_micros().to_string()]))
 }
 

@@ -4,7 +4,10 @@ use super::{Keyspace, Layer};
 use crate::limits;
 use harbor::Tx;
 use harbor::internal::Moment;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
+
+/// How far `TIME` moves at each call in simulated time, so that a script which works or waits by it ends.
+const SIMULATED_TICK: Duration = Duration::from_micros(50);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum PassKind {
@@ -25,17 +28,18 @@ struct Overtaken;
 pub struct RunningTime {
     first: Duration,
     /// When that was, by the wall clock and by one that never steps.
-    began: (i64, Instant),
+    began: (i64, Option<Instant>),
     latest: Duration,
 }
 
 impl RunningTime {
-    fn new(first: Duration, clock: i64) -> RunningTime {
-        RunningTime { first, began: (clock, Instant::now()), latest: first }
+    fn new(first: Duration, clock: i64, machine_time: Option<Instant>) -> RunningTime {
+        RunningTime { first, began: (clock, machine_time), latest: first }
     }
 
     fn read(&mut self, clock: i64) -> Duration {
-        let elapsed = self.began.1.elapsed().max(millis(clock - self.began.0));
+        let steady = self.began.1.map_or(self.latest - self.first + SIMULATED_TICK, |began| began.elapsed());
+        let elapsed = steady.max(millis(clock - self.began.0));
         self.latest = self.latest.max(self.first + elapsed);
         self.latest
     }
@@ -59,7 +63,8 @@ impl Keyspace<'_> {
             .filter(|_| pass == PassKind::Second && !self.last_pass_wrote)
             .unwrap_or(clock);
         self.moment = Moment::new(time, self.lead().unwrap_or_default());
-        self.running_time = self.lead().is_none().then(|| RunningTime::new(millis(time), clock));
+        self.running_time =
+            self.lead().is_none().then(|| RunningTime::new(millis(time), clock, self.machine_time()));
         self.layers.push(Layer::default());
         let outcome = job(self).and_then(|outcome| {
             // That trip too must end before its time is over. As a rule one for the whole batch will do.
@@ -139,16 +144,27 @@ impl Keyspace<'_> {
         self.moment.exactly(self.tx.discovered_at())
     }
 
-    /// For `TIME`. It is never behind the job's time, and keeps pace even if the clock steps back. With a lead it runs from
+    /// `None` in simulated time, where nothing may depend on the machine's speed.
+    pub fn machine_time(&self) -> Option<Instant> {
+        (!self.is_simulated).then(Instant::now)
+    }
+
+    /// For `TIME`: the running time, or the machine's wall clock if that is later.
+    pub fn show_time(&mut self) -> Duration {
+        let time = self.read_running_time();
+        if self.is_simulated { time } else { time.max(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()) }
+    }
+
+    /// It is never behind the job's time, and keeps pace even if the clock steps back. With a lead it runs from
     /// its first use, so that a dry run names the same keys as the real one.
-    pub fn read_running_time(&mut self) -> Duration {
+    fn read_running_time(&mut self) -> Duration {
         let (now, clock) = (millis(self.now()), self.tx.unix_millis());
         if let Some(time) = &mut self.running_time {
             return time.read(clock).max(now);
         }
         // Jobs that begin in one millisecond may tell themselves apart by the microseconds.
         let first = now + Duration::from_micros(self.dice.clone().u64(..1000));
-        self.running_time.insert(RunningTime::new(first, clock)).first
+        self.running_time.insert(RunningTime::new(first, clock, self.machine_time())).first
     }
 
     /// For the end of a lease that no client sees.

@@ -67,6 +67,11 @@ pub trait Clock: Send + Sync {
 
     fn sleep(&self, span: Duration) -> Sleep;
 
+    /// If so, jobs read none of the machine's clocks.
+    fn is_simulated(&self) -> bool {
+        false
+    }
+
     /// How much this run has computed so far. In simulated time that is nothing.
     fn processor_time(&self, _tx: &Tx) -> Duration {
         Duration::ZERO

@@ -18,7 +18,9 @@ use std::time::{Duration, Instant};
 const OVER: &str = "ERR the dry run is over";
 
 pub struct DryRun {
-    /// Until when the run may turn into one. Later, starting again would cost more than the trips.
+    /// Whether the run may turn into one.
+    is_allowed: bool,
+    /// Until when, by [`Keyspace::machine_time`]. Later, starting again would cost more than the trips.
     open_until: Option<Instant>,
     /// Empty unless it has.
     lacking: KeySet,
@@ -38,8 +40,9 @@ impl DryRun {
             None => (limits::DRY_RUN_TIME, limits::DRY_RUN_KEYS),
         };
         loop {
-            let open_until = (left > 0).then(|| Instant::now() + span);
-            let mut dry_run = DryRun { open_until, lacking: KeySet::default(), span, most_keys };
+            let open_until = keyspace.machine_time().map(|now| now + span);
+            let mut dry_run =
+                DryRun { is_allowed: left > 0, open_until, lacking: KeySet::default(), span, most_keys };
             let before = (keyspace.moment, keyspace.running_time, keyspace.dice.clone());
             let outcome = keyspace.attempt(|keyspace| {
                 let outcome = script(keyspace, &mut dry_run);
@@ -59,7 +62,7 @@ impl DryRun {
         let lacking: Vec<_> = request.keys().filter(|key| !keyspace.has_at_hand(key)).collect();
         let fresh = lacking.iter().filter(|key| !self.lacking.contains(key)).count();
         if !self.has_begun() {
-            if fresh == 0 || self.open_until.is_none_or(|until| until < Instant::now()) {
+            if fresh == 0 || !self.is_allowed || self.open_until < keyspace.machine_time() {
                 return Ok(false);
             }
             guard.cut_short(self.span);

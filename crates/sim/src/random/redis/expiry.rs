@@ -242,6 +242,23 @@ fn a_script_that_works_for_so_long_by_the_time_ends() {
     });
 }
 
+/// The loop takes any machine longer than a dry run may wait to begin, or last.
+#[test]
+fn computing_takes_no_simulated_time() {
+    let run = |steps: &str| {
+        let computes = format!("for i = 1, {steps} do end");
+        let reads = format!("for key = 1, 4 do {computes} redis.call('get', key) end");
+        [run_far_away(reads), run_far_away(format!("{computes} return redis.call('time')"))]
+    };
+    assert_eq!(run("1e7"), run("1e0"));
+}
+
+#[test]
+fn a_script_that_only_waits_by_the_time_ends() {
+    let waits = format!("{CLOCK} local began = clock() while clock() - began < 20 do end return 1");
+    assert_eq!(run_far_away(waits).0, Reply::Text("1".into()));
+}
+
 /// Runs a script that is ten ticks behind, and catches up. A tick is a quarter of a trip.
 async fn catch_up(client: &mut Client, each_tick: &str) -> Reply {
     client.ask(&format!("EVAL \"{NOW} redis.call('set', KEYS[1], now - 100)\" 1 last")).await;
@@ -330,7 +347,7 @@ fn a_script_that_reads_on_in_a_snapshot_has_the_time_of_that() {
     });
 }
 
-/// A script's own time. Unlike `TIME`, it owes nothing to the machine's clock. It needs a key that nobody else uses.
+/// A script's own time. Unlike `TIME`, it stands still. It needs a key that nobody else uses.
 const JOB_TIME: &str =
     "redis.call('set', KEYS[1], 1, 'px', 1000000) local now = redis.call('pexpiretime', KEYS[1]) - 1000000";
 

@@ -327,6 +327,10 @@ impl Clock for Shared {
         state.timers.add(at, timer);
         Box::pin(async move { _ = rung.await })
     }
+
+    fn is_simulated(&self) -> bool {
+        true
+    }
 }
 
 impl Host for SimulatedHost {
