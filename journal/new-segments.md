@@ -1,6 +1,7 @@
 # Zeros for new segments
 
 **Decision.** New segments are still zeroed ahead, but 128 KiB at a time, where it was 1 MiB. Larger pieces fill the device's queue. **That is no cure:** a log that grows still writes as many zeros as data, and that still shows in p99.
+[A later entry](log-bytes.md) found why the log stalled, and measured most of the options below.
 
 ## The problem
 The flat job at 8820a6ab, on 600 processes with 5 million objects, at 105,000 a second. One run of 45 s after 2 s of warm-up, on a 32-core EPYC virtual machine with one virtio disk:

@@ -34,7 +34,7 @@ print("MB/s", *(f"{after[0] - before[0]:.0f}" for before, after in zip(samples, 
 print("p99", *(f"{second['p99_ms'] or 0:.0f}" for second in stream["seconds"]))
 print(
     "verified" if report["verified"] else "NOT VERIFIED",
-    "{p50:.0f} / {p99:.0f} / {max:.0f} ms,".format(**stream["latency_ms"]),
+    "{p50} / {p99} / {max} ms,".format(**stream["latency_ms"]),
     *(f"{stage['name']} {stage['mean_ms']:.1f}/{stage['p99_ms']:.0f}" for stage in stream["stages"]),
     f"{report['cpu_us_per_commit']:.0f} us, {samples[-1][1] - samples[0][1]:.1f} s stolen,",
     f"{report['view_changes']} view changes",

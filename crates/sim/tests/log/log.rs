@@ -60,6 +60,23 @@ fn disks_stay_flat_however_long_it_runs() {
 }
 
 #[test]
+fn a_log_with_little_slack_outlasts_a_power_cut_and_the_loss_of_a_minority() {
+    for seed in 0..5 {
+        let setup = small_log(Setup { shared_devices: true, ..Setup::new(15).seed(seed) });
+        let mut story = Story::with(setup.with(|settings| settings.ample_slack = Some(1)));
+        assert_eq!(story.view().k, 7);
+        let (hub, laggard) = story.hub_and_member();
+        story.pause(laggard);
+        fill(&mut story, hub, 400);
+        cut_all_power(&mut story);
+        let holders = story.nodes().into_iter().filter(|&node| node != laggard);
+        holders.skip(seed as usize).take(7).for_each(|node| story.wipe(node));
+        start_all(&mut story);
+        expect_filled(&mut story, 400);
+    }
+}
+
+#[test]
 fn a_paused_member_is_sent_only_a_window_of_epochs() {
     let mut story = Story::new(5);
     let (hub, member) = story.hub_and_member();
