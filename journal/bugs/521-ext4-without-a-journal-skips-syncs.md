@@ -38,7 +38,7 @@ No kernel syncs the maps of free blocks without a journal, so such a file system
 | No journal | **2** | 62 |
 | A journal | 63 | 62 |
 
-**The cost is not settled.** We ran the flat job for 5 s with a million objects, once each and in this order, with [a patch](../../experiments/syncing/syncfs-beat.patch) that feigns the version. Other work on the machine outweighed the differences.
+**The cost is not settled.** The hosts of [our later runs](../log-bytes.md) had 6.18.44 and 7.3, and so paid none. We ran the flat job for 5 s with a million objects, once each and in this order, with [a patch](../../experiments/syncing/syncfs-beat.patch) that feigns the version. Other work on the machine outweighed the differences.
 
 | | p50 / p99, ms | The log's mean / p99 |
 |---|--:|--:|
