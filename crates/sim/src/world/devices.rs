@@ -1,7 +1,7 @@
 //! Devices that the nodes of a rack share, and the segments that they lend each other there.
 
 use super::disk::Disk;
-use super::{Body, DiskTrouble, Event, World};
+use super::{Body, DiskTrouble, Event, Input, World};
 use harbor_core::disk::{File, LentWrite, LoanId, Op, OpResult, YES};
 use harbor_core::inspect::Holdings;
 use harbor_core::planted::Bug;
@@ -62,7 +62,14 @@ impl<B: Body> World<B> {
     /// What a running node's disk holds, whether or not the node has read the receipts for it.
     pub fn holdings(&self, id: NodeId) -> Option<Holdings> {
         let process = self.machine(id).process.as_ref()?;
-        Some(process.node.as_member()?.holdings(&self.loans.receipts_of(process.incarnation)))
+        let mut receipts = self.loans.receipts_of(process.incarnation);
+        // Those that it has collected may still wait for its loop to run.
+        for input in process.event_loop.inbox.iter().chain(process.backlog.iter().flatten()) {
+            if let Input::Disk(_, File::Lent, Ok(collected)) = input {
+                receipts.extend(collected);
+            }
+        }
+        Some(process.node.as_member()?.holdings(&receipts))
     }
 
     /// How many loans that node's process has made and not ended. Each holds descriptors at both ends.
