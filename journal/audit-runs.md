@@ -389,3 +389,11 @@ So the hot keys were offered more than they could do there. In the simulator the
 **Finding 5** is a queue, and no starvation. The simulator shows the same 19 to 22 s, if a fifth of the bodies discover four keys among the audit's. Those that have lost twice go one after another, by age, about ten a second, and most of the clients end up among them.
 Each of the six slowest had waited for some 200 such bodies that were older than it, or at most 4 s younger. Declared transactions waited 10 s at most there, but on real processes as long as the rest; we have not traced that difference.
 We suspected the hundred trips of [bug 58](bugs/58-parked-request-starves.md), which are 23 s at that distance. With ten trips, a real run still had 21.7 s.
+
+## At 9eaec07b
+In the development profile, by one of us who wrote none of it. Both runs kept all promises.
+
+| Run | Seed | Acknowledged | Longest wait |
+|---|---|--:|--:|
+| 5 nodes, with ticks, lending, guests and queues | 620101 | 23,485 | 8.5 s |
+| 3 nodes that embed the library | 620102 | 63,887 | 8.1 s |

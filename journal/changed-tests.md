@@ -342,30 +342,43 @@ The system was mended, and they are as they were.
 
 **`Space::check_trimmed` was wrong for a removed node.** Seed 854 failed on one that was removed in a burst, and left running. Trims come with epochs, and such a node is in no view, so it never trims.
 A first change skipped every such node, which was less strict, and was taken back. Now it may keep the budget, or what its own disk held when it left, and no more. For members nothing has changed, nor in `Space::check`.
-`a_removed_node_may_keep_only_what_it_left_with` shows that the old rule fails with no discovery at all, and that the new one fails for one byte more. It awaits a second reader.
+`a_removed_node_may_keep_only_what_it_left_with` shows that the old rule fails with no discovery at all, and that the new one fails for one byte more.
+A second reader agrees that the old rule could not be met. The new one is **looser for removed nodes,** and as strict for members. What a node left with includes its free segments, so it could grow by those unnoticed.
 
 ## The store's walk, for bug 520
 It has one more check: no needed batch lies ahead of a pen. And a third of its restarts now write for themselves for a while, as a member does while it catches up.
-That and the fix change what each seed does, so the seeds that catch the weakened rules were searched for again. All five are still caught, and the old seeds still run. It awaits a second reader.
+That and the fix change what each seed does, so the seeds that catch the weakened rules were searched for again. All five are still caught, and the old seeds still run. A second reader found it stricter.
 
 ## With [the tests' disk in memory](steady-tests.md)
 | Test | Change | A second reader's verdict, by reading |
 |---|---|---|
-| All that `scripts/test.sh` runs | As root, their data lies on an ext4 in memory. Limits, faults and seeds are the same, but the host's disk no longer slows their syncs | Not yet read |
-| `defragment_and_cut_the_power` | It failed on a segment that was still empty. It now passes over such a file, and demands that each member had one moved | Not yet read |
-| `operate/lending.rs` | Each test waits until all members lend, where one was enough. The hub is frozen at a moment when it has a segment of every member, since only then must all give one up | Not yet read |
-| `a_body_that_gets_a_share_of_the_gil...` | It has a lock of its own. Another test held the same one | Not yet read |
-| `a_node_halts_though_callbacks_block_all_its_threads` | Two waits with no end now fail after 60 s | Not yet read |
+| All that `scripts/test.sh` runs | As root, their data lies on an ext4 in memory. Limits, faults and seeds are the same, but the host's disk no longer slows their syncs | It is a real ext4, and the assertions are as strict. But **accidental stalls of the disk are no longer met** |
+| `defragment_and_cut_the_power` | It failed on a segment that was still empty. It now passes over such a file, and demands that each member had one moved | As strict. An empty file has no block to move |
+| `operate/lending.rs` | Each test waits until all members lend, where one was enough. The hub is frozen at a moment when it has a segment of every member, since only then must all give one up | As strict in what it demands. It no longer meets, by chance, a hub that is frozen between two loans |
+| `a_body_that_gets_a_share_of_the_gil...` | It has a lock of its own. Another test held the same one | As strict |
+| `a_node_halts_though_callbacks_block_all_its_threads` | Two waits with no end now fail after 60 s | Stricter |
 
 ## With [resizing](resizing.md)
 | Test | Change | A second reader's verdict |
 |---|---|---|
-| Random runs: the check for a standstill | Strict again: the tables' size explains no wait. One test, in which a removal must now be quick, replaces the two of that allowance | Not yet read |
-| Random runs: when one has settled | Only after the checkpoint that follows a change of members, which must therefore end. So the last blackout and the count of copies, which demand a spare disk of an even cluster, come later. `--resizing` strikes before it | Not yet read |
-| `a_long_change_of_membership_leaves_nobody_in_doubt` | It adds two nodes, since adding one is now "too quick to show anything". Its limits are the same | Not yet read |
+| Random runs: the check for a standstill | Strict again: the tables' size explains no wait. One test, in which a removal must now be quick, replaces the two of that allowance | Stricter. A change that still rewrites the log has no allowance either |
+| Random runs: when one has settled | Only after the checkpoint that follows a change of members, which must therefore end. So the last blackout and the count of copies, which demand a spare disk of an even cluster, come later. `--resizing` strikes before it | Stricter in that the checkpoint must end. But **nothing demands that spare disk before then,** and [the promise](../docs/promises.md) was narrowed to match. The budget of faults is unchanged: a draft had lowered it, which hid a loss |
+| `a_long_change_of_membership_leaves_nobody_in_doubt` | It adds two nodes, since adding one is now "too quick to show anything". Its limits are the same | As strict. It still demands a change that is long |
 
 ## `a_close_is_seen_under_tls`, for bug 572
-It finished each handshake with a `PING`, one of them on the cut-off node, which now fails that on purpose. It sends `ECHO` instead. Its fault, times and assertions are otherwise the same. It awaits a second reader.
+It finished each handshake with a `PING`, one of them on the cut-off node, which now fails that on purpose. It sends `ECHO` instead. Its fault, times and assertions are otherwise the same. A second reader found it as strict.
 
 ## Tests that hung when they failed
-[These](steady-tests.md#failures-that-became-hangs) now fail. No assertion or limit was loosened. They await a second reader.
+[These](steady-tests.md#failures-that-became-hangs) now fail. No assertion or limit was loosened. A second reader found them as strict, and the two that gained a limit stricter.
+
+## With the ring's whole members, sick links and collections
+| Test | Change | A second reader's verdict, by reading |
+|---|---|---|
+| `backlogs_that_could_fill_every_batch_do_not_keep_another_object_waiting` | It expects the new rule's batches, for two askers | Stricter. The other object must go in the first batch, where it had the second |
+| `a_visit_takes_all_of_a_members_requests_for_the_room_of_one` | One more request, and the new rule's batch | As strict. Three requests must still take the room of one, and the batch is exact |
+| `a_view_whose_majority_needs_a_hung_disk_is_in_doubt` | Its nodes say that they do not serve | The same assertions. The old input has a test of its own, which demands another summary, the same warning, and that nothing may be lost |
+| `a_sick_hub_loses_its_roles_as_soon...`, `a_link_that_carries_calls_but_no_data...` | One view, where there were two | Stricter |
+| `a_fallback_that_is_called_off_too_soon...` | Now `a_sick_node_is_not_tried_again_until_its_links_are_mended` | Stricter. The same 150 s allow no refusal, and now no view. The roles must come back after the mending |
+| The harness of `net/tests.rs` | It ignores `Event::Unfinished` | As strict. That event is new, and these tests do not check it |
+| `a_set_that_is_filled_at_once...` | It calls `set_scores`, since `fill` is gone | As strict |
+| Those of bugs 157, 220, 221, 222, 237, 250, 258 and 270 | No longer expected to fail | Stricter, with the same faults and limits |
