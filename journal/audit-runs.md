@@ -397,3 +397,21 @@ In the development profile, by one of us who wrote none of it. Both runs kept al
 |---|---|--:|--:|
 | 5 nodes, with ticks, lending, guests and queues | 620101 | 23,485 | 8.5 s |
 | 3 nodes that embed the library | 620102 | 63,887 | 8.1 s |
+
+## With resizing, reading on and sick links
+By one of us who wrote none of them, in the development profile, on an ext4 in memory. Nodes embed the library, and every second guest is in Python.
+Each row was chosen beforehand, and run once. *Tick* is `--tick-ms 5 --lend`, and the counters showed ticks, a hub's writes for its members, the ring's batches and handoffs.
+**Every run kept all promises that the audit checks.** [The verdicts](promise-checks.md#at-f00aefef) say what that leaves out.
+
+| Build | Nodes | Episodes | Seed | Acknowledged; by guests | Longest wait |
+|---|---|---|---|--:|--:|
+| Earlier drafts, at a load of 40 to 140 | 5; tick, 4 guests | Four of `membership`; `relay`, `interrupted-change`, `blackout` | 771001 | 21,097; 2,917 | 6.1 s |
+| | 3 | Four of `membership`; `old-files`, `relay` | 771002 | 14,617 | 4.4 s |
+| | 7; tick, `--wide`, `--large` | Eight of `membership`; `relay`, `blackout`, `flurry`, `partition`, `halves` | 771003 | 43,195 | 10.2 s |
+| | 5; collectors, chasers, `--wide` | Hung and stalling disks; three kinds of partition; `stand-in`, `lull`, `rolling` | 771004 | 64,974 | 8.4 s |
+| | 5; quitters, repeaters | `partition`, `wrong-clocks`, `backups`, `minority` | 771005 | 7,984 | 8.1 s |
+| **f00aefef,** at a load of about 25 | 5; tick, 4 guests, collectors, lockers | Four of `membership`; `minority`, `relay`, `partition`, `flurry`, `blackout`, and a majority down and wiped | 779101 | 62,605; 9,654 | 10.9 s |
+| | 12; tick, 6 guests, chasers | Two of `membership`; `minority`, `stand-in`, `rolling`, `lull`, `blackout`, and the partial partitions | 779102 | 136,041; 15,568 | 3.7 s |
+| | 3; quitters, repeaters | Two of `membership`; `interrupted-change`, `old-files`, `backups`, `restores`, `wrong-clocks` | 779103 | 38,087 | 4.2 s |
+| | 5; tick, quitters, repeaters, `--wide`, `--long`, `--arrivals` | The seven of hung, slow and full disks | 779104 | 33,498 | 5.2 s |
+| | 24; tick, 4 guests | Three of `membership`; `relay`, `flurry`, `partition`, `blackout` | 779105 | 82,112; 6,767 | 8.6 s |

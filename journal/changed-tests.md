@@ -382,3 +382,4 @@ It finished each handshake with a `PING`, one of them on the cut-off node, which
 | The harness of `net/tests.rs` | It ignores `Event::Unfinished` | As strict. That event is new, and these tests do not check it |
 | `a_set_that_is_filled_at_once...` | It calls `set_scores`, since `fill` is gone | As strict |
 | Those of bugs 157, 220, 221, 222, 237, 250, 258 and 270 | No longer expected to fail | Stricter, with the same faults and limits |
+| Random runs of Redis jobs, for bug 790 | Scripts read no real clock | The same assertions, but **they meet less:** no script or dry run is stopped for its time there, so bug 791 no longer shows |

@@ -1367,3 +1367,34 @@ We tried both rules on 72 simulated nodes, with 6,000 transactions a second on 4
 | None | 24; 26 | 23; 27 |
 | Six pauses of two nodes, for 90 ms | 84; 82 | 78; 60 |
 | Three nodes slowed by 70 ms, thrice | 364; 360 | 348; 363 |
+
+## At f00aefef
+[Five histories](audit-runs.md#with-resizing-reading-on-and-sick-links) on 3 to 24 nodes had 352,343 acknowledged transactions, and no lost write or wrong answer. No power was cut, and all ran on one machine.
+
+| Verdict | Promises |
+|---|---|
+| Held | B1 to B4, B9, B10, D1, D4 to D7, D9 to D12, D16, D21 to D24, D26 to D28, D37, D42, D46, D47, D49, D54 to D56, D58, D61, D62. And the same with ticks, lending and guests |
+| Held, in the part that was checked | D3 (once all are up), D8 (no scrub), D18 (freshness), D20 (scripts' errors), D30 (for a minute or so), D33 (`KEYS`, `SCAN` and `DBSIZE`), D40 (no expiry), D48 (never early, and not applied), D53 (not timed), D57 (pops), D64 (no abort), D81 (guests only) |
+| No breach seen, but [open bugs](../docs/known-issues.md) break them | B5 (73), B6 (71), D44 (72, 154) |
+| Gone with its command | D13 |
+| Not checked | B7, B8, D2, D14, D15, D17, D19, D25, D29, D31, D32, D34 to D36, D38, D39, D41, D43, D45, D50 to D52, D59, D60, D63, D65 to D80, D82. Nor the new promise that no distant waiter starves |
+
+**D5 promises less than it did.** Until a change of members has returned, an even cluster that loses f disks may need all its members to start. Bugs 246 and 670, which can stop a sound majority, were not staged.
+
+### Beside the audit
+These were throwaway scripts.
+
+| Check | On earlier drafts | At f00aefef |
+|---|---|---|
+| Random commands on large sorted sets, sets and hashes, with `ZSCAN` and `DBSIZE`, against Redis | 45,537 were the same | 16,271 were the same |
+| Scripts [read on](reading-on.md) along a chain of 400 accounts, beside transfers. Each sum must be exact, and a counter fresh | 22,116 were right, with 8 kills. In the first of two runs the script's kills missed | 19,491 were right, with 7 kills |
+| Five nodes hold 200 MB, and a dead one is replaced. Once all are `up`, all are killed, and two lose their disks | | The successor was `catching-up` for 2.9 s. All was read back |
+| Fresh seeds of the simulator: `--resizing` from 770000, and from 772000 that, the default and `--long-partitions` | All 2,500 passed | |
+
+### What reading found
+A draft of [resizing](resizing.md) **lost acknowledged writes,** which is bug 690. A successor said that it had caught up while old epochs were a disk short, and a healthy leaver that reported 3 ms late passed for dead. It was mended before it landed.
+The reader took the case of bug 691 for harmless, and random runs showed otherwise.
+
+No loss or wrong answer was found in reading on, the census, the claims of waiters, the ring's whole members, sorted sets' stale names, the higher k or the rules for sick links. Two small doubts are left, both untested:
+- A write of small segments drops an error that follows some progress. Linux reports a timeout only once, so that one may go unnoted.
+- A read that ends no frame counts as movement, even if it brought no byte of one.
