@@ -5,6 +5,7 @@ use harbor_core::settings::Timing;
 use harbor_core::views::View;
 use harbor_core::{Node, NodeId, Time, ViewId};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) struct Isolated {
@@ -29,10 +30,18 @@ impl Isolated {
             return self.open.clear();
         }
         let (now, sides) = (world.now(), sides(world));
-        for (side, &id) in sides.iter().flat_map(|side| side.iter().map(move |id| (side, id))) {
+        let placed =
+            || sides.iter().enumerate().flat_map(|(side, ids)| ids.iter().map(move |&id| (side, id)));
+        let mut side_of = vec![0; placed().count()];
+        placed().for_each(|(side, id)| side_of[usize::from(id.0)] = side);
+        // Hundreds of nodes may share one view, whose members are then counted once for each side.
+        let mut minorities = BTreeMap::new();
+        for (side, id) in placed() {
+            let is_near = |other: NodeId| side_of.get(usize::from(other.0)) == Some(&side);
             let is_in_minority = world.node(id).and_then(Node::view).is_some_and(|view| {
-                2 * view.members.iter().filter(|member| side.contains(&member.id)).count()
-                    <= view.members.len()
+                *minorities.entry((side, Arc::as_ptr(view))).or_insert_with(|| {
+                    2 * view.members.iter().filter(|member| is_near(member.id)).count() <= view.members.len()
+                })
             });
             if !(is_in_minority && world.is_awake(id)) {
                 self.open.remove(&id);
@@ -42,8 +51,7 @@ impl Isolated {
             old.retain(|ticket| open.contains(ticket));
             // A link that comes back within the minority may bring news of a commit or a view from before the cut. That renews the lease.
             let node = world.node(id).expect("it is awake");
-            let hears_hub =
-                |view: &&View| view.cell_of(id).is_some_and(|cell| side.contains(&view.cells[cell].hub));
+            let hears_hub = |view: &&View| view.cell_of(id).is_some_and(|cell| is_near(view.cells[cell].hub));
             let view = node.view().map(|view| &**view).filter(hears_hub);
             let news = (node.counters().committed, view.map_or(known.1, |view| view.id));
             if old.is_empty() || news != *known {

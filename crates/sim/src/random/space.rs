@@ -32,10 +32,11 @@ impl Space {
     /// Call it often.
     pub fn look(&mut self, world: &World<impl Body>) {
         self.data_bytes = self.data_bytes.max(world.table_bytes());
+        let is_member = members_of(world);
         for id in world.nodes() {
             let peak = self.peaks.entry(id).or_default();
             *peak = world.disk_bytes(id).max(*peak);
-            if is_member(world, id) {
+            if is_member(id) {
                 self.left_with.remove(&id);
             } else {
                 self.left_with.entry(id).or_insert_with(|| world.disk_bytes(id));
@@ -78,7 +79,8 @@ impl Space {
     /// A node that is down or removed cannot trim. So it may keep a burst, but only one that a member which runs has had too.
     fn over_budget(&self, world: &World<impl Body>) -> impl Iterator<Item = (NodeId, u64)> {
         let (budget, runs) = (self.budget(), |id| world.node(id).is_some());
-        let trims = move |id| runs(id) && is_member(world, id);
+        let is_member = members_of(world);
+        let trims = move |id| runs(id) && is_member(id);
         let burst = self.peaks.iter().filter(|(id, _)| trims(**id)).map(|(_, &peak)| peak).max().unwrap_or(0);
         // Its disk may have had a few more spare segments.
         let limit_if_down = budget.max(burst + 2 * self.segment_bytes);
@@ -87,8 +89,9 @@ impl Space {
     }
 }
 
-fn is_member(world: &World<impl Body>, id: NodeId) -> bool {
-    world.view().is_none_or(|view| view.cell_of(id).is_some())
+fn members_of(world: &World<impl Body>) -> impl Fn(NodeId) -> bool + Copy {
+    let view = world.view();
+    move |id| view.is_none_or(|view| view.cell_of(id).is_some())
 }
 
 /// Writes one value again and again beside others that rest, while a home's disk is slow, or the power keeps failing.

@@ -52,7 +52,7 @@ impl Stranded {
 
     /// Call it often.
     pub fn look(&mut self, world: &World<impl Body>) {
-        let (now, lease, leader) = (world.now(), self.lease, world.leader());
+        let (now, lease, leader, view) = (world.now(), self.lease, world.leader(), world.view());
         self.cuts.retain(|&(.., until)| until > now);
         let elapsed = now - std::mem::replace(&mut self.looked, now);
         for id in world.nodes() {
@@ -61,7 +61,7 @@ impl Stranded {
             if spell.commits != commits {
                 *spell = Spell { since: now, commits, ..Spell::default() };
             }
-            let hub = world.view().and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
+            let hub = view.and_then(|view| Some(view.cells[view.cell_of(id)?].hub));
             let is_parted =
                 |from| self.cuts.iter().any(|(near, far, _)| near.contains(&from) && far.contains(&id));
             // To be parted from the dead is no excuse, or a failover that never comes would have one.

@@ -114,7 +114,7 @@ impl<B: Body> World<B> {
     /// The running node that calls itself leader, and has the newest view among those that do.
     pub fn leader(&self) -> Option<NodeId> {
         let claims =
-            self.running().map(Party::status).filter(|status| status.views.leader == Some(status.id));
+            self.running().filter_map(Party::as_member).filter(|node| node.is_leader()).map(Node::status);
         claims.max_by_key(|status| status.views.view).map(|status| status.id)
     }
 
