@@ -81,7 +81,7 @@ Every run with k = 250 alone beat every run with more, so none of the patch is i
 Two things are unexplained.
 - Long after the logs have grown, and at 400 MB/s, each run has spells of 5 to 10 s in which a second's p99 is 130 to 380 ms, not 77. They come some 30 s apart, so we suspect the host's write-back.
 - On a machine that had other work, two of three runs at the full rate with the patch committed next to nothing after loading. Members found their links to their hubs slow, and role holders were lost.
-  We lost the verdict of the first. The second was a short `blackout`, which verified; its nodes took 7 s to start, so we suspect a lack of cores. The four runs above did not repeat it.
+  We lost the verdict of the first. The second was a short `blackout`, which verified; its nodes took 7 s to start, so we suspect a lack of cores. Both ran beside the whole test suite, which had been given a far larger share of the cores. The four runs above did not repeat it.
 
 With the patch, a short `minority` verified too, and paused for 1.2 s.
 
