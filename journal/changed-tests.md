@@ -295,6 +295,12 @@ A second reader found these as strict, by reading, but for one. The old test of 
 | Trap 73, and the deleted file, in `disk/tests.rs` | They ask to lend, or whether a segment is borrowed, where they staged a write |
 | The simulator's checks of redundancy and of what a dead process held | They count receipts that wait, as they counted staged writes |
 
+## Two changes to the random runs' judges
+| Judge | Change | A second reader's verdict, by reading |
+|---|---|---|
+| `Isolated`, `Space`, `Stranded` and `World::leader` | Cheaper, for [bug 796](bugs/796-judges-are-slow-in-large-clusters.md) | As strict. Each node is on exactly one side, and a count depends only on the side and the view. Nothing is kept beyond one look, in which the world stands still. `is_leader` is the very test that the status made, and a guest's status names no leader |
+| The count of copies | A node's holdings include receipts that it has collected, and that wait for its loop | As strict. It demands as many disks. Only `Op::Collect` answers on `File::Lent`, and it moves the receipts out of the loan, where they were counted already. A receipt is made only once its write is done, and an epoch counts once for a node |
+
 ## With bugs 460 and 461
 A second reader's verdicts follow the table. All are by reading.
 

@@ -44,5 +44,5 @@ A scope waits for its threads even after a panic, and the runner shows a test's 
 A later failure, at a load of over 100, led to [bug 732](bugs/732-stall-drops-what-was-sent-before.md).
 
 ## Still open
-- In that one run of `signed_packets_go_around_dead_links`, a node committed nothing for 60 s. No node reaches all others there, and the disk kept stalling. It passed 32 further runs, half of them with stalls. Not traced.
+- In that one run of `signed_packets_go_around_dead_links`, a node committed nothing for 60 s. No node reaches all others there, and the disk kept stalling. It passed 32 further runs, half of them with stalls. A later failure like it was [bug 797](bugs/797-early-answers-miss-their-route.md).
 - A stall of over half a second can still fail the test of bug 732, if it comes at its very start or near its end.

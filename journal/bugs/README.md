@@ -391,6 +391,7 @@ A *limit* is a bug that no design can mend, or whose cure would cost far more th
 | [790](790-simulated-scripts-read-real-clocks.md) | Simulated scripts read the machine's clocks | fixed |
 | [791](791-barely-enough-lead-costs-retries.md) | A lead that is barely enough costs a script several runs | open |
 | [796](796-judges-are-slow-in-large-clusters.md) | The judges of a random run take minutes at 600 nodes | fixed |
+| [797](797-early-answers-miss-their-route.md) | Answers that leave before a poll miss their route | fixed |
 
 ## What the fixes cost the main job
 About 7% more processor time, where it was 2% up to f339f93. No change in the waits can be told from noise. The runs are of 600 processes on one 32-core EPYC virtual machine, in turn with 86b2857. All verified. The full rate was not run.

@@ -120,8 +120,13 @@ impl Client {
         self.member.end_snapshot(&mut self.cx, cursor);
     }
 
-    /// Packets that go by a line have yet to be put on it.
-    pub(crate) fn take_effects(&mut self, effects: &mut Vec<Effect>) {
+    /// Before a poll. Packets that go by a line have yet to be put on it.
+    pub(crate) fn take_early_effects(&mut self, effects: &mut Vec<Effect>) {
+        Links::divert(&mut self.cx.for_links());
+        self.take_effects(effects);
+    }
+
+    fn take_effects(&mut self, effects: &mut Vec<Effect>) {
         if effects.is_empty() && !self.cx.effects.is_empty() {
             std::mem::swap(effects, &mut self.cx.effects);
         } else {

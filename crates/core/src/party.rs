@@ -59,7 +59,7 @@ impl Party {
     /// before it have their records sent in one packet with all else.
     pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
         let from = effects.len();
-        self.client_mut().take_effects(effects);
+        self.client_mut().take_early_effects(effects);
         either!(self, it => it.put_on_lines(effects, from))
     }
 

@@ -1,7 +1,7 @@
 //! Links that are dead for good, though the leader reaches everybody.
 
 use harbor_core::{Lane, MessageKind, NodeId, Rare};
-use harbor_sim::{Outcome, Setup, Story, Ticket, ms, txn};
+use harbor_sim::{MachineModel, Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -459,4 +459,19 @@ fn a_node_that_commits_is_in_touch_though_it_hears_no_leader() {
         assert!(story.node(member).unwrap().is_in_touch());
         story.run_for(ms(30));
     }
+}
+
+/// Only a modelled machine sends answers before its poll, as the real driver does.
+#[test]
+fn answers_that_leave_before_a_poll_take_their_route() {
+    let mut story = Story::with(Setup::new(4).on(MachineModel::QUIET));
+    let nodes = story.nodes();
+    for pair in nodes.chunks(2) {
+        story.partition(&pair[..1], &pair[1..]);
+    }
+    story.run_for(ms(10_000));
+    let leader = story.node(story.leader().unwrap()).unwrap();
+    assert_eq!(leader.status().views.down, []);
+    expect_all_serve(&mut story, 0, ms(1000));
+    assert!(story.reached(Rare::PacketRelayed) > 0);
 }

@@ -194,7 +194,13 @@ impl Links {
     /// Sends what is due, and returns when it next needs a call.
     pub fn flush(&mut self, cx: &mut LinkContext) -> Time {
         let wake = self.send_what_is_due(cx);
+        relays::forget_silent_ways(cx);
         if relays::divert(cx) { cx.now + Duration::from_micros(1) } else { wake }
+    }
+
+    /// Puts packets on their routes, for effects that leave before the flush. Those of the data lane then wait for it.
+    pub fn divert(cx: &mut LinkContext) {
+        relays::divert(cx);
     }
 
     fn send_what_is_due(&mut self, cx: &mut LinkContext) -> Time {

@@ -90,14 +90,17 @@ fn way(cx: &LinkContext, to: NodeId, lane: Lane) -> Option<NodeId> {
     cx.outbox.detours.via(to).filter(|_| lane == Lane::Data).or(cx.outbox.routes.via(to))
 }
 
-/// Takes the packets for relayed peers out of the effects, and sends them on their routes. Returns whether any has
-/// joined a link's queue, and so needs another flush.
-pub(super) fn divert(cx: &mut LinkContext) -> bool {
+pub(super) fn forget_silent_ways(cx: &mut LinkContext) {
     let (now, timeout) = (cx.now, cx.settings.timing.suspect_after);
     let (routes, detours) = (&mut cx.outbox.routes.by_peer, &mut cx.outbox.detours.by_peer);
     routes.retain(|_, route| now - route.heard < timeout * PATIENCE);
     detours.retain(|_, detour| detour.heard.is_none_or(|heard| now - heard < timeout * DETOUR_PATIENCE));
-    if routes.is_empty() && detours.is_empty() {
+}
+
+/// Takes the packets for relayed peers out of the effects, and sends them on their routes. Returns whether any has
+/// joined a link's queue, and so needs another flush.
+pub(super) fn divert(cx: &mut LinkContext) -> bool {
+    if cx.outbox.routes.by_peer.is_empty() && cx.outbox.detours.by_peer.is_empty() {
         return false;
     }
     let mut has_queued = false;
