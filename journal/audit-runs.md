@@ -415,3 +415,5 @@ Each row was chosen beforehand, and run once. *Tick* is `--tick-ms 5 --lend`, an
 | | 3; quitters, repeaters | Two of `membership`; `interrupted-change`, `old-files`, `backups`, `restores`, `wrong-clocks` | 779103 | 38,087 | 4.2 s |
 | | 5; tick, quitters, repeaters, `--wide`, `--long`, `--arrivals` | The seven of hung, slow and full disks | 779104 | 33,498 | 5.2 s |
 | | 24; tick, 4 guests | Three of `membership`; `relay`, `flurry`, `partition`, `blackout` | 779105 | 82,112; 6,767 | 8.6 s |
+| **655bf4c5,** with the fix of bug 797 | 5; tick, 4 guests, all in Rust | `minority`, `partition`, `membership`, `blackout`, and the partial partitions | 779201 | 88,212; 13,175 | 8.1 s |
+| | 4 | `relay`, `flurry`, and the partial partitions | 779202 | 129,114 | 2.9 s |
