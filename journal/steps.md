@@ -3,9 +3,9 @@
 **Decision.** A busy hub sends to the other hubs and the root at one step of [the tick](tick.md), and to its members half a tick later. It reads its sockets four times a tick, or at once while it has turns of the ring.
 Hubs learn the phase and the length from the root. A cluster of 500 nodes or more on one crowded machine has twelve cells, and twelve hubs send each other their counts.
 
-**The flat job now holds its rate on a slow host, but misses 1.6 times the floor.** The peak is at its edge. [Performance](../docs/performance.md) has the whole runs.
+**The flat job now holds its rate on a slow host, but misses 1.6 times the floor.** The peak is at its edge. [The whole runs](#whole-runs) are below.
 
-Runs here are of 600 processes on 32-core EPYC virtual machines, with a million objects, for 4 or 5 s. Each is **one run,** and all verified. Waits are p50 / p99 in ms. In so short a run the logs are still growing.
+The other runs are of 600 processes on 32-core EPYC virtual machines, with a million objects, for 4 or 5 s. Each is **one run,** and all verified. Waits are p50 / p99 in ms. In so short a run the logs are still growing.
 
 ## The roofline
 With a tick of T, a transaction waits half a tick to be submitted, two for its objects, half a tick for its epoch, and three for the log. At 7.5 ms that is a mean of 45.
@@ -43,6 +43,35 @@ We have no clean flat run of the root's old pace of 2 ms. On the peak it made no
 
 **Two sweeps were mostly lost to the host,** which took 43 to 645 core-seconds from 28 runs. [The switches](../experiments/tick/steps.patch) are kept. The cell step's phase, the number of looks, and the ring's patience and heat are not ranked.
 Two peak runs of the second sweep were left alone. Twice the ring's cap gave 228 / 3,327, and four times with cells of 100 gave 2,496 / 7,704.
+
+## Whole runs
+These are of fc1c34a3, with 5 million objects, for 60 s. All verified.
+Three rounds, in turn with 7147bca1 and with [the floor](floor.md). Where over 1% are given up there is no p99. *Stolen* is the core-seconds that the host took during the run.
+
+```sh
+harbor bench workloads/shift-change.toml
+harbor bench workloads/shift-peak.toml                            # 7147bca1: --warmup 4 --duration 12
+experiments/skeleton/run.sh pin=trio run_ms=5000 disk=3 epoch=2    # add zipf=0.6 for the peak
+```
+
+| | | p50, ms | p99, ms | Given up | µs a commit | Stolen |
+|---|---|---|---|---|---|---|
+| `shift-change` | fc1c34a3 | 55; 56; 58 | **301; 91; 160** | None | 118; 122; 124 | 3; 9; 84 |
+| | 7147bca1 | 7,788; 7,788; 116 | None; none; 1,805 | 22%; 22%; none | 226; 226; 175 | 54; 57; 26 |
+| | The floor | 42; 39; 39 | 58; 50; 52 | None | 90; 81; 83 | 1.3%; 0.1%; 0.2% |
+| `shift-peak` | fc1c34a3 | 136; 64; 66 | **None; 2,228; 385** | 4.5%; 0.01%; none | 168; 153; 154 | 46; 9; 21 |
+| | 7147bca1 | 1,828; 1,804; 1,710 | None | 6.7%; 7.2%; 5.8% | 185; 185; 186 | 9; 31; 9 |
+| | The floor | 48; 41; 42 | 83; 61; 66 | None | 119; 108; 110 | 6.2%; 0.2%; 0.8% |
+
+The flat job's worst seconds are its first dozen, while the logs still grow. After those a second's p99 is mostly 70 to 80 ms. The peak's is mostly 110 to 190 ms once it has no backlog, but it works one off slowly.
+
+7147bca1 had these storms and failures, in one run each on a quick host, beside the full load.
+
+| Workload | What happens | Longest wait |
+|---|---|--:|
+| `one-berth` | 3,000 transactions want one key at once | 0.72 s |
+| `holder-fails` | The holder of a hot object fails | 0.75 s |
+| `role-fails` | Role holders fail | 1.3 s |
 
 ## Where the rest goes
 - **Growing logs.** For the first 10 to 13 measured seconds, a second's p99 is mostly 90 to 200 ms, and once 518. After that it is about 73, which is 1.4 times the floor. Those seconds set the whole run's p99. [The zeros](new-segments.md) are the first thing to remove.

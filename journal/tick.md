@@ -59,7 +59,7 @@ No tick waits for anything, and acknowledgements bring one forward. One run each
 So it is no worse, and may be a little better. We did not measure what it saves an application's threads; a test shows only that they no longer wake the loop.
 
 ### For the whole 60 s
-In turn with 7147bca1 and the floor, on a slow host. [Performance](../docs/performance.md) has these runs. Neither build held the flat rate there: both gave up 3 to 28%.
+In turn with 7147bca1 and the floor, on a slow host. Neither build held the flat rate there: both gave up 3 to 28%.
 
 ## The window is too wide for a full machine
 In a fallen run all 24 windows are full, with 14,000 to 21,000 requests that hold warm objects, and so meet each other. A request also leaves its window after 200 ms, which lets more in.
