@@ -99,6 +99,17 @@ The thin link, in turn on one busy host. *Before* is 9c53c42b. *After* has the h
 
 **So the peak misses its 100 ms by far on a busy host.** We have no whole run on a quiet one.
 
+## Beside fc1c34a3
+[The whole runs of f00aefef](../results/whole-runs.csv) were far worse than [those of fc1c34a3](steps.md#whole-runs), on a far busier host. So we ran the two in turn on a quieter one, with default settings, for 12 s after 5 s of warm-up.
+All verified, and none gave anything up. Waits are p50 / p99 in ms, with the core-seconds stolen. fc1c34a3 had the thin link, which costs about 4% of processor time.
+
+| | 655bf4c5 | fc1c34a3 |
+|---|---|---|
+| `shift-change` | 52 / 97 (2); 55 / 101 (7) | 58 / 104 (2); 56 / 95 (5) |
+| `shift-peak` | 56 / 304 (10); 62 / 149 (6); 59 / 155 (2) | 78 / 364 (18); 49 / 86 (0); 68 / 257 (4) |
+
+**That shows neither a regression nor a gain.** Whole runs of the two on one busy host are still wanted.
+
 ## Stability
 The fresh seeds, written down before the run, were 63000 to 63127. Before, 9 failed `harbor sim --stability`. **Now 12 do:** the same, and 63000, 63122 and 63127, which recover too slowly.
 The first two follow a view change, and also fail with the old lap, or the old order at a member. The third is near its limit, and passed in a trial's build of these rules. We have not found the cause.
