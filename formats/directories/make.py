@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-COMMITS = {26: "4064d247", 27: "86b2857", 28: "7147bca1"}
+COMMITS = {26: "4064d247", 27: "86b2857", 28: "7147bca1", 29: "370d2925"}
 # The disks remember their peers' addresses, and whoever opens them tries those too. So nothing else uses this one.
 HOST = f"127.29.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
 ACCOUNTS = 20
@@ -290,6 +290,7 @@ CLUSTERS: dict[str, tuple[int, int, Callable[[Cluster], None] | None]] = {
     "28-one-holed": (28, 1, holed),
     "28-changed": (28, 4, changed),
     "28-upgraded": (26, 5, upgraded),
+    "29-changed": (29, 4, changed),
 }
 
 

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 #[test]
 fn a_lone_node_of_each_format_opens_whole() {
-    ["26-one", "27-one", "28-one"].into_iter().for_each(opens_whole);
+    ["26-one", "27-one", "28-one", "29-one"].into_iter().for_each(opens_whole);
 }
 
 #[test]
 fn an_erasure_coded_cluster_of_each_format_opens_whole() {
-    ["26-seven", "27-seven", "28-seven"].into_iter().for_each(opens_whole);
+    ["26-seven", "27-seven", "28-seven", "29-seven"].into_iter().for_each(opens_whole);
 }
 
 #[test]
@@ -26,7 +26,7 @@ fn a_cluster_that_was_once_forced_to_start_opens_whole() {
 
 #[test]
 fn a_cluster_whose_members_had_changed_opens_whole() {
-    opens_whole("28-changed");
+    ["28-changed", "29-changed"].into_iter().for_each(opens_whole);
 }
 
 #[test]
