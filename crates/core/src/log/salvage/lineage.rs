@@ -52,9 +52,9 @@ impl Lines {
     }
 }
 
-/// A line that has served in this format was chosen over the others, whose view ids may be higher.
+/// A line that has served in format 29 or later was chosen over the others, whose view ids may be higher.
 fn rank(history: &History) -> (bool, ViewId) {
-    (history.format == Format::NEWEST, history.tag().view)
+    (history.format >= Format(29), history.tag().view)
 }
 
 impl Chosen {
