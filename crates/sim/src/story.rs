@@ -216,6 +216,7 @@ enum Action {
     Work(Duration),
     Compare(ObjectId, ObjectId),
     Reveal(ObjectId),
+    Draw(ObjectId),
 }
 
 /// It takes a turn, even if it only reads.
@@ -288,6 +289,11 @@ impl Txn {
         self.then(Action::Reveal(named(name)))
     }
 
+    /// Adds 1, and commits that early, as one draws a ticket.
+    pub fn draw(self, name: &str) -> Txn {
+        self.then(Action::Draw(named(name)))
+    }
+
     pub fn work(self, span: Duration) -> Txn {
         self.then(Action::Work(span))
     }
@@ -353,9 +359,10 @@ impl Body for Txn {
             Action::Read(object) | Action::Await(object, ..) | Action::StopAt(object, _) => {
                 Some(Want { object, mode: Mode::Read })
             }
-            Action::Add(object, _) | Action::Set(object, _) | Action::Take([object, _]) => {
-                Some(Want { object, mode: Mode::Write })
-            }
+            Action::Add(object, _)
+            | Action::Set(object, _)
+            | Action::Take([object, _])
+            | Action::Draw(object) => Some(Want { object, mode: Mode::Write }),
             Action::Work(_) | Action::Compare(..) | Action::Reveal(_) => None,
         };
         declaring.iter().filter_map(want).collect()
@@ -416,6 +423,10 @@ impl Body for Txn {
                 Action::Reveal(object) => {
                     tx.confirm()?;
                     self.revealed.push(self.seen[&object]);
+                }
+                Action::Draw(object) => {
+                    let next = self.look(tx, object, Mode::Write)? + 1;
+                    tx.commit_early(vec![(object, Value::from(&next.to_le_bytes()[..]))])?;
                 }
                 Action::Compare(one, other) => {
                     assert_eq!(self.seen[&one], self.seen[&other], "a body sees an inconsistent state")

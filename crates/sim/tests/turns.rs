@@ -358,3 +358,38 @@ fn long_turns_do_not_make_a_sound_node_give_up() {
         [holder, waiter].into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
     }
 }
+
+/// Alice's early record is held up until Bob has drawn, and so has written the very bytes that she meant to.
+fn draw_behind_a_lost_record(body: harbor_sim::Txn, fault: impl FnOnce(&mut Story, NodeId)) {
+    let mut story = Story::with(port());
+    let ((hub, [alice]), (_, [bob])) = (cell(&story, 0), cell(&story, 5));
+    story.hold_from(alice, hub, MessageKind::Record);
+    let late = story.submit(alice, body);
+    story.run_until("the record is on its way", |story| story.is_holding(alice, hub));
+    fault(&mut story, hub);
+    let quick = story.submit(bob, txn().draw("tickets"));
+    let bobs = story.expect_commit(quick).body.saw("tickets");
+    story.release(alice, hub);
+    story.resume(alice);
+    assert_eq!((bobs, story.expect_commit(late).body.saw("tickets")), (0, 1));
+    story.expect("tickets", 2);
+}
+
+#[test]
+fn a_revoked_early_commit_is_not_taken_for_a_rivals_equal_one() {
+    draw_behind_a_lost_record(txn().discover().draw("tickets"), |_, _| {});
+}
+
+#[test]
+fn a_fenced_early_commit_is_not_taken_for_a_rivals_equal_one() {
+    draw_behind_a_lost_record(txn().draw("tickets"), |_, _| {});
+}
+
+#[test]
+fn an_early_commit_that_is_lost_with_its_hub_is_not_taken_for_a_rivals_equal_one() {
+    draw_behind_a_lost_record(txn().draw("tickets"), |story, hub| {
+        let (_, [alice]) = cell(story, 0);
+        story.pause(alice);
+        story.kill(hub);
+    });
+}

@@ -30,10 +30,14 @@ impl Txn {
         }
         let handing = match self.hold() {
             Hold::Snapshot { kept_as_of: Some(_), .. } => Handing::KeptSnapshot,
+            _ if self.has_refused_writes() => Handing::Refused,
             _ => Handing::Plain,
         };
         let (id, call) = match &self.run {
-            Some(run) => (run.id, Call::Resume(run.id, given, handing)),
+            Some(run) => {
+                assert!(!run.awaits_own_writes, "a run goes on only once its early writes are acknowledged");
+                (run.id, Call::Resume(run.id, given, handing))
+            }
             None => {
                 let id = self.next_run_id();
                 let thread = if self.uses_token { Thread::Own } else { Thread::Shared };
@@ -57,7 +61,7 @@ impl Txn {
     }
 
     /// Takes the writes of a run that waits for a confirmation. From here on the run is judged as if it had
-    /// read them. So if their record is lost, it starts over, and they are never recorded twice.
+    /// read them. If their record is lost, it starts over, so they are never recorded twice.
     pub fn take_early_writes(&mut self) -> Vec<(ObjectId, Value)> {
         let mut run = self.run.take().expect("only a run confirms");
         let (
@@ -70,6 +74,8 @@ impl Txn {
         let writes = std::mem::take(writes);
         write_into(objects, &writes);
         (run.given, run.given_bytes) = (None, bytes_of(objects));
+        assert!(!run.awaits_own_writes, "a run whose early writes were lost makes no further record");
+        run.awaits_own_writes = !writes.is_empty();
         self.run = Some(run);
         writes
     }
@@ -90,23 +96,24 @@ impl Txn {
         }
     }
 
-    /// Its record will never be accepted.
+    /// Its record will never be acknowledged. The hub may have accepted it all the same.
     #[cold]
     pub fn lose_record(&mut self, shelf: &Shelf) {
         self.record = None;
-        if let Some(run) = &mut self.run
-            && let RunState::Shelved(mark) = run.state
-        {
+        let Some(run) = &mut self.run else { return };
+        run.is_outdated |= run.awaits_own_writes;
+        if let RunState::Shelved(mark) = run.state {
             let (given, read, writes) = shelf.take(mark);
             (run.given, run.read, run.state) = (Some(given), read, RunState::Finished(writes));
         }
     }
 
-    /// What its run has read is now durable.
+    /// What its run has read is now durable, and so is what its record wrote.
     pub fn resume_confirmed(&mut self, cx: &mut Context) {
         let waited = self.lap(cx.now);
         self.trace.log += waited;
         if let Some(run) = &mut self.run {
+            run.awaits_own_writes = false;
             run.confirmations += 1;
             if run.confirmations > FREE_CONFIRMATIONS {
                 run.spent += waited;

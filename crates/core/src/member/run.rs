@@ -6,6 +6,9 @@
 //!
 //! Objects may have been written and written back meanwhile, which only a clock can tell. So a run that has used the
 //! time also starts over if it has them again [too late](Run::is_overtaken).
+//!
+//! Values cannot tell whether a run's own writes were committed, since a rival may have written the same bytes. So a run
+//! outlives a record with writes only by that record's acknowledgement.
 
 use super::hold::Hold;
 use super::shelf::ShelfMark;
@@ -33,6 +36,8 @@ pub(super) struct Run {
     pub strays: u8,
     /// It may make no further record.
     pub is_outdated: bool,
+    /// It has been given writes of its own whose record has not been acknowledged.
+    pub awaits_own_writes: bool,
     /// Its next record must come after no write that is later than this.
     pub stands_until: Time,
     /// When it last had objects again that others could have written. Zero until then.
@@ -86,6 +91,7 @@ impl Run {
             was_supplied: false,
             strays: 0,
             is_outdated: false,
+            awaits_own_writes: false,
             stands_until: Time::NEVER,
             regained_at: Time(0),
             is_shielded,

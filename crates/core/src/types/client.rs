@@ -167,6 +167,8 @@ pub enum Handing {
     /// More of that snapshot: only what it asked for. It keeps all that it had. If its next step is a `Need`, that may
     /// leave out of `read` what an earlier one has listed.
     Piece,
+    /// All that it has, after a `Confirm` whose writes a full cluster has refused.
+    Refused,
 }
 
 /// A run stays on the thread that began it, where a long body can hold it up until it has to start over.
@@ -193,7 +195,7 @@ pub enum Step {
     /// It is about to reveal what it has read, and keeps its turn meanwhile. `Resume` comes once all of that
     /// is durable, and was still current at some moment after this step. `writes`, which are among `read`,
     /// are committed with it, at most once, and stand whatever becomes of the transaction.
-    /// If a full cluster refuses them, `Resume` brings the objects as they were.
+    /// A `Resume` says that they were acknowledged, unless it is [`Handing::Refused`].
     Confirm { read: Vec<ObjectId>, writes: Vec<(ObjectId, Value)> },
     /// It returned. A body that failed or panicked finishes with no writes: its error reveals state, so it
     /// commits like any reader. `writes` may name objects that it was not given, each once.

@@ -6,6 +6,7 @@
 use super::{Outcome, Real};
 use harbor_core::client::{Handing, Mode, Objects, ProcedureId, Reads, RunId, Step, Trace, Want, Wants};
 use harbor_core::{NodeId, ObjectId, Time, Value};
+use std::borrow::Cow;
 use std::time::Duration;
 
 pub trait Body: Sized {
@@ -51,7 +52,8 @@ pub struct Missing(Lack);
 
 enum Lack {
     Object(Want),
-    Confirmation,
+    /// With the writes that it commits early.
+    Confirmation(Objects),
     /// For so long at most.
     Change(Option<Duration>),
 }
@@ -71,7 +73,12 @@ impl Tx<'_> {
 
     /// Waits until all that it has read is durable, and was still current at some moment after the call.
     pub fn confirm(&mut self) -> Result<(), Missing> {
-        self.confirmed = self.confirmed.checked_sub(1).ok_or(Missing(Lack::Confirmation))?;
+        self.commit_early(Objects::new())
+    }
+
+    /// Confirms, and commits these sorted writes to objects that it has read. It goes on seeing what it found there.
+    pub fn commit_early(&mut self, writes: Objects) -> Result<(), Missing> {
+        self.confirmed = self.confirmed.checked_sub(1).ok_or(Missing(Lack::Confirmation(writes)))?;
         Ok(())
     }
 
@@ -152,6 +159,8 @@ struct Run {
     state: RunState,
     worked: Duration,
     confirmed: u32,
+    /// What it found in the objects that it has written early. Each play must find that again.
+    overwritten: Objects,
 }
 
 enum RunState {
@@ -210,7 +219,7 @@ impl<B: Body> Open<B> {
                 self.pieces.dedup();
                 return self.pieces.clone();
             }
-            Handing::Piece | Handing::Plain => {}
+            Handing::Piece | Handing::Plain | Handing::Refused => {}
         }
         objects
     }
@@ -224,7 +233,13 @@ impl<B: Body> Open<B> {
         assert!(self.run.is_none(), "{id:?} starts, but the run before was not abandoned");
         self.runs += 1;
         self.most_runs_in_a_row = self.most_runs_in_a_row.max(self.runs - self.runs_before_last_wait);
-        self.run = Some(Run { id, state: RunState::Working, worked: Duration::ZERO, confirmed: 0 });
+        self.run = Some(Run {
+            id,
+            state: RunState::Working,
+            worked: Duration::ZERO,
+            confirmed: 0,
+            overwritten: Objects::new(),
+        });
     }
 
     pub fn resume(&mut self, now: Time, id: RunId, objects: &Objects) -> Played {
@@ -324,10 +339,11 @@ impl<B: Body> Open<B> {
         debug_assert!(objects.is_sorted_by(|a, b| a.0 < b.0), "a body's objects are not sorted");
         self.stepped_at = now;
         let run = self.run.as_mut().expect("only a run is played");
+        let as_found = with_writes(objects, &run.overwritten);
         let mut tx = Tx {
             now,
             confirmed: run.confirmed,
-            objects,
+            objects: &as_found,
             read: Vec::with_capacity(objects.len()),
             writes: Vec::new(),
             work: Duration::ZERO,
@@ -336,23 +352,38 @@ impl<B: Body> Open<B> {
         let Tx { mut read, writes, work, .. } = tx;
         read.sort_unstable();
         read.dedup();
+        let seen = |objects: &Objects| {
+            objects.iter().filter(|(object, _)| read.binary_search(object).is_ok()).cloned().collect()
+        };
         let (next, step) = match result {
             Ok(()) => (RunState::Finished, Step::Finished { read, writes }),
             Err(Missing(Lack::Change(at_most))) => (RunState::Working, Step::Wait { read, at_most }),
-            Err(Missing(lack)) => {
-                let want = if let Lack::Object(want) = lack { Some(want) } else { None };
-                let seen = objects.iter().filter(|(object, _)| read.binary_search(object).is_ok()).cloned();
-                let waiting = RunState::Waiting(seen.collect(), want.map(|want| want.object));
-                match want {
-                    Some(want) => (waiting, Step::Need { read, wants: Wants::from_elem(want, 1) }),
-                    None => (waiting, Step::Confirm { read, writes: Vec::new() }),
-                }
+            Err(Missing(Lack::Object(want))) => {
+                let waiting = RunState::Waiting(seen(objects), Some(want.object));
+                (waiting, Step::Need { read, wants: Wants::from_elem(want, 1) })
+            }
+            Err(Missing(Lack::Confirmation(writes))) => {
+                let is_written = |object| find(&writes, object).or(find(&run.overwritten, object)).is_some();
+                run.overwritten =
+                    as_found.iter().filter(|(object, _)| is_written(*object)).cloned().collect();
+                (
+                    RunState::Waiting(seen(&with_writes(objects, &writes)), None),
+                    Step::Confirm { read, writes },
+                )
             }
         };
         run.state = RunState::Working;
         let after = work - std::mem::replace(&mut run.worked, work);
         Played { run: run.id, step, after, next }
     }
+}
+
+fn with_writes<'a>(objects: &'a Objects, writes: &Objects) -> Cow<'a, Objects> {
+    if writes.is_empty() {
+        return Cow::Borrowed(objects);
+    }
+    let written = objects.iter().map(|(id, value)| (*id, find(writes, *id).unwrap_or(value).clone()));
+    Cow::Owned(written.collect())
 }
 
 fn find(objects: &Objects, object: ObjectId) -> Option<&Value> {
