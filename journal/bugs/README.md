@@ -409,3 +409,9 @@ About 7% more processor time, where it was 2% up to f339f93. No change in the wa
 At f339f93 the host was busy during the first three runs. In the quiet ones, the log's p99 was 59 ms against 60 and 61.
 At 8145cce it was busy during the last three, when the cores waited for it for 458, 351 and 206 s in all. In the worst, which had the fixes, 1.3% of the transactions missed their deadline. No other run refused any.
 At e4d223f it was busy during the first two.
+
+## Found in 370d2925 and since
+| | What went wrong | |
+|--:|---|---|
+| [800](800-early-commit-by-equal-bytes.md) | `commit_retaining` says `Ok` for writes that never committed | fixed |
+| [849](849-dropped-future-is-applied.md) | A future that is dropped at a full node is applied | fixed |

@@ -37,6 +37,11 @@ impl Client {
         self.member.submit(&mut self.cx, declared, reads, within, call)
     }
 
+    /// Whether all places are taken, so that the next transaction will wait for one.
+    pub fn is_full(&self) -> bool {
+        self.member.is_full(&self.cx)
+    }
+
     /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
     pub fn withdraw(&mut self, now: Time, unwanted: &[TxnId]) {
         self.cx.advance(now);

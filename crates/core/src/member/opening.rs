@@ -44,6 +44,10 @@ impl LocalMember {
         Ok(id)
     }
 
+    pub fn is_full(&self, cx: &Context) -> bool {
+        self.places.is_full(cx)
+    }
+
     /// Ends those of these transactions that still wait for room, as if their deadlines had passed.
     pub fn withdraw(&mut self, cx: &mut Context, unwanted: &[TxnId]) {
         let unwanted = Set::from_iter(unwanted.iter().copied());

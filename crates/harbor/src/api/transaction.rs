@@ -211,12 +211,10 @@ impl<'a> Transaction<'a> {
     ) -> Pending<U> {
         let (mut pending, fulfil) = Pending::new();
         self.cancels[1] = Some(pending.cancel.clone());
-        let id = self.node.capacity.is_full().then(Arc::<OnceLock<TxnId>>::default);
-        if let Some(id) = id.clone() {
-            let inbox = self.node.runtime.inbox.clone();
-            pending.if_dropped(move || inbox.post(Input::Withdraw(id)));
-        }
-        self.send(id, body, move |result, trace| fulfil(ended(result), trace));
+        let (id, inbox) = (Arc::<OnceLock<TxnId>>::default(), self.node.runtime.inbox.clone());
+        let withdrawn = id.clone();
+        pending.if_dropped(move || inbox.post(Input::Withdraw(withdrawn)));
+        self.send(Some(id), body, move |result, trace| fulfil(ended(result), trace));
         pending
     }
 

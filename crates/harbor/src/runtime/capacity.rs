@@ -21,7 +21,10 @@ pub(crate) struct Capacity {
 }
 
 /// Counts one transaction, until it is dropped.
-pub(crate) struct Permit(Arc<Capacity>);
+pub(crate) struct Permit {
+    capacity: Arc<Capacity>,
+    pub is_over_limit: bool,
+}
 
 impl Capacity {
     pub fn taken(&self) -> usize {
@@ -47,18 +50,17 @@ impl Capacity {
     }
 
     pub fn take(self: &Arc<Capacity>) -> Permit {
-        self.taken.fetch_add(1, SeqCst);
-        Permit(self.clone())
+        Permit { capacity: self.clone(), is_over_limit: self.taken.fetch_add(1, SeqCst) >= LIMIT }
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let taken = self.0.taken.fetch_sub(1, SeqCst);
-        let ends_round = taken >= LIMIT && self.0.ended.fetch_add(1, SeqCst) % LIMIT == LIMIT - 1;
+        let taken = self.capacity.taken.fetch_sub(1, SeqCst);
+        let ends_round = taken >= LIMIT && self.capacity.ended.fetch_add(1, SeqCst) % LIMIT == LIMIT - 1;
         if taken == LIMIT || ends_round {
-            let _lock = self.0.lock.lock();
-            self.0.freed.notify_all();
+            let _lock = self.capacity.lock.lock();
+            self.capacity.freed.notify_all();
         }
     }
 }

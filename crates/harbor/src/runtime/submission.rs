@@ -27,7 +27,7 @@ pub(crate) struct Submission {
     /// When its caller handed it over. It may then have waited for a tick.
     pub since: Time,
     pub deadline: Option<Time>,
-    /// Where to put its id, if it may be withdrawn.
+    /// Where to put its id if it comes to a full node, and so may be withdrawn.
     pub id: Option<Arc<OnceLock<TxnId>>>,
     pub permit: Option<Permit>,
     pub cancels: [Option<Cancel>; 2],

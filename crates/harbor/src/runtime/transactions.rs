@@ -21,12 +21,14 @@ impl Driver {
         let declared = std::mem::take(&mut submission.declared);
         submission.call.take_if(|_| submission.restore_alert.as_ref().is_some_and(Alert::is_raised));
         let within = submission.deadline.map(|deadline| deadline - now);
+        let is_over_limit = submission.permit.as_ref().is_some_and(|permit| permit.is_over_limit);
+        let id = submission.id.take().filter(|_| is_over_limit || self.client_mut().is_full());
         let accepted = self.guarded(|driver| {
             driver.client_mut().submit(now, declared, submission.reads, within, submission.call.clone())
         });
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {
-                submission.id.take().inspect(|id| _ = id.set(txn));
+                id.inspect(|id| _ = id.set(txn));
                 if open.submission.is_withdrawable {
                     open.withdrawal =
                         open.submission.cancels[0].clone().map(|it| subscribe(it, &self.inbox, txn));

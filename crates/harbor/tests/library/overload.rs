@@ -75,6 +75,20 @@ fn a_full_node_keeps_nothing_that_nobody_waits_for() {
 }
 
 #[test]
+fn a_future_that_is_dropped_while_all_places_are_taken_is_not_applied() {
+    const PLACES: usize = 8192;
+    let mut cluster = stalled();
+    let node = cluster.nodes[0].clone();
+    let moor = |ship: usize| node.transaction().writes([ship.to_string()]).run_async(|_| Ok(()));
+    let earlier = Vec::from_iter((1..PLACES).map(moor));
+    (0..10).for_each(|_| drop(book(&node)));
+    cluster.start_others();
+    earlier.into_iter().for_each(|pending| pending.wait().unwrap());
+    eventually(|| node.internal().status().open_txns == 0);
+    assert_eq!(read(&node, "berth"), Some(1), "only the first had a place");
+}
+
+#[test]
 fn a_transaction_that_misses_its_deadline_is_not_applied() {
     let mut cluster = stalled();
     let (node, has_run) = (cluster.nodes[0].clone(), Arc::new(AtomicBool::new(false)));
