@@ -127,6 +127,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Three copies](three-copies.md) | What the first promise costs, measured |
 | [Syncing](syncing.md), [shared flushes](shared-flushes.md), [lending](lending.md) | What a sync costs, and how we know that it happened |
 | [Scrubbing](scrubbing.md) | Finding damage before the data is needed |
+| [Addresses and seals](record-addresses.md) | Telling a misplaced record or a wrong fragment from a right one |
 
 | Failures | |
 |---|---|

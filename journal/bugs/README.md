@@ -414,4 +414,5 @@ At e4d223f it was busy during the first two.
 | | What went wrong | |
 |--:|---|---|
 | [800](800-early-commit-by-equal-bytes.md) | `commit_retaining` says `Ok` for writes that never committed | fixed |
+| [803](803-neighbours-record-changes-values.md) | A neighbour's record passes every check, and changes values | fixed |
 | [849](849-dropped-future-is-applied.md) | A future that is dropped at a full node is applied | fixed |

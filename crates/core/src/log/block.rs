@@ -3,14 +3,20 @@
 //! A *block* is what one hub logs in one epoch: the writes that it accepted, and entries of its checkpoints.
 //! A *fragment batch* is one member's fragments of all blocks of an epoch, each headed by its block's length.
 //! Neither says who made a block or how objects were sharded, so any later view can read them.
+//!
+//! A block that is not empty ends with its *seal*: a checksum of its epoch and its bytes, made before it is coded.
 
-use super::code::fragment_len;
+use super::code::{fragment_len, is_replicated};
 use crate::types::messages::{CheckpointEntry, ShardUpdate, Write};
-use crate::types::{Epoch, ObjectId, Value};
+use crate::types::{Epoch, Format, ObjectId, Value};
 use std::cmp::Reverse;
 
 /// The tag of a checkpoint's entry that has the epoch of the one before it. No entry belongs to epoch 0.
 const SAME_EPOCH: u64 = 1;
+
+/// The blocks of a log of an earlier format have no seals.
+pub(super) const SEALED_FROM: Format = Format(30);
+const SEAL_BYTES: usize = 4;
 
 /// About how many bytes an object with this value takes in a block.
 pub(super) fn weight(value: &Value) -> usize {
@@ -44,6 +50,29 @@ pub(super) fn add_checkpoint(block: &mut Vec<u8>, entries: &[CheckpointEntry]) {
 fn add(block: &mut Vec<u8>, object: ObjectId, tag: u64, value: &Value) {
     block.extend_from_slice(&object.0.to_le_bytes());
     postcard::to_io(&(tag, value), block).expect("a vector takes any write");
+}
+
+pub(super) fn seal(block: &mut Vec<u8>, epoch: Epoch) {
+    if !block.is_empty() {
+        block.reserve_exact(SEAL_BYTES);
+        block.extend(seal_of(block, epoch));
+    }
+}
+
+pub(super) fn seal_holds(block: &[u8], epoch: Epoch) -> bool {
+    block.split_last_chunk().map_or(block.is_empty(), |(bytes, seal)| *seal == seal_of(bytes, epoch))
+}
+
+pub(super) fn unseal(block: &mut Vec<u8>) {
+    block.truncate(block.len().saturating_sub(SEAL_BYTES));
+}
+
+fn seal_of(bytes: &[u8], epoch: Epoch) -> [u8; SEAL_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&epoch.0.to_le_bytes());
+    hasher.update(bytes);
+    // A CRC of bytes that end with their own CRC is the same whatever they are. A record's must not be blind like that.
+    hasher.finalize().wrapping_mul(0x9E37_79B1).to_le_bytes()
 }
 
 /// Makes the updates of the wanted shards from all blocks of one epoch. `by_shard` has a place for every shard.
@@ -82,6 +111,11 @@ pub(super) fn unpack<'a>(batch: &mut &'a [u8], k: usize) -> Option<(usize, &'a [
     let (fragment, rest) = rest.split_at_checked(fragment_len(block_len, k))?;
     *batch = rest;
     Some((block_len, fragment))
+}
+
+/// The lengths of those blocks of a fragment batch that are not replicated.
+pub(super) fn coded_lens(mut batch: &[u8], k: usize) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || Some(unpack(&mut batch, k)?.0)).filter(move |&len| !is_replicated(len, k))
 }
 
 fn put_len(bytes: &mut Vec<u8>, len: usize) {

@@ -83,6 +83,21 @@ impl Coder {
     }
 }
 
+/// All `n` fragments of a block, in one go.
+pub(super) fn encode(block: &[u8], k: usize, n: usize) -> Vec<Vec<u8>> {
+    if is_replicated(block.len(), k) {
+        return vec![block.to_vec(); n];
+    }
+    let len = fragment_len(block.len(), k);
+    let (mut coder, mut fragments) = (Coder::default(), vec![vec![0; len]; n]);
+    for start in (0..len).step_by(ENCODE_STRIP) {
+        let put =
+            |index: usize, strip: &[u8]| fragments[index][start..][..strip.len()].copy_from_slice(strip);
+        coder.encode_strip(block, (k, n), start, put).expect("the code supports any cluster's size");
+    }
+    fragments
+}
+
 /// Coding n fragments takes about as many factors, whose tables lie all over the 8 MiB, and are cold by the next epoch.
 fn prefetch_factors(n: usize) {
     let products = tables::get_mul128();
@@ -179,16 +194,8 @@ mod tests {
             let mut indexes: Vec<usize> = (0..n).collect();
             rng.shuffle(&mut indexes);
             let mut rows: Vec<Row> = indexes[..k].iter().map(|&index| Row { index, bytes: vec![] }).collect();
-            let mut coder = Coder::default();
             for block in &blocks {
-                let len = fragment_len(block.len(), k);
-                let mut fragments = vec![vec![0; len]; n];
-                for start in (0..len).step_by(ENCODE_STRIP) {
-                    let put = |index: usize, strip: &[u8]| {
-                        fragments[index][start..][..strip.len()].copy_from_slice(strip)
-                    };
-                    coder.encode_strip(block, (k, n), start, put).unwrap();
-                }
+                let fragments = encode(block, k, n);
                 rows.iter_mut().for_each(|row| row.bytes.extend(&fragments[row.index]));
             }
             assert!(decode(rows, &lens, n).unwrap() == blocks, "{k} of {n}");

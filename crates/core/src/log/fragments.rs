@@ -1,102 +1,243 @@
 //! From members' fragment batches back to the blocks that they were made of.
+//!
+//! Invariant: a block that was sealed is handed on only if its seal holds. If it does not, other members' fragments are
+//! tried. Once some rebuild that epoch, coding it again shows whose were wrong.
 
 use super::block;
 use super::code::{self, Row};
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Epoch, NodeId};
 
+/// How many choices of members are drawn, for when several are wrong.
+const DRAWS: usize = 256;
+
 /// What some members hold of the same epochs.
 pub(super) struct Fragments {
+    first: Epoch,
+    epochs: usize,
     /// Their code: any k of so many members.
     k: usize,
     coded_for: usize,
+    are_sealed: bool,
+    shares: Vec<Share>,
+    /// The place of an epoch that the first k shares do not rebuild, and how many other choices have failed.
+    search: Option<(usize, usize)>,
+}
+
+/// One member's batch of each epoch.
+struct Share {
+    member: NodeId,
+    index: usize,
+    batches: Vec<Vec<u8>>,
+}
+
+pub(super) type Blocks = Vec<Vec<u8>>;
+
+pub(super) enum Decoding {
     /// The blocks of each epoch.
-    epochs: Vec<Vec<Block>>,
-    /// From each member: the fragments of all coded blocks.
-    rows: Vec<Row>,
+    Done(Vec<Blocks>),
+    /// With the batches that this attempt has proved wrong.
+    Failed(Vec<(NodeId, Epoch)>),
 }
 
 #[derive(PartialEq)]
-enum Block {
-    Replicated(Vec<u8>),
+enum Block<'a> {
+    Replicated(&'a [u8]),
     Coded { len: usize },
 }
 
 impl Fragments {
     /// One member's batch of each epoch from `first` on, all in one view span of `point`.
-    pub fn of<'a>(
+    pub fn of(
         point: &RecoveryPoint,
         member: NodeId,
         first: Epoch,
-        batches: impl IntoIterator<Item = &'a [u8]>,
+        batches: Vec<Vec<u8>>,
     ) -> Option<Fragments> {
-        let (index, k) = (point.place_of(member, first)?, point.history.view_span_of(first)?.k);
-        let mut bytes = Vec::new();
-        let epochs = batches.into_iter().map(|batch| unpack(batch, k, &mut bytes)).collect::<Option<_>>()?;
-        Some(Fragments { k, coded_for: point.coded_for(first), epochs, rows: vec![Row { index, bytes }] })
+        Some(Fragments {
+            first,
+            epochs: batches.len(),
+            k: point.history.view_span_of(first)?.k,
+            coded_for: point.coded_for(first),
+            are_sealed: point.history.format >= block::SEALED_FROM,
+            shares: vec![Share { member, index: point.place_of(member, first)?, batches }],
+            search: None,
+        })
     }
 
-    /// Takes other members' fragments of the same blocks, as far as they are needed.
+    /// Takes other members' fragments of the same epochs.
     pub fn add(&mut self, other: Fragments) {
-        for row in other.rows {
-            let is_new = self.rows.iter().all(|known| known.index != row.index);
-            if !self.are_enough() && is_new && self.epochs == other.epochs {
-                self.rows.push(row);
+        for share in other.shares {
+            let is_new = self.shares.iter().all(|known| known.index != share.index);
+            if is_new && (self.first, self.epochs) == (other.first, other.epochs) {
+                self.shares.push(share);
+                self.search = self.search.map(|(place, _)| (place, 0));
             }
         }
     }
 
-    /// Takes further epochs, so that one call decodes them all. They are handed back unless the same members hold them.
-    pub fn append(&mut self, other: Fragments) -> Result<(), Fragments> {
-        if (self.k, self.coded_for) != (other.k, other.coded_for) || !self.members().eq(other.members()) {
-            return Err(other);
+    /// Whether there is a choice of members that [`Fragments::decode`] has yet to try.
+    pub fn may_decode(&self) -> bool {
+        let is_whole = |batch: &Vec<u8>| block::coded_lens(batch, self.k).next().is_none();
+        match (self.search, self.shares.first()) {
+            (_, None) => false,
+            (None, Some(first)) => self.shares.len() >= self.k || first.batches.iter().all(is_whole),
+            (Some((_, tried)), _) => tried < self.turns() + if self.spares() > 1 { DRAWS } else { 0 },
         }
-        self.epochs.extend(other.epochs);
-        self.rows.iter_mut().zip(other.rows).for_each(|(row, more)| row.bytes.extend(more.bytes));
-        Ok(())
     }
 
-    pub fn are_enough(&self) -> bool {
-        self.rows.len() == self.k || self.rows[0].bytes.is_empty()
-    }
-
-    /// The size of all the blocks.
+    /// About how much the next attempt decodes.
     pub fn bytes(&self) -> usize {
-        let len = |block: &Block| match block {
-            Block::Replicated(bytes) => bytes.len(),
-            Block::Coded { len } => *len,
-        };
-        self.epochs.iter().flatten().map(len).sum()
+        let batches = self.shares.first().map_or(&[][..], |share| &share.batches[self.places()]);
+        let coded = batches.iter().flat_map(|batch| block::coded_lens(batch, self.k));
+        coded.sum::<usize>().max(batches.iter().map(Vec::len).sum())
     }
 
-    /// The blocks of each epoch, from [enough](Fragments::are_enough) members.
-    pub fn decode(self) -> Option<Vec<Vec<Vec<u8>>>> {
-        let len_if_coded = |block: &Block| if let Block::Coded { len } = block { Some(*len) } else { None };
-        let lens: Vec<usize> = self.epochs.iter().flatten().filter_map(len_if_coded).collect();
+    /// One attempt, of no more than one decoding. Call it only if it [may](Fragments::may_decode).
+    pub fn decode(&mut self) -> Decoding {
+        match (self.rebuild(&self.choose()), self.search) {
+            (Ok(mut epochs), None) => {
+                epochs.iter_mut().flatten().filter(|_| self.are_sealed).for_each(block::unseal);
+                return Decoding::Done(epochs);
+            }
+            (Ok(epochs), Some((place, _))) => return Decoding::Failed(self.drop_wrong(place, &epochs[0])),
+            (Err(place), None) => self.search = Some((place, 0)),
+            (Err(place), Some((_, tried))) => self.search = Some((place, tried + 1)),
+        }
+        Decoding::Failed(Vec::new())
+    }
+
+    /// Those of the epochs that the next attempt is for.
+    fn places(&self) -> std::ops::Range<usize> {
+        self.search.map_or(0..self.epochs, |(place, _)| place..place + 1)
+    }
+
+    fn epoch_at(&self, place: usize) -> Epoch {
+        Epoch(self.first.0 + place as u64)
+    }
+
+    fn spares(&self) -> usize {
+        self.shares.len().saturating_sub(self.k)
+    }
+
+    /// So many choices leave out each member once, which is enough if only one is wrong.
+    fn turns(&self) -> usize {
+        self.shares.len().div_ceil(self.spares().max(1))
+    }
+
+    fn choose(&self) -> Vec<&Share> {
+        let mut shares = Vec::from_iter(&self.shares);
+        match self.search {
+            None => {}
+            Some((_, tried)) if tried < self.turns() => {
+                shares.rotate_left((tried + 1) * self.spares().max(1) % self.shares.len())
+            }
+            Some((_, tried)) => fastrand::Rng::with_seed(tried as u64).shuffle(&mut shares),
+        }
+        shares.truncate(self.k);
+        shares
+    }
+
+    /// The blocks, with their seals. Or else the place of an epoch that these shares do not rebuild.
+    fn rebuild(&self, shares: &[&Share]) -> Result<Vec<Blocks>, usize> {
+        let mut rows =
+            Vec::from_iter(shares.iter().map(|share| Row { index: share.index, bytes: Vec::new() }));
+        let (mut epochs, mut lens) = (Vec::new(), Vec::new());
+        for place in self.places() {
+            let mut unpacked = shares
+                .iter()
+                .zip(&mut rows)
+                .map(|(it, row)| unpack(&it.batches[place], self.k, &mut row.bytes));
+            let blocks = unpacked.next().flatten();
+            lens.extend(block::coded_lens(&shares[0].batches[place], self.k));
+            let agree = unpacked.all(|other| other == blocks) && (lens.is_empty() || shares.len() == self.k);
+            epochs.push(blocks.filter(|_| agree).ok_or(place)?);
+        }
         let decoded =
-            if lens.is_empty() { Vec::new() } else { code::decode(self.rows, &lens, self.coded_for).ok()? };
-        let mut decoded = decoded.into_iter();
-        let mut bytes_of =
-            |block| if let Block::Replicated(bytes) = block { Some(bytes) } else { decoded.next() };
-        self.epochs.into_iter().map(|blocks| blocks.into_iter().map(&mut bytes_of).collect()).collect()
+            if lens.is_empty() { Ok(Vec::new()) } else { code::decode(rows, &lens, self.coded_for) };
+        let mut decoded = decoded.unwrap_or_default().into_iter();
+        let checked = self.places().zip(epochs).map(|(place, blocks)| {
+            let blocks = blocks.into_iter().map(|block| {
+                let bytes =
+                    if let Block::Replicated(it) = block { Some(it.to_vec()) } else { decoded.next() };
+                bytes.filter(|bytes| !self.are_sealed || block::seal_holds(bytes, self.epoch_at(place)))
+            });
+            blocks.collect::<Option<_>>().ok_or(place)
+        });
+        checked.collect()
     }
 
-    fn members(&self) -> impl Iterator<Item = usize> {
-        self.rows.iter().map(|row| row.index)
+    /// Drops each share whose batch is not what these blocks make. Without a seal, nothing proves which side is wrong.
+    fn drop_wrong(&mut self, place: usize, blocks: &Blocks) -> Vec<(NodeId, Epoch)> {
+        let mut batches = vec![Vec::new(); self.coded_for];
+        for block in blocks {
+            for (batch, fragment) in batches.iter_mut().zip(code::encode(block, self.k, self.coded_for)) {
+                block::pack(batch, block.len(), &fragment);
+            }
+        }
+        self.search = None;
+        let (epoch, is_proof) =
+            (self.epoch_at(place), self.are_sealed && blocks.iter().any(|it| !it.is_empty()));
+        let wrong = self.shares.extract_if(.., |share| share.batches[place] != batches[share.index]);
+        wrong.filter(|_| is_proof).map(|share| (share.member, epoch)).collect()
     }
 }
 
 /// The blocks in a fragment batch. The fragments of those that are coded go on the end of `row`.
-fn unpack(mut batch: &[u8], k: usize, row: &mut Vec<u8>) -> Option<Vec<Block>> {
+fn unpack<'a>(mut batch: &'a [u8], k: usize, row: &mut Vec<u8>) -> Option<Vec<Block<'a>>> {
     let mut blocks = Vec::new();
     while !batch.is_empty() {
         let (len, fragment) = block::unpack(&mut batch, k)?;
         if code::is_replicated(len, k) {
-            blocks.push(Block::Replicated(fragment.to_vec()));
+            blocks.push(Block::Replicated(fragment));
         } else {
             row.extend_from_slice(fragment);
             blocks.push(Block::Coded { len });
         }
     }
     Some(blocks)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wrong_fragments_are_passed_over_and_only_their_members_are_named() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (k, n, wrong) in [(1, 3, 1), (2, 7, 1), (2, 7, 3), (4, 15, 7), (40, 160, 2)] {
+            let epochs = [[0, 30, 1000], [9000, 0, 5]]
+                .map(|lens| lens.map(|len| Vec::from_iter((0..len).map(|_| rng.u8(..)))).to_vec());
+            let mut members = (0..n).map(|index| {
+                let mut batches = vec![Vec::new(); 2];
+                for (place, mut block) in
+                    (0..2).flat_map(|it| epochs[it].iter().map(move |b| (it, b.clone())))
+                {
+                    block::seal(&mut block, Epoch(7 + place as u64));
+                    block::pack(&mut batches[place], block.len(), &code::encode(&block, k, n)[index]);
+                }
+                batches[1][10 + index] ^= u8::from(index < wrong);
+                let shares = vec![Share { member: NodeId(index as u16), index, batches }];
+                Fragments {
+                    first: Epoch(7),
+                    epochs: 2,
+                    k,
+                    coded_for: n,
+                    are_sealed: true,
+                    shares,
+                    search: None,
+                }
+            });
+            let (mut fragments, mut named) = (members.next().unwrap(), Vec::new());
+            let decoded = loop {
+                match fragments.may_decode().then(|| fragments.decode()) {
+                    None => fragments.add(members.next().expect("enough are right")),
+                    Some(Decoding::Failed(more)) => named.extend(more),
+                    Some(Decoding::Done(decoded)) => break decoded,
+                }
+            };
+            assert!(decoded == epochs, "{k} of {n}");
+            assert_eq!(named, Vec::from_iter((0..wrong).map(|index| (NodeId(index as u16), Epoch(8)))));
+        }
+    }
 }

@@ -32,7 +32,8 @@ impl Scatter {
     }
 
     /// Sends each hub `heading`, filled with its cell's fragments of the block.
-    pub fn send(&mut self, cx: &mut Context, view: &View, heading: CellFragments, block: Vec<u8>) {
+    pub fn send(&mut self, cx: &mut Context, view: &View, heading: CellFragments, mut block: Vec<u8>) {
+        super::block::seal(&mut block, heading.epoch);
         cx.note_copied(block.len());
         self.queue.push_back((heading, block));
         self.resume(cx, view);

@@ -73,6 +73,7 @@ rare_events! {
     CheckpointFinished: "log: a checkpoint finished",
     FetchTimedOut: "log: a fetch timed out",
     FragmentRottedOnDisk: "log: a fragment rotted on disk",
+    FragmentRefuted: "log: an intact record held a wrong fragment",
     HomeCopiedTable: "log: a home copied a table",
     HomeOwnTableNoUse: "log: a home's own table was of no use",
     HubWritesForMembers: "log: a hub writes for its members",

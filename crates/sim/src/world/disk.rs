@@ -292,9 +292,9 @@ impl Disk {
         found
     }
 
-    pub fn blank_start(&mut self, file: File, len: usize) {
+    pub fn overwrite(&mut self, file: File, offset: u64, bytes: Vec<u8>) {
         let extents = self.files.0.get_mut(&file).and_then(|contents| contents.synced.as_mut());
-        extents.expect("the file is on the disk").write(0, vec![0; len].into());
+        extents.expect("the file is on the disk").write(offset, bytes.into());
     }
 
     pub fn files(&self) -> &Files {
@@ -316,8 +316,17 @@ impl Files {
         self.0[&file].read(0, self.0[&file].len() as usize)
     }
 
+    /// The file, the offset and the contents of the first page that has these bytes.
+    pub fn page_with(&self, bytes: &[u8]) -> Option<(File, u64, Vec<u8>)> {
+        self.0.keys().find_map(|&file| {
+            let at = self.read(file).windows(bytes.len()).position(|here| here == bytes)?;
+            let offset = (at / ALIGN * ALIGN) as u64;
+            Some((file, offset, self.0[&file].read(offset, ALIGN)))
+        })
+    }
+
     pub fn contains(&self, bytes: &[u8]) -> bool {
-        self.0.keys().any(|&file| self.read(file).windows(bytes.len()).any(|here| here == bytes))
+        self.page_with(bytes).is_some()
     }
 
     pub fn bytes(&self) -> u64 {

@@ -256,9 +256,14 @@ impl<B: Body> World<B> {
 
     /// Turns the first `len` bytes of a file to zeros.
     pub fn blank_start(&mut self, id: NodeId, file: File, len: usize) {
+        self.misdirect_write(id, file, 0, vec![0; len]);
+    }
+
+    /// Puts these bytes in a file, behind the node's back.
+    pub fn misdirect_write(&mut self, id: NodeId, file: File, offset: u64, bytes: Vec<u8>) {
         let machine = self.machine_mut(id);
         machine.was_spoiled = true;
-        machine.disk.blank_start(file, len);
+        machine.disk.overwrite(file, offset, bytes);
     }
 
     pub fn set_disk_trouble(&mut self, id: NodeId, trouble: Option<DiskTrouble>) {

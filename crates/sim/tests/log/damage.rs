@@ -1,8 +1,8 @@
 //! A node gives up a fragment only on proof of damage, and never gives up an acknowledged write in silence.
 
 use crate::*;
-use harbor_core::MessageKind;
 use harbor_core::trouble::Trouble;
+use harbor_core::{MessageKind, Rare};
 use harbor_sim::{DiskTrouble, ms};
 
 #[test]
@@ -91,4 +91,53 @@ fn power_cuts_in_resumed_segments_lose_nothing() {
             count = found;
         }
     }
+}
+
+/// Node 0 of seven has the first half of a block. That page goes to the same place on the `victims`, by way of `change`.
+fn with_misplaced_page(victims: &[u16], change: impl Fn(&mut [u8], u16)) -> Story {
+    const VALUE: i64 = 0x1122_3344_5566_7788;
+    let mut story = Story::new(7);
+    assert_eq!(story.view().k, 2);
+    let names = Vec::from_iter((0..20).map(|number| format!("berth{number}")));
+    story.commit(NodeId(0), names.iter().fold(txn(), |txn, name| txn.set(name, VALUE)));
+    (0..3).for_each(|_| _ = story.commit(NodeId(0), txn().add("crane", 1)));
+    story.run_for(ms(100));
+    cut_all_power(&mut story);
+    for &victim in victims {
+        let (file, offset, mut page) = story.save_disk(NodeId(0)).page_with(&VALUE.to_le_bytes()).unwrap();
+        change(&mut page, victim);
+        story.misdirect_write(NodeId(victim), file, offset, page);
+    }
+    start_all(&mut story);
+    names.iter().for_each(|name| story.expect(name, VALUE));
+    story
+}
+
+fn damaged_nodes(story: &Story) -> Vec<u16> {
+    story.nodes().into_iter().filter(|&id| status(story, id).damaged_batches > 0).map(|id| id.0).collect()
+}
+
+#[test]
+fn a_neighbours_record_changes_no_value() {
+    for victim in 1..7 {
+        let story = with_misplaced_page(&[victim], |_, _| {});
+        assert_eq!(story.reached(Rare::FragmentRefuted), 0, "node {victim} took the record for its own");
+    }
+}
+
+#[test]
+fn a_wrong_fragment_in_an_intact_record_is_passed_over_and_its_node_named() {
+    let readdress = |page: &mut [u8], node: u16| {
+        page[16..18].copy_from_slice(&node.to_le_bytes());
+        let len = u32::from_le_bytes(page[12..16].try_into().unwrap());
+        let checksum = crc32fast::hash(&page[8..len as usize]);
+        page[4..8].copy_from_slice(&checksum.to_le_bytes());
+    };
+    let mut named = Vec::new();
+    for victims in [&[1][..], &[2], &[3], &[1, 2, 3], &[4, 5, 6]] {
+        let damaged = damaged_nodes(&with_misplaced_page(victims, readdress));
+        assert!(damaged.iter().all(|node| victims.contains(node)), "{damaged:?} for {victims:?}");
+        named.extend(damaged);
+    }
+    assert!(!named.is_empty());
 }

@@ -213,7 +213,10 @@ impl Fanout {
             (ToFanout::Fetch(members, fetch), _) if from == view.root => {
                 self.fetches.ask(cx, members, &fetch)
             }
-            (ToFanout::Fetch(..), _) => {}
+            (ToFanout::Refute(member, epoch), _) if view.is_hub(from) => {
+                cx.send_now(member, ToLogServer::Refuted(epoch))
+            }
+            (ToFanout::Fetch(..) | ToFanout::Refute(..), _) => {}
             (ToFanout::Fetched(fetched), _) => self.fetches.pass_answer(cx, view, from, fetched),
             (ToFanout::Lacks(number), _) => self.fetches.give_up(cx, view, from, Some(number)),
         }

@@ -4,17 +4,19 @@
 use super::fetcher::window;
 use crate::context::Context;
 use crate::log::block;
-use crate::log::fragments::Fragments;
-use crate::types::messages::{Complaint, Fetch, Fetched, ShardUpdate, ToLoader};
+use crate::log::fragments::{Blocks, Decoding, Fragments};
+use crate::log::hub_of;
+use crate::types::messages::{Complaint, Fetch, Fetched, ShardUpdate, ToFanout, ToLoader, ToRoot};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, wire};
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Default)]
 pub(in crate::log) struct Decoder {
-    /// By the fetch's number. `None` once enough have come.
+    /// By the fetch's number. `None` once they are decoded.
     answers: BTreeMap<u32, Option<Answers>>,
-    ready: VecDeque<Answers>,
+    /// The numbers of those that may be decoded now.
+    ready: VecDeque<u32>,
 }
 
 struct Answers {
@@ -28,28 +30,45 @@ impl Decoder {
         if matches!(self.answers.get(&fetch.number), Some(None)) {
             return;
         }
-        let batches = batches.iter().map(|batch| &batch[..]);
+        let batches = batches.into_iter().map(|batch| batch.into_vec()).collect();
         let Some(fragments) = Fragments::of(previous, member, fetch.epochs.first, batches) else { return };
         // The root has since given up on these.
         self.answers.retain(|&number, _| fetch.number.saturating_sub(number) as usize <= 4 * window(view));
-        let place = self.answers.entry(fetch.number).or_default();
+        let (number, place) = (fetch.number, self.answers.entry(fetch.number).or_default());
         match place {
             None => *place = Some(Answers { fetch, fragments }),
             Some(answers) => answers.fragments.add(fragments),
         }
-        self.ready.extend(place.take_if(|answers| answers.fragments.are_enough()));
+        if place.as_ref().is_some_and(|answers| answers.fragments.may_decode())
+            && !self.ready.contains(&number)
+        {
+            self.ready.push_back(number);
+        }
     }
 
     pub fn tick(&mut self, cx: &mut Context, view: &View) {
-        while let Some(answers) = self.ready.pop_front_if(|_| cx.may_copy()) {
-            cx.note_copied(answers.fragments.bytes());
-            let first = answers.fetch.epochs.first;
-            match answers.decode(view) {
-                Some(by_shard) => by_shard
-                    .into_iter()
-                    .for_each(|(shard, updates)| send_updates(cx, view, shard, first, updates)),
-                // The fragments passed their checksums, and yet do not add up.
-                None => cx.complain(Complaint::Stalled),
+        while let Some(number) = self.ready.pop_front_if(|_| cx.may_copy()) {
+            let Some(Some(Answers { fetch, fragments })) = self.answers.get_mut(&number) else { continue };
+            cx.note_copied(fragments.bytes());
+            match fragments.decode() {
+                Decoding::Done(epochs) => {
+                    match split(view, fetch, epochs) {
+                        Some(by_shard) => by_shard.into_iter().for_each(|(shard, updates)| {
+                            send_updates(cx, view, shard, fetch.epochs.first, updates)
+                        }),
+                        None => cx.complain(Complaint::Stalled),
+                    }
+                    self.answers.insert(number, None);
+                }
+                Decoding::Failed(wrong) => {
+                    for (member, epoch) in wrong {
+                        cx.send_now(hub_of(view, member), ToFanout::Refute(member, epoch));
+                    }
+                    match fragments.may_decode() {
+                        true => self.ready.push_back(number),
+                        false => cx.send_now(view.root, ToRoot::Undecodable(number)),
+                    }
+                }
             }
         }
     }
@@ -76,19 +95,17 @@ fn send_updates(
     }
 }
 
-impl Answers {
-    /// For each wanted shard, the update of each epoch.
-    fn decode(self, view: &View) -> Option<BTreeMap<usize, Vec<ShardUpdate>>> {
-        let mut updates = BTreeMap::<_, Vec<_>>::new();
-        for blocks in self.fragments.decode()? {
-            let wanted = |shard| self.fetch.shards.contains(&shard).then(ShardUpdate::default);
-            let mut by_shard: Vec<_> = (0..view.shards.len()).map(wanted).collect();
-            block::merge(blocks, &mut by_shard)?;
-            for (shard, update) in by_shard.into_iter().enumerate() {
-                let Some(update) = update else { continue };
-                updates.entry(shard).or_default().push(update);
-            }
+/// For each shard that the fetch is for, the update of each epoch.
+fn split(view: &View, fetch: &Fetch, epochs: Vec<Blocks>) -> Option<BTreeMap<usize, Vec<ShardUpdate>>> {
+    let mut updates = BTreeMap::<_, Vec<_>>::new();
+    for blocks in epochs {
+        let wanted = |shard| fetch.shards.contains(&shard).then(ShardUpdate::default);
+        let mut by_shard: Vec<_> = (0..view.shards.len()).map(wanted).collect();
+        block::merge(blocks, &mut by_shard)?;
+        for (shard, update) in by_shard.into_iter().enumerate() {
+            let Some(update) = update else { continue };
+            updates.entry(shard).or_default().push(update);
         }
-        Some(updates)
     }
+    Some(updates)
 }

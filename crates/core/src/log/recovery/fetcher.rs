@@ -93,6 +93,14 @@ impl Fetcher {
         }
     }
 
+    /// The repeat, which asks more members, is then not put off for busy links.
+    pub fn note_undecodable(&mut self, number: u32) {
+        self.batches
+            .iter_mut()
+            .filter(|batch| batch.number == number)
+            .for_each(|batch| batch.readers.clear());
+    }
+
     /// Goes back from the tail to the epochs before it.
     pub fn turn_to_rebuilds(&mut self) {
         let slow_readers = std::mem::take(&mut self.slow_readers);

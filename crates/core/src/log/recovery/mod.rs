@@ -69,6 +69,7 @@ impl RecoveryCoordinator {
             ToRoot::Headway => return self.fetcher.note_headway(cx),
             ToRoot::Reading(member) => return self.fetcher.note_reading(cx, member),
             ToRoot::Unanswered(member, number) => return self.fetcher.note_unanswered(member, number),
+            ToRoot::Undecodable(number) => return self.fetcher.note_undecodable(number),
             ToRoot::Rebuilding(shard, Some(next)) => {
                 self.rebuilding.insert(shard.into(), next);
                 return;

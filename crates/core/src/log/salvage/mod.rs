@@ -85,8 +85,10 @@ impl Wreck {
 
         let (mut survey, mut disks) = (Survey::new(&chosen, self.disk_salt), Vec::new());
         for (disk, (node, files)) in self.disks.iter().enumerate() {
-            let segments = files.iter().filter(|file| matches!(file, File::Segment(_)));
-            let segments = segments.map(|&file| read(disk, file));
+            let segments = files.iter().filter_map(|&file| match file {
+                File::Segment(segment) => Some((segment, read(disk, file))),
+                _ => None,
+            });
             disks.push(survey.read_disk(*node, lineages[disk].take(), segments).map_err(on(disk))?);
         }
         let mut replay = Merger::new(&chosen, survey.progress);

@@ -7,16 +7,13 @@ use super::SavedTables;
 use super::findings::{Gap, SourcePosition};
 use super::lineage::Chosen;
 use crate::log::block;
-use crate::log::fragments::Fragments;
+use crate::log::fragments::Blocks;
 use crate::log::replica::SavedTable;
 use crate::table::Map;
 use crate::types::messages::{ShardUpdate, Write};
 use crate::types::recovery_point::{Progress, before};
 use crate::types::{Epoch, ObjectId, Value};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// Epochs are decoded together up to this size, since each call has its cost.
-const BYTES_AT_ONCE: usize = 8 << 20;
 
 pub(super) struct Merger<'a> {
     chosen: &'a Chosen,
@@ -74,11 +71,7 @@ impl<'a> Merger<'a> {
     }
 
     /// Returns the gaps, the last epoch, and the objects.
-    pub fn run(
-        mut self,
-        mut epochs: BTreeMap<Epoch, Fragments>,
-    ) -> (Vec<Gap>, Epoch, Vec<(ObjectId, Value)>) {
-        epochs.retain(|_, fragments| fragments.are_enough());
+    pub fn run(mut self, mut epochs: BTreeMap<Epoch, Blocks>) -> (Vec<Gap>, Epoch, Vec<(ObjectId, Value)>) {
         let mut rebuilt = BTreeSet::from_iter(epochs.keys().copied());
         let Progress { log_start, durable: mut last, .. } = self.progress;
         let log_is_whole = (log_start.0..=last.0).all(|epoch| rebuilt.contains(&Epoch(epoch)));
@@ -105,12 +98,9 @@ impl<'a> Merger<'a> {
         }
         let first = firsts.iter().copied().min().unwrap_or(log_start);
         epochs.retain(|epoch, _| (first..=last).contains(epoch));
-        for (numbers, fragments) in batches(epochs) {
-            let mut decoded = fragments.decode().into_iter().flatten();
-            for epoch in numbers {
-                if decoded.next().and_then(|blocks| latest.replay(epoch, blocks, &firsts)).is_none() {
-                    rebuilt.remove(&epoch);
-                }
+        for (epoch, blocks) in epochs {
+            if latest.replay(epoch, blocks, &firsts).is_none() {
+                rebuilt.remove(&epoch);
             }
         }
         (self.gaps(&firsts, last, &rebuilt), last, latest.into_objects())
@@ -174,24 +164,4 @@ impl Latest {
         objects.sort_unstable_by_key(|&(object, _)| object);
         objects
     }
-}
-
-/// Joins epochs that the same members hold.
-fn batches(epochs: BTreeMap<Epoch, Fragments>) -> impl Iterator<Item = (Vec<Epoch>, Fragments)> {
-    let mut epochs = epochs.into_iter();
-    let mut next = epochs.next();
-    std::iter::from_fn(move || {
-        let (first, mut batch) = next.take()?;
-        let (mut numbers, mut bytes) = (vec![first], batch.bytes());
-        for (epoch, fragments) in epochs.by_ref() {
-            bytes += fragments.bytes();
-            let appended = if bytes <= BYTES_AT_ONCE { batch.append(fragments) } else { Err(fragments) };
-            if let Err(fragments) = appended {
-                next = Some((epoch, fragments));
-                break;
-            }
-            numbers.push(epoch);
-        }
-        Some((numbers, batch))
-    })
 }

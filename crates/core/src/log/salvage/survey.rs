@@ -1,13 +1,12 @@
-//! Reading the disks. It keeps no more than k fragments of an epoch, so its memory is about that of one whole log.
+//! Reading the disks. It decodes each epoch as soon as it can, so its memory is about that of one whole log.
 
 use super::findings::SourcePosition;
 use super::lineage::Chosen;
-use crate::log::fragments::Fragments;
+use crate::log::fragments::{Blocks, Decoding, Fragments};
 use crate::log::store::Remains;
 use crate::types::messages::Lineage;
 use crate::types::recovery_point::{Coverage, Progress};
 use crate::types::{Epoch, NodeId};
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct Survey<'a> {
@@ -15,12 +14,19 @@ pub(super) struct Survey<'a> {
     salt: u32,
     /// The most that any disk knows of this history.
     pub progress: Progress,
-    pub epochs: BTreeMap<Epoch, Fragments>,
+    pub epochs: BTreeMap<Epoch, Blocks>,
+    undecoded: BTreeMap<Epoch, Fragments>,
 }
 
 impl<'a> Survey<'a> {
     pub fn new(chosen: &'a Chosen, salt: u32) -> Survey<'a> {
-        Survey { chosen, salt, progress: chosen.point.progress(), epochs: BTreeMap::new() }
+        Survey {
+            chosen,
+            salt,
+            progress: chosen.point.progress(),
+            epochs: BTreeMap::new(),
+            undecoded: BTreeMap::new(),
+        }
     }
 
     /// It has no `lineage` if it has lost Raft's files.
@@ -28,21 +34,19 @@ impl<'a> Survey<'a> {
         &mut self,
         node: NodeId,
         lineage: Option<Lineage>,
-        segments: impl Iterator<Item = Result<Vec<u8>, String>>,
+        segments: impl Iterator<Item = (u32, Result<Vec<u8>, String>)>,
     ) -> Result<SourcePosition, String> {
         let history = &self.chosen.point.history;
         let (mut remains, mut held, mut tags) = (Remains::default(), BTreeSet::new(), BTreeSet::new());
-        for segment in segments {
-            for ((tag, epoch), batch) in remains.read(self.salt, &segment?)? {
+        for (segment, pages) in segments {
+            for ((tag, epoch), batch) in remains.read(self.salt, node, segment, &pages?)? {
                 tags.insert(tag);
                 let span = history.view_span_of(epoch).filter(|span| span.tag == tag);
-                let fragments = span.and_then(|_| Fragments::of(&self.chosen.point, node, epoch, [batch]));
+                let fragments =
+                    span.and_then(|_| Fragments::of(&self.chosen.point, node, epoch, vec![batch.to_vec()]));
                 let Some(fragments) = fragments else { continue };
                 held.insert(epoch);
-                match self.epochs.entry(epoch) {
-                    Entry::Vacant(place) => _ = place.insert(fragments),
-                    Entry::Occupied(mut known) => known.get_mut().add(fragments),
-                }
+                self.add(epoch, fragments);
             }
         }
         let (progress, mut log_start) = (remains.progress(), history.log_start);
@@ -63,5 +67,21 @@ impl<'a> Survey<'a> {
             was_emptied: !has_log || !is_apart && coverage != Some(Coverage::Complete),
             is_apart,
         })
+    }
+
+    fn add(&mut self, epoch: Epoch, mut fragments: Fragments) {
+        if self.epochs.contains_key(&epoch) {
+            return;
+        }
+        if let Some(known) = self.undecoded.remove(&epoch) {
+            let more = std::mem::replace(&mut fragments, known);
+            fragments.add(more);
+        }
+        while fragments.may_decode() {
+            if let Decoding::Done(mut decoded) = fragments.decode() {
+                return self.epochs.extend(decoded.pop().map(|blocks| (epoch, blocks)));
+            }
+        }
+        self.undecoded.insert(epoch, fragments);
     }
 }

@@ -192,6 +192,7 @@ impl FragmentStore {
         let (_, offset) = self.segments.end().expect("the open segment is lent");
         let pen = Pen {
             loan,
+            owner: cx.me,
             label: self.label,
             listing: self.listing.clone().expect("a segment is open"),
             offset: offset.min(len) as u32,

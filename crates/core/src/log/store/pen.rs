@@ -1,6 +1,7 @@
 //! A hub's hold on one member's lent segments: it makes the very records that the member would have.
 
-use super::record::{self, Key, Label, Listing, RecordEntry};
+use super::record::{Address, Draft, Key, Label, Listing, RecordEntry};
+use crate::types::NodeId;
 use crate::types::disk::{ALIGN, LentWrite, LoanId};
 use crate::types::recovery_point::Progress;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ pub(super) const READINGS_IN_A_SEGMENT: u64 = 16;
 #[derive(Serialize, Deserialize)]
 pub(in crate::log) struct Pen {
     pub loan: LoanId,
+    pub(super) owner: NodeId,
     /// Of the last record.
     pub(super) label: Label,
     pub(super) listing: Listing,
@@ -50,14 +52,16 @@ impl Pen {
     ) -> Option<LentWrite> {
         progress.into_iter().for_each(|progress| self.label.progress.merge(progress));
         self.label = self.label.next();
-        let mut data = record::write(salt, self.label, None, batches);
-        let len = data.len();
-        if self.offset as usize + len > self.len as usize {
+        let (draft, node) = (Draft::new(self.label, None, batches), self.owner);
+        let len = draft.padded_len();
+        let data = if self.offset as usize + len > self.len as usize {
             let (loan, segment) = self.next.take()?;
             let previous = std::mem::replace(&mut self.listing, Listing::opened_by(self.label, segment));
-            data = record::with_opening(salt, self.label, Some(previous), data);
             (self.loan, self.offset) = (loan, 0);
-        }
+            draft.with_opening(salt, Address { node, segment, offset: 0 }, self.label, Some(previous))
+        } else {
+            draft.at(salt, Address { node, segment: self.listing.segment, offset: self.offset.into() })
+        };
         let offset = u64::from(self.offset);
         self.offset = u32::try_from(offset + data.len() as u64).ok().filter(|&end| end <= self.len)?;
         self.unread = (self.unread.0.saturating_add(1), self.unread.1.saturating_add(data.len() as u64));

@@ -3,7 +3,7 @@
 //! Invariant: a read proves damage only to a batch that it was made for, and that the index still has in the place
 //! that was read. Anything else may have changed while the disk took its time.
 
-use super::record::{self, Key};
+use super::record::{self, Address, DiskRecord, Key, OtherVersion};
 use super::{DiskPlace, FragmentStore};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, File, Op, OpId};
@@ -16,7 +16,8 @@ const PIECE_BYTES: usize = 256 << 10;
 /// A read that is under way.
 pub(in crate::log) struct Reading {
     pieces: VecDeque<OpId>,
-    pub(super) pages: Vec<u8>,
+    start: Address,
+    pages: Vec<u8>,
     pub(super) len: u64,
     expected: Vec<(Key, DiskPlace)>,
 }
@@ -55,11 +56,12 @@ impl Reading {
         len: u64,
         expected: Vec<(Key, DiskPlace)>,
     ) -> Reading {
+        let start = Address { node: cx.me, segment, offset };
         let pieces = (0..len.max(1)).step_by(PIECE_BYTES).map(|done| {
             let read = Op::Read { offset: offset + done, len: PIECE_BYTES.min((len - done) as usize) };
             cx.disk(File::Segment(segment), read)
         });
-        Reading { pieces: pieces.collect(), pages: Vec::new(), len, expected }
+        Reading { pieces: pieces.collect(), start, pages: Vec::new(), len, expected }
     }
 
     /// It then ends only once all that it has read is durable.
@@ -80,6 +82,10 @@ impl Reading {
         self.pieces.is_empty()
     }
 
+    pub(super) fn records(&self, cx: &Context) -> Result<Vec<DiskRecord<'_>>, OtherVersion> {
+        record::read_all(cx.settings.disk_salt, self.start, &self.pages)
+    }
+
     pub(super) fn last_key(&self) -> Option<Key> {
         self.expected.last().map(|&(key, _)| key)
     }
@@ -94,16 +100,20 @@ impl FragmentStore {
 
     /// Forgets the batches that the read proves damaged.
     pub fn finish_read<'a>(&mut self, cx: &mut Context, reading: &'a Reading) -> ReadBack<'a> {
-        let records = record::read_all(cx.settings.disk_salt, &reading.pages).into_iter().flatten();
+        let records = reading.records(cx).into_iter().flatten();
         let intact = BTreeMap::from_iter(records.flat_map(|record| record.batches));
         let is_damaged = |(key, place): &&(Key, DiskPlace)| {
             self.index.get(key) == Some(place) && !intact.contains_key(key)
         };
         let damaged = BTreeSet::from_iter(reading.expected.iter().filter(is_damaged).map(|&(key, _)| key));
         if !damaged.is_empty() {
-            self.damaged += damaged.len() as u64;
-            self.retain(cx, |tag, epoch| !damaged.contains(&(tag, epoch)));
+            self.forget_damaged(cx, &damaged);
         }
         ReadBack { intact, found_damage: !damaged.is_empty() }
+    }
+
+    pub fn forget_damaged(&mut self, cx: &mut Context, damaged: &BTreeSet<Key>) {
+        self.damaged += damaged.len() as u64;
+        self.retain(cx, |tag, epoch| !damaged.contains(&(tag, epoch)));
     }
 }

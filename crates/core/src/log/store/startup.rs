@@ -5,7 +5,6 @@
 //! corrupt, so it counts toward being caught up only once it has been read back: the *audit*.
 
 use super::Reading;
-use super::record;
 use super::record::{DiskRecord, Label, Listing, OtherVersion};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, OpId};
@@ -65,7 +64,7 @@ impl StartupScan {
         let Some((reading, step)) = self.reading.take_if(|(reading, _)| reading.ends_with(op, pages)) else {
             return Ok(());
         };
-        let records = record::read_all(cx.settings.disk_salt, &reading.pages)?;
+        let records = reading.records(cx)?;
         match step {
             // Zeros here do not prove that the segment was never used: they may be damage.
             StartupStep::Opening(segment, len) => {

@@ -167,7 +167,8 @@ impl Walk {
         for (key, place) in &self.store.index {
             let pages =
                 &self.files[&File::Segment(place.segment)][place.offset as usize..place.end() as usize];
-            let records = record::read_all(self.cx.settings.disk_salt, pages).unwrap();
+            let start = Address { node: self.cx.me, segment: place.segment, offset: place.offset };
+            let records = record::read_all(self.cx.settings.disk_salt, start, pages).unwrap();
             let mut found = records.iter().flat_map(|record| &record.batches);
             assert!(found.any(|(found, _)| found == key), "a listed batch has been written over");
         }
@@ -175,9 +176,10 @@ impl Walk {
 
     /// If its segment's opening rots, a start lists any intact record. So none that is needed may lie ahead of a pen.
     fn check_lent_pages(&self, write: &LentWrite) {
-        let Some(file) = self.lent.get(&write.loan) else { return };
+        let Some(file @ &File::Segment(segment)) = self.lent.get(&write.loan) else { return };
         let pages = &self.files[file][write.offset as usize..];
-        let records = record::read_all(self.cx.settings.disk_salt, pages).unwrap();
+        let start = Address { node: self.cx.me, segment, offset: write.offset };
+        let records = record::read_all(self.cx.settings.disk_salt, start, pages).unwrap();
         let mut batches = records.iter().flat_map(|record| &record.batches);
         assert!(batches.all(|&((_, epoch), _)| epoch < self.progress.log_start), "a stray has been lent");
     }

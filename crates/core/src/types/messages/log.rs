@@ -85,6 +85,8 @@ pub(crate) enum ToFanout {
     Reading,
     /// From a member: it cannot answer the fetch of this number.
     Lacks(u32),
+    /// From a decoder, for this member: the batch that it supplied of this epoch is wrong.
+    Refute(NodeId, Epoch),
 }
 
 /// One cell's fragments of the sender's block.
@@ -140,6 +142,8 @@ pub(crate) enum ToLogServer {
     Fetch(Box<Fetch>),
     /// Recovery is making progress. It answers a repeated `RecoveryReport`, and comes unasked during a rebuild.
     Recovering,
+    /// The batch that it supplied of this epoch is wrong.
+    Refuted(Epoch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -189,6 +193,8 @@ pub(crate) enum ToRoot {
     Reading(NodeId),
     /// The sender no longer expects this member to answer the fetch of this number.
     Unanswered(NodeId, u32),
+    /// The answers to the fetch of this number do not add up, so it takes more of them.
+    Undecodable(u32),
 }
 
 /// What a node holds once it has sealed all earlier views.
