@@ -344,7 +344,11 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
             is_rationed: false,
             shares_thread,
             body: Arc::new(move |tx| {
-                if list.has(tx, digest, retention)? { body(tx) } else { Err(Failure::TooLarge.into()) }
+                if list.has(tx, digest, retention)? {
+                    return body(tx);
+                }
+                // A restore may have yet to write the receipt.
+                Err(read_marker(tx)?.map_or(Failure::TooLarge.into(), |_| Error::Restoring))
             }),
             done: Box::new(move |outcome, _| done(outcome, trace)),
         });

@@ -222,14 +222,10 @@ impl Attempt {
     }
 }
 
-/// For after the marker is written. Returns in a view in which no node serves before it has looked for the marker.
+/// For after the marker is written. Returns in a view in which no node or guest serves before it has looked for the marker.
 fn announce(harbor: &Harbor) -> Result<()> {
     let (runtime, start) = (harbor.runtime(), Instant::now());
     let first = runtime.view().ok_or(Failure::Unavailable)?;
-    if first.members.len() == 1 {
-        runtime.raise_restore_alert();
-        return Ok(());
-    }
     while start.elapsed() < ANNOUNCING_LIMIT {
         let has_come = runtime.with_driver(|driver, _| {
             let has_come =

@@ -339,7 +339,7 @@ impl Driver {
     }
 
     /// A restore may have begun. Whatever commits from now on must have looked for its marker.
-    pub(super) fn raise_restore_alert(&mut self) {
+    fn raise_restore_alert(&mut self) {
         self.restore_alerts.fetch_add(1, Ordering::SeqCst);
         self.node.client_mut().outdate_runs();
     }

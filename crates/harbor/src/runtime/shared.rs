@@ -74,10 +74,6 @@ impl Runtime {
         result
     }
 
-    pub fn raise_restore_alert(&self) {
-        self.with_driver(|driver, _| driver.raise_restore_alert());
-    }
-
     pub fn command(&self, command: Command) {
         self.with_driver(|driver, now| {
             driver.node_mut().as_member_mut().map(|node| node.command(now, command))

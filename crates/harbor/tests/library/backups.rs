@@ -245,3 +245,15 @@ fn a_restore_that_is_given_up_leaves_each_collection_whole_and_no_stray_part() {
     node.atomically(|tx| tx.delete_raw("ships")).unwrap();
     eventually(|| entries(node).is_empty());
 }
+
+/// Its receipt may be in the part of the backup that has yet to come.
+#[test]
+fn a_token_is_not_called_unused_in_mid_restore() {
+    let (cluster, keys) = (one_node(), Vec::from_iter((0..70).map(|key| [key])));
+    let node = &cluster.nodes[0];
+    keys.iter().for_each(|&key| node.atomically(move |tx| tx.set_raw(key, vec![0; 1_000_000])).unwrap());
+    let repeat = || node.transaction().writes(&keys).token("booking").run(|tx| add(tx, "crane", 1));
+    assert!(matches!(repeat(), Err(Error::Failed(harbor::Failure::TooLarge))));
+    node.admin().restore(1).begin().unwrap();
+    assert!(matches!(repeat(), Err(Error::Restoring)));
+}

@@ -251,3 +251,20 @@ fn a_guest_does_not_go_on_in_a_cluster_that_was_founded_again_with_another_secre
     let outcome = guest.atomically(|tx| add(tx, "berth", 1));
     assert!(outcome.is_err(), "{outcome:?}");
 }
+
+#[test]
+fn a_restore_shuts_out_the_guests_of_a_lone_member_even_after_its_restart() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::start(1, with_guest_ports);
+        let guest = Harbor::connect(&url(&cluster.config)).unwrap();
+        assert_eq!(read(&guest, "crane"), None);
+        cluster.nodes[0].admin().restore(1).begin().unwrap();
+        if restarts {
+            cluster.restart_all();
+        }
+        assert!(matches!(guest.atomically(|tx| add(tx, "crane", 1)), Err(Error::Restoring)));
+        assert!(matches!(guest.scan(0, 10), Err(Error::Restoring)));
+        assert!(cluster.nodes[0].admin().abort_restore().unwrap());
+        assert_eq!(read(&guest, "crane"), None);
+    }
+}
