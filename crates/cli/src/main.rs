@@ -49,6 +49,8 @@ enum Command {
     Slow(operate::slow::SlowArgs),
     /// List the guests that are connected, or drop one
     Guests(operate::guests::GuestsArgs),
+    /// Delete the bad objects that `status` reports. Every key that can be read stays
+    Mend(operate::mend::MendArgs),
     /// Save one consistent state of a running cluster to a file
     Backup(operate::backup::BackupArgs),
     /// Load a backup into an empty cluster, of any size
@@ -90,6 +92,7 @@ fn main() -> ExitCode {
         Command::Top(args) => operate::top::run(args),
         Command::Slow(args) => operate::slow::run(args),
         Command::Guests(args) => operate::guests::run(args),
+        Command::Mend(args) => operate::mend::run(args),
         Command::Backup(args) => operate::backup::save(args),
         Command::Restore(args) => operate::backup::restore(args),
         Command::SaveTables(args) => operate::salvage::save_tables(args),

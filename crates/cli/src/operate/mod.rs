@@ -6,6 +6,7 @@ pub mod cluster;
 pub mod found;
 pub mod guests;
 pub mod init;
+pub mod mend;
 pub mod salvage;
 pub mod slow;
 pub mod status;

@@ -156,6 +156,12 @@ fn verdict(salvage: &Salvage) -> Vec<String> {
     };
     lines.extend(listed(salvage.damaged_collections.iter().map(lacks)));
     lines.extend(findings.doubts.iter().map(|it| format!("- {}", doubt(it))));
+    if salvage.bad_objects > 0 {
+        let objects = count(salvage.bad_objects, "object");
+        lines.push(format!(
+            "- {objects} held what Harbor did not write. No client could read that, and it is left out."
+        ));
+    }
     if salvage.was_restoring {
         lines.push("- A restore had not ended, so this has only part of its backup. Restore that file, if you have it.".into());
     }

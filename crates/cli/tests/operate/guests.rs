@@ -22,3 +22,12 @@ fn status_and_the_metrics_show_a_guest_and_the_operator_can_drop_it() {
     drop(guest);
     eventually(|| expect(cluster.json("status")["guests"] == 0, || "it is still counted".into()));
 }
+
+#[test]
+fn mending_walks_a_sound_cluster_and_changes_nothing() {
+    let cluster = Cluster::up("--nodes 1");
+    let pairs = String::from_iter((0..5000).map(|number| format!(" berth:{number} Aurora")));
+    cluster.redis::<()>(0, &format!("MSET{pairs}")).unwrap();
+    assert!(cluster.run("mend").contains("Mended 0 bad objects."));
+    assert_eq!(cluster.redis::<usize>(0, "DBSIZE").unwrap(), 5000);
+}

@@ -5,10 +5,12 @@
 //!
 //! A driver delivers a line's frames in order and once, and loses some only by closing it.
 
-use super::ids::{Incarnation, NodeId, ViewId};
+use super::ids::{Incarnation, NodeId, ObjectId, ViewId};
 use super::packet::Packet;
 use super::seats::{Tenancy, Tenant};
 use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::Arc;
 
 /// Each end has its own numbers, and never uses one twice. A guest draws its own, and a member's come from its driver.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -122,5 +124,27 @@ impl Frame {
 impl From<Content> for LineOp {
     fn from(content: Content) -> LineOp {
         LineOp::Send(Box::new(Frame(content)))
+    }
+}
+
+/// The driver's word on whether a guest may give an object a value. The protocol cannot read values.
+#[derive(Clone)]
+pub struct WriteCheck(Arc<Allows>);
+
+type Allows = dyn Fn(ObjectId, &[u8]) -> bool + Send + Sync;
+
+impl WriteCheck {
+    pub fn new(allows: impl Fn(ObjectId, &[u8]) -> bool + Send + Sync + 'static) -> WriteCheck {
+        WriteCheck(Arc::new(allows))
+    }
+
+    pub(crate) fn allows(&self, object: ObjectId, value: &[u8]) -> bool {
+        self.0(object, value)
+    }
+}
+
+impl fmt::Debug for WriteCheck {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("WriteCheck")
     }
 }

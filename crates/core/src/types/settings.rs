@@ -1,6 +1,7 @@
 //! What a node is told at its start. None of the durations affects safety.
 
 use super::ids::NodeId;
+use super::line::WriteCheck;
 use super::membership::Member;
 use super::memory::Appraiser;
 use super::planted::Bug;
@@ -47,6 +48,7 @@ pub struct Settings {
     /// What only waits to be deleted may take a home so far past that limit, and transactions that remove something twice as far.
     pub memory_reserve: u64,
     pub appraiser: Appraiser,
+    pub guest_writes: WriteCheck,
     /// Each node reads its whole log back once in this span, to find corruption.
     pub scrub_every: Duration,
     pub timing: Timing,
@@ -91,6 +93,7 @@ impl Settings {
             memory_limit: None,
             memory_reserve: 0,
             appraiser: Appraiser::default(),
+            guest_writes: WriteCheck::new(|_, _| true),
             scrub_every: Duration::from_hours(24),
             timing: Timing::default(),
             limits: Limits::default(),

@@ -43,6 +43,13 @@ pub fn episode(rng: &mut Rng, counts: &mut Counts) {
     let guest = Harbor::connect(&format!("harbor://{address}")).expect("a sound guest is served");
     guest.atomically(|tx| tx.set_raw("crane", "free")).expect("and commits");
     assert_eq!(node.internal().counters().protocol_violations, 0, "a guest has ended a view");
+    assert_eq!(node.admin().mend().expect("all objects can be walked"), 0, "a guest has stored a bad object");
+    let folder = scratch();
+    let file = folder.path().join("backup");
+    node.admin().save_backup(&file).expect("a backup is taken");
+    guest.atomically(|tx| tx.delete_raw("crane")).expect("the guest commits again");
+    node.admin().restore_backup(&file, true).expect("the backup is restored");
+    assert!(guest.atomically(|tx| tx.get_raw("crane")).expect("the guest is let in").is_some());
 }
 
 /// A guest's frames, and the tenancy that it had.

@@ -3,8 +3,9 @@
 use super::restore_check::RestoreCheck;
 use super::retention::Retention;
 use crate::error::{Error, Result};
-use crate::os::ProcessMark;
+use crate::os::{Mutex, ProcessMark};
 use crate::runtime::{Capacity, Runtime};
+use harbor_core::ObjectId;
 use std::sync::Arc;
 
 pub(crate) struct LocalNode {
@@ -12,6 +13,8 @@ pub(crate) struct LocalNode {
     pub capacity: Arc<Capacity>,
     pub restore_check: Arc<RestoreCheck>,
     pub retention: Retention,
+    /// One that this node's sweeper has met, and not yet found mended.
+    pub bad_object: Mutex<Option<ObjectId>>,
     pub guest: Option<GuestTerms>,
 }
 
@@ -26,7 +29,7 @@ impl LocalNode {
     pub fn new(runtime: Arc<Runtime>) -> LocalNode {
         let restore_check = Arc::new(RestoreCheck::new(runtime.driver.lock().restore_alerts.clone()));
         let (capacity, retention) = (Arc::default(), Retention::new(&runtime.config, runtime.id));
-        LocalNode { runtime, capacity, restore_check, retention, guest: None }
+        LocalNode { runtime, capacity, restore_check, retention, bad_object: Mutex::new(None), guest: None }
     }
 
     /// A forked child has none of the runtime's threads, and perhaps locks that they held. So it must touch nothing.

@@ -3,6 +3,7 @@
 //! A transaction is described in [`transaction`], passes [`restore_check`], and is posted to the
 //! runtime's inbox. Its result comes back through a callback, or [`pending`].
 
+pub(crate) mod bad_objects;
 mod batches;
 mod collector;
 mod connect;

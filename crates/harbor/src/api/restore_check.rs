@@ -8,13 +8,14 @@
 
 use crate::body::Tx;
 use crate::body::alert::Alert;
-use crate::encoding::keys::Key;
+use crate::encoding::keys::{Key, unless_spoiled};
+use crate::encoding::marker::Marker;
 use crate::error::Result;
 use harbor_core::client::Mode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// Its value begins with the id of the backup that is being restored.
+/// Its value is a [`Marker`]. Any other value stands for no restore.
 pub(crate) const MARKER: Key = Key { name: b"unfinished restore", hidden: true };
 /// See [`RestoreOrder`](crate::backup::order::RestoreOrder). It belongs to the cluster, and to no backup.
 pub(crate) const LAST_ORDER: Key = Key { name: b"last restore order", hidden: true };
@@ -48,6 +49,6 @@ impl RestoreCheck {
     }
 }
 
-pub(crate) fn read_marker(tx: &mut Tx) -> Result<Option<u64>> {
-    Ok(tx.read_record(MARKER, Mode::Read)?.map(u64::from_le_bytes))
+pub(crate) fn read_marker(tx: &mut Tx) -> Result<Option<Marker>> {
+    Ok(unless_spoiled(tx.read(MARKER, Mode::Read))?.and_then(|(_, bytes)| Marker::decode(&bytes)))
 }

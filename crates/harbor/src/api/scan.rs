@@ -5,17 +5,21 @@ use super::handle::Harbor;
 use super::restore_check::{LAST_ORDER, MARKER};
 use crate::body::nesting;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
-use crate::encoding::keys::{self, Key};
+use crate::encoding::keys::{Hasher, Key};
+use crate::encoding::marker::Marker;
 use crate::encoding::typed;
 use crate::error::{Error, Result};
+use harbor_core::ObjectId;
 use harbor_core::client::{Failure, Mode};
 use harbor_core::scan::{self, Scan, ScanFailure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
 const SNAPSHOT_PAGE: usize = 4096;
-/// Where the sweeper keeps its [sightings](super::retention::Sightings). They are no part of a backup.
+/// Where the sweeper keeps its [sightings](super::retention::Sightings).
 pub(super) const SIGHTINGS: Key = Key { name: b"sightings", hidden: true };
+/// These belong to the cluster itself. No backup has them, and no guest may write them.
+pub(crate) const OWN_KEYS: [Key; 3] = [MARKER, LAST_ORDER, SIGHTINGS];
 /// In a backup, the mark of a key that had expired when the backup began.
 pub(crate) const HAD_EXPIRED: [u8; 8] = *b"\0expired";
 
@@ -67,16 +71,27 @@ pub(crate) enum Listing {
 }
 
 impl Listing {
-    fn entries(self, page: &scan::Page) -> Result<Vec<Entry>> {
+    pub(super) fn entries(self, hasher: &Hasher, page: &scan::Page) -> Result<Vec<Entry>> {
         let mut entries = Vec::with_capacity(page.objects.len());
-        page.objects.iter().try_for_each(|(_, bucket)| self.add_entries(bucket, &mut entries))?;
+        page.objects
+            .iter()
+            .try_for_each(|(object, bucket)| self.add_entries(hasher, *object, bucket, &mut entries))?;
         Ok(entries)
     }
 
-    pub fn add_entries(self, bucket: &[u8], entries: &mut Vec<Entry>) -> Result<()> {
-        for entry in keys::entries(bucket) {
-            let (key @ Key { name, hidden }, envelope, place) = entry?;
-            if key == MARKER && !matches!(self, Listing::Everything) {
+    /// Passes over whatever no read would find.
+    pub fn add_entries(
+        self,
+        hasher: &Hasher,
+        object: ObjectId,
+        bucket: &[u8],
+        entries: &mut Vec<Entry>,
+    ) -> Result<()> {
+        for (key @ Key { name, hidden }, envelope, place) in hasher.sound_entries(object, bucket) {
+            if key == MARKER
+                && !matches!(self, Listing::Everything)
+                && Marker::decode(&bucket[place.clone()]).is_some()
+            {
                 return Err(Error::Restoring);
             }
             if self.shows(key, envelope) {
@@ -96,7 +111,7 @@ impl Listing {
         match self {
             Listing::Values => key.is_users() && is_value,
             Listing::Stored => !key.hidden,
-            Listing::Backup { .. } => is_value && key != SIGHTINGS && key != LAST_ORDER,
+            Listing::Backup { .. } => is_value && !OWN_KEYS.contains(&key),
             Listing::Everything => true,
         }
     }
@@ -155,7 +170,11 @@ impl Harbor {
             if page.objects.is_empty() || page.objects == last {
                 return Ok(());
             }
-            let keys = Vec::from_iter(Listing::Stored.entries(&page)?.into_iter().map(|entry| entry.key));
+            // No key may lead to what has ended there.
+            self.mend_objects(&page)?;
+            let keys = Vec::from_iter(
+                Listing::Stored.entries(&self.runtime().hasher, &page)?.into_iter().map(|entry| entry.key),
+            );
             in_batches(&keys, |batch| {
                 let transaction = self.transaction().writes(&batch);
                 transaction.run(move |tx| batch.iter().map(|key| tx.expire(Key::plain(key))).collect())
@@ -172,10 +191,10 @@ impl Harbor {
 
     pub(crate) fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
         let page = self.page(Scan::Live { cursor }, count.max(1), listing)?;
-        Ok(Page { entries: listing.entries(&page)?, cursor: page.cursor })
+        Ok(Page { entries: listing.entries(&self.runtime().hasher, &page)?, cursor: page.cursor })
     }
 
-    fn page(&self, scan: Scan, count: usize, listing: Listing) -> Result<scan::Page> {
+    pub(super) fn page(&self, scan: Scan, count: usize, listing: Listing) -> Result<scan::Page> {
         nesting::may_block().and(self.node().check_process())?;
         if matches!(listing, Listing::Everything) {
             return self.ask_for_page(&scan, count);
@@ -253,7 +272,7 @@ impl Iterator for Snapshot {
         let page = self.harbor.page(scan, SNAPSHOT_PAGE, self.listing);
         Some(page.and_then(|page| {
             self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
-            self.listing.entries(&page).inspect_err(|_| self.end())
+            self.listing.entries(&self.harbor.runtime().hasher, &page).inspect_err(|_| self.end())
         }))
     }
 }

@@ -8,12 +8,13 @@ use super::collector::MEMORY_LOOK;
 use super::handle::Harbor;
 use super::receipts;
 use super::retention::{Horizon, Retention, Sightings, Stamp};
-use super::scan::{Entry, Listing, SIGHTINGS};
+use super::scan::{Entry, Listing, Page, SIGHTINGS};
 use crate::config::random_bytes;
 use crate::encoding::envelope::{Envelope, unix_millis};
-use crate::encoding::keys::Key;
+use crate::encoding::keys::{Key, unless_spoiled};
 use crate::error::Result;
 use harbor_core::client::Mode;
+use harbor_core::scan::Scan;
 use harbor_core::views::View;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -108,7 +109,10 @@ impl Sweeper {
 
     /// Returns how long to rest.
     fn sweep_page(&mut self) -> Result<Duration> {
-        let page = self.harbor.live_page(self.cursor, PAGE, Listing::Everything)?;
+        let page = self.harbor.page(Scan::Live { cursor: self.cursor }, PAGE, Listing::Everything)?;
+        self.harbor.note_bad_objects(&page);
+        let entries = Listing::Everything.entries(&self.harbor.runtime().hasher, &page)?;
+        let page = Page { entries, cursor: page.cursor };
         let (was_partial, ended) = (self.began.is_none(), self.delete_ended(&page.entries));
         self.cursor = page.cursor.unwrap_or(0);
         // What cannot be deleted now is left for the next pass.
@@ -166,8 +170,11 @@ impl Sweeper {
         if self.sightings.is_none() && (are_stored || !foreign.is_empty()) {
             let mut transaction = self.harbor.transaction();
             transaction.declare(SIGHTINGS, Mode::Read);
-            self.sightings =
-                Some(transaction.run(|tx| tx.read_record(SIGHTINGS, Mode::Read))?.unwrap_or_default());
+            self.sightings = Some(
+                transaction
+                    .run(|tx| unless_spoiled(tx.read_record(SIGHTINGS, Mode::Read)))?
+                    .unwrap_or_default(),
+            );
         }
         let sightings = self.sightings.as_mut().unwrap_or(&mut blank);
         sightings.advance(self.retention.now());

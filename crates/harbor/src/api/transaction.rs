@@ -10,6 +10,7 @@ use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
 use crate::runtime::{Cancel, Input, Outcome, Submission};
 use crate::tree::PartId;
+use harbor_core::ObjectId;
 use harbor_core::client::{
     Failure, MAX_KEYS, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants,
 };
@@ -184,6 +185,11 @@ impl<'a> Transaction<'a> {
         } else {
             self.names.push(key.name);
         }
+    }
+
+    /// For [`Tx::rewrite`].
+    pub(super) fn declare_object(&mut self, object: ObjectId) {
+        self.declared.push(Want { object, mode: Mode::Write });
     }
 
     /// Blocks until the transaction is durable, or has failed. A body or a callback may not call this.

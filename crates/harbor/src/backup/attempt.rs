@@ -7,17 +7,17 @@
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 
 use super::file::Contents;
-use super::marker::{Marker, Phase};
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
 use crate::api::receipts::write_keeping_receipts;
-use crate::api::restore_check::{LAST_ORDER, MARKER};
+use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::retention::Stamp;
-use crate::api::scan::{HAD_EXPIRED, Listing};
+use crate::api::scan::{HAD_EXPIRED, Listing, OWN_KEYS};
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::REDIS_SCRIPTS;
+use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
 use crate::tree::{garbage, id_of};
 use harbor_core::client::{Failure, Mode};
@@ -82,13 +82,13 @@ pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, overwrite: bool) -> 
 
 /// The id of the backup whose restore has begun and not ended.
 pub(crate) fn unfinished(harbor: &Harbor) -> Result<Option<u64>> {
-    Ok(Marker::transaction(harbor, Mode::Read).run(Marker::read)?.map(|marker| marker.backup))
+    Ok(Marker::transaction(harbor, Mode::Read).run(read_marker)?.map(|marker| marker.backup))
 }
 
 /// Lets clients in to what an unfinished restore has written. Returns whether there was one.
 pub(crate) fn abort(harbor: &Harbor, order: RestoreOrder) -> Result<bool> {
     let stopped = Marker::transaction(harbor, Mode::Write).run(move |tx| {
-        let found = Marker::read(tx)?;
+        let found = read_marker(tx)?;
         let met_a_restore = order.take(tx, found.is_some())?.met_a_restore;
         let Some(marker) = found else { return Ok((met_a_restore, None)) };
         marker.end_loading(tx)?;
@@ -124,7 +124,7 @@ impl Attempt {
     ) -> Result<Result<Attempt, Obstacle>> {
         refuse_in_guest(harbor)?;
         let claim = move |tx: &mut Tx| {
-            let found = Marker::read(tx)?;
+            let found = read_marker(tx)?;
             if found.is_some_and(|other| other.backup != backup && !overwrite) {
                 return Ok(None);
             }
@@ -144,7 +144,7 @@ impl Attempt {
         let Some(salt) = salt? else { return Ok(Err(Obstacle::AnotherRestore)) };
         announce(harbor)?;
         // Once this has committed, the views before the announcement are over.
-        let marker = Marker::transaction(harbor, Mode::Write).run(Marker::read)?;
+        let marker = Marker::transaction(harbor, Mode::Write).run(read_marker)?;
         let marker = marker.filter(|marker| marker.salt == salt).ok_or(Error::RestoreEnded)?;
         let mut next = Some(Phase::Loading);
         match marker.phase {
@@ -164,8 +164,8 @@ impl Attempt {
     /// It fails once the attempt is over, so that a late repeat cannot undo a client's write.
     pub fn write(self, harbor: &Harbor, mut entries: Vec<Entry>) -> Result<()> {
         let Attempt(salt) = self;
-        // A backup of format 26 or 27 may hold it.
-        entries.retain(|entry| entry.as_key() != LAST_ORDER);
+        // A backup of format 26 or 27 may hold the last order.
+        entries.retain(|entry| !OWN_KEYS.contains(&entry.as_key()));
         for entry in &mut entries {
             if let Some((part, value)) =
                 garbage::salted(entry.as_key(), entry.envelope.kind, &entry.value, salt)
@@ -189,6 +189,9 @@ impl Attempt {
     /// script, the one that lasts longer stays.
     fn write_entry(self, tx: &mut Tx, entry: &Entry) -> Result<()> {
         let (key, value, mut envelope) = (entry.as_key(), &entry.value[..], entry.envelope);
+        if matches!(tx.read(key, Mode::Write), Err(Error::Encoding { .. })) {
+            tx.write(key, None)?;
+        }
         if envelope.mark.take_if(|mark| *mark == HAD_EXPIRED).is_some()
             && let Some((kept, stored)) = tx.read(key, Mode::Write)?
             && kept.kind != Kind::Placeholder

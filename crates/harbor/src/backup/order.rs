@@ -3,12 +3,13 @@
 //! A paused node may carry out a request long after the command that sent it has tried another node, or has gone. So
 //! the cluster stores the id of the last order, and an order counts only if that is still the one which its command saw.
 
-use super::marker::Marker;
 use crate::api::Harbor;
 use crate::api::restore_check::LAST_ORDER;
 use crate::body::Tx;
 use crate::config::random_bytes;
 use crate::encoding::envelope::Envelope;
+use crate::encoding::keys::unless_spoiled;
+use crate::encoding::marker::Marker;
 use crate::error::{Error, Result};
 use harbor_core::client::Mode;
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,6 @@ impl RestoreOrder {
 
 /// Its id, and whether it met a restore.
 fn read_last(tx: &mut Tx, mode: Mode) -> Result<(u64, bool)> {
-    let record = tx.read(LAST_ORDER, mode)?.unwrap_or_default().1;
+    let record = unless_spoiled(tx.read(LAST_ORDER, mode))?.unwrap_or_default().1;
     Ok(record.split_first_chunk().map_or((0, false), |(id, rest)| (u64::from_le_bytes(*id), rest == [1])))
 }

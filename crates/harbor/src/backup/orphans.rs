@@ -2,10 +2,11 @@
 //!
 //! They came in no order, so nothing leads to them, and only a walk over all keys finds them.
 
-use super::marker::Marker;
+use crate::api::restore_check::read_marker;
 use crate::api::scan::Listing;
 use crate::api::{Harbor, Snapshot, in_batches};
 use crate::body::Tx;
+use crate::encoding::marker::Marker;
 use crate::error::{Error, Result};
 use crate::tree::garbage::Census;
 use crate::tree::{PartId, Parts};
@@ -16,7 +17,7 @@ pub(super) fn delete_orphans(harbor: &Harbor, marker: Marker) -> Result<()> {
     let deleted = in_batches(&find_orphans(harbor)?, |batch: Vec<PartId>| {
         let transaction = Marker::transaction(harbor, Mode::Read);
         let transaction = batch.iter().fold(transaction, |it, &part| it.part(part, Mode::Write));
-        transaction.run(move |tx: &mut Tx| match Marker::read(tx)? == Some(marker) {
+        transaction.run(move |tx: &mut Tx| match read_marker(tx)? == Some(marker) {
             true => batch.iter().map(|&part| tx.set_part(part, None)).collect(),
             false => Err(Error::RestoreEnded),
         })

@@ -4,12 +4,14 @@ use super::draft::Draft;
 use super::file::Contents;
 use super::{save, tables};
 use crate::api::Entry;
+use crate::api::bad_objects::mended;
 use crate::api::restore_check::MARKER;
 use crate::api::scan::Listing;
 use crate::config::Config;
 use crate::disk::Remnant;
 use crate::encoding::envelope::{Envelope, unix_millis};
-use crate::encoding::keys;
+use crate::encoding::keys::{self, Hasher};
+use crate::encoding::marker::Marker;
 use crate::error::{Error, Result};
 use crate::tree::memory::MemoryParts;
 use crate::tree::{OldParts, PartId, id_of};
@@ -33,6 +35,8 @@ pub struct Salvage {
     pub damaged_collections: Vec<Vec<u8>>,
     /// The cluster was in the middle of a restore, so this has only part of that backup.
     pub was_restoring: bool,
+    /// How many objects held something that Harbor did not write. No client could read that, and it is left out.
+    pub bad_objects: usize,
     entries: Vec<Entry>,
 }
 
@@ -91,14 +95,25 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
             "none of these holds the record of a cluster that has served; give other directories, or restore a backup".into(),
         ),
     })?;
-    let (mut entries, was_restoring) = entries_of(objects)?;
+    let hasher = Hasher::new(&config.secret);
+    let bad_objects = objects.iter().filter_map(|(id, bucket)| mended(&hasher, *id, bucket)).count();
+    let (mut entries, was_restoring) = entries_of(&hasher, objects)?;
     // A forced start went on over its gaps, and mended nothing. Some left no other trace.
     let parts_fit = findings.gaps.is_empty()
         && !was_restoring
         && !findings.doubts.contains(&Doubt::Forced)
         && are_collections_sound(&entries)?;
     let damaged_collections = if parts_fit { Vec::new() } else { mend_collections(&mut entries)? };
-    Ok(Salvage { findings, directories, table_files, empty, damaged_collections, was_restoring, entries })
+    Ok(Salvage {
+        findings,
+        directories,
+        table_files,
+        empty,
+        damaged_collections,
+        was_restoring,
+        bad_objects,
+        entries,
+    })
 }
 
 impl Salvage {
@@ -139,14 +154,18 @@ impl Salvage {
 }
 
 /// As a backup lists them, and whether a restore's marker was among them.
-fn entries_of(objects: Vec<(ObjectId, Value)>) -> Result<(Vec<Entry>, bool)> {
+fn entries_of(hasher: &Hasher, objects: Vec<(ObjectId, Value)>) -> Result<(Vec<Entry>, bool)> {
     let (listing, mut entries, mut was_restoring) =
         (Listing::Backup { began: unix_millis() }, Vec::new(), false);
-    for (_, mut bucket) in objects {
-        if keys::find(&bucket, MARKER)?.is_some() {
-            (bucket, was_restoring) = (keys::replace(&bucket, MARKER, None)?, true);
+    let markers_object = hasher.id(MARKER);
+    for (object, mut bucket) in objects {
+        if object == markers_object
+            && let Ok(Some((_, place))) = keys::find(&bucket, MARKER)
+        {
+            was_restoring = Marker::decode(&bucket[place]).is_some();
+            bucket = hasher.replace(&bucket, MARKER, None)?;
         }
-        listing.add_entries(&bucket, &mut entries)?;
+        listing.add_entries(hasher, object, &bucket, &mut entries)?;
     }
     Ok((entries, was_restoring))
 }

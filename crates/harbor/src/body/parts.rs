@@ -18,7 +18,7 @@ impl Parts for Tx {
     }
 
     fn set_part(&mut self, id: PartId, bytes: Option<Bytes>) -> Result<()> {
-        let existed = self.part(id, Mode::Write)?.is_some();
+        let existed = keys::unless_spoiled(self.part(id, Mode::Write))?.is_some();
         if !existed && bytes.is_none() {
             return Ok(());
         }
@@ -66,7 +66,7 @@ impl Tx {
         for id in orphans {
             // One that has become small again has deleted its own parts.
             let top = PartId::top(id);
-            if !self.has_part_at_hand(top) || self.part(top, Mode::Read)?.is_some() {
+            if !self.has_part_at_hand(top) || keys::unless_spoiled(self.part(top, Mode::Read))?.is_some() {
                 garbage::add_collection(self, id)?;
             }
         }

@@ -80,6 +80,55 @@ impl Hasher {
     pub(crate) fn id(&self, key: Key) -> ObjectId {
         ObjectId::from_hash(if key.hidden { self.hidden } else { self.plain }.hash(key.name))
     }
+
+    /// Those of an object's [`entries`] that a read of their keys finds.
+    pub(crate) fn sound_entries<'a>(
+        &self,
+        object: ObjectId,
+        bucket: &'a [u8],
+    ) -> impl Iterator<Item = (Key<'a>, Envelope, Range<usize>)> {
+        self.sift(object, bucket).flatten()
+    }
+
+    /// Whether the bucket holds nothing but [sound entries](Hasher::sound_entries).
+    pub(crate) fn is_sound(&self, object: ObjectId, bucket: &[u8]) -> bool {
+        self.sift(object, bucket).all(|entry| entry.is_some())
+    }
+
+    /// The bucket of just its [sound entries](Hasher::sound_entries).
+    pub(crate) fn mended(&self, object: ObjectId, bucket: &[u8]) -> Value {
+        let mut bytes = Buffer::new();
+        for (key, envelope, place) in self.sound_entries(object, bucket) {
+            append(&mut bytes, key, envelope, &bucket[place]);
+        }
+        Value::from(&*bytes)
+    }
+
+    /// Like [`replace`], and the result is sound even if `bucket` was not. A hub takes no other from a guest.
+    pub(crate) fn replace(
+        &self,
+        bucket: &[u8],
+        changed: Key,
+        stored: Option<(Envelope, &[u8])>,
+    ) -> Result<Value> {
+        match entries(bucket).all(|entry| entry.is_ok_and(|(key, ..)| key == changed)) {
+            true => replace(&[], changed, stored),
+            false => replace(&self.mended(self.id(changed), bucket), changed, stored),
+        }
+    }
+
+    /// Has `None` for bytes that are no entry, for a key of another object, and for a key's second entry.
+    fn sift<'a>(
+        &self,
+        object: ObjectId,
+        bucket: &'a [u8],
+    ) -> impl Iterator<Item = Option<(Key<'a>, Envelope, Range<usize>)>> {
+        let mut seen = SmallVec::<[Key; 2]>::new();
+        entries(bucket).map(move |entry| {
+            let sound = entry.ok().filter(|(key, ..)| self.id(*key) == object && !seen.contains(key));
+            sound.inspect(|(key, ..)| seen.push(*key))
+        })
+    }
 }
 
 /// The keys of a bucket, each with its envelope and the place of its value.
@@ -120,6 +169,11 @@ fn entry_at(bucket: &[u8], start: usize) -> Option<(Key<'_>, Envelope, Range<usi
 
 fn malformed() -> Error {
     Key::plain("?").encoding_error("its stored form is not one that this library wrote")
+}
+
+/// For the cluster's own work, which no bad object may stop: what cannot be read counts as missing.
+pub(crate) fn unless_spoiled<T>(read: Result<Option<T>>) -> Result<Option<T>> {
+    if matches!(read, Err(Error::Encoding { .. })) { Ok(None) } else { read }
 }
 
 // Inlined all the way into `get_raw`: passing the envelope up through each call doubled the cost of a read.

@@ -3,4 +3,5 @@
 pub(crate) mod bytes;
 pub(crate) mod envelope;
 pub(crate) mod keys;
+pub(crate) mod marker;
 pub(crate) mod typed;

@@ -4,6 +4,7 @@ use super::garbage::{decode, load, store};
 use super::node::Node;
 use super::parts::{PartId, Parts, TALLIES, TOP};
 use super::sorted;
+use crate::encoding::keys::unless_spoiled;
 use crate::error::Result;
 use harbor_core::client::Mode;
 
@@ -24,7 +25,10 @@ pub(crate) fn collect_some(parts: &mut dyn Parts, at_once: usize) -> Result<bool
     let mut nodes = Vec::new();
     for &id in &now {
         // What cannot be read has no children that could be found.
-        nodes.push((id, parts.part(id, Mode::Write)?.and_then(|bytes| Node::parse(bytes).ok())));
+        nodes.push((
+            id,
+            unless_spoiled(parts.part(id, Mode::Write))?.and_then(|bytes| Node::parse(bytes).ok()),
+        ));
     }
     let unfinished = sorted::remove_stale_names(parts, &mut nodes, at_once.div_ceil(4))?;
     doomed.extend(unfinished);

@@ -11,7 +11,7 @@ use super::parts::{PartId, Parts, TOP};
 use super::root::{id_of, large_root};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
-use crate::encoding::keys::Key;
+use crate::encoding::keys::{Key, unless_spoiled};
 use crate::error::Result;
 use harbor_core::client::Mode;
 use std::collections::{BTreeMap, BTreeSet};
@@ -89,8 +89,10 @@ impl Census {
     }
 }
 
+/// A list that cannot be read leads to nothing. To fail for it would keep every large collection from being dropped.
 pub(super) fn load(parts: &mut dyn Parts) -> Result<Vec<PartId>> {
-    parts.part(LIST, Mode::Write)?.map_or(Ok(Vec::new()), |bytes| Ok(decode(&Node::parse(bytes)?).collect()))
+    let list = unless_spoiled(parts.part(LIST, Mode::Write))?.and_then(|bytes| Node::parse(bytes).ok());
+    Ok(list.iter().flat_map(decode).filter(|&id| id != LIST).collect())
 }
 
 pub(super) fn store(parts: &mut dyn Parts, mut doomed: Vec<PartId>) -> Result<()> {

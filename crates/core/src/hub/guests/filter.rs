@@ -1,7 +1,8 @@
 //! What a guest may say. The rest of a node believes its peers, so every message of a guest passes here first.
 //!
 //! Invariant: a message that passes cannot end a view, touch one of Harbor's own objects but to read the seat that its
-//! guest has left, or take memory without bound. A breach closes the line, and concerns nobody else.
+//! guest has left, store what the driver would not, or take memory without bound.
+//! A breach closes the line, and concerns nobody else.
 //! `docs/guests.md` says what a hostile guest can still do.
 
 use crate::context::Context;
@@ -191,6 +192,8 @@ impl Hub {
         let fits = writes.iter().all(|(_, value)| value.len() <= MAX_OBJECT_BYTES);
         require(fits && bytes <= MAX_RECORD_BYTES && writes.len() <= MAX_WANTS, "guest: writes too much")?;
         require(writes.iter().all(|(object, _)| !object.is_internal()), "guest: writes an internal object")?;
+        let are_sound = writes.iter().all(|(object, value)| cx.settings.guest_writes.allows(*object, value));
+        require(are_sound, "guest: writes a bad object, or one of the cluster's own")?;
         // A sound guest may not have heard yet, and some of its writes are excused. It earns nothing by a deletion, which
         // the hub may yet refuse.
         self.seats.overdraft = if self.sessions.memory().is_some_and(|memory| memory.is_at_ceiling()) {

@@ -71,6 +71,7 @@ impl Diagnosis {
         let mut problems = missing_nodes(poll, nodes, serving, in_doubt);
         problems.extend(disks.problem());
         problems.extend(half_restored.then(unfinished_restore));
+        problems.extend(poll.reports.values().any(|report| report.knows_of_bad_objects).then(bad_objects));
         problems.extend(quoted_troubles(poll, nodes, disks.outlook));
         problems.extend(refusals(poll, nodes));
         problems.extend(growth::obstacle(poll, nodes));
@@ -154,6 +155,13 @@ fn unfinished_change() -> Problem {
     Problem {
         what: "The members have changed, and the data is still being spread over their disks.".into(),
         advice: Some("This ends by itself. Another change before then may pause commits.".into()),
+    }
+}
+
+fn bad_objects() -> Problem {
+    Problem {
+        what: "Some objects hold what Harbor did not write. Scans and backups pass over it.".to_owned(),
+        advice: Some("`harbor mend` deletes it, and changes no key that can be read.".to_owned()),
     }
 }
 

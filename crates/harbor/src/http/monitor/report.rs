@@ -25,6 +25,8 @@ pub struct NodeReport {
     pub slowest_lately: Option<Slow>,
     #[serde(default)]
     pub is_guest: bool,
+    #[serde(default)]
+    pub knows_of_bad_objects: bool,
 }
 
 impl NodeReport {
@@ -44,6 +46,7 @@ impl NodeReport {
             status: harbor.internal().status(),
             restore_is_unfinished,
             is_guest: harbor.node().guest.is_some(),
+            knows_of_bad_objects: harbor.knows_of_bad_objects(),
             refusal: harbor.internal().refusal(),
             seconds: harbor.inspect().last_seconds(seconds),
             slowest_lately: recent.max_by_key(|slow| slow.total).map(|slow| Slow::new(harbor.id(), slow)),

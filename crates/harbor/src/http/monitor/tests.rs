@@ -77,6 +77,7 @@ fn diagnose_after(nodes: &[Node], is_led: bool, adjust: impl Fn(&mut Status)) ->
         let mut status = Status { id, serving: is_led && node == Sound, views, log, ..Status::default() };
         adjust(&mut status);
         let report = NodeReport {
+            knows_of_bad_objects: false,
             pid: 0,
             build: String::new(),
             newest_format: Format::NEWEST,

@@ -133,6 +133,10 @@ impl Endpoint {
                 tracing::info!(seat = seat.0, "the operator drops a guest");
                 self.report(move |harbor| harbor.admin().drop_guest(seat)).await
             }
+            "/api/mend" => {
+                let cursor = serde_json::from_slice(&body)?;
+                json(&with_node(&self.harbor, move |harbor| harbor.mend_page(cursor)).await??)
+            }
             "/api/backup" => Ok(respond(BINARY, backup::stream(self.harbor.clone()).boxed())),
             "/api/tables" => Ok(respond(BINARY, backup::stream_tables(self.harbor.clone()).boxed())),
             "/api/restore" => Ok(reply(

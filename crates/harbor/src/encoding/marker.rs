@@ -1,0 +1,42 @@
+//! What a cluster stores while a restore is unfinished.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Marker {
+    /// The [id](crate::backup::Contents::id) of the backup.
+    pub backup: u64,
+    /// Tells this attempt from every other, and [renames](crate::tree::garbage::salted) its collections.
+    pub salt: u64,
+    pub phase: Phase,
+}
+
+/// An attempt never returns to a phase that it has left.
+// Stored as its number. A marker from before format 28 has none, and is `Loading`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Clients may still be served, and nothing has been written.
+    Closing = 0,
+    /// It has taken the place of another attempt, whose orphans must be deleted.
+    Replacing = 1,
+    Loading = 2,
+    /// It writes no more, and its orphans must be deleted.
+    Aborting = 3,
+}
+
+impl Marker {
+    /// `None` if no restore wrote these bytes.
+    pub fn decode(bytes: &[u8]) -> Option<Marker> {
+        let (&[backup, salt], rest) = bytes.as_chunks() else { return None };
+        let phase = match rest {
+            [0] => Phase::Closing,
+            [1] => Phase::Replacing,
+            [2] | [] => Phase::Loading,
+            [3] => Phase::Aborting,
+            _ => return None,
+        };
+        Some(Marker { backup: u64::from_le_bytes(backup), salt: u64::from_le_bytes(salt), phase })
+    }
+
+    pub fn encode(self) -> Vec<u8> {
+        [&self.backup.to_le_bytes()[..], &self.salt.to_le_bytes(), &[self.phase as u8]].concat()
+    }
+}
