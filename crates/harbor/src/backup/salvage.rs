@@ -32,6 +32,7 @@ pub struct Salvage {
     /// The directories that held nothing.
     pub empty: Vec<PathBuf>,
     /// The keys of the large collections whose parts did not fit together. Each is built anew, of the items that were left.
+    /// One that cannot be is left out.
     pub damaged_collections: Vec<Vec<u8>>,
     /// The cluster was in the middle of a restore, so this has only part of that backup.
     pub was_restoring: bool,
@@ -102,8 +103,8 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
     let parts_fit = findings.gaps.is_empty()
         && !was_restoring
         && !findings.doubts.contains(&Doubt::Forced)
-        && are_collections_sound(&entries)?;
-    let damaged_collections = if parts_fit { Vec::new() } else { mend_collections(&mut entries)? };
+        && are_collections_sound(&entries);
+    let damaged_collections = if parts_fit { Vec::new() } else { mend_collections(&mut entries) };
     Ok(Salvage {
         findings,
         directories,
@@ -170,24 +171,35 @@ fn entries_of(hasher: &Hasher, objects: Vec<(ObjectId, Value)>) -> Result<(Vec<E
     Ok((entries, was_restoring))
 }
 
-fn are_collections_sound(entries: &[Entry]) -> Result<bool> {
-    let is_in_one = |entry: &&Entry| {
-        PartId::of(entry.as_key()).is_some() || id_of(entry.envelope.kind, &entry.value).is_some()
-    };
-    Ok(mend_collections(&mut entries.iter().filter(is_in_one).cloned().collect())?.is_empty())
+fn parts_of(entries: &[Entry]) -> OldParts {
+    OldParts::new(entries.iter().filter_map(|part| Some((PartId::of(part.as_key())?, part.value[..].into()))))
+}
+
+fn are_collections_sound(entries: &[Entry]) -> bool {
+    let mut old = parts_of(entries);
+    entries.iter().all(|Entry { envelope, value, .. }| {
+        id_of(envelope.kind, value).is_none_or(|id| !old.take(envelope.kind, id).is_damaged)
+    })
 }
 
 /// Builds every large collection anew, and drops all other parts. Returns the keys of those that were damaged.
-fn mend_collections(entries: &mut Vec<Entry>) -> Result<Vec<Vec<u8>>> {
-    let parts = entries.extract_if(.., |entry| PartId::of(entry.as_key()).is_some());
-    let mut old =
-        OldParts::new(parts.filter_map(|part| Some((PartId::of(part.as_key())?, part.value[..].into()))));
+fn mend_collections(entries: &mut Vec<Entry>) -> Vec<Vec<u8>> {
+    let mut old = parts_of(entries);
+    entries.retain(|entry| PartId::of(entry.as_key()).is_none());
     let (mut new, mut damaged) = (MemoryParts::default(), Vec::new());
     for mut entry in std::mem::take(entries) {
         if let Some(id) = id_of(entry.envelope.kind, &entry.value) {
-            let mended = old.mend(&mut new, &entry.key, entry.envelope.kind, id)?;
-            damaged.extend(mended.was_damaged.then(|| entry.key.clone()));
-            let Some(root) = mended.root else { continue };
+            let remains = old.take(entry.envelope.kind, id);
+            let last = new.parts.last_key_value().map(|(&part, _)| part);
+            let rebuilt = remains.rebuild(&mut new, &entry.key);
+            damaged.extend((remains.is_damaged || rebuilt.is_err()).then(|| entry.key.clone()));
+            let Ok(Some(root)) = rebuilt else {
+                // Ids are drawn in order, so these are its parts.
+                while let Some(part) = new.parts.last_entry().filter(|part| Some(*part.key()) > last) {
+                    part.remove();
+                }
+                continue;
+            };
             entry.value = root.to_vec();
             new.begin();
         }
@@ -202,5 +214,37 @@ fn mend_collections(entries: &mut Vec<Entry>) -> Result<Vec<Vec<u8>>> {
         hidden: true,
     }));
     damaged.sort();
-    Ok(damaged)
+    damaged
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Kind;
+    use crate::tree::{RawMap, Root};
+    use harbor_core::client::MAX_OBJECT_BYTES;
+
+    #[test]
+    fn a_collection_that_cannot_be_rebuilt_is_named_and_costs_no_other_key() {
+        let entry = |key: &[u8], kind, value: &[u8], hidden| Entry {
+            key: key.into(),
+            value: value.into(),
+            envelope: Envelope::of(kind),
+            hidden,
+        };
+        let (mut parts, long_key, lawful) =
+            (MemoryParts::default(), [7; 5000], vec![1; MAX_OBJECT_BYTES - 400]);
+        let mut entries = vec![
+            entry(b"forged", Kind::Map, &parts.forge_map(&vec![1; MAX_OBJECT_BYTES - 100]), false),
+            entry(&long_key, Kind::Map, &parts.forge_map(&lawful), false),
+        ];
+        entries.extend(parts.parts.iter().map(|(id, part)| entry(id.as_ref(), Kind::String, part, true)));
+        assert_eq!(mend_collections(&mut entries), [b"forged"]);
+
+        let (root, rest) = entries.split_first().unwrap();
+        parts.parts = rest.iter().map(|it| (PartId::of(it.as_key()).unwrap(), it.value[..].into())).collect();
+        let map = RawMap::new(Root::open(&root.key, Kind::Map, Some(root.value[..].into()), None).unwrap());
+        assert!(root.key == long_key && !map.is_small() && map.len(&mut parts).unwrap() == 1);
+        assert!(map.get(&mut parts, b"ship").unwrap().as_deref() == Some(&lawful[..]));
+    }
 }

@@ -42,6 +42,12 @@ impl RawMap {
         self.replace_leaf(parts, Path::default(), all.clone(), all)
     }
 
+    /// For a small map that has no room beside its key.
+    pub(super) fn make_large(&mut self, parts: &mut dyn Parts, all: Node) -> Result<()> {
+        self.0.root.set(Holding::Large(parts.fresh_id()));
+        self.replace_leaf(parts, Path::default(), Node::empty(0), all)
+    }
+
     /// It conflicts with whoever adds or removes a key.
     pub fn len(&self, parts: &mut dyn Parts) -> Result<usize> {
         if self.is_small() || self.0.is_counted() {

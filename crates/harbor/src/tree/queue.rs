@@ -209,7 +209,7 @@ impl RawQueue {
         if self.root().is_small() { Ok(()) } else { self.set_end(parts, last, last_node) }
     }
 
-    fn make_large(&mut self, parts: &mut dyn Parts, all: &Node) -> Result<()> {
+    pub(super) fn make_large(&mut self, parts: &mut dyn Parts, all: &Node) -> Result<()> {
         self.0.root.set(Holding::Large(parts.fresh_id()));
         parts.prefetch_parts(&[TOP, 1, 2].map(|number| (self.0.part(number), Mode::Write)))?;
         self.0.store(parts, TOP, Node::empty(0))?;

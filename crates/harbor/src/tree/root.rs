@@ -119,7 +119,7 @@ impl Root {
         (!self.has_room_for(node) && overfills_root(Shape::of(self.kind), node)).then(|| node.clone())
     }
 
-    fn has_room_for(&self, node: &Node) -> bool {
+    pub(super) fn has_room_for(&self, node: &Node) -> bool {
         self.key_bytes + node.bytes.len() + FRAMING <= MAX_OBJECT_BYTES
     }
 

@@ -51,3 +51,41 @@ fn a_cluster_that_died_in_a_restore_gives_what_it_had_and_is_not_complete() {
     assert!(len == 9000 && entries.into_iter().eq((0..9000).map(|n| (n, n))));
     assert!(items.into_iter().eq((0..5000).rev()));
 }
+
+#[test]
+fn a_collection_whose_key_has_no_room_for_its_largest_item_is_salvaged() {
+    let (key, large) = ("berth".repeat(1000), "x".repeat((1 << 20) - 400));
+    // An unfinished restore has every collection built anew.
+    for (is_rebuilt, keeps_small) in [(false, true), (true, true), (true, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |name| dir.path().join(name);
+        let (old, renamed) = (Harbor::open(path("old")).unwrap(), Queue::<String>::new(&key));
+        let mut items = vec![large.clone(), "last".to_owned()];
+        for item in items.clone() {
+            old.atomically(move |tx| Queue::new("jobs").push_back(tx, &item)).unwrap();
+        }
+        let to = key.clone();
+        old.atomically(move |tx| {
+            let (envelope, root) = tx.get_stored("jobs")?.unwrap();
+            tx.set_stored(&to, Some((envelope, &root))).and(tx.set_stored("jobs", None))
+        })
+        .unwrap();
+        if !keeps_small {
+            let queue = renamed.clone();
+            assert_eq!(old.atomically(move |tx| queue.pop_back(tx)).unwrap(), items.pop());
+        }
+        if is_rebuilt {
+            old.admin().restore(1).begin().unwrap();
+        }
+        let config = old.config().clone();
+        old.shutdown().unwrap();
+
+        let salvage = harbor::salvage(&config, [path("old")]).unwrap();
+        assert!(salvage.damaged_collections.is_empty(), "with {} items", items.len());
+        assert_eq!(salvage.is_complete(), !is_rebuilt, "{:?}", salvage.findings);
+        salvage.save(path("salvaged"), is_rebuilt).unwrap();
+        let new = Harbor::open(path("new")).unwrap();
+        new.admin().restore_backup(path("salvaged"), false).unwrap();
+        assert!(new.atomically(move |tx| renamed.range(tx, ..)).unwrap() == items);
+    }
+}
