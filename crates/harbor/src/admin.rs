@@ -5,7 +5,6 @@ use crate::api::{Harbor, Snapshot};
 use crate::backup::order::RestoreOrder;
 use crate::backup::{Contents, Restore, attempt, restore, save, tables};
 use crate::config::NodeConfig;
-use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use crate::http::monitor::refusal_to_grow;
 use harbor_core::NodeId;
@@ -108,7 +107,7 @@ impl<'a> Admin<'a> {
 
     /// The entries of a backup: a [snapshot](Harbor::snapshot) that includes Harbor's own hidden keys.
     pub fn backup(self) -> Snapshot {
-        Snapshot::new(self.0, Listing::Backup { began: unix_millis() })
+        Snapshot::new(self.0, Listing::Backup)
     }
 
     /// The steps of a restore. `id` is any number that tells this backup from others.

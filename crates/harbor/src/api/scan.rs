@@ -20,8 +20,6 @@ const SNAPSHOT_PAGE: usize = 4096;
 pub(super) const SIGHTINGS: Key = Key { name: b"sightings", hidden: true };
 /// These belong to the cluster itself. No backup has them, and no guest may write them.
 pub(crate) const OWN_KEYS: [Key; 3] = [MARKER, LAST_ORDER, SIGHTINGS];
-/// In a backup, the mark of a key that had expired when the backup began.
-pub(crate) const HAD_EXPIRED: [u8; 8] = *b"\0expired";
 
 /// A key with its value, as a scan or a snapshot lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,9 +61,8 @@ pub(crate) enum Listing {
     /// Placeholders too.
     Stored,
     /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
-    /// Marks are left out: one that came back would tell a watcher that its key had not been written. But see
-    /// [`HAD_EXPIRED`], for which `began` is the Unix time.
-    Backup { began: i64 },
+    /// Marks are left out: one that came back would tell a watcher that its key had not been written.
+    Backup,
     /// All that there is, even in a half-restored cluster.
     Everything,
 }
@@ -95,10 +92,7 @@ impl Listing {
                 return Err(Error::Restoring);
             }
             if self.shows(key, envelope) {
-                let mark = match self {
-                    Listing::Backup { began } => envelope.has_expired(began).then_some(HAD_EXPIRED),
-                    _ => envelope.mark,
-                };
+                let mark = envelope.mark.filter(|_| !matches!(self, Listing::Backup));
                 let envelope = Envelope { mark, ..envelope };
                 entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
             }
@@ -111,7 +105,7 @@ impl Listing {
         match self {
             Listing::Values => key.is_users() && is_value,
             Listing::Stored => !key.hidden,
-            Listing::Backup { .. } => is_value && !OWN_KEYS.contains(&key),
+            Listing::Backup => is_value && !OWN_KEYS.contains(&key),
             Listing::Everything => true,
         }
     }

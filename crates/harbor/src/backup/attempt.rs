@@ -12,10 +12,10 @@ use super::orphans::delete_orphans;
 use crate::api::receipts::write_keeping_receipts;
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::retention::Stamp;
-use crate::api::scan::{HAD_EXPIRED, Listing, OWN_KEYS};
+use crate::api::scan::{Listing, OWN_KEYS};
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
-use crate::encoding::envelope::{Envelope, Kind, unix_millis};
+use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::REDIS_SCRIPTS;
 use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
@@ -36,7 +36,7 @@ pub(crate) struct Attempt(u64);
 /// Why a backup should not be restored into a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Obstacle {
-    /// It holds keys already.
+    /// It holds keys already. One that has expired counts until it is swept.
     #[error("the cluster already holds keys, and a mixture would be no state that ever existed")]
     Keys,
     /// The restore of another backup is unfinished.
@@ -138,7 +138,9 @@ impl Attempt {
                 Some(other) if other.phase == Phase::Closing => Phase::Closing,
                 Some(other) => other.end_loading(tx).map(|()| Phase::Replacing)?,
             };
-            Marker { backup, salt: tx.random().max(1), phase }.write(tx).map(|marker| Some(marker.salt))
+            Marker { backup, salt: tx.random().max(1), phase, time: 0 }
+                .write(tx)
+                .map(|marker| Some(marker.salt))
         };
         let salt = Marker::transaction(harbor, Mode::Write).run(claim);
         let Some(salt) = salt? else { return Ok(Err(Obstacle::AnotherRestore)) };
@@ -155,7 +157,7 @@ impl Attempt {
             Phase::Aborting => return Err(Error::RestoreEnded),
         }
         match marker.advance(harbor, next)? {
-            Some(now) if now == (Marker { phase: Phase::Loading, ..marker }) => Ok(Ok(Attempt(salt))),
+            Some(now) if (now.salt, now.phase) == (salt, Phase::Loading) => Ok(Ok(Attempt(salt))),
             None if next.is_none() => Ok(Err(Obstacle::Keys)),
             _ => Err(Error::RestoreEnded),
         }
@@ -185,29 +187,37 @@ impl Attempt {
         written.map(drop)
     }
 
-    /// A key that had expired was no part of the state that was saved, so it replaces nothing. Of two copies of a
-    /// script, the one that lasts longer stays.
+    /// An entry that has expired replaces no key that outlasts it, and nor does a script.
     fn write_entry(self, tx: &mut Tx, entry: &Entry) -> Result<()> {
-        let (key, value, mut envelope) = (entry.as_key(), &entry.value[..], entry.envelope);
-        if matches!(tx.read(key, Mode::Write), Err(Error::Encoding { .. })) {
-            tx.write(key, None)?;
-        }
-        if envelope.mark.take_if(|mark| *mark == HAD_EXPIRED).is_some()
-            && let Some((kept, stored)) = tx.read(key, Mode::Write)?
-            && kept.kind != Kind::Placeholder
-        {
-            // If this is a repeat, the root that is stored may be its own.
-            let unrooted = id_of(envelope.kind, value).filter(|_| stored[..] != *value);
-            return unrooted.map_or(Ok(()), |id| garbage::add_collection(tx, id));
-        }
+        // A backup of format 29 may have marks.
+        let (key, value, envelope) =
+            (entry.as_key(), &entry.value[..], Envelope { mark: None, ..entry.envelope });
+        let kept = match tx.read(key, Mode::Write) {
+            Err(Error::Encoding { .. }) => tx.write(key, None).map(|()| None)?,
+            read => read?.map(|(kept, _)| kept).filter(|kept| kept.kind != Kind::Placeholder),
+        };
         let end = |envelope: Envelope| envelope.expires.unwrap_or(i64::MAX);
-        if !key.hidden
-            && key.name.starts_with(REDIS_SCRIPTS)
-            && tx.read(key, Mode::Write)?.is_some_and(|(kept, _)| end(kept) > end(envelope))
+        let is_script = !key.hidden && key.name.starts_with(REDIS_SCRIPTS);
+        if kept.is_some_and(|kept| end(kept) > end(envelope))
+            && (is_script || self.drop_if_expired(tx, entry)?)
         {
             return Ok(());
         }
         write_keeping_receipts(tx, key, envelope, value, Stamp::of_restore(self.0))
+    }
+
+    /// A large collection's parts become garbage. So the marker keeps the verdict, or a repeat of this step on a slower
+    /// clock would write their root.
+    fn drop_if_expired(self, tx: &mut Tx, Entry { envelope, value, .. }: &Entry) -> Result<bool> {
+        let marker = Marker::loading(tx, self.0)?;
+        let time = marker.time.max(tx.unix_millis());
+        if let Some(id) = id_of(envelope.kind, value).filter(|_| envelope.has_expired(time)) {
+            garbage::add_collection(tx, id)?;
+            if !envelope.has_expired(marker.time) {
+                Marker { time, ..marker }.write(tx)?;
+            }
+        }
+        Ok(envelope.has_expired(time))
     }
 
     /// Lets clients in. For whoever has written all of the backup. If `may_repeat`, a repeat succeeds too.
@@ -258,11 +268,10 @@ fn lack_of_memory(harbor: &Harbor, bytes: u64) -> Option<Obstacle> {
     })
 }
 
+/// A key counts until it is deleted, for this node's clock may be alone in taking it for expired.
 fn holds_keys(harbor: &Harbor) -> Result<bool> {
-    let (mut next, now) = (Some(0), unix_millis());
-    let is_key = |entry @ Entry { envelope, .. }: &Entry| {
-        entry.is_users() && envelope.kind != Kind::Placeholder && !envelope.has_expired(now)
-    };
+    let mut next = Some(0);
+    let is_key = |entry: &Entry| entry.is_users() && entry.envelope.kind != Kind::Placeholder;
     while let Some(cursor) = next {
         let page = harbor.live_page(cursor, 1000, Listing::Everything)?;
         if page.entries.iter().any(is_key) {
@@ -271,4 +280,44 @@ fn holds_keys(harbor: &Harbor) -> Result<bool> {
         next = page.cursor;
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_that_seems_to_have_expired_is_an_obstacle_for_as_long_as_it_is_stored() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = Harbor::open(dir.path()).unwrap();
+        // Nothing is swept during a restore.
+        let attempt = Attempt::begin(&node, 1, false, RestoreOrder::new(None)).unwrap().unwrap();
+        let envelope = Envelope { expires: Some(1), ..Envelope::default() };
+        let lease = Entry { key: "lease".into(), value: Vec::new(), envelope, hidden: false };
+        attempt.write(&node, vec![lease]).unwrap();
+        assert!(holds_keys(&node).unwrap());
+    }
+
+    #[cfg(feature = "simulation")]
+    #[test]
+    fn a_repeat_on_a_slower_clock_writes_no_root_whose_parts_are_garbage() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = Harbor::open(dir.path()).unwrap();
+        node.atomically(|tx| (0..5000).try_for_each(|n| crate::Queue::<u32>::new("ships").push_back(tx, &n)))
+            .unwrap();
+        let mut root = take_roots(&mut node.admin().backup().flat_map(Result::unwrap).collect()).remove(0);
+        root.envelope.expires = Some(1 << 50);
+        node.atomically(|tx| tx.set_raw("ships", "new")).unwrap();
+        let attempt = Attempt::begin(&node, 1, true, RestoreOrder::new(None)).unwrap().unwrap();
+        for now in [1 << 51, 1 << 49] {
+            let root = root.clone();
+            let written = Marker::transaction(&node, Mode::Read).run(move |tx| {
+                tx.simulate(move || now, fastrand::Rng::new());
+                attempt.write_entry(tx, &root)
+            });
+            written.unwrap();
+        }
+        attempt.finish(&node, false).unwrap();
+        assert_eq!(node.atomically(|tx| tx.get_raw("ships")).unwrap().as_deref(), Some(&b"new"[..]));
+    }
 }

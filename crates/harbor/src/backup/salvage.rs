@@ -9,7 +9,7 @@ use crate::api::restore_check::MARKER;
 use crate::api::scan::Listing;
 use crate::config::Config;
 use crate::disk::Remnant;
-use crate::encoding::envelope::{Envelope, unix_millis};
+use crate::encoding::envelope::Envelope;
 use crate::encoding::keys::{self, Hasher};
 use crate::encoding::marker::Marker;
 use crate::error::{Error, Result};
@@ -156,8 +156,7 @@ impl Salvage {
 
 /// As a backup lists them, and whether a restore's marker was among them.
 fn entries_of(hasher: &Hasher, objects: Vec<(ObjectId, Value)>) -> Result<(Vec<Entry>, bool)> {
-    let (listing, mut entries, mut was_restoring) =
-        (Listing::Backup { began: unix_millis() }, Vec::new(), false);
+    let (mut entries, mut was_restoring) = (Vec::new(), false);
     let markers_object = hasher.id(MARKER);
     for (object, mut bucket) in objects {
         if object == markers_object
@@ -166,7 +165,7 @@ fn entries_of(hasher: &Hasher, objects: Vec<(ObjectId, Value)>) -> Result<(Vec<E
             was_restoring = Marker::decode(&bucket[place]).is_some();
             bucket = hasher.replace(&bucket, MARKER, None)?;
         }
-        listing.add_entries(hasher, object, &bucket, &mut entries)?;
+        Listing::Backup.add_entries(hasher, object, &bucket, &mut entries)?;
     }
     Ok((entries, was_restoring))
 }

@@ -7,6 +7,8 @@ pub(crate) struct Marker {
     /// Tells this attempt from every other, and [renames](crate::tree::garbage::salted) its collections.
     pub salt: u64,
     pub phase: Phase,
+    /// In Unix milliseconds. For this attempt an expiry before this has passed, whatever a node's clock says.
+    pub time: i64,
 }
 
 /// An attempt never returns to a phase that it has left.
@@ -25,7 +27,10 @@ pub(crate) enum Phase {
 impl Marker {
     /// `None` if no restore wrote these bytes.
     pub fn decode(bytes: &[u8]) -> Option<Marker> {
-        let (&[backup, salt], rest) = bytes.as_chunks() else { return None };
+        let (backup, rest) = bytes.split_first_chunk()?;
+        let (salt, rest) = rest.split_first_chunk()?;
+        // A marker from before format 30 has no time.
+        let (rest, time) = rest.split_last_chunk().unwrap_or((rest, &[0; 8]));
         let phase = match rest {
             [0] => Phase::Closing,
             [1] => Phase::Replacing,
@@ -33,10 +38,21 @@ impl Marker {
             [3] => Phase::Aborting,
             _ => return None,
         };
-        Some(Marker { backup: u64::from_le_bytes(backup), salt: u64::from_le_bytes(salt), phase })
+        Some(Marker {
+            backup: u64::from_le_bytes(*backup),
+            salt: u64::from_le_bytes(*salt),
+            phase,
+            time: i64::from_le_bytes(*time),
+        })
     }
 
     pub fn encode(self) -> Vec<u8> {
-        [&self.backup.to_le_bytes()[..], &self.salt.to_le_bytes(), &[self.phase as u8]].concat()
+        [
+            &self.backup.to_le_bytes()[..],
+            &self.salt.to_le_bytes(),
+            &[self.phase as u8],
+            &self.time.to_le_bytes(),
+        ]
+        .concat()
     }
 }

@@ -257,3 +257,30 @@ fn a_token_is_not_called_unused_in_mid_restore() {
     node.admin().restore(1).begin().unwrap();
     assert!(matches!(repeat(), Err(Error::Restoring)));
 }
+
+#[test]
+fn a_key_that_has_expired_since_a_backup_replaces_nothing() {
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    node.atomically(|tx| add(tx, "lease", 2)).unwrap();
+    let envelope = Envelope { expires: Some(1), ..Envelope::default() };
+    let lease = Entry { key: "lease".into(), value: "1".into(), envelope, hidden: false };
+    let restore = node.admin().restore(1);
+    restore.begin().and_then(|()| restore.write(vec![lease])).and_then(|()| restore.finish()).unwrap();
+    assert_eq!(read(node, "lease"), Some(2));
+}
+
+/// Format 29 marked a key so if it had expired by the clock of the backup's node.
+#[test]
+fn a_key_that_only_a_fast_clock_took_for_expired_is_restored() {
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    node.atomically(|tx| add(tx, "lease", 2)).unwrap();
+    let unmarked = Envelope { expires: Some(1 << 60), ..Envelope::default() };
+    let envelope = Envelope { mark: Some(*b"\0expired"), ..unmarked };
+    let lease = Entry { key: "lease".into(), value: "1".into(), envelope, hidden: false };
+    let restore = node.admin().restore(1);
+    restore.begin().and_then(|()| restore.write(vec![lease])).and_then(|()| restore.finish()).unwrap();
+    let (envelope, value) = node.atomically(|tx| tx.get_stored("lease")).unwrap().unwrap();
+    assert_eq!((envelope, &value[..]), (unmarked, &b"1"[..]));
+}
