@@ -24,9 +24,11 @@ type Rank = (u64, u64);
 
 impl Draft {
     /// Only its owner may read it. The drafts of killed programs are deleted.
+    ///
+    /// `target` must be a plain file, or not exist. If it is a link, the backup goes where that leads.
     pub fn create(target: impl AsRef<Path>) -> Result<Draft> {
         let target = target.as_ref();
-        let target = std::path::absolute(target).map_err(cannot_write(target))?;
+        let target = plain_file_at(target).map_err(cannot_write(target))?;
         let others = drafts_of(&target).map_err(cannot_write(&target))?;
         for (_, other) in &others {
             // An empty one may not have taken its lock yet.
@@ -101,6 +103,17 @@ impl Draft {
 impl Drop for Draft {
     fn drop(&mut self) {
         _ = fs::remove_file(&self.path);
+    }
+}
+
+/// A rename replaces the name itself, even that of a link, a pipe or a device.
+fn plain_file_at(name: &Path) -> io::Result<PathBuf> {
+    match fs::metadata(name) {
+        Ok(found) if found.is_file() => fs::canonicalize(name),
+        Ok(_) => Err(io::Error::other("it is not a plain file, and only that can be read back and checked")),
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        Err(_) if name.is_symlink() => plain_file_at(&folder_of(name).join(fs::read_link(name)?)),
+        Err(_) => std::path::absolute(name),
     }
 }
 

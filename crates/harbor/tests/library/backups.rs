@@ -284,3 +284,33 @@ fn a_key_that_only_a_fast_clock_took_for_expired_is_restored() {
     let (envelope, value) = node.atomically(|tx| tx.get_stored("lease")).unwrap().unwrap();
     assert_eq!((envelope, &value[..]), (unmarked, &b"1"[..]));
 }
+
+#[test]
+fn a_backup_to_a_link_is_saved_where_that_leads() {
+    let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
+    let [link, middle, folder] = ["latest", "nightly", "vault"].map(|name| dir.path().join(name));
+    std::fs::create_dir(&folder).unwrap();
+    std::os::unix::fs::symlink("nightly", &link).unwrap();
+    std::os::unix::fs::symlink("vault/backup", &middle).unwrap();
+    // At first it leads to nothing.
+    for key in ["crane", "berth"] {
+        cluster.nodes[0].atomically(move |tx| add(tx, key, 7)).unwrap();
+        let saved = cluster.nodes[0].admin().save_backup(&link).unwrap();
+        assert_eq!(verify(folder.join("backup")).unwrap(), saved);
+        assert!(link.is_symlink() && middle.is_symlink());
+    }
+}
+
+#[test]
+fn a_backup_replaces_only_a_plain_file() {
+    let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
+    let [socket, link, circle] = ["socket", "link", "circle"].map(|name| dir.path().join(name));
+    std::os::unix::net::UnixListener::bind(&socket).unwrap();
+    std::os::unix::fs::symlink(&socket, &link).unwrap();
+    std::os::unix::fs::symlink(&circle, &circle).unwrap();
+    for target in [socket, link, circle] {
+        assert!(cluster.nodes[0].admin().save_backup(&target).is_err());
+        assert!(!target.is_file());
+    }
+    assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 3);
+}
