@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::disk::Remnant;
 use crate::encoding::envelope::Envelope;
 use crate::encoding::keys::{self, Hasher};
-use crate::encoding::marker::Marker;
+use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
 use crate::tree::memory::MemoryParts;
 use crate::tree::{OldParts, PartId, id_of};
@@ -154,7 +154,7 @@ impl Salvage {
     }
 }
 
-/// As a backup lists them, and whether a restore's marker was among them.
+/// As a backup lists them, and whether a restore had begun to write.
 fn entries_of(hasher: &Hasher, objects: Vec<(ObjectId, Value)>) -> Result<(Vec<Entry>, bool)> {
     let (mut entries, mut was_restoring) = (Vec::new(), false);
     let markers_object = hasher.id(MARKER);
@@ -162,7 +162,7 @@ fn entries_of(hasher: &Hasher, objects: Vec<(ObjectId, Value)>) -> Result<(Vec<E
         if object == markers_object
             && let Ok(Some((_, place))) = keys::find(&bucket, MARKER)
         {
-            was_restoring = Marker::decode(&bucket[place]).is_some();
+            was_restoring = Marker::decode(&bucket[place]).is_some_and(|it| it.phase != Phase::Closing);
             bucket = hasher.replace(&bucket, MARKER, None)?;
         }
         Listing::Backup.add_entries(hasher, object, &bucket, &mut entries)?;
@@ -245,5 +245,17 @@ mod tests {
         let map = RawMap::new(Root::open(&root.key, Kind::Map, Some(root.value[..].into()), None).unwrap());
         assert!(root.key == long_key && !map.is_small() && map.len(&mut parts).unwrap() == 1);
         assert!(map.get(&mut parts, b"ship").unwrap().as_deref() == Some(&lawful[..]));
+    }
+
+    #[test]
+    fn a_restore_that_has_only_shut_clients_out_leaves_a_whole_state() {
+        for phase in [Phase::Closing, Phase::Replacing, Phase::Loading, Phase::Aborting] {
+            let dir = tempfile::tempdir().unwrap();
+            let node = crate::Harbor::open(dir.path()).unwrap();
+            node.atomically(move |tx| Marker { backup: 1, salt: 1, phase, time: 0 }.write(tx)).unwrap();
+            let config = node.config().clone();
+            node.shutdown().unwrap();
+            assert_eq!(salvage(&config, [dir.path()]).unwrap().is_complete(), phase == Phase::Closing);
+        }
     }
 }

@@ -6,7 +6,8 @@ use crate::config::{ClusterId, Config};
 use crate::error::{Error, Result};
 use harbor_core::Format;
 use harbor_core::salvage::SavedTables;
-use std::io::{self, BufWriter, Write};
+use std::fs::File;
+use std::io::{self, BufWriter, Read, Write};
 use std::path::Path;
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -51,13 +52,15 @@ pub(crate) fn write(harbor: &Harbor, sink: impl FnMut(Vec<u8>) -> Result<()>) ->
 pub(super) fn read(file: &Path, config: &Config) -> Result<SavedTables> {
     let cannot_use = format!("cannot use {}", file.display());
     let unusable = |why| Error::Backup(format!("{cannot_use}: {why}"));
-    let bytes = std::fs::read(file).map_err(Error::io(&cannot_use))?;
-    let heading = heading(config.cluster);
-    if !bytes.starts_with(heading.as_bytes()) {
+    let (heading, mut bytes) = (heading(config.cluster), Vec::new());
+    let file = File::open(file).map_err(Error::io(&cannot_use))?;
+    (&file).take(heading.len() as u64).read_to_end(&mut bytes).map_err(Error::io(&cannot_use))?;
+    if bytes != heading.as_bytes() {
         return Err(unusable(
             "it is no data directory, and no file of tables that this release has saved from this cluster",
         ));
     }
+    (&file).read_to_end(&mut bytes).map_err(Error::io(&cannot_use))?;
     let intact = bytes.split_last_chunk().filter(|(rest, sum)| crc32fast::hash(rest).to_le_bytes() == **sum);
     let tables = intact.and_then(|(rest, _)| postcard::from_bytes(rest.get(heading.len()..)?).ok());
     tables.ok_or_else(|| unusable("it is damaged, or cut short"))

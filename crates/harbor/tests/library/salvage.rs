@@ -89,3 +89,18 @@ fn a_collection_whose_key_has_no_room_for_its_largest_item_is_salvaged() {
         assert!(new.atomically(move |tx| renamed.range(tx, ..)).unwrap() == items);
     }
 }
+
+/// A pipe stands for a file that is too large to read: it has no end while the test holds it open.
+#[test]
+fn a_file_that_holds_no_tables_is_refused_by_its_first_line() {
+    use std::io::Write;
+    let dir = tempfile::tempdir().unwrap();
+    let (config, pipe) = (crate::describe(1, &dir), dir.path().join("pipe"));
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut open = std::fs::File::options().read(true).write(true).open(&pipe).unwrap();
+    open.write_all(&[b'x'; 1000]).unwrap();
+    let (tell, told) = std::sync::mpsc::channel();
+    std::thread::spawn(move || tell.send(harbor::salvage(&config, [pipe]).map(drop)).is_ok());
+    let refusal = told.recv_timeout(crate::TIMEOUT).expect("it reads on").unwrap_err();
+    assert!(refusal.to_string().contains("no file of tables"), "{refusal}");
+}
