@@ -81,7 +81,7 @@ impl Harbor {
         let mut settings = config.settings_for(id)?;
         settings.founder &= directory.is_founder();
         settings.appraiser = crate::body::appraisal::APPRAISER;
-        settings.guest_writes = super::bad_objects::guest_writes(&config.secret);
+        settings.guest_writes = super::own_keys::guest_writes(&config.secret);
         let node =
             Arc::new(LocalNode::new(runtime::start(config, settings, Footing::Member(Arc::new(directory)))?));
         super::collector::schedule(&node);

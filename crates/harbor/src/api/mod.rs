@@ -11,6 +11,7 @@ mod follow;
 mod handle;
 pub mod inspect;
 mod local_node;
+pub(crate) mod own_keys;
 mod pending;
 mod procedure;
 pub(crate) mod receipts;

@@ -2,7 +2,8 @@
 
 use super::batches::in_batches;
 use super::handle::Harbor;
-use super::restore_check::{LAST_ORDER, MARKER};
+use super::own_keys::OWN_KEYS;
+use super::restore_check::MARKER;
 use crate::body::nesting;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{Hasher, Key};
@@ -16,10 +17,6 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
 const SNAPSHOT_PAGE: usize = 4096;
-/// Where the sweeper keeps its [sightings](super::retention::Sightings).
-pub(super) const SIGHTINGS: Key = Key { name: b"sightings", hidden: true };
-/// These belong to the cluster itself. No backup has them, and no guest may write them.
-pub(crate) const OWN_KEYS: [Key; 3] = [MARKER, LAST_ORDER, SIGHTINGS];
 
 /// A key with its value, as a scan or a snapshot lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,9 +6,10 @@
 use super::batches::in_batches;
 use super::collector::MEMORY_LOOK;
 use super::handle::Harbor;
+use super::own_keys::SIGHTINGS;
 use super::receipts;
 use super::retention::{Horizon, Retention, Sightings, Stamp};
-use super::scan::{Entry, Listing, Page, SIGHTINGS};
+use super::scan::{Entry, Listing, Page};
 use crate::config::random_bytes;
 use crate::encoding::envelope::{Envelope, unix_millis};
 use crate::encoding::keys::{Key, unless_spoiled};

@@ -9,10 +9,11 @@
 use super::file::Contents;
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
+use crate::api::own_keys::OWN_KEYS;
 use crate::api::receipts::write_keeping_receipts;
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::retention::Stamp;
-use crate::api::scan::{Listing, OWN_KEYS};
+use crate::api::scan::Listing;
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};

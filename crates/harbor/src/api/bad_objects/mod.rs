@@ -5,23 +5,16 @@
 
 use super::batches::in_batches;
 use super::handle::Harbor;
+use super::own_keys::OWN_KEYS;
 use super::restore_check::MARKER;
-use super::scan::{Listing, OWN_KEYS};
-use crate::config::Secret;
+use super::scan::Listing;
 use crate::encoding::keys::{self, Hasher};
 use crate::encoding::marker::Marker;
 use crate::error::Result;
-use harbor_core::line::WriteCheck;
 use harbor_core::scan::{Page, Scan};
 use harbor_core::{ObjectId, Value};
 
 const PAGE: usize = 4096;
-
-pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {
-    let hasher = Hasher::new(secret);
-    let own = OWN_KEYS.map(|key| hasher.id(key));
-    WriteCheck::new(move |object, bucket| !own.contains(&object) && hasher.is_sound(object, bucket))
-}
 
 /// What a bad object is to hold instead. `None` if it is not bad.
 pub(crate) fn mended(hasher: &Hasher, object: ObjectId, bucket: &[u8]) -> Option<Value> {

@@ -1,6 +1,6 @@
 use super::*;
+use crate::api::own_keys::SIGHTINGS;
 use crate::api::restore_check::LAST_ORDER;
-use crate::api::scan::SIGHTINGS;
 use crate::encoding::keys::Key;
 use crate::tree::garbage;
 use crate::{Config, Envelope, NodeConfig, NodeId, Queue, Tx};

@@ -1,0 +1,17 @@
+//! The keys that belong to the cluster itself, and what that leaves for guests to write.
+
+use super::restore_check::{LAST_ORDER, MARKER};
+use crate::config::Secret;
+use crate::encoding::keys::{Hasher, Key};
+use harbor_core::line::WriteCheck;
+
+/// Where the sweeper keeps its [sightings](super::retention::Sightings).
+pub(super) const SIGHTINGS: Key = Key { name: b"sightings", hidden: true };
+/// No backup has these, and no guest may write them.
+pub(crate) const OWN_KEYS: [Key; 3] = [MARKER, LAST_ORDER, SIGHTINGS];
+
+pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {
+    let hasher = Hasher::new(secret);
+    let own = OWN_KEYS.map(|key| hasher.id(key));
+    WriteCheck::new(move |object, bucket| !own.contains(&object) && hasher.is_sound(object, bucket))
+}
