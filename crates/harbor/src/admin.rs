@@ -15,7 +15,7 @@ use std::path::Path;
 /// take backups, but it cannot restore one, and its changes of members have no effect.
 ///
 /// A change of members is passed on to the cluster's leader, and may be lost on the way. Watch
-/// [`Inspect::members`](crate::Inspect::members) for its effect, and repeat it if it has none.
+/// [`Inspect::membership`](crate::Inspect::membership) for its effect, and repeat it if it has none.
 #[derive(Clone, Copy)]
 pub struct Admin<'a>(&'a Harbor);
 
@@ -50,6 +50,7 @@ impl<'a> Admin<'a> {
     }
 
     /// Asks for these members to be removed. As in [`Admin::add_nodes`], several at once may pause commits.
+    /// Stop and erase them only once they are [`removed`](crate::inspect::Membership::removed).
     pub fn remove_nodes(self, nodes: &[NodeId]) {
         self.0.runtime().command(Command::Remove(nodes.to_vec()));
     }

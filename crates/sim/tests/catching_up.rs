@@ -229,7 +229,7 @@ fn a_removed_leader_hands_over_to_a_node_that_has_caught_up() {
         story.start(node);
         story.happens_within(ms(3000), |story| story.leader().is_some());
         story.run_for(ms(200));
-        let is_removed = |id| story.node(id).unwrap().status().views.removed.contains(&id);
+        let is_removed = |id| story.node(id).unwrap().has_seen_off(id);
         let was_removed = story.leader().is_some_and(is_removed);
         story.resume(hub);
         // Late in the change, two of the three who stay are too many to lose.

@@ -67,7 +67,9 @@ impl Change {
     fn expect_end(&self, story: &mut Story) {
         let has_ended = story.happens_within(ms(60_000), |story| {
             let views = story.node(self.client()).unwrap().status().views;
-            views.live && views.joining.is_empty() && views.removed.len() == usize::from(self.leaving)
+            views.live
+                && views.membership.joining.is_empty()
+                && views.membership.removed.len() == usize::from(self.leaving)
         });
         assert!(has_ended, "{self:?}\n{}", story.describe());
         assert_eq!(story.read_on(self.client(), "crane"), 7);

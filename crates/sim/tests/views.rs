@@ -259,9 +259,13 @@ fn a_delayed_command_does_not_undo_a_later_one() {
             story.run_for(ms(100));
         } else {
             // Nobody joins until the leader hears that the straggler has stored the order.
-            story.run_until("the order is logged", |story| views(story, leader).joining == [NodeId(7)]);
+            story.run_until("the order is logged", |story| {
+                views(story, leader).membership.joining == [NodeId(7)]
+            });
             story.command(leader, second);
-            story.run_until("it is taken back", |story| views(story, leader).removed == [NodeId(7)]);
+            story.run_until("it is taken back", |story| {
+                views(story, leader).membership.removed == [NodeId(7)]
+            });
         }
         story.release(straggler, leader);
         down.iter().for_each(|&id| story.start(id));

@@ -56,7 +56,8 @@ impl Cluster {
 
 pub(super) fn can_coordinate(poll: &ClusterPoll, node: NodeId) -> bool {
     // One that was evicted while it was cut off does not know that.
-    let is_removed = poll.reports.values().any(|report| report.status.views.removed.contains(&node));
+    let is_removed =
+        poll.reports.values().any(|report| report.status.views.membership.removed.contains(&node));
     let views = poll.reports.get(&node).map(|report| &report.status.views);
     !is_removed && views.is_some_and(|views| !views.cannot_coordinate)
 }

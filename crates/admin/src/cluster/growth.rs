@@ -1,6 +1,6 @@
 //! Adding members, and replacing one.
 
-use super::membership::{is_at_rest, is_joining, is_member, is_removed};
+use super::membership::{has_joined, is_at_rest, is_joining, is_member, is_removed};
 use super::{CONFIG_FILE, Cluster};
 use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport, State, refusal_to_grow};
 use crate::words;
@@ -63,16 +63,19 @@ impl Cluster {
                 return Ok(());
             };
             let mut views = views.clone();
-            views.leaving.extend(how.replaces);
+            views.membership.leaving.extend(how.replaces);
             let refusal = refusal_to_grow(&views, &member_ids(&status), joiners);
             if let Some(refusal) = refusal.filter(|_| !how.old_copies_destroyed) {
                 bail!(
                     "nothing was added: {refusal}. Then run `harbor cluster add` again, with --old-copies-destroyed"
                 );
             }
-            let staying = status.nodes.iter().filter(|node| node.member && !views.leaving.contains(&node.id));
+            let staying = status
+                .nodes
+                .iter()
+                .filter(|node| node.member && !views.membership.leaving.contains(&node.id));
             let down = Vec::from_iter(staying.filter(|node| node.state == State::Down).map(|node| node.id));
-            let is_ordered = |id: &NodeId| is_member(&status, *id) || views.joining.contains(id);
+            let is_ordered = |id: &NodeId| is_member(&status, *id) || views.membership.joining.contains(id);
             let is_stored =
                 joiners.iter().all(is_ordered) && !down.iter().any(|id| views.growth.unaware.contains(id));
             if down.is_empty() || is_stored {
@@ -110,7 +113,7 @@ impl Cluster {
         let command =
             if how.old_copies_destroyed { Command::AddVouched(listed) } else { Command::Add(listed) };
         let is_done = |poll: &ClusterPoll, status: &ClusterStatus| {
-            joiners.iter().all(|&id| is_member(status, id) || is_removed(poll, id))
+            joiners.iter().all(|&id| is_member(status, id) && has_joined(poll, id) || is_removed(poll, id))
         };
         if let Some(old) = how.replaces {
             let poll = self.repeat_until(&command, |poll, status| {

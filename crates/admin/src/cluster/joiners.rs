@@ -56,7 +56,9 @@ impl Cluster {
     pub fn unused_ids(&self, left_traces: impl Fn(NodeId) -> bool) -> Result<impl Iterator<Item = NodeId>> {
         let poll = self.block_on(ClusterPoll::take(&self.client));
         let statuses = poll.reports.values().map(|report| &report.status.views);
-        let logged = statuses.flat_map(|views| views.joining.iter().chain(&views.removed)).copied();
+        let logged = statuses
+            .flat_map(|views| views.membership.joining.iter().chain(&views.membership.removed))
+            .copied();
         let members = poll.view.iter().flat_map(|view| &view.members).map(|member| member.id);
         let has_certificate = |id: NodeId| {
             let pattern = self.config().tls.as_ref().map(|tls| tls.cert.to_string_lossy());

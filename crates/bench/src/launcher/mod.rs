@@ -194,7 +194,7 @@ impl LocalCluster {
     fn removed_according_to(&self, nodes: Vec<NodeId>) -> Vec<NodeId> {
         let asking = self.client().get_each::<NodeReport>(nodes, "/api/node", Duration::from_secs(2));
         let reports = self.block_on(asking).into_iter().filter_map(|(_, report)| report.ok());
-        reports.flat_map(|report| report.status.views.removed).collect()
+        reports.flat_map(|report| report.status.views.membership.removed).collect()
     }
 
     /// Fails if one of `nodes` was started here, and has exited.

@@ -88,7 +88,7 @@ fn a_joiner_that_is_removed_does_not_join_later() {
 
     let joiner = Harbor::start(file, NodeId(1)).unwrap();
     joiner.wait_until_serving(Duration::from_secs(3)).expect_err("the removed node has joined");
-    assert_eq!(member.internal().status().views.removed, [NodeId(1)]);
+    assert_eq!(member.internal().status().views.membership.removed, [NodeId(1)]);
 }
 
 #[test]

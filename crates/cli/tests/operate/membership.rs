@@ -261,7 +261,7 @@ fn a_view_from_before_the_cluster_grew_is_not_believed() {
         let body = serde_json::to_vec(&order).unwrap().into();
         admin.block_on(admin.client().post(NodeId(1), "/api/command", body, TIMEOUT)).unwrap();
         let poll = admin.block_on(ClusterPoll::take(admin.client()));
-        let views = poll.leaders_views().filter(|views| views.joining.len() == 4);
+        let views = poll.leaders_views().filter(|views| views.membership.joining.len() == 4);
         expect(views.is_some_and(|views| views.growth.unaware.is_empty()), || {
             "not all have stored the order".into()
         })

@@ -18,6 +18,11 @@ impl Node {
         self.views.member(id)
     }
 
+    /// Whether its log has dropped that node. The [removal](crate::views::Membership::removed) holds a few entries later.
+    pub fn has_seen_off(&self, id: NodeId) -> bool {
+        self.views.has_seen_off(id)
+    }
+
     pub fn client(&self) -> &Client {
         &self.client
     }
@@ -67,6 +72,7 @@ impl Node {
 
     pub fn status(&self) -> Status {
         let at_hub = self.hub().map_or(0, |hub| hub.objects_held());
+        let log = self.log.status();
         Status {
             id: self.client.cx.me,
             serving: self.is_serving(),
@@ -75,8 +81,8 @@ impl Node {
             waiting_txns: self.client.member.suspended_count(),
             objects_held: self.client.member.objects_cached() + at_hub,
             guests: self.guests().count(),
-            views: self.views.status(),
-            log: self.log.status(),
+            views: self.views.status(log.earlier_members.is_empty() && !log.copying),
+            log,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::client::Mode;
 use super::ids::{Epoch, NodeId, ObjectId, ViewId};
-use super::membership::Growth;
+use super::membership::{Growth, Membership};
 use super::rare::Rare;
 use super::trouble::Trouble;
 use serde::{Deserialize, Serialize};
@@ -187,13 +187,8 @@ pub struct ViewStatus {
     pub disk_hangs: bool,
     /// It is about to stop.
     pub retiring: bool,
-    /// Nodes that have been added, and are no members yet.
-    pub joining: Vec<NodeId>,
-    /// Members that are to be removed.
-    pub leaving: Vec<NodeId>,
+    pub membership: Membership,
     pub growth: Growth,
-    /// Nodes that have been removed. Their ids are never used again.
-    pub removed: Vec<NodeId>,
     /// It has no leader, and could not coordinate a cold start: it is no member in the best log that it knows, or
     /// keeps out for its disk's sake. An order to start is lost on it.
     pub cannot_coordinate: bool,

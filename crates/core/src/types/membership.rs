@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(pub(crate) u64);
 
-/// An operator's command. It is passed on to the leader; watch `ViewStatus` for its effect, and repeat it
+/// An operator's command. It is passed on to the leader; watch the [`Membership`] for its effect, and repeat it
 /// if it has none. It is dropped if it would undo a command that its node had not yet seen carried out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -24,6 +24,22 @@ pub enum Command {
     /// [`Command::Add`] with no bound, on the operator's word that no copy of a disk from before they have joined will
     /// ever be started.
     AddVouched(Vec<Member>),
+}
+
+/// Who is in the cluster, as far as one node has heard. It may lag, but it never tells of a change that could still
+/// be taken back, or that still needs the nodes that leave. Each list is sorted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Empty until this node has joined.
+    pub members: Vec<NodeId>,
+    /// Nodes that have been added, and are no members yet.
+    pub joining: Vec<NodeId>,
+    /// Nodes that are to be removed. The cluster may still need them, and their disks.
+    pub leaving: Vec<NodeId>,
+    /// Nodes that have been removed. They may be stopped and erased, and their ids are never used again.
+    pub removed: Vec<NodeId>,
+    /// This node serves, and the data is spread over the disks of the `members`. Until then another change may pause commits.
+    pub at_rest: bool,
 }
 
 /// What keeps the members of an earlier time from becoming a minority, which could start a second cluster on old disks.

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `consensus` | The Raft group, its state, and its log on disk |
 //! | `joining` | How a node, which cannot trust its disk, gets a voter id in that group |
+//! | `settled` | Which change of members holds, for all who ask |
 //! | `bootstrap` | The cold start, which founds a group when there is none |
 //! | `crash_loops` | Nodes that it had better start without |
 //! | `cluster_file` | What this node's file says of members that an old log lacks |
@@ -36,11 +37,12 @@ mod placement;
 mod prober;
 mod requests;
 pub(crate) mod saved;
+mod settled;
 mod stranded;
 #[cfg(test)]
 mod tests;
 
-pub use crate::types::membership::{Command, Generation, Growth, Member};
+pub use crate::types::membership::{Command, Generation, Growth, Member, Membership};
 pub use crate::types::view::{Cell, Reason, Shard, View};
 pub(crate) use condition::LogCondition;
 
@@ -225,6 +227,7 @@ impl Views {
         if !std::mem::take(&mut self.control.changed) {
             return false;
         }
+        self.control.joining.note_members();
         let state = self.control.state();
         let Some(newest) =
             state.placement().map(|placement| placement.id).filter(|_| self.control.joining.admitted)
@@ -319,6 +322,10 @@ impl Views {
         self.control.address(id)
     }
 
+    pub fn has_seen_off(&self, id: NodeId) -> bool {
+        self.control.state().has_seen_off(id)
+    }
+
     pub fn is_leader(&self) -> bool {
         self.control.leader(self.me, self.clock.last_read()) == Some(self.me)
     }
@@ -327,7 +334,8 @@ impl Views {
         &self.control.state().lineage
     }
 
-    pub fn status(&self) -> ViewStatus {
+    /// The log says whether its data `is_spread` over the members of the view.
+    pub fn status(&self, is_spread: bool) -> ViewStatus {
         let (now, admitted) = (self.clock.last_read(), self.control.joining.admitted);
         let is_newest = self.control.state().placement().is_some_and(|placement| placement.id == self.view);
         let live = self.live && admitted && is_newest;
@@ -341,10 +349,8 @@ impl Views {
             sound: self.control.sound(),
             disk_hangs: self.control.disk_hangs(),
             retiring: self.control.joining.retiring,
-            joining: self.control.state().joining.iter().map(|joiner| joiner.id).collect(),
-            leaving: self.control.state().leaving.iter().copied().collect(),
+            membership: self.control.joining.settled.membership(self.control.state(), live && is_spread),
             growth: self.control.state().growth.clone(),
-            removed: self.control.state().seen_off().collect(),
             cannot_coordinate: self.control.cannot_coordinate(self.me, now),
             census: self.control.census(),
             trouble: self.control.trouble(self.me, now).or((!live).then_some(changing)),

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::runtime::GuestInfo;
 pub use crate::runtime::stats::{Latencies, Second, SlowTransaction};
+pub use harbor_core::views::Membership;
 
 /// Questions about one node, from [`Harbor::inspect`].
 ///
@@ -71,8 +72,14 @@ impl Inspect<'_> {
     }
 
     /// The cluster's members, as far as this node has heard. Empty until it has joined, and in a guest.
+    /// A change shows here only once it holds.
     pub fn members(self) -> Vec<NodeId> {
-        self.0.view().iter().flat_map(|view| &view.members).map(|member| member.id).collect()
+        self.membership().members
+    }
+
+    /// The members, and how far their changes have come. All empty in a guest.
+    pub fn membership(self) -> Membership {
+        self.0.status().views.membership
     }
 
     /// The format that this node sends and stores in. `None` until it has joined.

@@ -10,6 +10,7 @@ mod expiry;
 mod guest_faults;
 mod guests;
 mod large_values;
+mod membership;
 mod memory;
 mod overload;
 mod procedures;

@@ -115,19 +115,20 @@ impl Membership {
         }
     }
 
-    /// Takes note of the newest view, if it is live. Returns those who are members no longer.
+    /// Takes note of the newest view, if it is live, or a node says that its change holds. Returns those who are members no longer.
     pub fn observe(&mut self, world: &mut World<impl Body>, evicts: bool) -> Nodes {
         let Some(view) = world.view().filter(|view| view.id > self.seen_in).cloned() else {
             return Nodes::new();
         };
+        let next = Nodes::from_iter(view.members.iter().map(|member| member.id));
         let mut statuses =
             view.holders.keys().filter_map(|&id| world.node(id)).map(|node| node.status().views);
-        if !statuses.any(|status| status.view == view.id && status.live) {
+        let is_told = |members: &[NodeId]| next != self.members && next.iter().eq(members);
+        if !statuses.any(|it| it.view == view.id && (it.live || is_told(&it.membership.members))) {
             return Nodes::new();
         }
         self.seen_in = view.id;
-        let before =
-            std::mem::replace(&mut self.members, view.members.iter().map(|member| member.id).collect());
+        let before = std::mem::replace(&mut self.members, next);
         let planned = self.change.as_ref().map_or(&before, |change| &change.members);
         let unasked = &(&before ^ &self.members) - &(&before ^ planned);
         assert!(evicts || unasked.is_empty(), "{unasked:?} joined or left, against the operator's last word");

@@ -25,8 +25,8 @@ pub(crate) enum ControlMessage {
         term: u64,
         log: Arc<RaftLog>,
     },
-    /// As of this entry, you are no member.
-    Dismissed(Position),
+    /// As of this entry, these are the members, and they do not need you.
+    Dismissed(Position, Vec<NodeId>),
     /// Stand for election now, in my place. The successor may not hear the root, so it is told if that has
     /// complained.
     TakeOver {

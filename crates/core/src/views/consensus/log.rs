@@ -50,6 +50,11 @@ impl RaftLog {
         Position { group_number: self.group_number, term, index: self.base_index + self.records.len() as u64 }
     }
 
+    /// Whether its group has committed anything. A cold start that has not may be passed over, with all that it took for committed.
+    pub fn has_begun(&self) -> bool {
+        self.applied > 1
+    }
+
     pub(super) fn record(&self, index: u64) -> Option<&RaftRecord> {
         self.records.get(index.checked_sub(self.base_index + 1)? as usize)
     }

@@ -45,7 +45,7 @@ impl Control {
             ControlMessage::InstallSnapshot { from, to, term, log } => {
                 self.receive_install_snapshot(cx, store, from, to, term, log)
             }
-            ControlMessage::Dismissed(at) => self.joining.hear_dismissal(cx, at),
+            ControlMessage::Dismissed(at, members) => self.joining.hear_dismissal(cx, at, members),
             ControlMessage::Nominate => {
                 if let (Some(group), None) = (self.joining.group(), &self.leader) {
                     self.follower.hear_nomination(cx, group, from);

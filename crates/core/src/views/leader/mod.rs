@@ -106,7 +106,11 @@ impl Leader {
         message: ControlMessage,
     ) {
         let Some(peer) = self.detector.peers.get_mut(&from) else {
-            return cx.send(from, ControlMessage::Dismissed(group.at()));
+            if group.log().has_begun() && group.state().voters_are_the_members() {
+                let members = group.state().members().iter().map(|member| member.id).collect();
+                cx.send(from, ControlMessage::Dismissed(group.at(), members));
+            }
+            return;
         };
         match message {
             ControlMessage::Ack(ack) => self.hear_ack(cx, group, (from, sender), ack),

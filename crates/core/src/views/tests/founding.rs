@@ -73,7 +73,7 @@ fn an_id_is_not_used_again_so_an_old_log_is_right_to_ignore_it() {
     cluster.command(0, Command::Add(members(3, 1, 1).split_off(1)));
     cluster.run(ms(5000));
     assert_eq!(cluster.view().members.len(), 1);
-    assert_eq!(cluster.status(0).removed, [NodeId(1), NodeId(2)]);
+    assert_eq!(cluster.status(0).membership.removed, [NodeId(1), NodeId(2)]);
 }
 
 /// Node 0 has run alone, on its old disk and with its old file. The harness would not allow that, so it did so in a world of its own.

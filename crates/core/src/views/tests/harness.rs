@@ -194,7 +194,10 @@ impl Cluster {
     }
 
     pub fn status(&self, node: usize) -> ViewStatus {
-        self.machines[node].process.as_ref().map_or(ViewStatus::default(), |process| process.views.status())
+        self.machines[node]
+            .process
+            .as_ref()
+            .map_or(ViewStatus::default(), |process| process.views.status(true))
     }
 
     /// Whom that node says that the cluster waits for.

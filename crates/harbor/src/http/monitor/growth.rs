@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 
 /// Why a cluster of these `members` may not take the `joiners` without the operator's word, as one node's `views` has it.
 pub fn refusal_to_grow(views: &ViewStatus, members: &[NodeId], joiners: &[NodeId]) -> Option<String> {
-    let is_new = |id: &&NodeId| !members.contains(id) && !views.removed.contains(id);
-    let new = BTreeSet::from_iter(joiners.iter().chain(&views.joining).filter(is_new).copied());
-    let size = members.iter().filter(|id| !views.leaving.contains(id)).count() + new.len();
+    let is_new = |id: &&NodeId| !members.contains(id) && !views.membership.removed.contains(id);
+    let new = BTreeSet::from_iter(joiners.iter().chain(&views.membership.joining).filter(is_new).copied());
+    let size = members.iter().filter(|id| !views.membership.leaving.contains(id)).count() + new.len();
     let (most, fewest) = (views.growth.most_members(members.len()), views.growth.fewest);
     (size > most && !new.is_subset(&views.growth.vouched_for)).then(|| {
         format!(
@@ -29,7 +29,7 @@ impl ClusterPoll {
 }
 
 pub(super) fn obstacle(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Option<Problem> {
-    let views = poll.leaders_views().filter(|views| !views.joining.is_empty())?;
+    let views = poll.leaders_views().filter(|views| !views.membership.joining.is_empty())?;
     let members = nodes.iter().filter(|node| node.member);
     let is_awaited =
         |node: &&NodeStatus| node.state == State::Down && views.growth.unaware.contains(&node.id);
@@ -42,6 +42,6 @@ pub(super) fn obstacle(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Option<Probl
             "They join once each of those is back, or is no member any more.",
         ),
     };
-    let what = format!("Not let in yet, {}: {what}.", words::nodes(views.joining.clone()));
+    let what = format!("Not let in yet, {}: {what}.", words::nodes(views.membership.joining.clone()));
     Some(Problem { what, advice: Some(advice.into()) })
 }

@@ -113,7 +113,7 @@ impl ClusterPoll {
 
     /// Whether some node's log has seen that one off.
     pub(super) fn is_removed(&self, node: NodeId) -> bool {
-        self.reports.values().any(|report| report.status.views.removed.contains(&node))
+        self.reports.values().any(|report| report.status.views.membership.removed.contains(&node))
     }
 
     /// The members, and any running node that is about to become one, by id.
