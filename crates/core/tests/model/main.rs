@@ -18,7 +18,7 @@ use harbor_core::quorum::{
 use loans::HubStep::{Flush, Receipt, Write};
 use loans::{LENT_WRITE_SURVIVES, Loans};
 use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
-use spans::{MARGIN_IS_TRUE, Spans};
+use spans::{MARGIN_IS_TRUE, RECOVERS, Spans};
 use stateright::{Checker, HasDiscoveries, Model};
 
 const RULES: Rules = Rules {
@@ -220,6 +220,7 @@ const SPANS: Spans = Spans {
     stand_ins_owe: true,
     asks_who_stays: true,
     awaits_disks: true,
+    counts_emptied: true,
 };
 
 fn keeps_the_log(spans: Spans) {
@@ -259,6 +260,16 @@ fn each_rule_for_old_epochs_is_needed() {
         let path = checker.discovery(MARGIN_IS_TRUE).expect("the weakened rule went unnoticed");
         println!("{:?}", path.into_actions());
     }
+}
+
+#[test]
+fn a_change_that_does_not_count_the_emptied_leaves_a_cluster_that_cannot_recover() {
+    let checker = Spans { counts_emptied: false, ..SPANS }.checker();
+    checker
+        .finish_when(HasDiscoveries::AnyOf([RECOVERS].into()))
+        .spawn_bfs()
+        .join()
+        .assert_any_discovery(RECOVERS);
 }
 
 const ELECTIONS: Elections =

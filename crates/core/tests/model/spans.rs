@@ -8,6 +8,7 @@ use harbor_core::quorum::{largest_minority, write_quorum};
 use stateright::{Model, Property};
 
 pub const MARGIN_IS_TRUE: &str = "the log outlasts a minority, less those who have not caught up";
+pub const RECOVERS: &str = "no more than a minority has been emptied, so the next recovery does not refuse";
 const ONE_IS_FREE: &str = "a member that comes or goes alone needs no rewrite";
 const KEEPS_TWO_CODES: &str = "the log has epochs of two earlier memberships";
 
@@ -23,6 +24,8 @@ pub struct Spans {
     pub asks_who_stays: bool,
     /// It goes by its own disk's word on that, and not by the hubs' memory.
     pub awaits_disks: bool,
+    /// A change keeps them only if the emptied members are still a minority.
+    pub counts_emptied: bool,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -102,7 +105,9 @@ impl Model for Spans {
                         for_the_dead,
                     ) && (!self.asks_who_stays || self.outlasts(epoch, 0))
                 };
-                if !next.log.iter().all(may_keep) {
+                let are_too_many =
+                    self.counts_emptied && size(state.behind & to) > largest_minority(size(to));
+                if are_too_many || !next.log.iter().all(may_keep) {
                     (next.log, next.behind) = (Vec::new(), 0);
                 }
                 next.log.push(Epoch { coded_for: to, on });
@@ -134,6 +139,9 @@ impl Model for Spans {
                     let next = spans.next_state(state, Step::Change { to, on: to, leavers_report: true });
                     next.is_some_and(|next| next.log.len() == 2)
                 })
+            }),
+            Property::always(RECOVERS, |_, state: &State| {
+                size(state.behind) <= largest_minority(size(state.members()))
             }),
             Property::sometimes(KEEPS_TWO_CODES, |_, state: &State| state.log.len() == 3),
         ]

@@ -192,3 +192,31 @@ fn bug_690_a_minority_may_be_lost_once_all_count_after_a_healthy_member_is_swapp
     story.settle();
     story.expect("berth", 7);
 }
+
+/// The order waits for nodes that are down, and they come back empty. If the view `ends` just then, no leader waits for them to catch up.
+#[test]
+fn a_stored_removal_leaves_no_more_emptied_members_than_the_rest_can_bear() {
+    for (nodes, ends) in [(3, false), (3, true), (5, false), (5, true)] {
+        let mut story = filled(Setup::new(nodes), 10 * OBJECTS);
+        let (view, leader) = (story.view(), story.leader().unwrap());
+        let mut all = members(&story);
+        all.sort_by_key(|&node| (node == leader, view.needs(node)));
+        let (emptied, leaver) = (&all[..nodes / 2], all[nodes / 2]);
+        emptied.iter().for_each(|&node| story.wipe(node));
+        story.run_for(ms(3000));
+        story.command(leader, Command::Remove(vec![leaver]));
+        story.run_for(ms(3000));
+        if ends {
+            cut_all_power(&mut story);
+        }
+        start_all(&mut story);
+        story.run_until("the removal holds", |story| {
+            story.node(leader).unwrap().status().views.membership.removed == [leaver]
+        });
+        let has_paused = status(&story, leader).earlier_members.is_empty();
+        story.wipe(leaver);
+        members(&story).into_iter().for_each(|node| story.restart(node));
+        expect_filled(&mut story, OBJECTS);
+        assert!(ends || !has_paused);
+    }
+}

@@ -187,7 +187,7 @@ impl Reports {
             tables.iter().map(|table| table.filter(|table| table.0.next() >= log_start).map(|table| table.1));
         let (last, gaps) = self.extent(previous, &previous.members, progress);
         let is_whole_on = |members: &[Member]| self.extent(previous, members, progress).1.is_empty();
-        let rewrite = rewrite::is_needed(view, previous, log_start, |node| self.has_heard(node), is_whole_on);
+        let rewrite = rewrite::is_needed(view, previous, log_start, &self.reports, is_whole_on);
         (Plan { log_start, durable, last, sources: sources.collect(), rewrite }, gaps)
     }
 

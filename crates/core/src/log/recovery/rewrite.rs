@@ -2,20 +2,23 @@
 //!
 //! Invariant: each epoch that keeps its code outlasts a minority of the members. Only a joiner that took a dead member's
 //! place counts among that minority, as the dead one did: it is not caught up while the log needs such an epoch.
-//! `tests/model/spans.rs` checks it.
+//! And no more than a minority of the members counts as lost, or the next recovery would refuse.
+//! `tests/model/spans.rs` checks both.
 
 use crate::types::membership::Member;
-use crate::types::quorum::may_keep_code;
+use crate::types::messages::RecoveryReport;
+use crate::types::quorum::{largest_minority, may_keep_code};
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::View;
 use crate::types::{Epoch, Format, NodeId};
+use std::collections::BTreeMap;
 
 /// `is_whole_on` says whether these members have reported enough of every epoch that is known to be durable.
 pub(super) fn is_needed(
     view: &View,
     previous: &RecoveryPoint,
     log_start: Epoch,
-    has_reported: impl Fn(NodeId) -> bool,
+    reports: &BTreeMap<NodeId, RecoveryReport>,
     is_whole_on: impl Fn(&[Member]) -> bool,
 ) -> bool {
     let history = &previous.history;
@@ -25,10 +28,15 @@ pub(super) fn is_needed(
     if !view.changes_members() {
         return false;
     }
+    let may_be_lost = |member: &&Member| reports.get(&member.id).is_none_or(|report| report.wiped);
+    if view.members.iter().filter(may_be_lost).count() > largest_minority(view.members.len()) {
+        return true;
+    }
     let is_gone = |node: &&NodeId| Member::find(&view.members, **node).is_none();
     let old = Vec::from_iter(previous.members.iter().map(|member| member.id));
     let leavers = Vec::from_iter(old.iter().filter(is_gone).copied());
-    let replaces_the_dead = view.members.len() == old.len() && !leavers.iter().copied().any(has_reported);
+    let replaces_the_dead =
+        view.members.len() == old.len() && !leavers.iter().any(|node| reports.contains_key(node));
     let for_the_dead = if replaces_the_dead { leavers.len() } else { 0 };
     let may_keep = |coded_for: &Vec<NodeId>| {
         may_keep_code(

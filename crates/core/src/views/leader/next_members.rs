@@ -34,7 +34,11 @@ pub(super) fn wanted_members(
         next.retain(|member| state.is_member(member.id));
     }
     next.sort_by_key(|member| member.id);
-    let up =
-        next.iter().filter(|member| is_admitted(detector, member.id) && !sick.contains(&member.id)).count();
+    // The root would have to log everything afresh for those, and commits would pause meanwhile.
+    let catches_up = |node| {
+        state.is_live() && state.is_member(node) && detector.peers.get(&node).is_some_and(Peer::is_behind)
+    };
+    let works = |node| is_admitted(detector, node) && !sick.contains(&node) && !catches_up(node);
+    let up = next.iter().filter(|member| works(member.id)).count();
     if 2 * up > next.len() && state.voters_are_the_members() { next } else { state.members().to_vec() }
 }

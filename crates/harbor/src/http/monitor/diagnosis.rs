@@ -75,6 +75,7 @@ impl Diagnosis {
         problems.extend(quoted_troubles(poll, nodes, disks.outlook));
         problems.extend(refusals(poll, nodes));
         problems.extend(growth::obstacle(poll, nodes));
+        problems.extend(growth::stored_removal(poll));
         problems.extend(recoding.then(unfinished_change));
         problems.extend(damaged_disks(poll));
         problems.extend(file_mismatches(poll, config, nodes));

@@ -1,4 +1,4 @@
-//! Why joiners are not let in.
+//! Why a change of members waits, or is refused.
 
 use super::{ClusterPoll, NodeStatus, Problem, State};
 use crate::NodeId;
@@ -44,4 +44,13 @@ pub(super) fn obstacle(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Option<Probl
     };
     let what = format!("Not let in yet, {}: {what}.", words::nodes(views.membership.joining.clone()));
     Some(Problem { what, advice: Some(advice.into()) })
+}
+
+/// The order outlasts the command that gave it.
+pub(super) fn stored_removal(poll: &ClusterPoll) -> Option<Problem> {
+    let leaving = Some(poll.leaders_views()?.membership.leaving.clone()).filter(|nodes| !nodes.is_empty())?;
+    Some(Problem {
+        what: format!("To be removed, and still needed: {}.", words::nodes(leaving)),
+        advice: Some("That happens by itself, once enough of the others are up.".into()),
+    })
 }
