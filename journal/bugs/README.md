@@ -416,6 +416,7 @@ At e4d223f it was busy during the first two.
 | [800](800-early-commit-by-equal-bytes.md) | `commit_retaining` says `Ok` for writes that never committed | fixed |
 | [801](801-guest-of-one-node-works-in-mid-restore.md) | A guest of a one-node cluster works in the middle of a restore | fixed |
 | [803](803-neighbours-record-changes-values.md) | A neighbour's record passes every check, and changes values | fixed |
+| [804](804-removal-reported-before-it-holds.md) | The library reports a removal before it holds, and a program that believes it loses data | fixed |
 | [813](813-backup-replaces-a-link-or-a-device.md) | `backup` to a pipe, a device or a link says "Saved", and replaces that name | fixed |
 | [814](814-renamed-collection-stops-every-salvage.md) | One renamed collection stops every salvage | fixed |
 | [816](816-restore-deletes-a-live-key.md) | `restore --overwrite` deletes a live key whose namesake in the file has expired | fixed |
@@ -424,4 +425,6 @@ At e4d223f it was busy during the first two.
 | [850](850-guest-stops-the-cluster-for-good.md) | One record of a guest stops the whole cluster for good | fixed |
 | [851](851-one-byte-ends-all-backups.md) | One byte of a guest ends all backups, scans, sweeps and salvages | fixed |
 | [852](852-second-copy-of-a-key-spoils-backups.md) | A guest's second copy of a key replaces its value in every later backup | fixed |
+| [859](859-stored-removal-onto-an-emptied-member.md) | A stored `remove` is carried out onto an emptied member, and the cluster never serves again | fixed |
+| [862](862-open-fails-after-add-nodes.md) | `Harbor::open` fails for good after two calls of `add_nodes`, which also pass the bound on growth | fixed |
 | [904](904-salvage-calls-a-whole-state-lost.md) | A salvage calls a whole state lost, and reads a wrong file whole | fixed |

@@ -8,6 +8,7 @@ use crate::config::NodeConfig;
 use crate::error::{Error, Result};
 use crate::http::monitor::refusal_to_grow;
 use harbor_core::NodeId;
+use harbor_core::inspect::ViewStatus;
 use harbor_core::views::Command;
 use std::path::Path;
 
@@ -32,21 +33,40 @@ impl<'a> Admin<'a> {
     /// If several join at once, or soon after another change, commits may pause while all the data is written again.
     ///
     /// It fails with [`Error::Config`], and orders nothing, if the cluster would grow past twice the fewest nodes that
-    /// could ever start it. See [`Admin::add_nodes_with_old_copies_destroyed`].
+    /// could ever start it: see [`Admin::add_nodes_with_old_copies_destroyed`]. So it does if a node has no `peer` address,
+    /// as that of [`Harbor::open`] has none.
     pub fn add_nodes(self, nodes: &[NodeConfig]) -> Result<()> {
-        let (views, joiners) =
-            (self.0.runtime().status().views, Vec::from_iter(nodes.iter().map(|node| node.id)));
-        if let Some(refusal) = refusal_to_grow(&views, &self.0.inspect().members(), &joiners) {
-            return Err(Error::Config(format!("{refusal}. Then call `add_nodes_with_old_copies_destroyed`")));
-        }
-        self.0.runtime().command(Command::Add(nodes.iter().map(NodeConfig::member).collect()));
-        Ok(())
+        self.order(Command::Add(nodes.iter().map(NodeConfig::member).collect()))
     }
 
     /// As [`Admin::add_nodes`], to any size. **You give your word that no snapshot or copy of a data directory from before
     /// these nodes have joined will ever be started.** A minority on such copies could start a second cluster.
-    pub fn add_nodes_with_old_copies_destroyed(self, nodes: &[NodeConfig]) {
-        self.0.runtime().command(Command::AddVouched(nodes.iter().map(NodeConfig::member).collect()));
+    pub fn add_nodes_with_old_copies_destroyed(self, nodes: &[NodeConfig]) -> Result<()> {
+        self.order(Command::AddVouched(nodes.iter().map(NodeConfig::member).collect()))
+    }
+
+    /// Judges the order and gives it in one step, so that two calls cannot both pass.
+    fn order(self, command: Command) -> Result<()> {
+        self.check_addresses(&command)?;
+        let outcome = self.0.runtime().with_driver(|driver, now| {
+            let Some(node) = driver.node_mut().as_member_mut() else { return Ok(()) };
+            check_bound(&node.forecast(), &command)?;
+            node.command(now, command);
+            Ok(())
+        });
+        outcome.unwrap_or(Ok(()))
+    }
+
+    /// Joiners that can never come would still be waited for.
+    pub(crate) fn check_addresses(self, command: &Command) -> Result<()> {
+        let (Command::Add(joiners) | Command::AddVouched(joiners)) = command else { return Ok(()) };
+        let mut nodes = self.0.config().nodes.iter().map(NodeConfig::member).chain(joiners.iter().cloned());
+        nodes.find(|node| node.address.is_empty()).map_or(Ok(()), |node| {
+            Err(Error::Config(format!(
+                "node {} has no `peer` address, so no other node can reach it. Start it with one, by `Harbor::start`",
+                node.id
+            )))
+        })
     }
 
     /// Asks for these members to be removed. As in [`Admin::add_nodes`], several at once may pause commits.
@@ -126,4 +146,12 @@ impl<'a> Admin<'a> {
     pub fn abort_restore(self) -> Result<bool> {
         attempt::abort(self.0, RestoreOrder::new(None))
     }
+}
+
+fn check_bound(views: &ViewStatus, command: &Command) -> Result<()> {
+    let Command::Add(joiners) = command else { return Ok(()) };
+    let joiners = Vec::from_iter(joiners.iter().map(|joiner| joiner.id));
+    refusal_to_grow(views, &views.membership.members, &joiners).map_or(Ok(()), |refusal| {
+        Err(Error::Config(format!("{refusal}. Then call `add_nodes_with_old_copies_destroyed`")))
+    })
 }

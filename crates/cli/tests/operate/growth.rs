@@ -37,7 +37,7 @@ fn the_library_refuses_to_grow_past_the_bound_too() {
     }
     let _joiners = [1, 2].map(|id| Harbor::start(file.clone(), NodeId(id)).unwrap());
     assert!(matches!(member.admin().add_nodes(&file.nodes[1..]), Err(Error::Config(_))));
-    member.admin().add_nodes_with_old_copies_destroyed(&file.nodes[1..]);
+    member.admin().add_nodes_with_old_copies_destroyed(&file.nodes[1..]).unwrap();
     eventually(|| (member.inspect().members().len() == 3).then_some(()).ok_or("they have not joined"));
 }
 

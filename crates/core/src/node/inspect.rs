@@ -4,7 +4,7 @@ use super::Node;
 use crate::client_side::Client;
 use crate::hub::Hub;
 use crate::log::salvage::SavedTables;
-use crate::types::inspect::{Counters, Holdings, HotObject, Sighting, Status};
+use crate::types::inspect::{Counters, Holdings, HotObject, Sighting, Status, ViewStatus};
 use crate::types::membership::Member;
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -84,6 +84,11 @@ impl Node {
             views: self.views.status(log.earlier_members.is_empty() && !log.copying),
             log,
         }
+    }
+
+    /// What the cluster would be heading for, if it had stored the orders that this node still has to pass on.
+    pub fn forecast(&self) -> ViewStatus {
+        self.views.forecast()
     }
 
     pub fn sighting(&self, object: ObjectId) -> Sighting {

@@ -21,6 +21,8 @@ pub struct Settings {
     /// Whether this node should be given roles before those that do not say so. Off by default: the cluster
     /// file's `prefer_roles` says why, and `journal/preferred-nodes.md`.
     pub prefers_roles: bool,
+    /// Whether other nodes can reach it. A cluster of one may do without.
+    pub has_network: bool,
     /// For the log's checksums. It must stay the same for as long as the disk does, and be unknown to
     /// clients.
     pub disk_salt: u32,
@@ -81,6 +83,7 @@ impl Settings {
             joiners: Vec::new(),
             founder: true,
             prefers_roles: false,
+            has_network: true,
             disk_salt: 0,
             scheduler: Scheduler::Ring,
             cell_size: None,

@@ -123,6 +123,10 @@ impl Best {
         presence_of: impl Fn(NodeId) -> Option<&'a Presence>,
     ) -> BTreeSet<NodeId> {
         let state = &self.log.state;
+        // It has refused every order to add, or an older release has stored one in vain.
+        if !cx.node.settings.has_network {
+            return BTreeSet::new();
+        }
         let [members, mut all] = cluster_file::unplaced(cx, state);
         all.extend(state.joining.iter().map(|joiner| joiner.id).filter(|&node| !state.is_member(node)));
         all.extend(&members);

@@ -54,7 +54,7 @@ use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::trouble::{Halt, Trouble};
 use crate::types::{Effect, Incarnation, NodeId, Time, ViewId};
-use consensus::RaftStore;
+use consensus::{ClusterEntry, RaftStore};
 use context::{Clock, ControlContext};
 use control::Control;
 use std::collections::VecDeque;
@@ -332,6 +332,23 @@ impl Views {
 
     pub fn lineage(&self) -> &Lineage {
         &self.control.state().lineage
+    }
+
+    /// The status by which to judge one more order: that of the newest log, as if it had this node's earlier orders.
+    pub fn forecast(&self) -> ViewStatus {
+        let mut state = self.control.state().clone();
+        for command in self.control.requests.commands() {
+            state.apply(ClusterEntry::Command(state.allowed_of(command.clone())));
+        }
+        let ids = |members: &[Member]| members.iter().map(|member| member.id).collect();
+        let membership = Membership {
+            members: ids(state.members()),
+            joining: ids(&state.joining),
+            leaving: state.leaving.iter().copied().collect(),
+            removed: state.seen_off().collect(),
+            at_rest: false,
+        };
+        ViewStatus { membership, growth: state.growth, ..self.status(false) }
     }
 
     /// The log says whether its data `is_spread` over the members of the view.

@@ -56,6 +56,10 @@ impl LeaderRequests {
         }
     }
 
+    pub fn commands(&self) -> impl Iterator<Item = &Command> {
+        self.commands.iter().map(|(order, _)| &order.command)
+    }
+
     /// A write-off does, even of nobody.
     pub fn wants_census(&self) -> bool {
         self.commands.iter().any(|(order, _)| matches!(order.command, Command::WriteOff(_)))

@@ -154,3 +154,17 @@ fn a_node_whose_disk_has_run_alone_stops_though_its_group_has_the_clusters_numbe
     cluster.cut_links.clear();
     cluster.run(ms(10_000));
 }
+
+/// An older release took that order from a node that had no address.
+#[test]
+fn a_lone_node_with_no_address_does_not_wait_for_joiners() {
+    let all = members(3, 1, 1);
+    let mut cluster = Cluster::new(1, &all, 1, |_| {});
+    cluster.settle(ms(100));
+    cluster.command(0, Command::AddVouched(all[1..].to_vec()));
+    cluster.run(ms(1000));
+    cluster.machines[0].settings.has_network = false;
+    cluster.restart(0, None);
+    cluster.settle(ms(5000));
+    assert_eq!(cluster.status(0).membership.joining.len(), 2);
+}

@@ -126,7 +126,10 @@ impl Endpoint {
             "/api/command" => {
                 let command: Command = serde_json::from_slice(&body)?;
                 tracing::info!(?command, "the operator gave a command");
-                self.report(|harbor| harbor.internal().command(command)).await
+                let order = move |harbor: &Harbor| {
+                    harbor.admin().check_addresses(&command).map(|()| harbor.internal().command(command))
+                };
+                json(&with_node(&self.harbor, order).await??)
             }
             "/api/drop-guest" => {
                 let seat: crate::NodeId = serde_json::from_slice(&body)?;
