@@ -389,3 +389,7 @@ It finished each handshake with a `PING`, one of them on the cut-off node, which
 | `a_set_that_is_filled_at_once...` | It calls `set_scores`, since `fill` is gone | As strict |
 | Those of bugs 157, 220, 221, 222, 237, 250, 258 and 270 | No longer expected to fail | Stricter, with the same faults and limits |
 | Random runs of Redis jobs, for bug 790 | Scripts read no real clock | The same assertions, but **they meet less:** no script or dry run is stopped for its time there, so bug 791 no longer shows |
+
+## With the choice among declared types
+- `a_string_of_another_kind_does_not_hide_an_upgrade` and `test_an_exact_fit_comes_before_added_fields_and_those_before_an_unchecked_read` each asserted once that the present type wins a tie, which is [bug 846](bugs/846-omitted-default-hides-an-upgrade.md). Each now asserts the value where the types agree, and the refusal where they do not.
+- The test of a time in a repeated hour asserted [bug 848](bugs/848-time-in-a-repeated-hour.md). It now asserts the refusal, and that both offsets are stored if they are fixed ones.

@@ -420,7 +420,15 @@ At e4d223f it was busy during the first two.
 | [813](813-backup-replaces-a-link-or-a-device.md) | `backup` to a pipe, a device or a link says "Saved", and replaces that name | fixed |
 | [814](814-renamed-collection-stops-every-salvage.md) | One renamed collection stops every salvage | fixed |
 | [816](816-restore-deletes-a-live-key.md) | `restore --overwrite` deletes a live key whose namesake in the file has expired | fixed |
+| [817](817-or-else-keeps-a-retried-write.md) | Python's `or_else` commits the writes of an alternative that retried | fixed |
+| [818](818-extend-keeps-the-callers-buffer.md) | Python's `Map.extend` stores a reused buffer's last contents under every key | fixed |
+| [819](819-refused-set-with-ttl-is-stored.md) | Python's `set(ttl=)` raises, yet has replaced the value | fixed |
 | [829](829-fast-clock-restores-without-overwrite.md) | With a fast clock, `restore` needs no `--overwrite` | fixed |
+| [844](844-other-fields-hide-an-upgrade.md) | `OtherFields` hides a declared upgrade | fixed |
+| [845](845-python-upgrade-runs-on-a-present-value.md) | In Python an upgrade runs on a value of the present type | fixed |
+| [846](846-omitted-default-hides-an-upgrade.md) | `omit_defaults=True` hides an upgrade | fixed |
+| [847](847-map-of-ints-misses-a-float.md) | A Python `Map` of `int` misses a stored `14.0` | fixed |
+| [848](848-time-in-a-repeated-hour.md) | A time in the hour that a zone repeats reads back unequal | fixed |
 | [849](849-dropped-future-is-applied.md) | A future that is dropped at a full node is applied | fixed |
 | [850](850-guest-stops-the-cluster-for-good.md) | One record of a guest stops the whole cluster for good | fixed |
 | [851](851-one-byte-ends-all-backups.md) | One byte of a guest ends all backups, scans, sweeps and salvages | fixed |

@@ -8,11 +8,13 @@ The native half knows only plain data. `msgspec` turns dataclasses, enums and th
 """
 
 import dataclasses
+import itertools
 import operator
 import re
 import reprlib
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
+from datetime import datetime
 from types import GenericAlias
 from typing import Any, Generic, TypeVar
 
@@ -20,7 +22,7 @@ import msgspec
 
 from ._compare import SCALARS, field_getter, is_same
 from ._errors import EncodingError
-from ._native import Stored
+from ._native import AMBIGUOUS, Stored, may_have_stored
 
 T = TypeVar("T")
 
@@ -30,7 +32,10 @@ Upgrades = Mapping[Any, Callable[[Any], T]]
 # How well a type fits, as `Stored.fit` ranks it.
 _EXACT, _ADDS_FIELDS, _CHANGES_KIND = range(3)
 _CURE = "if the type has changed, declare the old one with `upgrade_from`; if a newer program stored it, add its fields"
-# Values that are checked together. One of an older type slows only so many.
+_CURE_FOR_TIMES = (
+    "; a time in an hour that its zone repeats or skips equals none that can be stored, so give it in UTC"
+)
+# Values that are checked together. One that lacks a field slows only so many.
 _BATCH = 128
 _BINARY = (bytes, bytearray)
 # As for Redis's INCR, a number has one spelling.
@@ -54,7 +59,10 @@ class Codec(Generic[T]):
 
     def encode(self, value: T) -> Any:
         try:
-            return self._write(value)
+            written = self._write(value)
+            if self._upgrades:
+                self._read_any_version(fetch(written) if isinstance(written, Stored) else written)
+            return written
         except Misfit as problem:
             raise self._error(problem) from None
 
@@ -68,6 +76,8 @@ class Codec(Generic[T]):
 
     def decode_all(self, plains: list[Any]) -> list[T]:
         """`decode` of each. If that would change none, it returns the same list."""
+        if self._upgrades:
+            return [*map(self.decode, plains)]
         if self._type is Any or self._are_as_stored(plains):
             return plains
         values: list[T] = []
@@ -88,38 +98,41 @@ class Codec(Generic[T]):
         # Whatever is raised here is raised again below, for the first value that deserves it.
         with suppress(Exception):
             values: list[T] = convert(plains, GenericAlias(list, self._type))
-            if Stored(to_plain(values)) == stored and not (self._upgrades and _own_defaults(values)):
+            if Stored(to_plain(values)) == stored:
                 return values
         # A class's own code may have changed the data that it was given.
         return [self.decode(plain) for plain in stored.plain()]
 
     def _read_any_version(self, plain: Any) -> Any:
-        """By the first of the types that fit best. So neither a default nor another kind of data can hide an upgrade."""
-        if type(plain) is self._type and self._type in SCALARS:
+        """By every type that may have stored it."""
+        if type(plain) is self._type and self._type in SCALARS and not self._upgrades:
             return plain
         stored = Stored(plain)
-        fitting: list[tuple[int, Any, Callable[[Any], T] | None]] = []
+        fitting: list[tuple[Any, Any, int]] = []
         problems: list[Misfit] = []
-        for version, upgrade in (self._type, None), *self._upgrades.items():
+        for version in self._type, *self._upgrades:
             try:
                 # A class's own code may have changed the data that it was given.
-                value, fit = self._read(stored, stored.plain() if fitting or problems else plain, version)
+                data = stored.plain() if fitting or problems else plain
+                fitting.append((version, *self._read(stored, data, version)))
             except Misfit as problem:
                 problems.append(problem)
-                continue
-            fitting.append((fit, value, upgrade))
-            if fit == _EXACT:
-                break
+        if len(fitting) > 1:
+            readings = [(kind is self._type, fit, _unnamed_keys(value, kind)) for kind, value, fit in fitting]
+            fitting = [*itertools.compress(fitting, may_have_stored(readings))]
         if fitting:
-            return self._upgraded(*min(fitting, key=operator.itemgetter(0))[1:])
+            first, *others = (self._upgraded(value, version) for version, value, _ in fitting)
+            if not all(is_same(first, other) for other in others):
+                raise Misfit(AMBIGUOUS)
+            return first
         if self._or_unchecked:
             with suppress(Misfit):
                 return convert(stored.plain(), self._type)
         raise problems[0]
 
-    def _upgraded(self, value: Any, upgrade: Callable[[Any], T] | None) -> Any:
-        if upgrade is not None:
-            value = upgrade(value)
+    def _upgraded(self, value: Any, version: Any) -> Any:
+        if version is not self._type:
+            value = self._upgrades[version](value)
             try:
                 self._write(value)
             except Misfit as problem:
@@ -150,7 +163,7 @@ class Codec(Generic[T]):
             try:
                 return value.decode()
             except UnicodeDecodeError:
-                return value
+                return bytes(value)
         if type(value) in SCALARS and (kind is Any or kind is type(value)):
             return value
         if kind is Any:
@@ -209,10 +222,20 @@ def _own_defaults(value: Any) -> bool:
     for record in _compounds(value):
         if dataclasses.is_dataclass(record) and hasattr(record, "__dict__"):
             for field in dataclasses.fields(record):
-                part = getattr(record, field.name, msgspec.UNSET)
+                # A field in a slot has no default on its class.
+                part = getattr(type(record), field.name, msgspec.UNSET)
                 if part is field.default and part is not msgspec.UNSET and field.name not in vars(record):
                     vars(record)[field.name], found = part, True
     return found
+
+
+def _unnamed_keys(value: Any, kind: Any) -> set[bytes]:
+    """The keys of its dicts, but for those that its type names as fields, as a `TypedDict` does."""
+    keys = {key for part in _compounds(value) if isinstance(part, dict) for key in part}
+    if keys:
+        described = _compounds(msgspec.inspect.type_info(kind))
+        keys -= {part.encode_name for part in described if isinstance(part, msgspec.inspect.Field)}
+    return {ascii(key).encode() for key in keys}
 
 
 def _sets_in_keys(value: Any) -> set[Any]:
@@ -223,8 +246,13 @@ def _sets_in_keys(value: Any) -> set[Any]:
 
 def unchanged(value: T, back: T) -> T:
     if not is_same(value, back):
-        raise Misfit(f"{reprlib.repr(value)} would read back as {reprlib.repr(back)}")
+        cure = _CURE_FOR_TIMES if any(map(_depends_on_fold, _compounds(value))) else ""
+        raise Misfit(f"{reprlib.repr(value)} would read back as {reprlib.repr(back)}{cure}")
     return back
+
+
+def _depends_on_fold(time: Any) -> bool:
+    return isinstance(time, datetime) and time.utcoffset() != time.replace(fold=1 - time.fold).utcoffset()
 
 
 def convert(plain: Any, kind: Any) -> Any:

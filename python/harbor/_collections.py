@@ -11,7 +11,7 @@ from typing import Any, Generic, TypeVar, overload
 from . import _native
 from ._codec import Codec, Upgrades
 from ._keys import KeyCodec
-from ._order import Bound, ByValue
+from ._order import Bound, ByValue, order
 from ._tx import Tx
 from ._values import Named
 
@@ -125,8 +125,8 @@ class Map(_Collection, Generic[K, T]):
     Its values are of a type that an `Object` could have, and `upgrade_from` and `or_unchecked` are for them.
     Numbers go by value, as in a `dict`: `14` and `14.0` are one key.
     A range has no phantoms: it conflicts with whoever adds a key to it. In a large map, distant keys do not conflict,
-    but for one case. Ints and floats are stored apart, so unless the type says `int`, the place of the other kind is
-    read too: just past the ints, or just before the floats.
+    but for one case. Ints and floats are stored apart, so the place of the other kind is read too:
+    just past the ints, or just before the floats.
     """
 
     __slots__ = ("_keys", "_values")
@@ -188,19 +188,18 @@ class Map(_Collection, Generic[K, T]):
     def extend(self, tx: Tx, entries: Iterable[tuple[K, T]]) -> int:
         """Inserts all these pairs. Returns how many of the keys are new.
 
-        It takes a few trips however many they are, but a key with a number that might be a float goes in by itself.
-        A body may run again, so make any iterator within it.
+        It takes a few trips however many they are. A body may run again, so make any iterator within it.
         """
         if isinstance(entries, Mapping):
             raise TypeError("`extend` takes pairs: give it the mapping's `items()`")
         encoded = [(self._keys.encode(key), self._values.encode(value)) for key, value in entries]
-        has_numbers = self._by_value(tx).has_numbers
-        alone: list[tuple[Any, Any]] = []
-        together: list[tuple[Any, Any]] = []
-        for entry in encoded:
-            (alone if has_numbers(entry[0]) else together).append(entry)
+        # Of equal keys, the first gives the spelling and the last the value.
+        merged: dict[Any, list[Any]] = {}
+        for plain, item in encoded:
+            merged.setdefault(order(plain), [plain, item])[1] = item
+        pairs = [(plain, item) for plain, item in merged.values()]
         return tx._all_or_nothing(
-            lambda: int(self._ask(tx, "extend", together)) + sum(self._insert(tx, *entry) for entry in alone)
+            lambda: int(self._ask(tx, "extend", pairs)) - sum(self._join_twin(tx, *pair) for pair in pairs)
         )
 
     def remove(self, tx: Tx, key: K) -> T | None:
@@ -248,13 +247,15 @@ class Map(_Collection, Generic[K, T]):
         return found if keys is plain_keys and values is plain_values else [*zip(keys, values)]
 
     def _insert(self, tx: Tx, plain: Any, item: Any) -> bool:
-        if not self._ask(tx, "insert", plain, item):
-            return False
+        return bool(self._ask(tx, "insert", plain, item)) and not self._join_twin(tx, plain, item)
+
+    def _join_twin(self, tx: Tx, plain: Any, item: Any) -> bool:
+        """Moves a new entry to the spelling that its key had already, if any. A reader in Rust depends on that."""
         if (twin := self._stored_twin(tx, plain)) is None:
-            return True
-        # An entry keeps the spelling of its key, which a reader in Rust depends on.
+            return False
         self._ask(tx, "remove", plain)
-        return bool(self._ask(tx, "insert", twin, item))
+        self._ask(tx, "insert", twin, item)
+        return True
 
     def _look_up(self, tx: Tx, request: str, key: K) -> Any:
         plain = self._keys.encode(key)
@@ -274,7 +275,7 @@ class Map(_Collection, Generic[K, T]):
         def read(start: Any, end: Any, limit: int | None, reverse: bool) -> Any:
             return self._ask(tx, "range_rev" if reverse else "range", start, end, limit)
 
-        return ByValue(read, self._keys.takes_floats)
+        return ByValue(read)
 
     def _pop(self, tx: Tx, end: str) -> tuple[K, T] | None:
         """An entry that cannot be read stays where it was."""

@@ -8,7 +8,6 @@ import dataclasses
 import functools
 from collections import OrderedDict
 from collections.abc import Callable, Hashable
-from datetime import datetime
 from typing import Any
 
 SCALARS = frozenset({type(None), bool, int, float, str, bytes})
@@ -33,9 +32,6 @@ def is_same(value: Any, back: Any) -> bool:
     if isinstance(value, (set, frozenset)):
         is_alike = isinstance(back, (set, frozenset)) and _is_only_a(set, value)
         return is_alike and _partners(value, back) is not None
-    if isinstance(value, datetime) and isinstance(back, datetime) and value.utcoffset() == back.utcoffset():
-        # In the hour that a zone repeats, its times are equal to none of another zone's.
-        return bool(value.replace(tzinfo=None) == back.replace(tzinfo=None))
     return bool(value == back or (value != value and back != back))
 
 
@@ -78,8 +74,6 @@ def _outline(member: Any) -> int:
         return hash((*map(_outline, member),))
     if isinstance(member, (set, frozenset, dict)):
         return hash(frozenset(map(_outline, member)))
-    if isinstance(member, datetime):
-        return hash(member.replace(tzinfo=None))
     if isinstance(member, bytearray):
         return hash(bytes(member))
     return hash(member) if isinstance(member, Hashable) and member == member else 0

@@ -1,29 +1,22 @@
 """The keys of maps, as stored data and back. `_order.py` sorts them."""
 
-from collections.abc import Iterator
 from contextlib import suppress
 from datetime import date, datetime, timezone
 from types import GenericAlias
 from typing import Any, TypeVar
 from uuid import UUID
 
-from msgspec import inspect
-
 from ._codec import Codec, Misfit, convert, fetch, store, to_plain, unchanged
 from ._compare import SCALARS
-from ._order import Path, one_type, order
+from ._order import one_type, order
 
 T = TypeVar("T")
-
-# `object`, like any class that `msgspec` does not know, takes its instances as they are.
-_OPEN = (inspect.AnyType, inspect.CustomType)
 
 
 class KeyCodec(Codec[T]):
     """Keys are plain data, but for times, dates and UUIDs. Those are stored as text that sorts as they do."""
 
-    __slots__ = ("_options",)
-    _options: list[inspect.Type]
+    __slots__ = ()
 
     def encode(self, value: T) -> Any:
         if self._is_as_stored(value):
@@ -61,37 +54,6 @@ class KeyCodec(Codec[T]):
 
     def _is_as_stored(self, key: Any) -> bool:
         return type(key) in SCALARS and (self._type is Any or self._type is type(key))
-
-    def takes_floats(self, path: Path) -> bool:
-        if not hasattr(self, "_options"):
-            self._options = [*_options(inspect.type_info(self._type))]
-        types = self._options
-        for index in path:
-            types = [option for type in types for field in _field(type, index) for option in _options(field)]
-        return any(isinstance(type, (inspect.FloatType, *_OPEN)) for type in types)
-
-
-def _options(type: inspect.Type) -> Iterator[inspect.Type]:
-    """The members of a union, or else the type itself."""
-    if isinstance(type, inspect.Metadata):
-        yield from _options(type.type)
-    elif isinstance(type, inspect.UnionType):
-        for option in type.types:
-            yield from _options(option)
-    else:
-        yield type
-
-
-def _field(type: inspect.Type, index: int) -> Iterator[inspect.Type]:
-    """One field's type, if `type` is that of a tuple."""
-    if isinstance(type, _OPEN):
-        yield type
-    elif isinstance(type, inspect.CollectionType):
-        yield type.item_type
-    elif isinstance(type, inspect.TupleType) and index < len(type.item_types):
-        yield type.item_types[index]
-    elif isinstance(type, inspect.NamedTupleType) and index < len(type.fields):
-        yield type.fields[index].type
 
 
 def _normal(key: Any) -> Any:

@@ -2,6 +2,7 @@
 
 As in Rust, all stored ints sort before all stored floats, at each place in a key. Python takes `14` and `14.0` for one
 key, and expects one order. So a range by value is several stored ranges, which are read and merged.
+That holds whatever type a handle names, since another handle may have named the other kind.
 """
 
 import math
@@ -28,7 +29,7 @@ def order(key: Any, as_stored: bool = False) -> tuple[int, Any]:
     if kind not in _RANKS or key != key or (kind is int and key not in _INTS):
         raise EncodingError(f"{key!r} cannot be part of a map's key")
     rank = _RANKS[int if kind is float and not as_stored else kind]
-    return rank, [order(field, as_stored) for field in key] if kind in (list, tuple) else key
+    return rank, tuple(order(field, as_stored) for field in key) if kind in (list, tuple) else key
 
 
 def one_type(keys: list[Any]) -> Any:
@@ -46,13 +47,10 @@ class ByValue:
     """Reads a map in the order by value.
 
     read: The stored entries from one key up to another, where `None` is no bound, with a limit, and perhaps in reverse.
-    takes_floats: Whether a place may hold both kinds of number. Elsewhere, nothing more is read than in Rust.
     """
 
-    def __init__(
-        self, read: Callable[[Any, Any, int | None, bool], list[Any]], takes_floats: Callable[[Path], bool]
-    ) -> None:
-        self._read, self._takes_floats = read, takes_floats
+    def __init__(self, read: Callable[[Any, Any, int | None, bool], list[Any]]) -> None:
+        self._read = read
 
     def has_numbers(self, key: Any) -> bool:
         """If not, it has one spelling, and the same keys come before it in both orders."""
@@ -116,7 +114,7 @@ class ByValue:
         if isinstance(key, (list, tuple)):
             for index, field in enumerate(key):
                 yield from self._numbers(field, (*path, index))
-        elif type(key) in (int, float) and self._takes_floats(path):
+        elif type(key) in (int, float):
             yield path, key
 
 

@@ -32,9 +32,12 @@ mod native {
     #[pymodule_export]
     use crate::node::{Node, Walk, log_to_stderr};
     #[pymodule_export]
-    use crate::stored::Stored;
+    use crate::stored::{Stored, may_have_stored};
     #[pymodule_export]
     use crate::walks::Listed;
+
+    #[pymodule_export]
+    const AMBIGUOUS: &str = harbor::internal::AMBIGUOUS;
 
     #[pymodule_init]
     fn init(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {

@@ -40,7 +40,8 @@ impl Reply {
 /// What one run keeps between requests.
 #[derive(Default)]
 pub struct RunState {
-    /// One for each pop, and each alternative of `or_else`, that is under way, the innermost last.
+    /// One for each pop, and each alternative of `or_else`, that is under way, the innermost last. Each is named by its
+    /// place, since a retry leaves the inner ones behind.
     savepoints: Vec<Savepoint>,
 }
 
@@ -59,8 +60,7 @@ pub fn parse(name: &str, words: &Bound<PyTuple>) -> PyResult<Request> {
         "set_expiring" => {
             let lifetime = duration(word(3)?.extract()?)?;
             with((object()?, from_python(&word(2)?)?), move |tx, (object, value)| {
-                tx.set(&object, &value)?;
-                tx.expire_after(&object, lifetime).map(Value::Bool)
+                tx.set_expiring(&object, &value, lifetime).map(none)
             })
         }
         "set_keeping_expiry" => with((object()?, from_python(&word(2)?)?), |tx, (object, value)| {
@@ -87,12 +87,12 @@ pub fn parse(name: &str, words: &Bound<PyTuple>) -> PyResult<Request> {
         }),
         "savepoint" => Ok(Box::new(|tx, state| {
             state.savepoints.push(tx.savepoint());
-            Ok(Value::Null.into())
+            Ok(Value::from(state.savepoints.len() as u64 - 1).into())
         })),
         "release" | "roll_back" => {
-            let rolls_back = name == "roll_back";
+            let (rolls_back, place) = (name == "roll_back", word(1)?.extract::<usize>()?);
             Ok(Box::new(move |tx, state| {
-                if let Some(savepoint) = state.savepoints.pop().filter(|_| rolls_back) {
+                if let Some(savepoint) = state.savepoints.drain(place..).next().filter(|_| rolls_back) {
                     tx.rollback_to(savepoint);
                 }
                 Ok(Value::Null.into())

@@ -2,10 +2,11 @@
 
 use crate::values::{EncodingError, from_python, to_python};
 use ciborium::Value;
-use harbor::internal::keeps;
+use harbor::internal::{Fit, Reading, keeps};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PySet, PyTuple};
 use serde::ser::{Error, Serialize, SerializeTuple, Serializer};
+use std::collections::BTreeSet;
 
 /// A copy of some plain data, which no class's code can change. Two are equal if they would be stored alike.
 #[pyclass(frozen, eq, module = "harbor._native")]
@@ -31,6 +32,20 @@ impl Stored {
         let fit = keeps(&self.0, &WithTuples(again, sets));
         Ok(fit.map_err(|loss| EncodingError::new_err(format!("it {loss}")))? as u8)
     }
+}
+
+/// For each type that keeps a value, whether it may have stored it. It is given as whether it is the present one, its
+/// [fit](Stored::fit), and the keys that it has no name for.
+#[pyfunction]
+pub fn may_have_stored(readings: Vec<(bool, usize, BTreeSet<Vec<u8>>)>) -> Vec<bool> {
+    let fits = [Fit::Exact, Fit::AddsFields, Fit::ChangesKind];
+    let reading = |(is_of_present_type, fit, unnamed): (_, usize, _)| Reading {
+        is_of_present_type,
+        fit: fits[fit],
+        unnamed,
+    };
+    let readings = Vec::from_iter(readings.into_iter().map(reading));
+    readings.iter().map(|reading| reading.is_left_among(&readings)).collect()
 }
 
 /// A `Value` would not tell a tuple, which must keep its order, from a list, which may have been a set.

@@ -130,7 +130,9 @@ def test_an_exact_fit_comes_before_added_fields_and_those_before_an_unchecked_re
     fed = {Narrow: lambda old: Newer(old.row, "fish")}
     assert read(node, {"row": 7}, Newer, upgrade_from=fed) == Newer(7, "fish")
     assert read(node, {"row": 7, "meal": None}, Newer, upgrade_from=fed) == Newer(7)
-    assert read(node, {"row": 7}, Renamed, upgrade_from={Newer: lambda old: Renamed(0)}) == Renamed(7)
+    assert read(node, {"row": 7}, Renamed, upgrade_from={Newer: rename}) == Renamed(7)
+    with pytest.raises(EncodingError, match="more than one of the declared types"):
+        read(node, {"row": 7}, Renamed, upgrade_from={Newer: lambda old: Renamed(0)})
     stored, each = [{"row": 7, "meal": "fish"}, {"row": 8}], {list[Newer]: lambda old: [*map(rename, old)]}
     assert read(node, stored, list[Renamed], upgrade_from=each, or_unchecked=True) == [
         Renamed(7, "fish"),

@@ -238,7 +238,7 @@ def test_a_nan_is_stored_wherever_a_float_may_be(node: Harbor) -> None:
         assert repr(round_trip(node, OrderedDict(a=nan), type, type)) == "{'a': nan}"
 
 
-def test_a_time_in_the_hour_that_its_zone_repeats_is_stored(node: Harbor) -> None:
+def test_a_time_in_the_hour_that_its_zone_repeats_is_stored_only_if_it_reads_back_equal(node: Harbor) -> None:
     class Autumn(tzinfo):
         def utcoffset(self, time: datetime | None) -> timedelta:
             return timedelta(hours=1 if time and time.fold else 2)
@@ -247,7 +247,10 @@ def test_a_time_in_the_hour_that_its_zone_repeats_is_stored(node: Harbor) -> Non
 
     for fold, offset in enumerate(["+02:00", "+01:00"]):
         time = datetime(2027, 10, 31, 2, 30, tzinfo=Autumn(), fold=fold)
-        assert str(round_trip(node, time, datetime, datetime)) == f"2027-10-31 02:30:00{offset}"
+        with pytest.raises(EncodingError, match="give it in UTC"):
+            round_trip(node, [time], list[datetime], list[datetime])
+        fixed = datetime.fromisoformat(time.isoformat())
+        assert str(round_trip(node, fixed, datetime, datetime)) == f"2027-10-31 02:30:00{offset}"
 
 
 def test_what_a_class_makes_of_its_fields_is_judged_too(node: Harbor) -> None:

@@ -79,6 +79,17 @@ struct Arguments<'a> {
     token: Option<[u8; 32]>,
     kind: Kind,
     bytes: &'a [u8],
+    /// How many keys their maps have at the caller. A hub that finds more has taken a field for a key.
+    unnamed: usize,
+}
+
+impl Arguments<'_> {
+    /// Fails unless `A` reads them just as the caller's type does. A hub of another version so sends the call home.
+    fn read<A: Portable>(&self) -> std::result::Result<A, String> {
+        let (args, fit) = typed::decode_with_fit(self.kind, self.bytes)?;
+        let is_alike = fit == typed::Fit::Exact && typed::unnamed_keys(&args)?.len() == self.unnamed;
+        if is_alike { Ok(args) } else { Err("they are of another type".into()) }
+    }
 }
 
 /// What can be a procedure's arguments, or its result.
@@ -108,8 +119,8 @@ impl<A: Portable, R: Portable> Procedure<A, R> {
         args: &Arguments,
         body: impl Fn(&mut Tx, A) -> Result<R>,
     ) -> Result<(Kind, Vec<u8>)> {
-        let args = typed::decode(args.kind, args.bytes)
-            .map_err(|problem| self.error(format!("its arguments do not fit: {problem}")))?;
+        let args =
+            args.read().map_err(|problem| self.error(format!("its arguments do not fit: {problem}")))?;
         typed::encode(&body(tx, args)?)
             .map_err(|problem| self.error(format!("its result cannot be sent: {problem}")))
     }
@@ -218,9 +229,10 @@ impl Transaction<'_> {
         if registered.types != TypeId::of::<(A, R)>() {
             return Err(procedure.error("it was registered with other types of arguments or result"));
         }
-        let (kind, bytes) = typed::encode(args)
-            .map_err(|problem| procedure.error(format!("its arguments cannot be sent: {problem}")))?;
-        let args = pack(&Arguments { token, kind, bytes: &bytes });
+        let unfit = |problem| procedure.error(format!("its arguments cannot be sent: {problem}"));
+        let (kind, bytes) = typed::encode(args).map_err(unfit)?;
+        let unnamed = typed::unnamed_keys(args).map_err(unfit)?.len();
+        let args = pack(&Arguments { token, kind, bytes: &bytes, unnamed });
         self.call = Some(ProcedureCall { procedure: id, args: args.clone() });
         Ok(move |tx: &mut Tx| (registered.code)(tx, &args))
     }

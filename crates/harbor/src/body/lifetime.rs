@@ -4,7 +4,7 @@ use super::object::Object;
 use super::tx::Tx;
 use crate::encoding::envelope::Envelope;
 use crate::encoding::keys::Key;
-use crate::encoding::typed::{self, Storable};
+use crate::encoding::typed::Storable;
 use crate::error::Result;
 use harbor_core::client::Mode;
 use std::time::Duration;
@@ -31,8 +31,7 @@ impl Tx {
     pub fn expire_after(&mut self, key: impl AsRef<[u8]>, lifetime: Duration) -> Result<bool> {
         let key = Key::plain(&key);
         let Some((old, value)) = self.live(key, Mode::Write)? else { return Ok(false) };
-        let millis = i64::try_from(lifetime.as_nanos().div_ceil(1_000_000)).unwrap_or(i64::MAX);
-        let expires = Some(self.present().saturating_add(millis));
+        let expires = Some(self.end_of(lifetime));
         self.write(key, Some((Envelope { expires, ..Envelope::of(old.kind) }, &value))).map(|()| true)
     }
 
@@ -53,9 +52,30 @@ impl Tx {
     /// Like [`Tx::set`], but a key that has an expiry keeps it.
     pub fn set_keeping_expiry<T: Storable>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
         let key = Key::plain(object);
-        let (kind, bytes) = typed::encode(value).map_err(|problem| key.encoding_error(problem))?;
+        let (kind, bytes) = object.upgrades.encode(value).map_err(|problem| key.encoding_error(problem))?;
         let expires = self.live(key, Mode::Write)?.and_then(|(old, _)| old.expires);
         self.write(key, Some((Envelope { expires, ..Envelope::of(kind) }, &bytes)))
+    }
+
+    /// [`Tx::set`] and [`Tx::expire_after`] in one write, so that a refusal leaves neither behind.
+    #[doc(hidden)]
+    pub fn set_expiring<T: Storable>(
+        &mut self,
+        object: &Object<T>,
+        value: &T,
+        lifetime: Duration,
+    ) -> Result<()> {
+        let key = Key::plain(object);
+        let (kind, bytes) = object.upgrades.encode(value).map_err(|problem| key.encoding_error(problem))?;
+        // The lifetime does not pass while it waits for the key.
+        self.prefetch([object], Mode::Write)?;
+        let expires = Some(self.end_of(lifetime));
+        self.write(key, Some((Envelope { expires, ..Envelope::of(kind) }, &bytes)))
+    }
+
+    fn end_of(&mut self, lifetime: Duration) -> i64 {
+        let millis = i64::try_from(lifetime.as_nanos().div_ceil(1_000_000)).unwrap_or(i64::MAX);
+        self.present().saturating_add(millis)
     }
 
     /// The clock, or the run's moment if that was set ahead. So no lifetime is over as it begins.

@@ -49,10 +49,14 @@ impl<T> Object<T> {
 
     /// Also reads what was stored as an `Old`, and makes a `T` of it. The stored value changes only at the next `set`.
     ///
-    /// `Old` too must keep all that is stored. Call this once for each older type. The first type that fits exactly reads
-    /// the value, or else the first that only adds fields, or else the first that takes one kind for another:
-    /// an integer for a float or for its digits, text for a `Vec<u8>`, or the reverse. `T` comes first, and then the others as
-    /// they were declared. What Redis's `SET` wrote is text, and what `INCR` wrote is an integer.
+    /// `Old` too must keep all that is stored. Call this once for each older type. Where several keep a value, one
+    /// gives way to another that is better in one of these ways, and worse in neither:
+    /// - To fit exactly is better than to add fields, and that is better than to take one kind for another: an integer for a
+    ///   float or for its digits, text for a `Vec<u8>`, or the reverse. What Redis's `SET` wrote is text, and what `INCR` wrote is an integer.
+    /// - To have a field is better than to carry it in a map, such as [`OtherFields`](crate::OtherFields).
+    ///
+    /// `T` never gives way where it fits exactly. The types that are left must give the same `T`, or the `get` fails, and so
+    /// does a `set` of such a value.
     ///
     /// ```
     /// # let dir = tempfile::tempdir().unwrap();

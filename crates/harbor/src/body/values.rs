@@ -9,7 +9,7 @@ use super::tx::{Intent, Tx};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::{self, Key};
-use crate::encoding::typed::{self, Storable};
+use crate::encoding::typed::Storable;
 use crate::error::Result;
 use crate::tree::is_large;
 use harbor_core::client::Mode;
@@ -49,7 +49,7 @@ impl Tx {
     /// Fails unless [`Tx::get`] would return an equal value. It ends the key's [expiry](Tx::expire_after), if it has one.
     pub fn set<T: Storable>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
         let key = Key::plain(object);
-        let (kind, bytes) = typed::encode(value).map_err(|problem| key.encoding_error(problem))?;
+        let (kind, bytes) = object.upgrades.encode(value).map_err(|problem| key.encoding_error(problem))?;
         self.write(key, Some((Envelope::of(kind), &bytes)))
     }
 

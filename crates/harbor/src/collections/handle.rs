@@ -54,8 +54,8 @@ impl CollectionHandle {
         tx.delete_raw(&self.key).map(drop)
     }
 
-    pub fn encode(&self, element: &impl Element) -> Result<Vec<u8>> {
-        let Item { kind, bytes } = element.to_item().map_err(|problem| self.error(problem))?;
+    pub fn encode<T: Element>(&self, element: &T, upgrades: &Upgrades<T>) -> Result<Vec<u8>> {
+        let Item { kind, bytes } = element.to_item(upgrades).map_err(|problem| self.error(problem))?;
         Ok(Item::stored(kind, &bytes))
     }
 

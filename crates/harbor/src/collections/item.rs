@@ -1,12 +1,12 @@
 //! The values in collections.
 
 use crate::encoding::envelope::Kind;
-use crate::encoding::typed::{self, Storable, Upgrades};
+use crate::encoding::typed::{Storable, Upgrades};
 
 /// What a queue or a map can hold: whatever an [`Object`](crate::Object) can, and in the same form; or an [`Item`].
 pub trait Element: Sized {
     #[doc(hidden)]
-    fn to_item(&self) -> Result<Item, String>;
+    fn to_item(&self, upgrades: &Upgrades<Self>) -> Result<Item, String>;
     #[doc(hidden)]
     fn from_item(kind: Kind, bytes: &[u8], upgrades: &Upgrades<Self>) -> Result<Self, String>;
 }
@@ -38,7 +38,7 @@ impl Item {
 }
 
 impl Element for Item {
-    fn to_item(&self) -> Result<Item, String> {
+    fn to_item(&self, _: &Upgrades<Item>) -> Result<Item, String> {
         Ok(self.clone())
     }
 
@@ -48,8 +48,8 @@ impl Element for Item {
 }
 
 impl<T: Storable> Element for T {
-    fn to_item(&self) -> Result<Item, String> {
-        typed::encode(self).map(|(kind, bytes)| Item { kind, bytes })
+    fn to_item(&self, upgrades: &Upgrades<T>) -> Result<Item, String> {
+        upgrades.encode(self).map(|(kind, bytes)| Item { kind, bytes })
     }
 
     fn from_item(kind: Kind, bytes: &[u8], upgrades: &Upgrades<T>) -> Result<T, String> {

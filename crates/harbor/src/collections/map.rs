@@ -220,7 +220,7 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
         if self.decode_key(&stored).ok().as_ref() != Some(key) {
             return Err(self.handle.error("a key would read back as another: make `from_key` undo `to_key`"));
         }
-        Ok((stored, self.handle.encode(value)?))
+        Ok((stored, self.handle.encode(value, &self.upgrades)?))
     }
 
     fn encode_key(&self, key: &K) -> Result<Vec<u8>> {

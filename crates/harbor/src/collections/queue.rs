@@ -123,7 +123,7 @@ impl<T: Element> Queue<T> {
     }
 
     fn push(&self, tx: &mut Tx, end: End, item: &T) -> Result<()> {
-        let item = self.handle.encode(item)?;
+        let item = self.handle.encode(item, &self.upgrades)?;
         let mut queue = self.open(tx, Mode::Write, Touch::End(end, Mode::Write))?;
         queue.push(tx, end, &[item])?;
         self.handle.save(tx, queue.root())

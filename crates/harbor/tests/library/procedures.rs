@@ -178,6 +178,37 @@ fn a_hub_of_another_version_changes_no_answer_silently() {
 }
 
 #[test]
+fn a_hub_that_would_only_carry_an_argument_sends_the_call_home() {
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    struct Older {
+        hours: i64,
+    }
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    struct Newer {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        minutes: Option<i64>,
+        #[serde(flatten)]
+        other: harbor::OtherFields,
+    }
+    alone(|| {
+        let cluster = Cluster::start(5, |_, _| {});
+        let ((hub, members), stay) = (cast(&cluster), Procedure::<Older, i64>::new("stay"));
+        let book = |tx: &mut harbor::Tx, minutes| add(tx, "berth", minutes).map(|_| minutes);
+        members.iter().for_each(|node| node.register(stay, move |tx, it| book(tx, it.hours * 60)).unwrap());
+        hub.register(Procedure::new("stay"), move |tx, it: Newer| book(tx, it.minutes.unwrap_or(0))).unwrap();
+        let calls = AtomicUsize::new(0);
+        let caller = || members[calls.fetch_add(1, SeqCst) % 2].transaction().writes(["berth"]);
+        call_until(
+            || caller().call_async(stay, &Older { hours: 3 }),
+            |minutes| {
+                assert_eq!(minutes.unwrap(), 180);
+                hub.internal().counters().times(harbor_core::Rare::HostedCallGoesHome) > 0
+            },
+        );
+    });
+}
+
+#[test]
 fn an_error_or_a_panic_at_the_hub_reaches_the_caller_as_a_closures_would() {
     alone(|| {
         let cluster = Cluster::start(5, |_, _| {});

@@ -8,6 +8,7 @@
 //! Any other change of type is [declared](upgrades). A type is never given data that is not stored, or about to be.
 
 mod cbor;
+mod choice;
 mod equality;
 mod keeping;
 mod misfit;
@@ -22,8 +23,10 @@ use crate::encoding::envelope::Kind;
 use serde::{Serialize, de::DeserializeOwned};
 use std::fmt::Debug;
 
+pub use choice::{AMBIGUOUS, Reading};
 pub use keeping::Fit;
 pub use upgrades::{OtherFields, Upgraded, Upgrades};
+pub(crate) use writer::unnamed_keys;
 
 /// What an [`Object`](crate::Object) can hold: any type that derives `Serialize`, `Deserialize`, `PartialEq` and `Debug`.
 ///
@@ -63,7 +66,10 @@ pub fn keeps(stored: &impl Serialize, again: &impl Serialize) -> Checked<Fit> {
         .map_err(|loss| loss.to_string())
 }
 
-fn decode_with_fit<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<(T, Fit)> {
+pub(crate) fn decode_with_fit<T: Serialize + DeserializeOwned>(
+    kind: Kind,
+    bytes: &[u8],
+) -> Checked<(T, Fit)> {
     in_each_form(kind, bytes, string::decode, from_cbor)
 }
 

@@ -14,6 +14,7 @@ macro_rules! ordered {
 }
 
 mod changes;
+mod choices;
 mod generated;
 mod sizes;
 
@@ -264,10 +265,12 @@ fn a_string_of_another_kind_does_not_hide_an_upgrade() {
     let mut class = Upgrades::NONE;
     class.add(|_: u8| Ok(Some("old".to_owned())));
     assert_eq!(read_by(&class, 1), Ok(Some("old".to_owned())));
-    // What Redis's `SET` wrote is still the present type's, if no older one fits better.
+    // What Redis's `SET` wrote fits all integers alike, so they must agree.
     let mut wider = Upgrades::<i64>::NONE;
-    wider.add(|_: u8| Ok(0));
+    wider.add(|narrow: u8| Ok(narrow.into()));
     assert_eq!(wider.decode(Kind::String, b"10"), Ok(10));
+    wider.add(|_: u16| Ok(0));
+    assert_eq!(wider.decode(Kind::String, b"10"), Err(AMBIGUOUS.into()));
 }
 
 stored! {

@@ -1,6 +1,9 @@
 //! The changes of type that a user declares.
 
-use super::{Checked, Fit, decode_unchecked, decode_with_fit};
+use super::{
+    AMBIGUOUS, Checked, Fit, Reading, Storable, decode, decode_unchecked, decode_with_fit, encode, keeps,
+    unnamed_keys,
+};
 use crate::encoding::envelope::Kind;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
@@ -30,12 +33,17 @@ pub struct OtherFields(BTreeMap<String, ciborium::Value>);
 
 /// How else a `T` may be read. Making one with nothing declared allocates nothing.
 pub struct Upgrades<T> {
-    older: Vec<Arc<Older<T>>>,
+    older: Vec<Arc<Older<Upgrade<T>>>>,
     is_unchecked: bool,
 }
 
-/// Reads an old type, and upgrades it if it fits at least so well. The outer error says why it does not fit.
-type Older<T> = dyn Fn(Kind, &[u8], Fit) -> Checked<Option<Checked<T>>> + Send + Sync;
+/// An old type. An error of `read` says why it does not fit.
+struct Older<F: ?Sized> {
+    read: fn(Kind, &[u8]) -> Checked<Reading>,
+    upgrade: F,
+}
+
+type Upgrade<T> = dyn Fn(Kind, &[u8]) -> Checked<T> + Send + Sync;
 
 impl<T> Upgrades<T> {
     pub(crate) const NONE: Upgrades<T> = Upgrades { older: Vec::new(), is_unchecked: false };
@@ -44,12 +52,16 @@ impl<T> Upgrades<T> {
         &mut self,
         upgrade: impl Fn(Old) -> Upgraded<T> + Send + Sync + 'static,
     ) {
-        self.older.push(Arc::new(move |kind, bytes, worst| {
-            let (old, fit) = decode_with_fit(kind, bytes)?;
+        let read = |kind, bytes: &[u8]| {
+            let (old, fit) = decode_with_fit::<Old>(kind, bytes)?;
+            Ok(Reading { is_of_present_type: false, fit, unnamed: unnamed_keys(&old)? })
+        };
+        let upgrade = move |kind, bytes: &[u8]| {
             let failed =
                 |error| format!("its upgrade from `{}` failed: {error}", std::any::type_name::<Old>());
-            Ok((fit <= worst).then(|| upgrade(old).map_err(failed)))
-        }));
+            upgrade(decode(kind, bytes)?).map_err(failed)
+        };
+        self.older.push(Arc::new(Older { read, upgrade }));
     }
 
     pub(crate) fn allow_unchecked(&mut self) {
@@ -58,23 +70,36 @@ impl<T> Upgrades<T> {
 }
 
 impl<T: Serialize + DeserializeOwned> Upgrades<T> {
-    /// By the first of the types that fit best. So neither a default nor another kind of number or string can hide an upgrade.
+    /// By every type that [may have stored it](super::choice).
     pub(crate) fn decode(&self, kind: Kind, bytes: &[u8]) -> Checked<T> {
-        let (mut current, mut problems) = match decode_with_fit(kind, bytes) {
-            Ok(read) => (Some(read), Vec::new()),
-            Err(problem) => (None, vec![problem]),
-        };
-        for worst in [Fit::Exact, Fit::AddsFields, Fit::ChangesKind] {
-            if let Some((value, _)) = current.take_if(|(_, fit)| *fit <= worst) {
-                return Ok(value);
+        let (mut present, mut olders, mut problems) = (None, Vec::new(), Vec::new());
+        match decode_with_fit(kind, bytes) {
+            Ok((value, _)) if self.older.is_empty() => return Ok(value),
+            Ok((value, fit)) => {
+                present =
+                    Some((Reading { is_of_present_type: true, fit, unnamed: unnamed_keys(&value)? }, value))
             }
-            for older in &self.older {
-                match older(kind, bytes, worst) {
-                    Ok(Some(upgraded)) => return upgraded,
-                    Err(problem) if worst == Fit::Exact => problems.push(problem),
-                    _ => {}
-                }
+            Err(problem) => problems.push(problem),
+        }
+        for older in &self.older {
+            match (older.read)(kind, bytes) {
+                Ok(reading) => olders.push((reading, &older.upgrade)),
+                Err(problem) => problems.push(problem),
             }
+        }
+        let (present, value) = present.unzip();
+        let is_left =
+            |reading: &Reading| reading.is_left_among(olders.iter().map(|(it, _)| it).chain(&present));
+        let mut agreed = value.filter(|_| present.as_ref().is_some_and(is_left));
+        for (_, upgrade) in olders.iter().filter(|(reading, _)| is_left(reading)) {
+            let upgraded = upgrade(kind, bytes)?;
+            if agreed.as_ref().is_some_and(|agreed| keeps(agreed, &upgraded) != Ok(Fit::Exact)) {
+                return Err(AMBIGUOUS.into());
+            }
+            agreed.get_or_insert(upgraded);
+        }
+        if let Some(value) = agreed {
+            return Ok(value);
         }
         let problems = problems.join("; ");
         match self.is_unchecked {
@@ -82,6 +107,17 @@ impl<T: Serialize + DeserializeOwned> Upgrades<T> {
             false if kind == Kind::Typed || kind.is_string() => Err(format!("{problems}. {CURE}")),
             false => Err(problems),
         }
+    }
+}
+
+impl<T: Storable> Upgrades<T> {
+    /// Also fails if an older type would keep it from being read.
+    pub(crate) fn encode(&self, value: &T) -> Checked<(Kind, Vec<u8>)> {
+        let (kind, bytes) = encode(value)?;
+        if !self.older.is_empty() {
+            self.decode(kind, &bytes).map_err(|problem| format!("it could not be read back: {problem}"))?;
+        }
+        Ok((kind, bytes))
     }
 }
 

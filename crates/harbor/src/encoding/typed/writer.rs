@@ -1,18 +1,23 @@
 //! Writes a value as CBOR, byte for byte as the `ciborium` library does.
 //!
-//! Unlike that, it stops at a depth that would overflow the stack, and notes what CBOR cannot say: which lists are tuples.
+//! Unlike that, it stops at a depth that would overflow the stack, and notes what CBOR cannot say: which lists are tuples,
+//! and which keys are not the names of fields.
 
 use super::Checked;
 use super::cbor::{BREAK, MAX_DEPTH, TAG, TAGGED, TOO_DEEP, UNTAGGED};
 use ciborium_ll::{Encoder, Header, simple, tag};
 use serde::de::value::Error;
 use serde::ser::{self, Error as _, Serialize, SerializeSeq};
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 #[derive(Default)]
 pub struct Written {
     pub cbor: Vec<u8>,
     /// Where each tuple begins, in order.
     tuples: Vec<usize>,
+    /// Where each key of a map is, unless it is a field's name. `None` if nobody has asked.
+    unnamed: Option<Vec<Range<usize>>>,
     /// Whether the whole is a `Vec<u8>` or a `[u8]`, which serde passes on as any other list.
     pub is_list_of_bytes: bool,
     depth: usize,
@@ -32,6 +37,13 @@ pub fn write(value: &impl Serialize) -> Checked<Written> {
     let mut written = Written { cbor: Vec::with_capacity(128), ..Written::default() };
     value.serialize(&mut written).map_err(|error| error.to_string())?;
     Ok(written)
+}
+
+/// The keys of all the value's maps, as CBOR.
+pub fn unnamed_keys(value: &impl Serialize) -> Checked<BTreeSet<Vec<u8>>> {
+    let mut written = Written { unnamed: Some(Vec::new()), ..Written::default() };
+    value.serialize(&mut written).map_err(|error| error.to_string())?;
+    Ok(written.unnamed.into_iter().flatten().map(|key| written.cbor[key].to_vec()).collect())
 }
 
 impl Written {
@@ -216,7 +228,34 @@ compounds! {
     SerializeTuple: serialize_element();
     SerializeTupleStruct: serialize_field();
     SerializeTupleVariant: serialize_field();
-    SerializeMap: serialize_key() serialize_value();
     SerializeStruct: serialize_field(name);
     SerializeStructVariant: serialize_field(name);
+}
+
+impl ser::SerializeMap for Compound<'_> {
+    type Ok = ();
+    type Error = Error;
+
+    /// A struct with a flattened field is written as a map too. It gives its names as bare `str`s, which no map can hold.
+    #[inline]
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Done {
+        let start = self.written.cbor.len();
+        self.written.inner(key)?;
+        if let Some(unnamed) =
+            self.written.unnamed.as_mut().filter(|_| typeid::of::<T>() != typeid::of::<str>())
+        {
+            unnamed.push(start..self.written.cbor.len());
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
+        self.written.inner(value)
+    }
+
+    #[inline]
+    fn end(self) -> Done {
+        SerializeSeq::end(self)
+    }
 }
