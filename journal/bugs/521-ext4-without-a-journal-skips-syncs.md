@@ -22,6 +22,8 @@ Under an overlay, every ext4 of the machine must show one. Whatever cannot be re
 
 No kernel syncs the maps of free blocks without a journal, so such a file system needs `e2fsck` after a power cut, for any program.
 
+The table of kernels has since given way to [one rule](../durable-writes.md).
+
 **Tried.**
 
 | Option | Verdict |

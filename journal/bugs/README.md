@@ -417,6 +417,11 @@ At e4d223f it was busy during the first two.
 | [801](801-guest-of-one-node-works-in-mid-restore.md) | A guest of a one-node cluster works in the middle of a restore | fixed |
 | [803](803-neighbours-record-changes-values.md) | A neighbour's record passes every check, and changes values | fixed |
 | [804](804-removal-reported-before-it-holds.md) | The library reports a removal before it holds, and a program that believes it loses data | fixed |
+| [808](808-restart-trusts-a-failed-write.md) | After a failed write, a restart trusts the page cache | fixed |
+| [809](809-fast-commit-forgets-a-move.md) | With ext4's fast commits, a power cut after defragmenting still loses writes | fixed |
+| [810](810-external-journal-skips-the-flush.md) | With ext4's journal on another device, a write that grows a segment is never flushed | fixed |
+| [811](811-pair-takes-damage-for-a-torn-write.md) | A cluster of two takes damage before its last records for a torn write | fixed |
+| [812](812-replaced-directory-loses-writes.md) | A lone node goes on acknowledging into a directory that was replaced | fixed |
 | [813](813-backup-replaces-a-link-or-a-device.md) | `backup` to a pipe, a device or a link says "Saved", and replaces that name | fixed |
 | [814](814-renamed-collection-stops-every-salvage.md) | One renamed collection stops every salvage | fixed |
 | [816](816-restore-deletes-a-live-key.md) | `restore --overwrite` deletes a live key whose namesake in the file has expired | fixed |
@@ -435,4 +440,5 @@ At e4d223f it was busy during the first two.
 | [852](852-second-copy-of-a-key-spoils-backups.md) | A guest's second copy of a key replaces its value in every later backup | fixed |
 | [859](859-stored-removal-onto-an-emptied-member.md) | A stored `remove` is carried out onto an emptied member, and the cluster never serves again | fixed |
 | [862](862-open-fails-after-add-nodes.md) | `Harbor::open` fails for good after two calls of `add_nodes`, which also pass the bound on growth | fixed |
+| [895](895-scrub-takes-two-periods.md) | After a start, the scrub takes two periods to find damage | fixed |
 | [904](904-salvage-calls-a-whole-state-lost.md) | A salvage calls a whole state lost, and reads a wrong file whole | fixed |

@@ -1,7 +1,7 @@
 //! Disks that lose power, rot, or were written by another release.
 
 use crate::support::{
-    Bank, Cluster, Flushes, VolatileDisks, eventually, expect, feign_an_old_kernel, move_blocks,
+    Bank, Cluster, Flushes, VolatileDisks, eventually, expect, feign_an_old_kernel, feign_calls, move_blocks,
     refuse_fiemap, say_skipped,
 };
 use std::fs;
@@ -132,6 +132,52 @@ fn a_write_outlasts_a_power_cut_though_its_file_was_just_defragmented() {
 #[test]
 fn a_write_that_a_hub_flushed_outlasts_defragmenting_and_a_power_cut() {
     defragment_and_cut_the_power(true);
+}
+
+/// As with ext4's `fast_commit` on older kernels.
+#[test]
+fn a_write_outlasts_defragmenting_and_a_power_cut_though_fsync_commits_no_move() {
+    if VolatileDisks::new(0).is_some() {
+        feign_calls(&[libc::SYS_fsync]);
+        defragment_and_cut_the_power(false);
+    }
+}
+
+/// As with ext4's journal on another device, on older kernels.
+#[test]
+fn a_write_that_makes_a_segment_grow_outlasts_a_power_cut_though_its_files_syncs_flush_nothing() {
+    let Some(mut disks) = VolatileDisks::new(1) else { return };
+    feign_calls(&[libc::SYS_fsync, libc::SYS_fdatasync]);
+    let (cluster, cargo) = (three_nodes_on_one(&disks, false), "x".repeat(900_000));
+    cluster.redis::<()>(0, &format!("MSET hold:1 {cargo} hold:2 {cargo} hold:3 {cargo}")).unwrap();
+    power_cycle(&mut disks, &cluster);
+    assert_eq!(cluster.redis::<usize>(0, "STRLEN hold:3").unwrap(), cargo.len());
+}
+
+#[test]
+fn a_lone_node_whose_directory_is_replaced_by_an_older_copy_neither_goes_on_nor_serves_that() {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy, aside] = ["node-0", "copy", "aside"].map(|name| cluster.dir().join(name));
+    let swap = |out, into| fs::rename(&path, out).and_then(|()| fs::rename(into, &path)).unwrap();
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    fs::create_dir(&copy).unwrap();
+    for entry in fs::read_dir(&path).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
+    }
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    swap(&aside, &copy);
+    assert!(cluster.redis::<()>(0, "SET berth:2 Corona").is_err(), "it acknowledges into the old directory");
+    cluster.run("cluster down");
+    cluster.run("cluster start --node 0");
+    eventually(|| {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        expect(status.contains("cannot be rebuilt"), || status.clone())
+    });
+
+    cluster.run("cluster down");
+    swap(&copy, &aside);
+    cluster.run("cluster up");
+    assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Borealis");
 }
 
 #[test]

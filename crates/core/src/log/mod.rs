@@ -315,6 +315,7 @@ impl Log {
             copying: self.roles.as_ref().is_some_and(|roles| roles.standby.is_copying()),
             disk_bytes: store.disk_bytes(),
             scrubbed_bytes: store.scrubbed_bytes(),
+            is_damaged: store.marks.damaged().is_some(),
             damaged_batches: store.damaged_batches(),
             objects,
             object_bytes,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Offsets and lengths in a [`File::Segment`] are multiples of this, so that a driver can bypass the page
 /// cache.
 pub const ALIGN: usize = 4096;
+pub const OWN_MARKS_BYTES: usize = 2 * ALIGN;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum File {
@@ -17,6 +18,9 @@ pub enum File {
     Views(u32),
     /// Belongs to `log`.
     Segment(u32),
+    /// Belongs to `log`, which writes only its first [`OWN_MARKS_BYTES`]. A driver that finds its disk replaced by a
+    /// copy puts those behind the copy's own.
+    Marks,
     /// No file, but the loans that this node has made. Its only operation is [`Op::Collect`], which waits for no disk.
     Lent,
     /// No file, but other nodes' segments. Its only operation is [`Op::WriteLent`].

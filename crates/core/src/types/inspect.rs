@@ -166,6 +166,9 @@ pub struct LogStatus {
     /// Since the start: how much the scrub has read back, and how many fragment batches were found damaged.
     pub scrubbed_bytes: u64,
     pub damaged_batches: u64,
+    /// Damage was found, perhaps before the start, and the node has not caught up since.
+    #[serde(default)]
+    pub is_damaged: bool,
     /// What it holds as a home.
     pub objects: u64,
     pub object_bytes: u64,

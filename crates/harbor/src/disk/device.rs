@@ -7,13 +7,13 @@
 use super::Directory;
 use super::extents::is_on_ext4;
 use crate::os::Syncs;
-use rustix::fs::{AtFlags, OFlags, StatxAttributes, StatxFlags, statx};
+use rustix::fs::{AtFlags, StatxAttributes, StatxFlags, statx};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 
 pub(super) struct Device {
-    /// It is written only to mend it, so syncing it costs no more than the flush.
+    /// It never changes, so syncing it is a flush, and never left to a commit of the journal.
     idle_file: File,
     syncs: Syncs,
     /// Names the file system, but only within this machine.
@@ -23,9 +23,11 @@ pub(super) struct Device {
 impl Device {
     /// `None` unless the directory is on ext4.
     pub fn of(directory: &Directory) -> Option<Device> {
-        let idle_file = directory.open(harbor_core::disk::File::Borrowed, OFlags::RDONLY).ok()?;
+        let idle_file =
+            directory.nameless_file().ok().filter(|file| is_on_ext4(file) && writes_directly(file))?;
+        directory.sync_names().ok()?;
         let (id, syncs) = (idle_file.metadata().ok()?.dev(), directory.syncs);
-        (is_on_ext4(&idle_file) && writes_directly(&idle_file)).then_some(Device { idle_file, syncs, id })
+        Some(Device { idle_file, syncs, id })
     }
 
     pub fn flush(&self) -> io::Result<()> {

@@ -3,11 +3,9 @@
 //! `e4defrag` moves them while the file is in use, and `fdatasync` does not make such a move durable. After a power cut
 //! the file would have its old blocks, without what was written since. So each write is followed by a look at them.
 
-use crate::os::Syncs;
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW, fstatfs, futimens};
+use rustix::fs::fstatfs;
 use std::fs::File;
 use std::hash::BuildHasher;
-use std::io;
 use std::os::fd::AsRawFd;
 
 const FS_IOC_FIEMAP: u32 = 0xC020_660B;
@@ -45,14 +43,6 @@ pub(super) fn is_on_ext4(file: &File) -> bool {
     fstatfs(file).is_ok_and(|status| status.f_type == libc::EXT4_SUPER_MAGIC)
 }
 
-/// Makes every move so far durable. `fsync` commits the journal only as far as the inode's last change, and a move
-/// need not be one.
-pub(super) fn sync_extents(file: &File, syncs: Syncs) -> io::Result<()> {
-    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-    futimens(file, &Timestamps { last_access: now, last_modification: now })?;
-    syncs.all(file)
-}
-
 impl Extents {
     /// `None` if the kernel will not tell.
     pub fn of(file: &File) -> Option<Extents> {
@@ -73,6 +63,11 @@ impl Extents {
                 return (!extents.is_empty() && !is_vague).then_some(Extents(extents));
             }
         }
+    }
+
+    /// All of a file that an overwrite leaves as it is.
+    pub fn layout(&self, inode: u64, len: u64) -> [u64; 3] {
+        [inode, len, self.digest()]
     }
 
     pub fn digest(&self) -> u64 {

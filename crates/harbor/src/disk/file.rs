@@ -2,12 +2,12 @@
 
 use super::byte_locks::is_borrowed;
 use super::directory::SyncedLayout;
-use super::extents::{Extents, sync_extents};
+use super::extents::Extents;
 use super::loans::{self, Terms};
 use super::{Device, Directory};
-use crate::os::{Syncs, may_be_on_ext4};
+use crate::os::{Syncs, may_be_on_ext4, sync_all, touch};
 use harbor_core::disk::{ALIGN, File, Op, YES};
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, fadvise};
 use rustix::mm::{Advice, madvise};
 use socket2::Socket;
 use std::fs;
@@ -66,17 +66,17 @@ pub(super) fn perform(
             let handle = open(directory, file, handle, exists)?;
             handle.write(offset, &data)?;
             if sync {
-                handle.settle(device, true)?;
+                handle.settle(directory, device, true)?;
             }
         }
         Op::Allocate { len } => {
             let handle = open(directory, file, handle, exists)?;
             handle.allocate(len)?;
-            handle.settle(device, true)?;
+            handle.settle(directory, device, true)?;
         }
         Op::Lend { loan, len, .. } => {
             let handle = open(directory, file, handle, exists)?;
-            handle.settle(device, handle.unsynced)?;
+            handle.settle(directory, device, handle.unsynced)?;
             let extents = handle.extents.as_ref().filter(|_| len <= handle.lendable).map(Extents::digest);
             if let (File::Segment(segment), Some(hub), Some(extents)) = (file, hub, extents)
                 && loans::send(directory, &Terms { loan, segment, len, extents }, hub).is_ok()
@@ -103,7 +103,10 @@ fn open<'a>(
     }
     let open = |flags| {
         loop {
-            match directory.open(name, OFlags::RDWR | OFlags::CREATE | flags) {
+            let opened = directory.open(name, OFlags::RDWR | OFlags::CREATE | flags);
+            match opened.and_then(|file| {
+                if name == File::Marks { directory.hold_marks().map(|()| file) } else { Ok(file) }
+            }) {
                 // The program around the node has used up the descriptors. That says nothing about the disk.
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
                     tracing::warn!("waiting to open a file: {error}");
@@ -113,7 +116,7 @@ fn open<'a>(
             }
         }
     };
-    let (file, direct) = match matches!(name, File::Segment(_)).then(|| open(OFlags::DIRECT)) {
+    let (file, direct) = match matches!(name, File::Segment(_) | File::Marks).then(|| open(OFlags::DIRECT)) {
         Some(Ok(file)) => (file, true),
         // Some file systems cannot bypass the cache. Any other error will come again.
         _ => (open(OFlags::empty())?, false),
@@ -138,25 +141,40 @@ fn open<'a>(
 }
 
 impl Handle {
-    /// Ends a write. Unless the file's blocks are known to be where they were, it is synced in full, whether or not `needs_sync`.
-    pub fn settle(&mut self, device: Option<&Device>, needs_sync: bool) -> io::Result<()> {
+    /// Ends a write: it is durable, and where the next start will look for it.
+    pub fn settle(
+        &mut self,
+        directory: &Directory,
+        device: Option<&Device>,
+        needs_sync: bool,
+    ) -> io::Result<()> {
         self.unsynced = false;
         if needs_sync {
             self.syncs.overwrites(&self.file)?;
         }
-        if !self.is_movable {
-            return Ok(());
+        if self.is_movable {
+            self.settle_layout(directory, device)?;
         }
+        directory.check_path();
+        directory.must_be_in_place()
+    }
+
+    /// Syncs the file in full, unless its length and its blocks are known to be as they were when it last was.
+    fn settle_layout(&mut self, directory: &Directory, device: Option<&Device>) -> io::Result<()> {
         let extents = Extents::of(&self.file);
-        let layout = extents.as_ref().map(|extents| [self.inode, self.len, extents.digest()]);
-        // Making up for the kernel is slow, so it is done as a segment is prepared, and not again as that is lent or reused.
-        let is_made_up = layout.is_some() && layout == *self.synced_layout.lock();
-        let syncs = if is_made_up { Syncs::Sound } else { self.syncs };
-        if extents.is_some() && extents == self.extents && syncs == Syncs::Sound {
+        let layout = extents.as_ref().map(|extents| extents.layout(self.inode, self.len));
+        if layout.is_none() || layout != *self.synced_layout.lock() {
+            // A move need not have changed the inode.
+            touch(&self.file)?;
+            sync_all(&self.file)?;
+            *self.synced_layout.lock() = layout;
+        } else if extents == self.extents {
             return Ok(());
+        } else {
+            // ext4 takes an inode that it has just read for changed, and so may have left the flush to its journal.
+            directory.sync_names()?;
+            self.syncs.overwrites(&self.file)?;
         }
-        sync_extents(&self.file, syncs)?;
-        *self.synced_layout.lock() = layout;
         let covered = extents
             .as_ref()
             .filter(|_| self.direct && device.is_some_and(|device| device.covers(&self.file)));
@@ -166,6 +184,8 @@ impl Handle {
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        // A page whose write has failed stays in the cache, and passes for written, even in a later process.
+        fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?;
         let len = self.len.saturating_sub(offset).min(len as u64) as usize;
         let mut buffer = Aligned::zeroed(len.next_multiple_of(ALIGN));
         let mut filled = 0;

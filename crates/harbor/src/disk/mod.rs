@@ -155,9 +155,12 @@ impl Disk {
         }
         for mut batch in self.unsettled.drain(..) {
             let (device, on_finished) = (self.device.clone(), self.on_finished.clone());
+            let directory = self.directory.clone();
             brief(Box::new(move || {
-                let result =
-                    batch.handle.as_mut().map_or(Ok(()), |handle| handle.settle(device.as_deref(), false));
+                let result = batch
+                    .handle
+                    .as_mut()
+                    .map_or(Ok(()), |handle| handle.settle(&directory, device.as_deref(), false));
                 on_finished(Finished(batch, result.map(|()| Vec::new())));
             }));
         }
@@ -233,7 +236,6 @@ impl Disk {
     pub fn scrub_directory(&mut self) {
         let directory = self.directory.clone();
         self.pool.run(move || {
-            directory.check_path();
             if let Err(error) = directory.refresh_identity() {
                 tracing::warn!("cannot write the directory's identity afresh: {error}");
             }
@@ -243,7 +245,7 @@ impl Disk {
     pub fn reap(&mut self) {
         if let Some(aio) = self.aio.clone() {
             aio.reap(|batch, result| {
-                if result.is_ok() && batch.handle.as_ref().is_some_and(|handle| handle.is_movable) {
+                if result.is_ok() {
                     self.unsettled.push(batch);
                 } else {
                     self.finish(Finished(batch, result));

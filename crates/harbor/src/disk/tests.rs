@@ -244,7 +244,7 @@ fn any_file_whose_blocks_have_moved_has_its_inode_changed_before_it_is_synced() 
         file::perform(&directory, None, file, &mut handle, write(1 << 20, false), None).unwrap();
         let handle = handle.as_mut().unwrap();
         handle.file.set_modified(std::time::UNIX_EPOCH).unwrap();
-        handle.settle(None, true).unwrap();
+        handle.settle(&directory, None, true).unwrap();
         assert!(handle.file.metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH, "{file:?}");
     }
 }
@@ -260,7 +260,7 @@ fn a_file_has_its_inode_changed_at_every_write_if_the_kernel_hides_its_blocks() 
     let mut handle = Handle { file, direct: true, is_movable: true, ..handle.unwrap() };
     for write_number in 0..3 {
         handle.file.set_modified(std::time::UNIX_EPOCH).unwrap();
-        handle.settle(None, true).unwrap();
+        handle.settle(&directory, None, true).unwrap();
         let modified = handle.file.metadata().unwrap().modified().unwrap();
         assert!(modified > std::time::UNIX_EPOCH, "write {write_number} was not synced in full");
         assert!(!is_overwrite(&handle, &write()), "that sync could hold up the loop");
@@ -361,10 +361,8 @@ fn a_file_whose_whole_directory_was_replaced_is_not_written() {
     let (path, config) = (dir.path().join("data"), Config::new(vec![NodeConfig::new(NodeId(0), "")]));
     let mut rig = Rig::new(&path);
     rig.disk.directory.claim(&config, NodeId(0)).unwrap();
-    let mut write = || {
-        rig.disk.directory.check_path();
-        rig.perform(File::Segment(0), Op::Write { offset: 0, data: vec![1; ALIGN], sync: true })
-    };
+    let mut write =
+        || rig.perform(File::Segment(0), Op::Write { offset: 0, data: vec![1; ALIGN], sync: true });
     write().unwrap();
     std::fs::rename(&path, dir.path().join("moved")).unwrap();
     write().unwrap();
@@ -372,4 +370,23 @@ fn a_file_whose_whole_directory_was_replaced_is_not_written() {
     write().unwrap();
     other.claim(&config, NodeId(0)).unwrap();
     assert!(write().is_err_and(|why| why.contains("directory was replaced")));
+}
+
+/// The cache may have a page whose write has failed.
+#[test]
+fn a_read_comes_from_the_disk_though_the_cache_has_the_page() {
+    let dir = tempfile::tempdir().unwrap();
+    if !extents::is_on_ext4(&std::fs::File::open(dir.path()).unwrap()) {
+        return eprintln!("skipped: it needs ext4");
+    }
+    let directory = Directory::lock(dir.path()).unwrap();
+    let perform = |op| file::perform(&directory, None, File::Views(0), &mut None, op, None).unwrap();
+    let read_from_disks = || {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse::<usize>().ok()).unwrap()
+    };
+    perform(Op::Write { offset: 0, data: vec![7; 16 * ALIGN], sync: true });
+    let before = read_from_disks();
+    assert_eq!(perform(Op::Read { offset: 0, len: 16 * ALIGN }), [7; 16 * ALIGN]);
+    assert!(read_from_disks() >= before + 16 * ALIGN);
 }

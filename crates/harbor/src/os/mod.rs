@@ -33,7 +33,7 @@ pub(crate) use private_file::{open_in, write_private, write_private_in};
 pub use queued_stderr::QueuedStderr;
 pub(crate) use resolver::Resolver;
 pub use standard_streams::fill_standard_streams;
-pub(crate) use syncs::{Syncs, may_be_on_ext4, sync_all};
+pub(crate) use syncs::{Syncs, may_be_on_ext4, sync_all, touch};
 pub(crate) use system_calls::{count_system_call, system_calls};
 pub(crate) use thread::{Activity, OsThread};
 pub(crate) use wakeup::{EventFd, TimerFd};

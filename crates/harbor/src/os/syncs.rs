@@ -1,46 +1,34 @@
-//! Syncs that hold even where the kernel's own do not: on ext4 without a journal, before Linux 7.0.
+//! The two syncs that Harbor makes. `journal/durable-writes.md` has the reasons.
 //!
-//! There `syncfs` makes up for them. It is slow, so it is left out where the kernel's version, the file system's type or
-//! a journal proves it needless. What cannot be found out proves nothing.
+//! `fdatasync` is trusted with one job: to flush the device, for a file of which nothing has changed but bytes that
+//! were durable. Anything else gets [`sync_all`], which is the same on every kernel and for all of ext4's options.
 
-use rustix::fs::{fstatfs, major, minor, syncfs};
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, fstatfs, futimens, major, minor, syncfs};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-/// The first release of each older series that has Linux's commit 1308255bbf84.
-const MENDED: [[u32; 3]; 4] = [[6, 6, 131], [6, 12, 80], [6, 18, 21], [6, 19, 11]];
-
-/// What the kernel's syncs do on one file system.
+/// How to flush the device of one file system.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Syncs {
     Sound,
-    /// They may not write the inode, which holds a file's length and the places of its blocks.
-    SkipInodes,
-    /// They may not flush the device either.
+    /// Before Linux 6.5, on ext4 without a journal, no call but `syncfs` is sure to. What cannot be found out counts as that.
     SkipFlushes,
 }
 
 impl Syncs {
     pub fn of(file: &File) -> Syncs {
         match Syncs::without_journal(&rustix::system::uname().release().to_string_lossy()) {
-            flawed if flawed != Syncs::Sound && may_lack_journal(file) => flawed,
+            Syncs::SkipFlushes if may_lack_journal(file) => Syncs::SkipFlushes,
             _ => Syncs::Sound,
         }
     }
 
     fn without_journal(release: &str) -> Syncs {
         let mut numbers = release.split(|c: char| !c.is_ascii_digit()).map_while(|it| it.parse().ok());
-        let version: [u32; 3] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
-        if version >= [7, 0, 0] || MENDED.iter().any(|&first| version[..2] == first[..2] && version >= first)
-        {
-            Syncs::Sound
-        } else if version >= [6, 5, 0] {
-            Syncs::SkipInodes
-        } else {
-            Syncs::SkipFlushes
-        }
+        let version: [u32; 2] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
+        if version >= [6, 5] { Syncs::Sound } else { Syncs::SkipFlushes }
     }
 
     /// Makes durable what was written over a file's durable bytes.
@@ -49,7 +37,8 @@ impl Syncs {
         file.sync_data().and_then(|()| self.flush_if_skipped(file))
     }
 
-    /// Makes a directory's names durable, but for that of a new file which has yet to get [`Syncs::all`].
+    /// Makes a directory's names durable, but for that of a new file which has yet to get [`sync_all`]. On ext4 it
+    /// commits the whole journal.
     pub fn names(self, directory: &File) -> io::Result<()> {
         directory.sync_all().and_then(|()| self.flush_if_skipped(directory))
     }
@@ -60,22 +49,29 @@ impl Syncs {
         }
         Ok(())
     }
-
-    /// Makes all of a file or a directory durable.
-    pub fn all(self, file: &File) -> io::Result<()> {
-        file.sync_all()?;
-        if self != Syncs::Sound {
-            syncfs(file)?;
-            // `syncfs` flushes before it has waited for the inodes' blocks.
-            self.overwrites(file)?;
-        }
-        Ok(())
-    }
 }
 
-/// [`Syncs::all`], for a file that is synced only once.
+/// Makes all of a file or a directory durable. On ext4 it waits for every other program's writes too.
 pub(crate) fn sync_all(file: &File) -> io::Result<()> {
-    Syncs::of(file).all(file)
+    file.sync_all()?;
+    if may_be_on_ext4(file) {
+        // The first commits the whole journal, or without one writes the inode, but may flush before that has landed.
+        if syncfs(file).is_err() {
+            // The failed write may be any file's, and long past. If it was this inode's, it must fail again to count.
+            touch(file)?;
+            file.sync_all()?;
+        }
+        // Without a journal the second always flushes. With one, `fdatasync` now has no commit to leave the flush to.
+        syncfs(file)?;
+        file.sync_data()?;
+    }
+    Ok(())
+}
+
+/// Changes the file's inode, so that the next sync must write it.
+pub(crate) fn touch(file: &File) -> io::Result<()> {
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    Ok(futimens(file, &Timestamps { last_access: now, last_modification: now })?)
 }
 
 /// An overlay, as in a container, may lie on ext4. And a file system that will not say what it is may be either.
@@ -114,7 +110,7 @@ mod tests {
     fn only_a_kernel_that_is_known_to_be_mended_is_trusted() {
         for (syncs, releases) in [
             (Syncs::Sound, ["7.0.0", "10.1.2-arch1", "6.18.21", "6.12.80+deb13-amd64"]),
-            (Syncs::SkipInodes, ["6.5.0", "6.18.20", "6.8.0-131-generic", "6.12.0-124.el10"]),
+            (Syncs::Sound, ["6.5.0", "6.18.20", "6.8.0-131-generic", "6.12.0-124.el10"]),
             (Syncs::SkipFlushes, ["6.4.16", "6.1.0-40-amd64", "5.15.0", "unheard-of-7"]),
         ] {
             assert_eq!(releases.map(Syncs::without_journal), [syncs; 4]);

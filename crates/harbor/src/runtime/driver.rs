@@ -63,6 +63,7 @@ pub(crate) struct Driver {
     poll_at: Time,
     scrub_every: Duration,
     identity_written_at: Time,
+    path_checked_at: Time,
     pacer: Pacer,
     cpu_load: CpuLoad,
     effects: Vec<Effect>,
@@ -168,6 +169,7 @@ impl Driver {
             poll_at: Time(0),
             scrub_every,
             identity_written_at: clock.now(),
+            path_checked_at: clock.now(),
             pacer: Pacer::new(&timing, config.settings.fixes_intervals()),
             cpu_load: CpuLoad::new(),
             effects: Vec::new(),
@@ -389,6 +391,15 @@ impl Driver {
         net.flush(now);
         lines.flush();
         let Some(disk) = disk else { return };
+        if let Err(error) = disk.directory.must_be_in_place() {
+            return self.stop(Err(error.to_string()));
+        }
+        // Each sync checks it too. But a node may be idle, or have its hub write for it.
+        if now >= self.path_checked_at + Duration::from_secs(1) {
+            self.path_checked_at = now;
+            let directory = disk.directory.clone();
+            self.workers.call_first(Box::new(move || directory.check_path()));
+        }
         // The node wakes this often for its `views` files.
         if now >= self.identity_written_at + self.scrub_every / 2 {
             self.identity_written_at = now;
@@ -453,6 +464,9 @@ impl Driver {
         }
         if why.is_ok() {
             self.say_goodbye();
+        }
+        if let Ok(Resources { disk: Some(disk), .. }) = &self.resources {
+            disk.directory.check_path();
         }
         self.resources = Err(why);
         self.workers.drop_own_calls();

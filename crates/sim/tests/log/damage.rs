@@ -39,12 +39,12 @@ fn a_lone_node_refuses_to_serve_without_its_last_write() {
     assert!(matches!(status(&story, node).trouble, Some(Trouble::Gap { .. })));
 }
 
-/// The last write and the record behind it are intact.
+/// The last write is intact.
 #[test]
 fn a_segment_that_begins_with_zeros_is_not_taken_for_unused() {
     let (mut story, node) = (Story::new(1), NodeId(0));
-    // The first segment holds about 250 of them.
-    (0..300).for_each(|_| _ = story.commit(node, txn().add("berth", 1)));
+    // The first segment holds about 500 of them.
+    (0..600).for_each(|_| _ = story.commit(node, txn().add("berth", 1)));
     story.cut_power(node);
     story.blank_start(node, harbor_core::disk::File::Segment(1), 8 * ALIGN);
     story.start(node);
@@ -140,4 +140,53 @@ fn a_wrong_fragment_in_an_intact_record_is_passed_over_and_its_node_named() {
         named.extend(damaged);
     }
     assert!(!named.is_empty());
+}
+
+#[track_caller]
+fn expect_gap(story: &mut Story) {
+    start_all(story);
+    assert!(!story.happens_within(ms(5000), |story| story.is_serving(NodeId(0))), "it serves an old value");
+    let mut troubles = story.nodes().into_iter().map(|id| status(story, id).trouble);
+    assert!(troubles.any(|trouble| matches!(trouble, Some(Trouble::Gap { .. }))));
+}
+
+#[test]
+fn a_pair_refuses_to_serve_if_its_last_write_is_damaged_on_both_disks() {
+    const LAST: i64 = 0x1122_3344_5566_7788;
+    let mut story = Story::new(2);
+    story.commit(NodeId(0), txn().set("berth", LAST));
+    cut_all_power(&mut story);
+    story.nodes().into_iter().for_each(|id| story.rot_copies_of(id, &LAST.to_le_bytes()));
+    expect_gap(&mut story);
+}
+
+#[test]
+fn a_lone_node_refuses_to_serve_if_the_whole_end_of_its_log_is_gone() {
+    const FIRST_LOST: i64 = 0x1122_3344_5566_7788;
+    let (mut story, node) = (Story::new(1), NodeId(0));
+    [FIRST_LOST, 2, 3].into_iter().for_each(|value| _ = story.commit(node, txn().set("berth", value)));
+    story.cut_power(node);
+    let (file, offset, _) = story.save_disk(node).page_with(&FIRST_LOST.to_le_bytes()).unwrap();
+    story.misdirect_write(node, file, offset, vec![0; 16 * ALIGN]);
+    expect_gap(&mut story);
+}
+
+/// The disks are slow, so the second write is on its way before the first is durable, and cannot say so.
+#[test]
+fn a_hole_before_the_last_record_of_every_disk_is_no_torn_write() {
+    const LOST: i64 = 0x1122_3344_5566_7788;
+    for nodes in [2, 3] {
+        let mut story = Story::new(nodes);
+        let hub = story.view().cells[0].hub;
+        story.nodes().into_iter().for_each(|id| story.set_disk_trouble(id, Some(DiskTrouble::Slow(ms(60)))));
+        story.submit(hub, txn().set("berth", LOST));
+        story.run_for(ms(30));
+        story.commit(hub, txn().set("crane", 1));
+        cut_all_power(&mut story);
+        for id in story.nodes() {
+            story.set_disk_trouble(id, None);
+            story.rot_copies_of(id, &LOST.to_le_bytes());
+        }
+        expect_gap(&mut story);
+    }
 }

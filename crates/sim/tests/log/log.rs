@@ -16,7 +16,8 @@ fn a_lone_transaction_waits_for_one_sync_and_no_timer() {
         // Request, grant, record, fragment batch, acknowledgement, outcome.
         // Nine nodes have several hubs: add root, home and back for the object, and home, hubs and their
         // counts.
-        let allowed = setup.disk.sync + if nodes < 9 { 6 } else { 12 } * hop;
+        // A pair syncs its marks as well.
+        let allowed = setup.disk.sync * if nodes == 2 { 2 } else { 1 } + if nodes < 9 { 6 } else { 12 } * hop;
         let mut story = Story::with(setup);
         story.commit(NodeId(0), txn().add("crane", 1));
         story.run_for(ms(100));

@@ -76,3 +76,40 @@ fn the_views_files_of_every_node_may_rot_in_turn() {
     power_cycle(&mut story);
     expect_filled(&mut story, OBJECTS);
 }
+
+#[test]
+fn damage_soon_after_a_start_is_found_within_one_period() {
+    const LAST: i64 = 0x1122_3344_5566_7788;
+    let mut story = Story::with(small_log(Setup::new(3)).with(|settings| settings.scrub_every = ms(30_000)));
+    let (hub, member) = story.hub_and_member();
+    fill(&mut story, hub, OBJECTS);
+    story.commit(hub, txn().set("berth", LAST));
+    story.run_for(ms(100));
+    story.rot_copies_of(member, &LAST.to_le_bytes());
+    assert!(story.happens_within(ms(30_000), |story| status(story, member).damaged_batches > 0));
+}
+
+/// A start cannot tell damage to the last record from a torn write.
+#[test]
+fn found_damage_is_remembered_through_a_restart_until_it_is_mended() {
+    const LAST: i64 = 0x1122_3344_5566_7788;
+    let mut story = scrubbed(Setup::new(3));
+    let (hub, member) = story.hub_and_member();
+    story.commit(hub, txn().set("berth", LAST));
+    story.run_for(ms(100));
+    story.rot_copies_of(member, &LAST.to_le_bytes());
+    story.run_until("it is found", |story| status(story, member).is_damaged);
+    story.isolate(&[member]);
+    story.run_for(ms(10));
+    story.restart(member);
+    story.run_for(ms(1000));
+    assert!(status(&story, member).is_damaged);
+    story.heal();
+    story.settle();
+    assert!(!status(&story, member).is_damaged);
+    story.run_for(ms(10));
+    story.isolate(&[member]);
+    story.restart(member);
+    story.run_for(ms(1000));
+    assert!(!status(&story, member).is_damaged);
+}

@@ -114,7 +114,10 @@ impl Reports {
             .as_ref()
             .map(|recovery_point| recovery_point.history.tag().view)
             .unwrap_or_default();
-        if let Some((member, _)) = self.reports.iter().find(|(_, report)| report.progress.view > last_live) {
+        let is_later = |report: &RecoveryReport| {
+            report.progress.view > last_live || report.has_held.is_some_and(|(tag, _)| tag.view > last_live)
+        };
+        if let Some((member, _)) = self.reports.iter().find(|(_, report)| is_later(report)) {
             return Err(Trouble::LaterWrites(*member));
         }
         if !cx.planted(Bug::SkipSeal) {
@@ -130,9 +133,32 @@ impl Reports {
         }
         let Some(previous) = &view.previous else { return Ok(founding()) };
         match self.read_log(view, previous) {
-            (plan, gaps) if gaps.is_empty() => Ok(plan),
+            (plan, gaps) if gaps.is_empty() => self.check_end(view, previous, plan.last).map(|()| plan),
             (_, gaps) => Err(Trouble::Gap { first: gaps[0].first, last: gaps[0].last }),
         }
+    }
+
+    /// The epoch after `last` is too rare to have been durable, unless more than f disks have lost it.
+    ///
+    /// A member is sent the epochs in order, but for those that are durable, and writes one record at a time. So one
+    /// that has had a later epoch has lost this one, or else others have.
+    fn check_end(&self, view: &View, previous: &RecoveryPoint, last: Epoch) -> Result<(), Trouble> {
+        let (first, tag) = (last.next(), previous.history.tag());
+        let (mut lost, mut newest) = (0, last);
+        for member in &previous.members {
+            let Some(report) = self.reports.get(&member.id) else {
+                lost += usize::from(view.written_off.contains(&member.id));
+                continue;
+            };
+            let marked = report.has_held.filter(|held| held.0 == tag).map(|held| held.1);
+            let reached = report.runs.iter().map(|run| run.last).chain(marked).fold(last, Epoch::max);
+            if !report.runs.iter().any(|run| run.contains(first)) {
+                lost += usize::from(report.wiped || reached > last);
+                newest = newest.max(reached);
+            }
+        }
+        let is_gap = newest > last && lost > largest_minority(previous.members.len());
+        if is_gap { Err(Trouble::Gap { first, last: newest }) } else { Ok(()) }
     }
 
     fn check_quorum(&self, cx: &mut Context, view: &View, members: &[Member]) -> Result<(), Trouble> {

@@ -85,6 +85,9 @@ impl Wreck {
 
         let (mut survey, mut disks) = (Survey::new(&chosen, self.disk_salt), Vec::new());
         for (disk, (node, files)) in self.disks.iter().enumerate() {
+            if files.contains(&File::Marks) {
+                survey.read_marks(*node, &read(disk, File::Marks).map_err(on(disk))?);
+            }
             let segments = files.iter().filter_map(|&file| match file {
                 File::Segment(segment) => Some((segment, read(disk, file))),
                 _ => None,

@@ -3,7 +3,7 @@
 use super::findings::SourcePosition;
 use super::lineage::Chosen;
 use crate::log::fragments::{Blocks, Decoding, Fragments};
-use crate::log::store::Remains;
+use crate::log::store::{LogMarks, Remains};
 use crate::types::messages::Lineage;
 use crate::types::recovery_point::{Coverage, Progress};
 use crate::types::{Epoch, NodeId};
@@ -26,6 +26,14 @@ impl<'a> Survey<'a> {
             progress: chosen.point.progress(),
             epochs: BTreeMap::new(),
             undecoded: BTreeMap::new(),
+        }
+    }
+
+    /// What a disk has had whole may have been acknowledged, so it is missed if it is gone.
+    pub fn read_marks(&mut self, node: NodeId, file: &[u8]) {
+        let held = LogMarks::read(self.salt, node, file).held;
+        if let Some((_, epoch)) = held.filter(|held| held.0 == self.chosen.point.history.tag()) {
+            self.progress.durable = self.progress.durable.max(epoch);
         }
     }
 

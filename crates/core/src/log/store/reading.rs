@@ -113,6 +113,7 @@ impl FragmentStore {
     }
 
     pub fn forget_damaged(&mut self, cx: &mut Context, damaged: &BTreeSet<Key>) {
+        self.marks.note_damaged(damaged.last().copied());
         self.damaged += damaged.len() as u64;
         self.retain(cx, |tag, epoch| !damaged.contains(&(tag, epoch)));
     }

@@ -10,15 +10,15 @@ use super::{FragmentStore, Reading};
 use crate::context::Context;
 use crate::log::batch_bytes;
 use crate::types::Time;
-use crate::types::disk::OpId;
+use crate::types::disk::{ALIGN, OpId};
 use std::ops::Bound;
 
 #[derive(Default)]
 pub(super) struct Scrub {
     /// The last fragment batch that was read.
     cursor: Option<Key>,
-    /// When the next read may begin. The first waits for a whole period, since a start reads everything.
-    due: Option<Time>,
+    /// When the last read began, and its length. A start counts as the shortest, so the first walk too ends in time.
+    last: Option<(Time, u64)>,
     reading: Option<Reading>,
     pub bytes_read: u64,
 }
@@ -27,10 +27,11 @@ impl FragmentStore {
     /// Begins the next read if it is due. Returns when to call again.
     pub fn scrub(&mut self, cx: &mut Context) -> Time {
         let (scrub, period) = (&mut self.scrub, cx.settings.scrub_every);
-        let due = *scrub.due.get_or_insert(cx.now + period);
         if scrub.reading.is_some() {
             return Time::NEVER;
         }
+        let (began, len) = *scrub.last.get_or_insert((cx.now, ALIGN as u64));
+        let due = began + period.mul_f64(len as f64 / self.log_bytes.max(len).max(1) as f64);
         if cx.now < due {
             return due;
         }
@@ -39,10 +40,9 @@ impl FragmentStore {
             Reading::of_stretch(cx, rest, batch_bytes(cx) as u64)
         };
         let Some(reading) = read_after(scrub.cursor).or_else(|| read_after(None)) else {
-            return *scrub.due.insert(cx.now + period);
+            return Time::NEVER;
         };
-        scrub.due =
-            Some(cx.now + period.mul_f64(reading.len as f64 / self.log_bytes.max(reading.len) as f64));
+        scrub.last = Some((cx.now, reading.len));
         scrub.cursor = reading.last_key();
         scrub.reading = Some(reading);
         Time::NEVER

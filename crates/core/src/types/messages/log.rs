@@ -204,6 +204,8 @@ pub(crate) struct RecoveryReport {
     pub caught_up: bool,
     /// Its disk was found empty, and the log has not yet been trimmed past that time.
     pub wiped: bool,
+    /// In a cluster of one or two: the newest batch of a live view that its disk is known to have had whole.
+    pub has_held: Option<(ViewTag, Epoch)>,
     pub progress: Progress,
     /// The epochs of the previous recovery point's history that it holds, in runs small enough to fetch at
     /// once.

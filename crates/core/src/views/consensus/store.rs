@@ -9,7 +9,7 @@
 use super::log::{DiskStanding, LARGEST, RaftFile};
 use super::old;
 use crate::context::Context;
-use crate::types::disk::{File, Op, OpId};
+use crate::types::disk::{ALIGN, File, Op, OpId};
 use crate::types::messages::RaftLog;
 use crate::types::{NodeId, Time};
 use std::time::Duration;
@@ -151,7 +151,9 @@ impl RaftStore {
         self.sequence += 1;
         assert!(!self.is_loading(), "Raft's log is written before it was read");
         let RaftStore { sequence, promised, standing, .. } = *self;
-        let data = encode(&RaftFile { owner: node_cx.me, sequence, promised, log, standing });
+        let mut data = encode(&RaftFile { owner: node_cx.me, sequence, promised, log, standing });
+        // A write that makes a file grow takes a far slower sync.
+        data.resize(data.len().next_power_of_two().max(ALIGN), 0);
         let write = Op::Write { offset: 0, data, sync: true };
         let op = node_cx.disk(File::Views(self.next_file), write);
         self.next_file = 1 - self.next_file;

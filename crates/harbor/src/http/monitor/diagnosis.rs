@@ -174,7 +174,10 @@ fn unfinished_restore() -> Problem {
 }
 
 fn damaged_disks(poll: &ClusterPoll) -> Option<Problem> {
-    let damaged = poll.reports.iter().filter(|(_, report)| report.status.log.damaged_batches > 0);
+    let damaged = poll
+        .reports
+        .iter()
+        .filter(|(_, report)| report.status.log.damaged_batches > 0 || report.status.log.is_damaged);
     let ids = Vec::from_iter(damaged.map(|(&id, _)| id));
     (!ids.is_empty()).then(|| Problem {
         what: format!("Found damage on disk: {}.", words::nodes(ids)),
