@@ -2,7 +2,7 @@
 
 use crate::values::{EncodingError, from_python, to_python};
 use ciborium::Value;
-use harbor::internal::{Fit, Reading, keeps};
+use harbor::internal::{Fit, TypeReading, keeps};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PySet, PyTuple};
 use serde::ser::{Error, Serialize, SerializeTuple, Serializer};
@@ -39,7 +39,7 @@ impl Stored {
 #[pyfunction]
 pub fn may_have_stored(readings: Vec<(bool, usize, BTreeSet<Vec<u8>>)>) -> Vec<bool> {
     let fits = [Fit::Exact, Fit::AddsFields, Fit::ChangesKind];
-    let reading = |(is_of_present_type, fit, unnamed): (_, usize, _)| Reading {
+    let reading = |(is_of_present_type, fit, unnamed): (_, usize, _)| TypeReading {
         is_of_present_type,
         fit: fits[fit],
         unnamed,

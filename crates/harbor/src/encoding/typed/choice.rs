@@ -14,17 +14,17 @@ pub const AMBIGUOUS: &str = "it could be of more than one of the declared types,
     one of them a field that it always stores and that the other lacks";
 
 /// What one type made of a stored value.
-pub struct Reading {
+pub struct TypeReading {
     pub is_of_present_type: bool,
     pub fit: Fit,
     /// The keys of its maps, in any one encoding.
     pub unnamed: BTreeSet<Vec<u8>>,
 }
 
-impl Reading {
+impl TypeReading {
     /// What the present type may have stored is never taken for an older value unasked.
-    pub fn is_left_among<'a>(&self, all: impl IntoIterator<Item = &'a Reading>) -> bool {
-        let is_better = |other: &Reading| {
+    pub fn is_left_among<'a>(&self, all: impl IntoIterator<Item = &'a TypeReading>) -> bool {
+        let is_better = |other: &TypeReading| {
             other.fit <= self.fit
                 && other.unnamed.is_subset(&self.unnamed)
                 && (other.fit, &other.unnamed) != (self.fit, &self.unnamed)

@@ -23,7 +23,7 @@ use crate::encoding::envelope::Kind;
 use serde::{Serialize, de::DeserializeOwned};
 use std::fmt::Debug;
 
-pub use choice::{AMBIGUOUS, Reading};
+pub use choice::{AMBIGUOUS, TypeReading};
 pub use keeping::Fit;
 pub use upgrades::{OtherFields, Upgraded, Upgrades};
 pub(crate) use writer::unnamed_keys;

@@ -1,7 +1,7 @@
 //! The changes of type that a user declares.
 
 use super::{
-    AMBIGUOUS, Checked, Fit, Reading, Storable, decode, decode_unchecked, decode_with_fit, encode, keeps,
+    AMBIGUOUS, Checked, Fit, Storable, TypeReading, decode, decode_unchecked, decode_with_fit, encode, keeps,
     unnamed_keys,
 };
 use crate::encoding::envelope::Kind;
@@ -39,7 +39,7 @@ pub struct Upgrades<T> {
 
 /// An old type. An error of `read` says why it does not fit.
 struct Older<F: ?Sized> {
-    read: fn(Kind, &[u8]) -> Checked<Reading>,
+    read: fn(Kind, &[u8]) -> Checked<TypeReading>,
     upgrade: F,
 }
 
@@ -54,7 +54,7 @@ impl<T> Upgrades<T> {
     ) {
         let read = |kind, bytes: &[u8]| {
             let (old, fit) = decode_with_fit::<Old>(kind, bytes)?;
-            Ok(Reading { is_of_present_type: false, fit, unnamed: unnamed_keys(&old)? })
+            Ok(TypeReading { is_of_present_type: false, fit, unnamed: unnamed_keys(&old)? })
         };
         let upgrade = move |kind, bytes: &[u8]| {
             let failed =
@@ -76,8 +76,10 @@ impl<T: Serialize + DeserializeOwned> Upgrades<T> {
         match decode_with_fit(kind, bytes) {
             Ok((value, _)) if self.older.is_empty() => return Ok(value),
             Ok((value, fit)) => {
-                present =
-                    Some((Reading { is_of_present_type: true, fit, unnamed: unnamed_keys(&value)? }, value))
+                present = Some((
+                    TypeReading { is_of_present_type: true, fit, unnamed: unnamed_keys(&value)? },
+                    value,
+                ))
             }
             Err(problem) => problems.push(problem),
         }
@@ -89,7 +91,7 @@ impl<T: Serialize + DeserializeOwned> Upgrades<T> {
         }
         let (present, value) = present.unzip();
         let is_left =
-            |reading: &Reading| reading.is_left_among(olders.iter().map(|(it, _)| it).chain(&present));
+            |reading: &TypeReading| reading.is_left_among(olders.iter().map(|(it, _)| it).chain(&present));
         let mut agreed = value.filter(|_| present.as_ref().is_some_and(is_left));
         for (_, upgrade) in olders.iter().filter(|(reading, _)| is_left(reading)) {
             let upgraded = upgrade(kind, bytes)?;
