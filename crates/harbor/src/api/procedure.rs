@@ -52,7 +52,8 @@ use std::sync::Arc;
 /// - returns an error, or panics. To refuse often and cheaply, put a `Result` in `R`;
 /// - has over [`MAX_MOVED_BYTES`](crate::MAX_MOVED_BYTES) of arguments or result, or writes over 4 KiB;
 /// - is slow: beyond 50 µs each, procedures get an eighth of a hub's time, and a run may last 25 to 50 ms;
-/// - is not registered at the hub, as during an upgrade;
+/// - is not registered at the hub, or has other fields in its arguments there, as during an upgrade;
+/// - has a [timeout](Transaction::timeout);
 /// - comes while the cluster could not lose two more nodes, as one of four or fewer never can.
 ///
 /// # What to mind

@@ -272,8 +272,10 @@ impl<'a> Transaction<'a> {
         let (waits_until, hidden, was_outdated) = (self.waits_until, self.hidden, AtomicBool::new(false));
         let submission = Submission {
             restore_alert: self.call.as_ref().and_then(|_| alert.clone()),
-            // A hub makes neither of the checks below for this node.
-            call: self.call.filter(|_| !reads_marker && self.declared.len() <= most_objects),
+            // A hub makes none of the checks below for this node, and does not know its timeout.
+            call: self
+                .call
+                .filter(|_| !reads_marker && waits_until.is_none() && self.declared.len() <= most_objects),
             declared: self.declared,
             reads: self.reads,
             names: self.names,

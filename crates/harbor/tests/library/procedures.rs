@@ -209,6 +209,30 @@ fn a_hub_that_would_only_carry_an_argument_sends_the_call_home() {
 }
 
 #[test]
+fn a_call_knows_that_its_timeout_is_up_however_many_others_move() {
+    alone(|| {
+        let (cluster, join) = (Cluster::start(5, |_, _| {}), Procedure::<(), bool>::new("join"));
+        for node in &cluster.nodes {
+            register_book(node);
+            node.register(join, |tx, ()| add(tx, "berth", 1).map(|_| tx.may_wait())).unwrap();
+        }
+        let ((hub, members), mut moved) = (cast(&cluster), 0);
+        let hasty = |node: &Harbor| {
+            node.transaction().writes(["berth"]).timeout(Duration::ZERO).call_async(join, &())
+        };
+        let start = Instant::now();
+        while moved < 100 {
+            assert!(start.elapsed() < super::TIMEOUT, "too few calls moved");
+            for (booking, joining) in Vec::from_iter(members.iter().map(|node| (book(node, 1), hasty(node))))
+            {
+                moved += usize::from(booking.wait().unwrap().1 == hub.id().0);
+                assert!(!joining.wait().unwrap(), "it was told that it may wait");
+            }
+        }
+    });
+}
+
+#[test]
 fn an_error_or_a_panic_at_the_hub_reaches_the_caller_as_a_closures_would() {
     alone(|| {
         let cluster = Cluster::start(5, |_, _| {});
