@@ -529,7 +529,7 @@ At first, twelve scripts lacked that dependency, and bug 39's lacked `found`, wh
 | D82 | Held | `fork`, a cancel, `close` and Ctrl-C; the reproductions of 19, 32 and 50 |
 
 ## Repeated at f339f93
-**70 promises held, and 22 are broken,** each by an open bug in [the known issues](../docs/known-issues.md). No history had a wrong answer or a lost write. Two staged cases still do: bugs 101 and 25. No new bug was found.
+**70 promises held, and 22 are broken,** each by an open bug in [the known issues](../README.md#known-issues). No history had a wrong answer or a lost write. Two staged cases still do: bugs 101 and 25. No new bug was found.
 
 This was a release build with its wheel; the Rust members were test builds. Each check ran once, with fresh seeds, at a load of 5 to 37. It is a smaller check than the last: the histories began with 9 nodes at most, and the reproductions in Rust were not run. A change to the fix of bug 143 landed after it.
 
@@ -1157,7 +1157,7 @@ Our first stagings of 237, 246 and 258 **failed** on a wrong packet filter. Bug 
 | D82 | Held | `fork` and the child's ports, early and later cancels, Ctrl-C, and exit |
 
 ## Repeated at e4d223f
-**66 promises held, and 26 are broken,** each by an open bug in [the known issues](../docs/known-issues.md) but D27, which has two small differences from Redis. Of the broken ones, 24 showed here. No new bug was found.
+**66 promises held, and 26 are broken,** each by an open bug in [the known issues](../README.md#known-issues) but D27, which has two small differences from Redis. Of the broken ones, 24 showed here. No new bug was found.
 None of 15 histories, with 690,043 acknowledged transactions, had a wrong answer or a lost write. Staged cases still do: bugs 101, 257, 25, 217, 239 and 247.
 
 These are the jobs of 4fd519d, run once with fresh seeds, at a load of 29 to 79. Of 167, 152 passed, 14 showed an open bug, and 1 gave no verdict. The scripts of the later finds were run besides.
@@ -1375,7 +1375,7 @@ We tried both rules on 72 simulated nodes, with 6,000 transactions a second on 4
 |---|---|
 | Held | B1 to B4, B9, B10, D1, D4 to D7, D9 to D12, D16, D21 to D24, D26 to D28, D37, D42, D46, D47, D49, D54 to D56, D58, D61, D62. And the same with ticks, lending and guests |
 | Held, in the part that was checked | D3 (once all are up), D8 (no scrub), D18 (freshness), D20 (scripts' errors), D30 (for a minute or so), D33 (`KEYS`, `SCAN` and `DBSIZE`), D40 (no expiry), D48 (never early, and not applied), D53 (not timed), D57 (pops), D64 (no abort), D81 (guests only) |
-| No breach seen, but [open bugs](../docs/known-issues.md) break them | B5 (73), B6 (71), D44 (72, 154) |
+| No breach seen, but [open bugs](../README.md#known-issues) break them | B5 (73), B6 (71), D44 (72, 154) |
 | Gone with its command | D13 |
 | Not checked | B7, B8, D2, D14, D15, D17, D19, D25, D29, D31, D32, D34 to D36, D38, D39, D41, D43, D45, D50 to D52, D59, D60, D63, D65 to D80, D82. Nor the new promise that no distant waiter starves |
 

@@ -1,6 +1,6 @@
 # 131. A `WATCH` loop that makes a collection large may fail more than once
 
-**Status:** limit
+**Status:** open
 
 **Found by.** The developer who mended bug 69.
 
@@ -27,4 +27,4 @@ That tester also compared 12,293 commands and 2,288 loops with Redis, half of th
 
 **Cost.** Until it is split, each write to an overfull collection moves and logs all of it. Loops with large blocks go one at a time in the whole cluster. No format has changed.
 
-**Limit,** as [the manual](../../docs/limits.md#watch-loops) states. A `WATCH` loop may fail more than once, though it uses the same keys, if a block adds over 200 KiB or 1,000 items to a small collection, and the block that failed was far smaller. It still ends within its bound of 8. Let it retry.
+**Still open.** It was listed as a limit for a time, with no proof that it is one. A `WATCH` loop may fail more than once, though it uses the same keys, if a block adds over 200 KiB or 1,000 items to a small collection, and the block that failed was far smaller. It still ends within its bound of 8. Let it retry.

@@ -1,6 +1,6 @@
 # 168. A `WATCH` loop whose blocking pop waits in each attempt may lose for ever
 
-**Status:** limit
+**Status:** open
 
 **Found by.** A tester of the fixes in the Redis layer.
 
@@ -49,4 +49,4 @@ A tester found that these two mends held in 558 attempts under a bar, with at mo
 **Cost.** The turns of such loops go one at a time in the whole cluster, and hold their keys while the pop waits, as for a client that thinks. A pop that sleeps inside a turn keeps pushes out, and so may time out while one waits.
 While a bar lasts, a loop on a busy key fails three times for each success. No format has changed.
 
-**Limit,** as [the manual](../../docs/limits.md#watch-loops) states. A `WATCH` loop has no bound on its failures if, in each attempt, a blocking pop with a timeout of over 500 ms waits for a list that the attempt has used in a script, or in one command with a watched key, or that others write in one block with a watched key, if they are thousands or that key is missing. Pop before the `WATCH`.
+**Still open.** It was listed as a limit for a time, with no proof that it is one. A `WATCH` loop has no bound on its failures if, in each attempt, a blocking pop with a timeout of over 500 ms waits for a list that the attempt has used in a script, or in one command with a watched key, or that others write in one block with a watched key, if they are thousands or that key is missing. Pop before the `WATCH`.

@@ -1,6 +1,6 @@
 # 186. A `WATCH` loop fails twice if its second attempt takes over 200 ms
 
-**Status:** limit
+**Status:** open
 
 **Found by.** The outside check of the promises.
 
@@ -19,4 +19,4 @@ A first turn of 500 ms would break that promise, and only move the limit.
 
 **Cost.** None.
 
-**Limit,** as [the manual](../../docs/limits.md#watch-loops) states. A `WATCH` loop may fail more than once, though it uses the same keys, if its client takes over 200 ms for the second attempt. So may one or two of thousands that share an event loop. It still ends within its bound of 8. Let it retry.
+**Still open.** It was listed as a limit for a time, with no proof that it is one. A `WATCH` loop may fail more than once, though it uses the same keys, if its client takes over 200 ms for the second attempt. So may one or two of thousands that share an event loop. It still ends within its bound of 8. Let it retry.

@@ -1,6 +1,6 @@
 # 233. `HSCAN` is refused if tens of megabytes of fields share one CRC
 
-**Status:** limit
+**Status:** open
 
 **Found by.** A tester of [bug 213](213-map-keys-that-share-128-kib.md).
 
@@ -17,4 +17,4 @@ A cure orders the names by a keyed hash, which changes how every hash and set is
 
 **Cost.** None.
 
-**Limit,** as [the manual](../../docs/limits.md#names-that-collide) states. `HSCAN`, `SSCAN` and `ZSCAN` are refused where more members share one CRC-32 than a command can read. That takes names that were made to collide. Read those by name, and do not let strangers choose tens of megabytes of them.
+**Still open.** It was listed as a limit for a time, with no proof that it is one. `HSCAN`, `SSCAN` and `ZSCAN` are refused where more members share one CRC-32 than a command can read. That takes names that were made to collide. Read those by name, and do not let strangers choose tens of megabytes of them.

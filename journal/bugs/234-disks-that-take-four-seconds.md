@@ -1,6 +1,6 @@
 # 234. A cold start never ends if every disk takes over 4 s for a write
 
-**Status:** limit
+**Status:** open
 
 **Found by.** A developer. [Bug 216](216-slow-disks-block-a-cold-start.md) had left it.
 
@@ -21,4 +21,4 @@ So such a cluster needs longer timeouts in any case. With `suspect_after_ms = 20
 
 **Cost.** None.
 
-**Limit,** as [the manual](../../docs/limits.md#when-a-majority-is-up-and-the-cluster-waits) states. If every disk takes 4 s or more for each write, a cold start never ends, and a running cluster may answer `UNKNOWN`. Raise `suspect_after_ms` and `give_up_after_ms`. In an odd cluster, one disk that takes over 2.4 s for each write may hold a cold start up for a minute or more, or for good. Write that node off.
+**Still open.** It was listed as a limit for a time, with no proof that it is one. If every disk takes 4 s or more for each write, a cold start never ends, and a running cluster may answer `UNKNOWN`. Raise `suspect_after_ms` and `give_up_after_ms`. In an odd cluster, one disk that takes over 2.4 s for each write may hold a cold start up for a minute or more, or for good. Write that node off.

@@ -1,6 +1,6 @@
 # 70. Three ordinary `WATCH` loops lose for ever
 
-**Status:** limit
+**Status:** open
 
 **Found by.** The outside check of the promises, at 86b2857.
 
@@ -41,4 +41,4 @@ A tester's loop backed off for 1.2 s and retried on a new connection, on real pr
 A `WATCH` may wait for up to 64 s, on a connection that has often overrun its turns. A turn also holds the keys that its loop writes before `MULTI`, and a connection's first such write costs one more commit. For a second after a loop has failed in a turn, new turns on its keys at that node are pinned.
 Where clients with a pool fail on a key now and then, or give up, every `WATCH` of it at that node may take a turn for up to 64 s, and a pinned one if the last failure earned that.
 
-**Limit,** as [the manual](../../docs/limits.md#watch-loops) states. A `WATCH` loop may lose for ever on a busy key if one attempt takes over 500 ms, or if it retries on a new connection after over a minute. So may one that backs off for over a second, while its pool lends its connection to another loop on that key, or on a new connection while over 500 other keys a second fail on its node. One that retries at another node each time may fail twice at each. Think before the `WATCH`, and retry on the same connection; or use a script.
+**Still open.** It was listed as a limit for a time, with no proof that it is one. A `WATCH` loop may lose for ever on a busy key if one attempt takes over 500 ms, or if it retries on a new connection after over a minute. So may one that backs off for over a second, while its pool lends its connection to another loop on that key, or on a new connection while over 500 other keys a second fail on its node. One that retries at another node each time may fail twice at each. Think before the `WATCH`, and retry on the same connection; or use a script.

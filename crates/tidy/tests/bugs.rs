@@ -1,4 +1,4 @@
-//! The list of bugs, the known issues and the README agree with the bugs' own files.
+//! The list of bugs and the README's known issues agree with the bugs' own files.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -37,21 +37,14 @@ fn every_bug_is_listed_with_its_status() {
 }
 
 #[test]
-fn exactly_the_open_bugs_are_known_issues() {
-    let known_issues = read("docs/known-issues.md");
+fn the_readme_ends_with_exactly_the_bugs_that_are_not_fixed() {
+    let readme = read("README.md");
+    let (_, known_issues) = readme.split_once("\n## Known issues\n").unwrap();
+    assert!(!known_issues.contains("\n## "), "the known issues come last");
+    let (open, limits) = known_issues.split_once("\n### What no design can mend\n").unwrap();
     for (name, status) in bugs() {
-        let is_known = known_issues.contains(&format!("/{name}"));
-        assert_eq!(is_known, status == "open", "{name} is {status}: see docs/known-issues.md");
-    }
-}
-
-#[test]
-fn the_readme_names_exactly_the_known_issues_that_lose_data_or_answer_wrongly() {
-    let (readme, known_issues) = (read("README.md"), read("docs/known-issues.md"));
-    let worst = known_issues.split("\n## ").find(|section| section.starts_with("Lost data")).unwrap_or("");
-    for (name, _) in bugs() {
-        let link = format!("/{name}");
-        assert_eq!(readme.contains(&link), worst.contains(&link), "{name} must be in both or in neither");
+        let is_among = [open, limits].map(|lines| lines.contains(&format!("/{name})")));
+        assert_eq!(is_among, [status == "open", status == "limit"], "{name} is {status}: see README.md");
     }
 }
 

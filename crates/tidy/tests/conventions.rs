@@ -27,8 +27,9 @@ fn only_the_journal_and_the_known_issues_cite_bugs() {
 }
 
 #[test]
-fn the_readme_is_short() {
-    let words = fs::read_to_string(root().join("README.md")).unwrap().split_whitespace().count();
+fn the_readme_is_short_but_for_its_known_issues() {
+    let readme = fs::read_to_string(root().join("README.md")).unwrap();
+    let words = readme.split_once("\n## Known issues\n").unwrap().0.split_whitespace().count();
     assert!(words <= MOST_README_WORDS, "it has {words} words: move some to a page in docs/");
 }
 
