@@ -34,3 +34,6 @@ So it gained nothing. What it found:
 | A planned stop that hands over | 269 to 384 ms in a rolling restart of 600 | More code, since recovery stays |
 | One measure of progress for each link | Most of the bugs of sick links, but not 246 | A hub whose connections were reset again and again kept its roles, and nobody committed |
 | A bound of 8 threads for paused bodies | 3,000 undeclared bodies in 0.3 s, for 1.2 | Only a trial |
+
+## Bugs 595, 612, 630 and 631
+That branch reported fixes for two wrong answers (630, 631) and a permanent refusal to start (612), and a risk (595). **Whether today's code has them cannot be told.** A tester of the core searched the journal, the documents and the commit messages of 370d2925, and found no description of any.

@@ -86,7 +86,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [67](67-restarted-waiter-never-wakes.md) | A restarted node's waiter is never woken | fixed |
 | [68](68-cut-off-waiter-is-never-told.md) | A waiter that wakes now and then never learns that its node is cut off | fixed |
 | [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | fixed |
-| [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | limit |
+| [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | open |
 | [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | open |
 | [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | open |
 | [73](73-long-waits-after-a-disturbance.md) | Some workloads wait for over 12 s, or never drain their backlog | open |
@@ -159,7 +159,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [128](128-late-command.md) | A paused node forces a start long after it was told to | fixed |
 | [129](129-time-of-a-transaction-that-waits.md) | A transaction that waits in mid-run keeps the time of its start | fixed |
 | [130](130-watched-placeholder-expires.md) | An `EXEC` on a missing key fails after some minutes, though nobody wrote it | fixed |
-| [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | limit |
+| [131](131-watch-loop-that-makes-a-collection-large.md) | A `WATCH` loop that makes a collection large may fail more than once | open |
 | [132](132-overlapping-adds-copy-one-disk.md) | Of two `add`s at once in a local cluster, one fails though its nodes have joined | fixed |
 | [133](133-large-writes-excuse-a-slow-holder.md) | A slow role holder keeps its role while it writes large values | fixed |
 | [134](134-a-key-that-is-a-field-elsewhere.md) | One item of a list can hide what a change of type does to another | fixed |
@@ -196,7 +196,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [165](165-pop-with-a-token-ends-a-turn.md) | A `WATCH` loop that pops with `ONCE` loses for ever | fixed |
 | [166](166-full-cluster-ends-a-turn.md) | In a full cluster, a `WATCH` loop that writes before `MULTI` loses for ever | fixed |
 | [167](167-expired-key-costs-a-turn.md) | A `WATCH` loop that reads an expired key fails twice | fixed |
-| [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | limit |
+| [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | open |
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
@@ -214,7 +214,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [183](183-full-cluster-refuses-a-mixed-hset.md) | A full cluster refuses an `HSET` that shrinks an overfull hash, if an early field grows | fixed |
 | [184](184-unseen-move-of-blocks.md) | Where the kernel will not say where a file's blocks are, a defragmented log still loses writes | fixed |
 | [185](185-key-expires-in-a-turn.md) | A `WATCH` loop still fails twice if a key that it reads expires in its turn | fixed |
-| [186](186-slow-second-attempt-fails.md) | A `WATCH` loop fails twice if its second attempt takes over 200 ms | limit |
+| [186](186-slow-second-attempt-fails.md) | A `WATCH` loop fails twice if its second attempt takes over 200 ms | open |
 | [187](187-cut-off-after-its-order.md) | A node that is cut off just after its order forces a start alone | fixed |
 | [188](188-restore-crowds-a-slow-link.md) | A restore crowds itself off a very slow link | fixed |
 | [189](189-abort-denies-itself.md) | `restore --abort` says that there was nothing to abort, if its first answer is lost | fixed |
@@ -261,8 +261,8 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [230](230-long-turns-make-a-node-give-up.md) | With a long `turn_deadline_ms`, a sound node refuses transactions | fixed |
 | [231](231-too-many-keys-in-a-turn.md) | In a `WATCH` turn, a command may use more keys than the limit | fixed |
 | [232](232-receipt-of-a-neighbour-counts.md) | The receipt of another token counts toward a transaction's limits | open |
-| [233](233-scan-of-names-with-one-checksum.md) | `HSCAN` is refused if tens of megabytes of fields share one CRC | limit |
-| [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | limit |
+| [233](233-scan-of-names-with-one-checksum.md) | `HSCAN` is refused if tens of megabytes of fields share one CRC | open |
+| [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | open |
 | [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | fixed |
 | [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
 | [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | fixed |
@@ -441,3 +441,4 @@ At e4d223f it was busy during the first two.
 | [862](862-open-fails-after-add-nodes.md) | `Harbor::open` fails for good after two calls of `add_nodes`, which also pass the bound on growth | fixed |
 | [895](895-scrub-takes-two-periods.md) | After a start, the scrub takes two periods to find damage | fixed |
 | [904](904-salvage-calls-a-whole-state-lost.md) | A salvage calls a whole state lost, and reads a wrong file whole | fixed |
+| [1002](1002-hub-ignores-a-timeout.md) | At a hub, a call does not know that its timeout is up | fixed |
