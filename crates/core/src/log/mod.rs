@@ -125,6 +125,10 @@ impl Log {
         self.server.is_caught_up()
     }
 
+    pub fn is_damaged(&self) -> bool {
+        self.server.damaged().is_some()
+    }
+
     pub fn lacks_epoch(&self) -> bool {
         self.server.lacks_epoch()
     }

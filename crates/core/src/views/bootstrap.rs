@@ -2,7 +2,7 @@
 //!
 //! The member with the lowest id coordinates it; or the next, if that one is missing; or whichever the operator
 //! tells to start without some. If that takes long, the others try in turn. It takes three steps:
-//! 1. A *census* finds the most advanced log, and waits until [enough](has_heard_enough) of that log's members
+//! 1. A *census* finds the most advanced log, and waits until [enough](objection) of that log's members
 //!    are here. It disturbs nothing, and refuses to go on if too many disks are blank.
 //! 2. A *roll call* has each give up its voter id and draw one that only the bootstrap coordinator knows.
 //! 3. Each *confirms* that it still has that voter id and no other, and records the new group's number.
@@ -12,15 +12,15 @@
 //! most advanced log has them all. The new group starts from it. For the same reason its number is greater than
 //! that of any earlier group, even one that only a missing member has joined.
 
-use super::cluster_file::{self, checksum};
+use super::best_log::{Best, forked, objection};
 use super::consensus::FIRST_GROUP;
 use super::context::ControlContext;
 use super::crash_loops::CrashLoops;
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{ColdMessage, ControlMessage, Position, Presence, RaftLog, VoterId};
-use crate::types::quorum::{early_votes, has_heard_enough, largest_minority, may_hide_growth};
-use crate::types::trouble::{Trouble, Wait};
+use crate::types::quorum::early_votes;
+use crate::types::trouble::Trouble;
 use crate::types::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -55,17 +55,6 @@ pub(super) struct Orders {
     pub written_off: Vec<NodeId>,
 }
 
-/// The most advanced log so far, with every entry applied, as a new leader would commit them.
-struct Best {
-    log: RaftLog,
-    /// Each set of nodes that may have decided anything in it, the final members last.
-    electorates: Vec<BTreeSet<NodeId>>,
-    /// Those, and any who were just leaving: all who may still hold a voter id that counts.
-    logged: BTreeSet<NodeId>,
-    /// Those, and any who may have joined since.
-    needed: BTreeSet<NodeId>,
-}
-
 struct Attempt {
     nonce: u64,
     deadline: Time,
@@ -96,66 +85,6 @@ impl Attempt {
             here.partition(|presence| presence.blank || self.behind.contains(&presence.voter_id));
         behind.sort_by_key(|presence| presence.blank);
         behind.into_iter().skip(early_votes(members.len(), others.len())).collect()
-    }
-}
-
-impl Best {
-    fn new(mut log: RaftLog) -> Best {
-        let nodes =
-            |voter_ids: &[VoterId]| voter_ids.iter().map(|voter_id| voter_id.node()).collect::<BTreeSet<_>>();
-        log.apply_all_vouched_for();
-        let mut electorates = vec![nodes(&log.state.voter_config.voters)];
-        let mut logged = nodes(&log.state.voter_config.outgoing);
-        while log.apply_next() {
-            logged.extend(nodes(&log.state.voter_config.voters));
-        }
-        electorates.push(log.state.members().iter().map(|member| member.id).collect());
-        electorates.retain(|nodes| !nodes.is_empty());
-        logged.extend(electorates.iter().flatten());
-        Best { log, electorates, needed: logged.clone(), logged }
-    }
-
-    /// The nodes that may be members by now, whatever the log says. Joiners are left out if they are too few for that,
-    /// but only if every member's disk is here.
-    fn may_have_joined<'a>(
-        &self,
-        cx: &ControlContext,
-        presence_of: impl Fn(NodeId) -> Option<&'a Presence>,
-    ) -> BTreeSet<NodeId> {
-        let state = &self.log.state;
-        // It has refused every order to add, or an older release has stored one in vain.
-        if !cx.node.settings.has_network {
-            return BTreeSet::new();
-        }
-        let [members, mut all] = cluster_file::unplaced(cx, state);
-        all.extend(state.joining.iter().map(|joiner| joiner.id).filter(|&node| !state.is_member(node)));
-        all.extend(&members);
-        let is_gone = |member: &Member| presence_of(member.id).is_none_or(|presence| presence.blank);
-        let lacks_a_disk = state.lineage.cluster_id.is_some() && state.members().iter().any(is_gone);
-        if lacks_a_disk || may_hide_growth(state.members().len(), all.len()) { all } else { members }
-    }
-
-    /// Whether that node has a log of this cluster, and this log has never heard of it. They have then forked.
-    fn is_unaware_of(&self, presence: &Presence) -> bool {
-        let state = &self.log.state;
-        state.lineage.is_shared_with(&presence.lineage) && !state.has_heard_of(presence.member.id)
-    }
-
-    fn too_many_lost(&self, here: &BTreeMap<NodeId, Presence>, written_off: &[NodeId]) -> Option<Trouble> {
-        let is_lost =
-            |node: &NodeId| here.get(node).map_or(written_off.contains(node), |presence| presence.blank);
-        self.electorates.iter().find_map(|nodes| {
-            let (lost, members) = (Vec::from_iter(nodes.iter().copied().filter(is_lost)), nodes.len());
-            (2 * lost.len() >= members).then_some(Trouble::DisksLost { lost, members })
-        })
-    }
-
-    /// Whether neither the log nor any cluster file hints at other members. After a change, a missing member may
-    /// be the only one whose disk tells of it.
-    fn is_settled(&self, here: &BTreeMap<NodeId, Presence>) -> bool {
-        let expected = checksum(self.needed.iter().copied());
-        self.electorates.iter().all(|nodes| *nodes == self.needed)
-            && here.values().all(|presence| presence.file == expected)
     }
 }
 
@@ -437,51 +366,6 @@ impl BootstrapCoordinator {
 /// Whether no leader is likely to call any more.
 pub(super) fn is_worth_asking_around(cx: &ControlContext, leaderless: Duration) -> bool {
     leaderless >= cx.timeouts.timeout + 2 * cx.timeouts.slow_heartbeat
-}
-
-fn forked(best: &Best, stranger: &Presence) -> Trouble {
-    Trouble::Forked { members: best.logged.iter().copied().collect(), stranger: stranger.member.id }
-}
-
-/// Why the cluster must not start with those who are `here`.
-fn objection(best: &Best, here: &BTreeMap<NodeId, Presence>, written_off: &[NodeId]) -> Option<Trouble> {
-    let lineage = &best.log.state.lineage;
-    if lineage.is_unfinished() {
-        return Some(Trouble::UnfinishedForcedStart);
-    }
-    let foreigners = here.iter().filter(|(_, presence)| presence.lineage.is_foreign_to(lineage));
-    let foreigners = Vec::from_iter(foreigners.map(|(&node, _)| node));
-    if !foreigners.is_empty() {
-        return Some(Trouble::TwoClusters(foreigners));
-    }
-    let founded = best.log.group_number > 0 || here.values().any(|presence| presence.knows_of_a_cluster);
-    let missing: Vec<NodeId> = best.needed.iter().copied().filter(|node| !here.contains_key(node)).collect();
-    let awaited = missing.iter().filter(|node| !written_off.contains(node)).count();
-    let members = best.needed.len();
-    let is_minority = best.log.group_number > 0 && missing.len() <= largest_minority(members);
-    let can_spare =
-        is_minority && (awaited == 0 || best.is_settled(here) && has_heard_enough(members, awaited, members));
-    if !missing.is_empty() && !can_spare {
-        let restarted =
-            here.values().filter(|presence| !best.log.state.voter_config.contains(presence.voter_id)).count();
-        // With a majority here, the missing may have written with one who has restarted since, on a disk that has
-        // forgotten it. That one does not count as `restarted` if an entry that is not committed has its new voter id.
-        let why = if !founded {
-            Wait::Founding
-        } else if missing.iter().all(|node| !best.logged.contains(node)) {
-            Wait::MayHaveGrown
-        } else if 2 * restarted >= best.log.state.members().len() || 2 * here.len() > members {
-            Wait::Restarted
-        } else {
-            Wait::NoMajority
-        };
-        let can_spare = is_minority && best.too_many_lost(here, &missing).is_none();
-        return Some(Trouble::Waits { missing, why, can_spare });
-    }
-    if founded && best.log.group_number == 0 {
-        return Some(Trouble::NoLog);
-    }
-    best.too_many_lost(here, written_off).filter(|_| founded)
 }
 
 fn send(cx: &mut ControlContext, to: NodeId, message: ColdMessage) {

@@ -15,6 +15,8 @@ pub(crate) struct LogCondition {
     pub is_caught_up: bool,
     /// It has found that it lacks some of that.
     pub lacks_epoch: bool,
+    /// It has found damage, and has not caught up since.
+    pub is_damaged: bool,
     /// For each kind of operation on the disk, when the one that is under way began.
     pub busy_since: [Option<Time>; 3],
 }

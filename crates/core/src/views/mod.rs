@@ -7,6 +7,7 @@
 //! | `joining` | How a node, which cannot trust its disk, gets a voter id in that group |
 //! | `settled` | Which change of members holds, for all who ask |
 //! | `bootstrap` | The cold start, which founds a group when there is none |
+//! | `best_log` | Whom it must wait for |
 //! | `crash_loops` | Nodes that it had better start without |
 //! | `cluster_file` | What this node's file says of members that an old log lacks |
 //! | `follower`, `lookout`, `requests` | Watching the leader, replacing it, and asking things of it |
@@ -20,6 +21,7 @@
 //!
 //! `journal/views.md` has the safety argument.
 
+mod best_log;
 mod bootstrap;
 mod breaks;
 mod cluster_file;
@@ -273,6 +275,7 @@ impl Views {
         let may_work_again = has_changed && !self.control.joining.condition.can_work();
         let is_news = may_work_again || log.is_caught_up && !self.has_caught_up();
         self.control.joining.has_caught_up |= log.is_caught_up;
+        self.control.joining.is_damaged = log.is_damaged;
         if is_news {
             self.quiet_until = Time(0);
         }

@@ -2,6 +2,7 @@
 
 use crate::*;
 use harbor_core::Rare;
+use harbor_core::trouble::Trouble;
 use harbor_sim::ms;
 
 const PERIOD_MS: u64 = 2000;
@@ -112,4 +113,37 @@ fn found_damage_is_remembered_through_a_restart_until_it_is_mended() {
     story.restart(member);
     story.run_for(ms(1000));
     assert!(!status(&story, member).is_damaged);
+}
+
+/// Of the two disks that had the last write, one is damaged, and the other is away. With `restarts` no leader is left.
+#[test]
+fn no_write_off_is_offered_or_taken_beside_damage_that_may_hide_a_write() {
+    const LAST: i64 = 0x1122_3344_5566_7788;
+    for restarts in [true, false] {
+        let mut story = scrubbed(Setup::new(3));
+        let (hub, others) = hub_and_others(&story);
+        let damaged = story.plain_members()[0];
+        let behind = others.into_iter().find(|&node| node != damaged).unwrap();
+        let cut = story.isolate(&[behind]);
+        story.run_for(ms(3000));
+        story.commit(hub, txn().set("berth", LAST));
+        story.kill(hub);
+        story.rot_copies_of(damaged, &LAST.to_le_bytes());
+        story.run_until("the scrub finds it", |story| status(story, damaged).damaged_batches > 0);
+        if restarts {
+            story.restart(behind);
+        }
+        story.mend(cut);
+        let is_offered = story.happens_within(ms(20_000), |story| {
+            let statuses = [damaged, behind].map(|node| story.node(node).unwrap().status());
+            let mut troubles =
+                statuses.into_iter().flat_map(|status| [status.views.trouble, status.log.trouble]);
+            troubles.any(|trouble| matches!(trouble, Some(Trouble::Waits { can_spare: true, .. })))
+        });
+        story.command(damaged, Command::WriteOff(vec![hub]));
+        assert!(!story.happens_within(ms(20_000), |story| story.serves_newest(damaged)), "it was taken");
+        assert!(!is_offered);
+        story.start(hub);
+        story.expect("berth", LAST);
+    }
 }

@@ -129,7 +129,7 @@ impl Reports {
                     can_spare: false,
                 });
             }
-            view.previous.iter().try_for_each(|previous| self.check_quorum(cx, view, &previous.members))?;
+            view.previous.iter().try_for_each(|previous| self.check_quorum(cx, view, previous))?;
         }
         let Some(previous) = &view.previous else { return Ok(founding()) };
         match self.read_log(view, previous) {
@@ -161,7 +161,8 @@ impl Reports {
         if is_gap { Err(Trouble::Gap { first, last: newest }) } else { Ok(()) }
     }
 
-    fn check_quorum(&self, cx: &mut Context, view: &View, members: &[Member]) -> Result<(), Trouble> {
+    fn check_quorum(&self, cx: &mut Context, view: &View, previous: &RecoveryPoint) -> Result<(), Trouble> {
+        let members = &previous.members;
         let (n, f) = (members.len(), largest_minority(members.len()));
         let absent = members.iter().map(|member| member.id).filter(|id| !self.reports.contains_key(id));
         // One that is written off counts as if it had reported an empty disk. That takes the operator's word.
@@ -174,9 +175,15 @@ impl Reports {
                 .map(|member| member.id)
                 .filter(|id| self.reports.get(id).is_some_and(|report| report.wiped)),
         );
-        if lost.len() > f {
+        let is_beyond_repair = lost.len() > f;
+        lost.extend(self.damaged(previous));
+        // With every disk here, half of them still show each durable epoch. A lone node has its own record of that.
+        let most = if written_off > 0 { f } else { (n / 2).max(1) };
+        if is_beyond_repair || lost.len() > most && missing.is_empty() {
             Err(Trouble::DisksLost { lost, members: n })
-        } else if !has_heard_enough(n, missing.len(), doubtful + written_off) {
+        } else if !has_heard_enough(n, missing.len(), doubtful + written_off)
+            || lost.len() > f && !missing.is_empty()
+        {
             Err(Trouble::Waits { can_spare: lost.len() + missing.len() <= f, missing, why: Wait::Restarted })
         } else {
             if doubtful > f {
@@ -190,15 +197,38 @@ impl Reports {
         }
     }
 
+    /// Those that have found damage. If all have reported: only if it is after the last epoch that they show. The loss of
+    /// an earlier one would leave a gap.
+    fn damaged(&self, previous: &RecoveryPoint) -> Vec<NodeId> {
+        let reports = self.reports_of(&previous.members).filter(|(_, report)| !report.wiped);
+        let damaged = Vec::from_iter(reports.filter_map(|(&node, report)| Some((node, report.damaged?))));
+        if damaged.is_empty() || self.missing(&previous.members) > 0 {
+            return damaged.into_iter().map(|(node, _)| node).collect();
+        }
+        let end = (
+            previous.history.tag().view,
+            self.extent(previous, &previous.members, self.progress(previous)).0,
+        );
+        damaged
+            .into_iter()
+            .filter(|(_, bound)| (bound.view, bound.epoch) > end)
+            .map(|(node, _)| node)
+            .collect()
+    }
+
+    fn progress(&self, previous: &RecoveryPoint) -> Progress {
+        let mut progress = previous.progress();
+        let reported = self.reports.values().map(|report| report.progress);
+        reported.filter(|it| it.log_id == previous.history.log_id).for_each(|it| progress.merge(it));
+        progress
+    }
+
     /// The plan, and the needed epochs of which too few fragments were reported.
     fn read_log(&self, view: &View, previous: &RecoveryPoint) -> (Plan, Vec<Span>) {
         let history = &previous.history;
-        let mut progress = previous.progress();
+        let mut progress = self.progress(previous);
         let mut tables: Vec<Option<(Epoch, NodeId)>> = vec![None; history.shards];
         for (&member, report) in &self.reports {
-            if report.progress.log_id == history.log_id {
-                progress.merge(report.progress);
-            }
             for &(shard, through) in report.tables.iter().filter(|&&(shard, _)| shard < history.shards) {
                 // Among equals, prefer a role holder: its link cannot fail without the view ending.
                 let rank = |(through, member)| (through, view.needs(member));

@@ -28,7 +28,9 @@ pub(super) fn is_needed(
     if !view.changes_members() {
         return false;
     }
-    let may_be_lost = |member: &&Member| reports.get(&member.id).is_none_or(|report| report.wiped);
+    let may_be_lost = |member: &&Member| {
+        reports.get(&member.id).is_none_or(|report| report.wiped || report.damaged.is_some())
+    };
     if view.members.iter().filter(may_be_lost).count() > largest_minority(view.members.len()) {
         return true;
     }

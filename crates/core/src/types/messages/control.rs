@@ -249,6 +249,8 @@ pub(crate) struct Presence {
     pub file: u32,
     /// Its disk held no log.
     pub blank: bool,
+    /// It has found fragments damaged, and has not caught up since.
+    pub damaged: bool,
     /// It may not found a cluster: it was not asked to, or has seen signs that there was one.
     pub knows_of_a_cluster: bool,
 }

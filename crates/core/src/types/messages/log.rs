@@ -5,7 +5,7 @@ use crate::types::charge::Charge;
 use crate::types::disk::LoanId;
 use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, Value};
 use crate::types::memory::Memory;
-use crate::types::recovery_point::{Progress, Span, ViewTag};
+use crate::types::recovery_point::{LogPosition, Progress, Span, ViewTag};
 use crate::types::scan::{Page, Scan, ScanId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -206,6 +206,8 @@ pub(crate) struct RecoveryReport {
     pub wiped: bool,
     /// In a cluster of one or two: the newest batch of a live view that its disk is known to have had whole.
     pub has_held: Option<(ViewTag, Epoch)>,
+    /// It has found damage, and has not caught up since. This is the newest batch that it has lost.
+    pub damaged: Option<LogPosition>,
     pub progress: Progress,
     /// The epochs of the previous recovery point's history that it holds, in runs small enough to fetch at
     /// once.

@@ -1,0 +1,133 @@
+//! The most advanced log that a cold start has found, and whether it may start with those who are here.
+
+use super::cluster_file::{self, checksum};
+use super::context::ControlContext;
+use crate::types::NodeId;
+use crate::types::membership::Member;
+use crate::types::messages::{Presence, RaftLog, VoterId};
+use crate::types::quorum::{has_heard_enough, largest_minority, may_hide_growth};
+use crate::types::trouble::{Trouble, Wait};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The most advanced log so far, with every entry applied, as a new leader would commit them.
+pub(super) struct Best {
+    pub log: RaftLog,
+    /// Each set of nodes that may have decided anything in it, the final members last.
+    electorates: Vec<BTreeSet<NodeId>>,
+    /// Those, and any who were just leaving: all who may still hold a voter id that counts.
+    pub logged: BTreeSet<NodeId>,
+    /// Those, and any who may have joined since.
+    pub needed: BTreeSet<NodeId>,
+}
+
+impl Best {
+    pub fn new(mut log: RaftLog) -> Best {
+        let nodes =
+            |voter_ids: &[VoterId]| voter_ids.iter().map(|voter_id| voter_id.node()).collect::<BTreeSet<_>>();
+        log.apply_all_vouched_for();
+        let mut electorates = vec![nodes(&log.state.voter_config.voters)];
+        let mut logged = nodes(&log.state.voter_config.outgoing);
+        while log.apply_next() {
+            logged.extend(nodes(&log.state.voter_config.voters));
+        }
+        electorates.push(log.state.members().iter().map(|member| member.id).collect());
+        electorates.retain(|nodes| !nodes.is_empty());
+        logged.extend(electorates.iter().flatten());
+        Best { log, electorates, needed: logged.clone(), logged }
+    }
+
+    /// The nodes that may be members by now, whatever the log says. Joiners are left out if they are too few for that,
+    /// but only if every member's disk is here.
+    pub fn may_have_joined<'a>(
+        &self,
+        cx: &ControlContext,
+        presence_of: impl Fn(NodeId) -> Option<&'a Presence>,
+    ) -> BTreeSet<NodeId> {
+        let state = &self.log.state;
+        // It has refused every order to add, or an older release has stored one in vain.
+        if !cx.node.settings.has_network {
+            return BTreeSet::new();
+        }
+        let [members, mut all] = cluster_file::unplaced(cx, state);
+        all.extend(state.joining.iter().map(|joiner| joiner.id).filter(|&node| !state.is_member(node)));
+        all.extend(&members);
+        let is_gone = |member: &Member| presence_of(member.id).is_none_or(|presence| presence.blank);
+        let lacks_a_disk = state.lineage.cluster_id.is_some() && state.members().iter().any(is_gone);
+        if lacks_a_disk || may_hide_growth(state.members().len(), all.len()) { all } else { members }
+    }
+
+    /// Whether that node has a log of this cluster, and this log has never heard of it. They have then forked.
+    pub fn is_unaware_of(&self, presence: &Presence) -> bool {
+        let state = &self.log.state;
+        state.lineage.is_shared_with(&presence.lineage) && !state.has_heard_of(presence.member.id)
+    }
+
+    fn too_many_lost(&self, here: &BTreeMap<NodeId, Presence>, written_off: &[NodeId]) -> Option<Trouble> {
+        // With every disk here, the recovery can tell better whether damage has hidden anything.
+        let lacks_one = self.needed.iter().any(|node| written_off.contains(node) && !here.contains_key(node));
+        let is_lost = |node: &NodeId| {
+            here.get(node).map_or(written_off.contains(node), |it| it.blank || it.damaged && lacks_one)
+        };
+        self.electorates.iter().find_map(|nodes| {
+            let (lost, members) = (Vec::from_iter(nodes.iter().copied().filter(is_lost)), nodes.len());
+            (2 * lost.len() >= members).then_some(Trouble::DisksLost { lost, members })
+        })
+    }
+
+    /// Whether neither the log nor any cluster file hints at other members. After a change, a missing member may
+    /// be the only one whose disk tells of it.
+    fn is_settled(&self, here: &BTreeMap<NodeId, Presence>) -> bool {
+        let expected = checksum(self.needed.iter().copied());
+        self.electorates.iter().all(|nodes| *nodes == self.needed)
+            && here.values().all(|presence| presence.file == expected)
+    }
+}
+
+pub(super) fn forked(best: &Best, stranger: &Presence) -> Trouble {
+    Trouble::Forked { members: best.logged.iter().copied().collect(), stranger: stranger.member.id }
+}
+
+/// Why the cluster must not start with those who are `here`.
+pub(super) fn objection(
+    best: &Best,
+    here: &BTreeMap<NodeId, Presence>,
+    written_off: &[NodeId],
+) -> Option<Trouble> {
+    let lineage = &best.log.state.lineage;
+    if lineage.is_unfinished() {
+        return Some(Trouble::UnfinishedForcedStart);
+    }
+    let foreigners = here.iter().filter(|(_, presence)| presence.lineage.is_foreign_to(lineage));
+    let foreigners = Vec::from_iter(foreigners.map(|(&node, _)| node));
+    if !foreigners.is_empty() {
+        return Some(Trouble::TwoClusters(foreigners));
+    }
+    let founded = best.log.group_number > 0 || here.values().any(|presence| presence.knows_of_a_cluster);
+    let missing: Vec<NodeId> = best.needed.iter().copied().filter(|node| !here.contains_key(node)).collect();
+    let awaited = missing.iter().filter(|node| !written_off.contains(node)).count();
+    let members = best.needed.len();
+    let is_minority = best.log.group_number > 0 && missing.len() <= largest_minority(members);
+    let can_spare =
+        is_minority && (awaited == 0 || best.is_settled(here) && has_heard_enough(members, awaited, members));
+    if !missing.is_empty() && !can_spare {
+        let restarted =
+            here.values().filter(|presence| !best.log.state.voter_config.contains(presence.voter_id)).count();
+        // With a majority here, the missing may have written with one who has restarted since, on a disk that has
+        // forgotten it. That one does not count as `restarted` if an entry that is not committed has its new voter id.
+        let why = if !founded {
+            Wait::Founding
+        } else if missing.iter().all(|node| !best.logged.contains(node)) {
+            Wait::MayHaveGrown
+        } else if 2 * restarted >= best.log.state.members().len() || 2 * here.len() > members {
+            Wait::Restarted
+        } else {
+            Wait::NoMajority
+        };
+        let can_spare = is_minority && best.too_many_lost(here, &missing).is_none();
+        return Some(Trouble::Waits { missing, why, can_spare });
+    }
+    if founded && best.log.group_number == 0 {
+        return Some(Trouble::NoLog);
+    }
+    best.too_many_lost(here, written_off).filter(|_| founded)
+}
