@@ -10,4 +10,6 @@
 **Cause.** Not traced. [The ring by sites](../ring-by-sites.md) came after that cluster had lost its vertices, so these stories never tried it with them.
 Sites that have several cells and are 5 ms apart or more have such vertices today.
 
-**Test.** None in the suite. Make `has_vertices` true in `choose_vertices`, and run `crates/sim/tests/isolation.rs`.
+**Test.** `a_link_that_turns_slow_costs_no_more_below_a_site_s_vertex` in `crates/sim/tests/isolation.rs`, with the same 494 ms.
+Its cases are the 3 of 48 that took over 400 ms with vertices. The older story's own six no longer do.
+Without vertices, 2 of those 48 did too, with 474 ms: onsets at 315 and 335 ms, with every fifth stack from afar. So the vertex may not be the cause.

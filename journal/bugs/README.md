@@ -438,8 +438,39 @@ At e4d223f it was busy during the first two.
 | [850](850-guest-stops-the-cluster-for-good.md) | One record of a guest stops the whole cluster for good | fixed |
 | [851](851-one-byte-ends-all-backups.md) | One byte of a guest ends all backups, scans, sweeps and salvages | fixed |
 | [852](852-second-copy-of-a-key-spoils-backups.md) | A guest's second copy of a key replaces its value in every later backup | fixed |
+| [853](853-departed-guest-blocks-others.md) | A guest that has gone still blocks distant clients | open |
+| [854](854-guests-waiters-take-a-gigabyte.md) | One guest's waiters take a gigabyte of its hub | open |
+| [855](855-small-objects-pass-the-ceiling.md) | Small objects take a guest far past the memory ceiling | open |
 | [859](859-stored-removal-onto-an-emptied-member.md) | A stored `remove` is carried out onto an emptied member, and the cluster never serves again | fixed |
 | [862](862-open-fails-after-add-nodes.md) | `Harbor::open` fails for good after two calls of `add_nodes`, which also pass the bound on growth | fixed |
+| [866](866-thawed-guest-starves-distant-clients.md) | A thawed guest makes distant clients starve | open |
+| [867](867-repeated-freezes-hold-others-longer.md) | Each further freeze holds others up for twice as long | open |
+| [868](868-frozen-waiters-stall-a-queue.md) | Frozen workers that only wait hold a queue up in turn | open |
+| [869](869-full-cluster-expels-sound-guests.md) | A full cluster expels guests that add nothing | open |
+| [870](870-guest-with-wide-waiters-is-expelled.md) | A guest with many wide waiters is expelled without end | open |
+| [871](871-guest-keeps-its-old-role.md) | A guest keeps the role that it connected with | open |
+| [872](872-added-hub-locks-guests-out.md) | Embedded members lock guests out once an added node is the hub | open |
+| [873](873-guest-cut-off-from-hub-is-not-piped.md) | A guest that cannot reach the hub alone is never piped | open |
+| [874](874-guest-keeps-to-its-url.md) | A guest never tries a member that its URL lacks | open |
+| [875](875-slow-name-stops-guests.md) | One slow name makes guests fail beside a working cluster | open |
+| [876](876-dead-first-address.md) | A name whose first address is dead stops the operator's commands | open |
+| [877](877-signals-keep-connect-waiting.md) | `connect` hangs in a program that has an interval timer | open |
+| [878](878-watch-loop-loses-in-a-full-cluster.md) | In a full cluster a `WATCH` loop loses for ever | open |
+| [879](879-forked-child-freezes-on-a-map.md) | A forked child freezes on a `Map` that it inherited | open |
+| [880](880-forked-child-closes-the-wrong-files.md) | A forked child closes the wrong descriptors | open |
+| [888](888-waiter-outlasts-its-deadline.md) | A waiter on a busy key outlasts its deadline many times over | open |
+| [889](889-removal-excuses-the-wrong-writes.md) | The note of a removal does not follow the writes | open |
+| [890](890-full-cluster-refuses-a-new-score.md) | A full cluster refuses to change a score in a large sorted set | open |
 | [895](895-scrub-takes-two-periods.md) | After a start, the scrub takes two periods to find damage | fixed |
+| [896](896-python-snapshot-ends-in-a-slow-loop.md) | A Python snapshot fails though its loop never pauses | open |
+| [897](897-multiprocessing-child-drops-transactions.md) | A `multiprocessing` child's exit drops its open transactions | open |
+| [898](898-gil-waits-count-after-setuid.md) | After `setuid`, waits for the GIL count against a body's time | open |
+| [899](899-python-refuses-values-that-fit.md) | Python refuses two kinds of value that fit their type | open |
+| [901](901-discovery-lets-locked-reads-go.md) | `lock_reads` lets its keys go when the body discovers another | open |
+| [902](902-long-range-by-name-is-walked.md) | `ZREMRANGEBYLEX` fails on a long range if the scores differ | open |
+| [903](903-request-of-7-mb-is-over-32-mib.md) | A request of 7 MB is refused as over 32 MiB | open |
 | [904](904-salvage-calls-a-whole-state-lost.md) | A salvage calls a whole state lost, and reads a wrong file whole | fixed |
 | [1002](1002-hub-ignores-a-timeout.md) | At a hub, a call does not know that its timeout is up | fixed |
+| [1012](1012-two-members-are-too-large-to-draw.md) | After a long range is removed, two members are too large for `ZRANDMEMBER` | open |
+| [1013](1013-scripts-garbage-counts-as-memory.md) | A script's garbage counts against its 64 MiB | open |
+| [1014](1014-scripts-lower-the-argument-limit.md) | Other scripts lower the number of arguments that `redis.call` takes | open |

@@ -3,15 +3,16 @@
 //! Each story raises a backlog with the usual limits, beside two kinds of bystander. One wants cold objects, and comes
 //! from the very member that has the backlog. The other wants a hot object of its own, and so is on the ring too.
 
-use harbor_core::NodeId;
+use harbor_core::{NodeId, Settings};
+use harbor_known_bugs::expect_failure;
 use harbor_sim::{Setup, Story, Ticket, Txn, ms, txn};
 use std::time::Duration;
 
 const STEPS: usize = 1000;
 
 /// Three sites of two cells, each with four nodes.
-fn port() -> Story {
-    let setup = Setup::new(24).spread(3, 2).with(|settings| {
+fn port(change: fn(&mut Settings)) -> Story {
+    let setup = Setup::new(24).spread(3, 2).with(change).with(|settings| {
         settings.cell_size = Some(4);
         (settings.timing.epoch_interval, settings.timing.longest_epoch_interval) = (ms(4), ms(4));
     });
@@ -27,7 +28,7 @@ struct Callers {
 
 /// The p99 of each kind of bystander, while `raise` is called every millisecond. And what it submitted.
 fn beside(raise: impl Fn(usize, Callers) -> Vec<(NodeId, Txn)>) -> ([Duration; 2], Story, Vec<Ticket>) {
-    let mut story = port();
+    let mut story = port(|_| {});
     let (nodes, own) = (story.nodes(), story.plain_members()[0]);
     let (mut cold, mut hot, mut backlog) = (Vec::new(), Vec::new(), Vec::new());
     for step in 0..STEPS {
@@ -120,11 +121,10 @@ fn several_unrelated_hot_spots_spare_bystanders() {
 
 /// A hub needs two turns to see that a link is slow. After that the member is visited once in 3 s, and its
 /// requests, which rest meanwhile, must leave the others their share at the hub.
-#[test]
-fn a_link_that_turns_slow_costs_others_three_round_trips_at_most_and_then_a_small_share() {
+fn expect_a_link_that_turns_slow_to_cost_little(cases: &[(usize, usize)], change: fn(&mut Settings)) {
     let (mut held_up, mut all) = (0, 0);
-    for (onset, from_afar) in [(300, 1), (330, 1), (300, 2), (310, 3), (320, 5), (330, 7)] {
-        let mut story = port();
+    for &(onset, from_afar) in cases {
+        let mut story = port(change);
         let (members, far) = (story.view().cells[3].members.clone(), story.view().cells[0].hub);
         let (slow, mut others) =
             (*members.iter().find(|&&id| story.roles(id).is_empty()).unwrap(), Vec::new());
@@ -145,9 +145,24 @@ fn a_link_that_turns_slow_costs_others_three_round_trips_at_most_and_then_a_smal
             ended.ended_at - ended.submitted_at
         }));
         let longest = waits.iter().max().unwrap();
-        assert!(*longest < ms(400), "{longest:?}, from {onset} ms on");
+        assert!(*longest < ms(400), "one was held up for {longest:?}, from {onset} ms on");
         held_up += waits.iter().filter(|&&wait| wait > ms(100)).count();
         all += waits.len();
     }
     assert!(held_up < all / 8, "{held_up} of {all} were held up, the onsets included");
+}
+
+#[test]
+fn a_link_that_turns_slow_costs_others_three_round_trips_at_most_and_then_a_small_share() {
+    let cases = [(300, 1), (330, 1), (300, 2), (310, 3), (320, 5), (330, 7)];
+    expect_a_link_that_turns_slow_to_cost_little(&cases, |_| {});
+}
+
+/// Sites have vertices from this distance on.
+#[test]
+fn a_link_that_turns_slow_costs_no_more_below_a_site_s_vertex() {
+    expect_failure(508, "held up", || {
+        let cases = [(300, 5), (315, 2), (335, 1)];
+        expect_a_link_that_turns_slow_to_cost_little(&cases, |settings| settings.timing.widest_rtt = ms(5));
+    });
 }

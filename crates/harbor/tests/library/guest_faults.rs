@@ -7,10 +7,10 @@ use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
 
-struct Helper(Child);
+pub struct Helper(pub Child);
 
 impl Helper {
-    fn start(test: &str, variables: &[(&str, &str)]) -> Helper {
+    pub fn start(test: &str, variables: &[(&str, &str)]) -> Helper {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command
             .args(["--exact", "--ignored", &format!("guest_faults::{test}")])

@@ -15,6 +15,7 @@ mod large;
 mod library;
 mod limits;
 mod nearly_full;
+mod open_bugs;
 mod other_clients;
 mod readers;
 mod script_time;

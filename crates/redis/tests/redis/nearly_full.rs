@@ -3,13 +3,13 @@
 use crate::client::Client;
 use crate::cluster::Cluster;
 
-fn limited(limit_mb: u64) -> (Cluster, Client) {
+pub fn limited(limit_mb: u64) -> (Cluster, Client) {
     let cluster = Cluster::start_with(1, |config, _| config.settings.memory_limit_mb = Some(limit_mb));
     let client = cluster.client(0);
     (cluster, client)
 }
 
-fn fill(client: &mut Client) -> usize {
+pub fn fill(client: &mut Client) -> usize {
     let is_refused =
         |number: &usize| client.ask(&format!("SETRANGE ballast{number} 500000 x")).starts_with("-OOM");
     (0..100).find(is_refused).expect("the limit refuses a write")

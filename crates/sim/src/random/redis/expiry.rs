@@ -6,6 +6,7 @@ use super::watch_bound::{Client, far_apart, simulate, simulate_with};
 use crate::clients::Job;
 use crate::{Setup, World, ms};
 use harbor_core::NodeId;
+use harbor_known_bugs::expect_failure;
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -489,4 +490,25 @@ fn losing_a_run_to_the_clock_does_not_lead_to_the_priority_token() {
             assert!(retries <= 4, "case {case} had {retries} retries");
         }
     }
+}
+
+/// At some distances each pass is barely in time, and its run is lost afterwards.
+#[test]
+fn a_script_with_no_rival_loses_few_runs_to_the_clock_at_any_distance() {
+    let retries_at = |rtt_ms, seed| {
+        let (mut setup, mut retries) = (far_apart().seed(seed), 0);
+        setup.network.rack_rtt = ms(rtt_ms);
+        let count = |world: &mut World<Job>| retries = world.counters().retries;
+        simulate_with(setup, ms(600_000), count, async |handle| {
+            let mut client = Client::log_in_at(&handle, 2, "writer").await;
+            client.ask(&format!("EVAL \"{JOB_TIME} redis.call('incr', now)\" 1 mine")).await;
+        });
+        retries
+    };
+    expect_failure(791, "retries", || {
+        for (rtt_ms, seed) in (8..14).cycle().zip(0..120) {
+            let retries = retries_at(rtt_ms, seed);
+            assert!(retries <= 4, "it had {retries} retries at {rtt_ms} ms, with seed {seed}");
+        }
+    });
 }

@@ -1,0 +1,161 @@
+//! Guests that lose their hub, change their role, fork, or take too much.
+
+use super::{PATIENCE, cluster_for_guests, expect_failure, expect_service, hub_of};
+use crate::guest_faults::Helper;
+use crate::guests::{addresses, url, with_guest_ports};
+use crate::{TIMEOUT, describe, eventually};
+use harbor::config::{Role, User};
+use harbor::{Harbor, Map, NodeConfig, NodeId, Tx};
+use rustix::process::{Pid, WaitOptions, waitpid};
+use std::net::TcpListener;
+use std::os::unix::thread::JoinHandleExt;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock, OnceLock};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+fn guest_of_another_process() -> (Harbor, Helper, String, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut config, file) = (describe(1, &dir), dir.path().join("cluster.toml"));
+    with_guest_ports(&mut config, &dir);
+    (config.settings.give_up_after_ms, config.settings.body_limit_ms) = (Some(60_000.0), Some(60_000.0));
+    Harbor::found(&config, NodeId(0)).and_then(|()| config.save(&file)).unwrap();
+    let member = Helper::start("be_a_member", &[("CLUSTER", file.to_str().unwrap()), ("MEMBER", "0")]);
+    let guest = OnceLock::new();
+    eventually(|| Harbor::connect(&url(&config)).is_ok_and(|connected| guest.set(connected).is_ok()));
+    (guest.into_inner().unwrap(), member, url(&config), dir)
+}
+
+#[test]
+fn a_guest_s_waiters_take_about_128_mb_of_its_hub_at_most() {
+    expect_failure(854, "the hub grew", || {
+        let (guest, member, _, _dir) = guest_of_another_process();
+        let resident_mb = || {
+            let sizes = std::fs::read_to_string(format!("/proc/{}/statm", member.0.id())).unwrap();
+            (sizes.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()) >> 20
+        };
+        let (before, mut waiters) = (resident_mb(), Vec::new());
+        scopeguard::defer!(guest.halt());
+        for waiter in 0..50 {
+            let keys = move || (0..9000).map(move |slot| format!("slot {waiter}.{slot}"));
+            let has_run = Arc::new(AtomicBool::new(false));
+            let note = has_run.clone();
+            waiters.push(guest.transaction().writes(keys()).run_async(move |tx| {
+                keys().try_for_each(|key| tx.get_raw(key).map(drop))?;
+                note.store(true, SeqCst);
+                tx.retry::<()>()
+            }));
+            eventually(|| has_run.load(SeqCst));
+            let grown = resident_mb().saturating_sub(before);
+            assert!(grown < 256, "the hub grew by {grown} MB");
+        }
+    });
+}
+
+#[test]
+fn a_guest_has_the_role_that_its_user_has_now() {
+    expect_failure(871, "is not served", || {
+        let user = |role| vec![User::new("app", "sesame", role)];
+        let mut cluster = cluster_for_guests(1, |config| config.users = user(Role::ReadOnly));
+        let guest =
+            Harbor::connect(&format!("harbor://app:sesame@{}", addresses(&cluster.config)[0])).unwrap();
+        cluster.config.users = user(Role::ReadWrite);
+        cluster.restart_all();
+        eventually(|| guest.atomically(|tx| tx.get_raw("berth")).is_ok());
+        expect_service(&guest);
+    });
+}
+
+#[test]
+fn embedded_members_send_a_guest_to_a_hub_that_was_added_after_they_started() {
+    expect_failure(872, "is not served", || {
+        let cluster = cluster_for_guests(3, |_| {});
+        let (guest, mut config) = (Harbor::connect(&url(&cluster.config)).unwrap(), cluster.config.clone());
+        let fourth = |address: &Option<String>| address.as_ref().map(|first| first.replace(".1:", ".4:"));
+        config.nodes.push(NodeConfig {
+            peer: fourth(&config.nodes[0].peer),
+            guest: fourth(&config.nodes[0].guest),
+            joiner: true,
+            prefer_roles: true,
+            ..NodeConfig::new(NodeId(3), cluster.dir.path().join("added"))
+        });
+        let added = Harbor::start(config.clone(), NodeId(3)).unwrap();
+        scopeguard::defer!(cluster.nodes.iter().chain([&added]).for_each(Harbor::halt));
+        cluster.nodes[0].admin().add_nodes(&config.nodes[3..]).unwrap();
+        added.wait_until_serving(TIMEOUT).unwrap();
+        // Otherwise the roles would move only after a long calm.
+        let old_hub = hub_of(&added);
+        let (old, others): (Vec<_>, Vec<_>) = cluster.nodes.iter().partition(|node| node.id() == old_hub);
+        old.into_iter().for_each(Harbor::halt);
+        let knows = |node: &&Harbor| hub_of(node) != old_hub;
+        eventually(|| old_hub == added.id() || others.iter().all(knows));
+        expect_service(&guest);
+    });
+}
+
+#[test]
+fn a_guest_finds_a_member_that_its_url_lacks() {
+    expect_failure(874, "is not served", || {
+        let cluster = cluster_for_guests(3, |config| config.settings.cell_size = Some(1));
+        let guest = Harbor::connect(&format!("harbor://{}", addresses(&cluster.config)[0])).unwrap();
+        scopeguard::defer!(cluster.nodes.iter().for_each(Harbor::halt));
+        cluster.nodes[0].halt();
+        expect_service(&guest);
+    });
+}
+
+#[test]
+fn connect_gives_up_on_a_silent_member_though_signals_keep_coming() {
+    extern "C" fn ignore(_: libc::c_int) {}
+    expect_failure(877, "still connecting", || {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("harbor://{}", silent.local_addr().unwrap());
+        // SAFETY: the handler does nothing, and nothing else uses this signal.
+        unsafe { libc::signal(libc::SIGUSR2, ignore as *const () as libc::sighandler_t) };
+        let (caller, began) = (std::thread::spawn(move || Harbor::connect(&url)), Instant::now());
+        while !caller.is_finished() {
+            assert!(began.elapsed() < PATIENCE, "it is still connecting");
+            // SAFETY: the thread has been neither joined nor detached.
+            unsafe { libc::pthread_kill(caller.as_pthread_t(), libc::SIGUSR2) };
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert!(caller.join().unwrap().is_err());
+    });
+}
+
+#[test]
+fn a_forked_child_may_use_a_map_that_its_parent_was_reading() {
+    // The handle looks its name up under a lock, so a long one makes it likelier that a fork copies that as taken.
+    static SHIPS: LazyLock<Map<u32, u32>> = LazyLock::new(|| Map::new("ships".repeat(10_000)));
+    expect_failure(879, "children got stuck", || {
+        let (parent, _member, url, _dir) = guest_of_another_process();
+        let register =
+            |first| move |tx: &mut Tx| SHIPS.extend(tx, (first..first + 3000).map(|ship| (ship, 0)));
+        parent.atomically(register(0)).unwrap();
+        let is_over = AtomicBool::new(false);
+        let children = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) {
+                    _ = parent.atomically(|tx| (0..1000).try_for_each(|_| SHIPS.get(tx, &0).map(drop)));
+                }
+            });
+            scopeguard::defer!(is_over.store(true, SeqCst));
+            Vec::from_iter((1..=20).map(|number| {
+                std::thread::sleep(Duration::from_millis(20));
+                let work = || Harbor::connect(&url).unwrap().atomically(register(3000 * number)).unwrap();
+                // SAFETY: this is what is tested. The child never returns, and an alarm ends it if it hangs.
+                unsafe {
+                    let child = libc::fork();
+                    if child == 0 {
+                        libc::alarm(PATIENCE.as_secs() as u32);
+                        libc::_exit(std::panic::catch_unwind(work).is_err().into());
+                    }
+                    Pid::from_raw(child)
+                }
+            }))
+        });
+        let ends = children.into_iter().map(|child| waitpid(child, WaitOptions::empty()).unwrap().unwrap().1);
+        let stuck = Vec::from_iter(ends.filter(|end| end.exit_status() != Some(0)));
+        assert!(stuck.is_empty(), "children got stuck: {stuck:?}");
+    });
+}

@@ -1,0 +1,87 @@
+//! Commands that are refused, or lose, though they should not. Each test is expected to fail.
+
+use crate::client::{Client, encode, strings};
+use crate::cluster::Cluster;
+use crate::nearly_full::{fill, limited};
+use harbor_known_bugs::expect_failure;
+use std::time::Duration;
+
+#[test]
+fn a_watch_loop_that_adds_data_to_a_full_cluster_is_soon_told_so() {
+    let (cluster, mut client) = limited(2);
+    let mut rival = cluster.client(0);
+    client.ask("SET berth 100");
+    fill(&mut client);
+    let is_answered = |round: u32| {
+        client.pipeline(&["WATCH berth", "GET berth"]);
+        rival.send(&encode(&["SET", "berth", &round.to_string()]));
+        // Nothing shows that the rival has queued behind the loop's turn. If it has not, the loop only ends early.
+        std::thread::sleep(Duration::from_millis(30));
+        let reply = client.exec(&[&format!("SET berth {}", "x".repeat(100))]);
+        rival.reply();
+        reply != "*-1"
+    };
+    expect_failure(878, "it lost", || assert!((101..=109).any(is_answered), "it lost nine times"));
+}
+
+#[test]
+fn a_full_cluster_changes_scores_in_a_large_sorted_set() {
+    let (_cluster, mut client) = limited(2);
+    let jobs = String::from_iter((0..3000).map(|job| format!(" {job} job:{job}")));
+    assert_eq!(client.ask(&format!("ZADD due{jobs}")), ":3000");
+    fill(&mut client);
+    expect_failure(890, "-OOM", || {
+        (0..500)
+            .for_each(|job| assert_eq!(client.ask(&format!("ZADD due XX {} job:{job}", 5000 + job)), ":0"));
+    });
+}
+
+/// 3,600 members, which are more bytes than a transaction may read. Their names and scores rise together.
+fn heavy_sorted_set() -> (Cluster, Client) {
+    let cluster = Cluster::start(1);
+    let (mut client, padding) = (cluster.client(0), "x".repeat(20_000));
+    for first in (0..3600).step_by(50) {
+        let members = String::from_iter((first..first + 50).map(|at| format!(" {at} {at:04}{padding}")));
+        assert_eq!(client.ask(&format!("ZADD charts{members}")), ":50");
+    }
+    (cluster, client)
+}
+
+#[test]
+fn a_long_range_is_removed_by_name_though_its_scores_differ() {
+    let (_cluster, mut client) = heavy_sorted_set();
+    expect_failure(902, " limit", || assert_eq!(client.ask("ZREMRANGEBYLEX charts - (3598"), ":3598"));
+}
+
+#[test]
+fn members_are_drawn_from_what_is_left_after_a_long_range_was_removed() {
+    let (_cluster, mut client) = heavy_sorted_set();
+    let replies = client.pipeline(&["ZREMRANGEBYRANK charts 1 -2", "ZRANDMEMBER charts 100"]);
+    assert_eq!(replies[0], ":3598");
+    expect_failure(1012, " limit", || assert_eq!(strings(&replies[1]).len(), 2, "{:.200}", replies[1]));
+}
+
+#[test]
+fn a_block_of_7_mb_may_have_a_million_small_arguments() {
+    let cluster = Cluster::start(1);
+    let push = format!("RPUSH boxes{}", " x".repeat(1000));
+    let reply = cluster.client(0).exec(&[push.as_str(); 1020]);
+    expect_failure(903, "-EXECABORT", || assert!(reply.ends_with(":1020000]"), "{reply}"));
+}
+
+#[test]
+fn a_script_s_garbage_does_not_count_as_its_memory() {
+    let cluster = Cluster::start(1);
+    let script = "local text = string.rep('x', 8e6) for i = 1, 20 do text = text .. '.' collectgarbage() end return #text";
+    let reply = cluster.client(0).call(&["EVAL", script, "0"]);
+    expect_failure(1013, " limit", || assert_eq!(reply, ":8000020"));
+}
+
+#[test]
+fn other_scripts_do_not_lower_the_number_of_arguments_that_a_call_takes() {
+    let cluster = Cluster::start(1);
+    let mut block = Vec::from_iter((0..55).map(|number| format!("EVAL return({number}) 0")));
+    block.push(format!("EVAL return(redis.call('rpush','boxes',unpack(ARGV))) 0{}", " x".repeat(7950)));
+    let reply = cluster.client(0).exec(&Vec::from_iter(block.iter().map(String::as_str)));
+    expect_failure(1014, "Lua stack", || assert!(reply.ends_with(":7950]"), "{reply}"));
+}

@@ -1,0 +1,13 @@
+# 872. Embedded members lock guests out once an added node is the hub
+
+**Status:** open
+
+**Found by.** A tester of guests.
+
+**How it shows.** Members that run by `Harbor::start` get a further node, which later becomes the hub. Every guest's transactions and every new `connect` then fail, with all nodes up.
+
+**Cause,** by reading. `addresses_of` in `guest_port.rs` finds a newcomer's `guest` address by reading the cluster file again. An embedded member has no file to read.
+
+**Proposed fix,** not tried. Carry the `guest` address in the membership, like the `peer` address.
+
+**Test.** `embedded_members_send_a_guest_to_a_hub_that_was_added_after_they_started` in `crates/harbor/tests/library/open_bugs/guests.rs`.

@@ -1,0 +1,13 @@
+# 897. A `multiprocessing` child's exit drops its open transactions
+
+**Status:** open
+
+**Found by.** A tester of the Python package.
+
+**How it shows.** A child that was started by `fork` or `forkserver` submits 500 transactions and returns. At most 124 finished, and it exited with 0. Nothing acknowledged is lost.
+
+**Cause,** by reading. `_close_all` in `_process.py` is registered only with `atexit`, and such a child ends by `os._exit`.
+
+**Proposed fix,** not tried. Register it with `multiprocessing`'s own finalizers too.
+
+**Test.** `test_a_multiprocessing_child_finishes_what_it_submitted` in `python/tests/test_open_bugs.py`.
