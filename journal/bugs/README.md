@@ -441,8 +441,12 @@ At e4d223f it was busy during the first two.
 | [853](853-departed-guest-blocks-others.md) | A guest that has gone still blocks distant clients | open |
 | [854](854-guests-waiters-take-a-gigabyte.md) | One guest's waiters take a gigabyte of its hub | open |
 | [855](855-small-objects-pass-the-ceiling.md) | Small objects take a guest far past the memory ceiling | open |
+| [858](858-another-user-takes-the-ports-folder.md) | Another local user can take the folder of claimed ports | open |
 | [859](859-stored-removal-onto-an-emptied-member.md) | A stored `remove` is carried out onto an emptied member, and the cluster never serves again | fixed |
 | [862](862-open-fails-after-add-nodes.md) | `Harbor::open` fails for good after two calls of `add_nodes`, which also pass the bound on growth | fixed |
+| [863](863-copy-of-the-disks-stops-the-original.md) | A copy of the disks, started on other hosts, stops the original cluster | open |
+| [864](864-commands-on-a-copy-act-on-the-original.md) | Commands on a copy of a local cluster's folder act on the original | open |
+| [865](865-moment-without-threads-does-lasting-harm.md) | A moment at the limit of threads ends the Redis port, the sweeper or the handling of signals | open |
 | [866](866-thawed-guest-starves-distant-clients.md) | A thawed guest makes distant clients starve | open |
 | [867](867-repeated-freezes-hold-others-longer.md) | Each further freeze holds others up for twice as long | open |
 | [868](868-frozen-waiters-stall-a-queue.md) | Frozen workers that only wait hold a queue up in turn | open |
@@ -458,9 +462,19 @@ At e4d223f it was busy during the first two.
 | [878](878-watch-loop-loses-in-a-full-cluster.md) | In a full cluster a `WATCH` loop loses for ever | open |
 | [879](879-forked-child-freezes-on-a-map.md) | A forked child freezes on a `Map` that it inherited | open |
 | [880](880-forked-child-closes-the-wrong-files.md) | A forked child closes the wrong descriptors | open |
+| [881](881-leader-without-a-port-blocks-replace.md) | Under a leader with no HTTP port, a dead member can be neither replaced nor removed | open |
+| [882](882-status-calls-a-cut-off-node-up.md) | `status` calls a cut-off node up, and allows one failure too many | open |
+| [883](883-add-waits-for-a-member-just-cut-off.md) | An `add` that begins just after a member is cut off waits for minutes | open |
+| [884](884-restore-from-a-pipe-shuts-clients-out.md) | A restore from a pipe shuts all clients out | open |
+| [885](885-health-hangs-in-a-restore.md) | `/health` hangs on a node that is cut off during a restore | open |
+| [886](886-backup-gives-up-while-views-change.md) | A backup gives up while nodes are restarted gracefully | open |
+| [887](887-restart-under-tls-looks-like-a-partition.md) | Under TLS, a clean restart of one rack of 300 nodes is taken for a partition | open |
 | [888](888-waiter-outlasts-its-deadline.md) | A waiter on a busy key outlasts its deadline many times over | open |
 | [889](889-removal-excuses-the-wrong-writes.md) | The note of a removal does not follow the writes | open |
 | [890](890-full-cluster-refuses-a-new-score.md) | A full cluster refuses to change a score in a large sorted set | open |
+| [892](892-command-of-another-format-changes-the-file.md) | A command of another format changes the cluster file, and others give a wrong cause | open |
+| [893](893-own-certificates-forbid-add.md) | With the operator's own certificates, `add` and `replace` always fail | open |
+| [894](894-interrupted-add-cannot-be-repeated.md) | An `add` that is interrupted between its steps cannot be repeated as it was given | open |
 | [895](895-scrub-takes-two-periods.md) | After a start, the scrub takes two periods to find damage | fixed |
 | [896](896-python-snapshot-ends-in-a-slow-loop.md) | A Python snapshot fails though its loop never pauses | open |
 | [897](897-multiprocessing-child-drops-transactions.md) | A `multiprocessing` child's exit drops its open transactions | open |
@@ -470,7 +484,43 @@ At e4d223f it was busy during the first two.
 | [902](902-long-range-by-name-is-walked.md) | `ZREMRANGEBYLEX` fails on a long range if the scores differ | open |
 | [903](903-request-of-7-mb-is-over-32-mib.md) | A request of 7 MB is refused as over 32 MiB | open |
 | [904](904-salvage-calls-a-whole-state-lost.md) | A salvage calls a whole state lost, and reads a wrong file whole | fixed |
+| [905](905-init-keeps-spaces-in-host-names.md) | `init` keeps spaces in host names | open |
+| [906](906-head-of-health-asks-for-a-password.md) | `HEAD /health` and `HEAD /ready` ask for a password | open |
+| [907](907-top-stands-still-after-a-step-back.md) | After the clock is put back, `harbor top` shows an old rate | open |
+| [1000](1000-reader-of-large-values-takes-locks.md) | A reader of large values takes locks | open |
+| [1001](1001-wide-reader-waits-behind-wide-writers.md) | A reader of over 64 keys waits behind its process's writers of other keys | open |
 | [1002](1002-hub-ignores-a-timeout.md) | At a hub, a call does not know that its timeout is up | fixed |
+| [1003](1003-reader-of-large-values-cannot-read-on.md) | A reader of large values can never read on in a snapshot | open |
 | [1012](1012-two-members-are-too-large-to-draw.md) | After a long range is removed, two members are too large for `ZRANDMEMBER` | open |
 | [1013](1013-scripts-garbage-counts-as-memory.md) | A script's garbage counts against its 64 MiB | open |
 | [1014](1014-scripts-lower-the-argument-limit.md) | Other scripts lower the number of arguments that `redis.call` takes | open |
+| [1200](1200-change-of-members-spends-the-spare-disk.md) | During a change of members, an even cluster has no disk to spare | open |
+| [1201](1201-flushall-is-not-atomic.md) | `FLUSHALL` is not atomic | open |
+| [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | open |
+| [1203](1203-idle-nodes-serve-though-large-writes-stall.md) | Idle nodes say that they serve though no large write can commit | open |
+| [1204](1204-idle-cluster-is-in-doubt.md) | `status` is in doubt of an idle cluster that can commit | open |
+| [1205](1205-guest-keeps-objects-for-ever.md) | A hostile guest can keep objects from everybody else | open |
+| [1206](1206-one-user-takes-all-seats.md) | One user's guests can take all of a hub's seats, snapshots and connections | open |
+| [1207](1207-guest-leaves-gigabytes-of-lists.md) | A hostile guest can leave 5 GB of logged lists | open |
+| [1208](1208-removed-node-keeps-its-rights.md) | A removed node's file and key still operate the cluster | open |
+| [1209](1209-script-overruns-its-second.md) | A script can overrun its time limit | open |
+| [1210](1210-flood-pushes-out-a-slow-caller.md) | A flood of connections pushes out a caller that has not yet logged in | open |
+| [1211](1211-passwords-in-the-clear.md) | A node takes passwords in the clear on an open address | open |
+| [1212](1212-weak-address-randomization.md) | The program's addresses are less random than usual | open |
+| [1213](1213-indirect-heartbeats-are-unsigned.md) | Indirect heartbeats and requests for copies are not signed | open |
+| [1214](1214-certificate-works-before-its-date.md) | A certificate works before its first day | open |
+| [1215](1215-read-only-watcher-delays-writers.md) | A read-only Redis user can make writers wait | open |
+| [1216](1216-recursive-enum-overflows-a-small-stack.md) | A recursive untagged enum can still end the process | open |
+| [1217](1217-procedure-ends-its-hub.md) | A procedure that ends its process takes a hub with it | open |
+| [1218](1218-stalls-that-were-never-traced.md) | Stalls and deaths that were never traced | open |
+| [1219](1219-partial-partition-puts-all-on-the-leader.md) | A partial partition can put every role and all data on the leader | open |
+| [1220](1220-ill-ranked-nodes-campaign-late.md) | An election can take minutes if only ill-ranked nodes reach a majority | open |
+| [1221](1221-wrong-mtu-pauses-again-and-again.md) | A link that loses large packets pauses commits again and again | open |
+| [1222](1222-rebuild-waits-for-a-hung-read.md) | A rebuild waits for a member whose read hangs while its link is busy | open |
+| [1223](1223-script-by-the-time-holds-its-keys.md) | A script that names its keys by the time can hold them for long, and then be refused | open |
+| [1224](1224-finalizer-guard-can-be-lost.md) | Python's guard against a finalizer that uses a `Tx` can be lost | open |
+| [1225](1225-waiter-woken-in-a-stall-gets-unknown.md) | A waiter that is woken late in a stall gets `Unknown` | open |
+| [1226](1226-starved-body-gets-the-time-limit.md) | A starved body gets the error of the time limit | open |
+| [1227](1227-full-cluster-refuses-a-guests-excused-writes.md) | A cluster that stays full comes to refuse a guest's excused writes | open |
+| [1228](1228-memory-limit-can-be-passed.md) | The memory limit can be passed | open |
+| [1229](1229-undeclared-keys-take-quadratic-time.md) | Undeclared keys can still take quadratic time | open |

@@ -1,0 +1,13 @@
+# 1001. A reader of over 64 keys waits behind its process's writers of other keys
+
+**Status:** open
+
+**Found by.** A tester of the commit path.
+
+**How it shows.** Forty writers of 1,000 keys each wait for one key that another node holds. A read of 100 other keys at their node waits until that holder ends. A read of 60 does not.
+
+**Cause.** All wide transactions of a member share one window of 32,768 objects (`admission/asking.rs`), readers on snapshots too. A writer keeps its part while it waits for a lock.
+
+**Proposed fix.** Give those readers a window and a queue of their own.
+
+**Test.** None yet.

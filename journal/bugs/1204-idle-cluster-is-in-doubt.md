@@ -1,0 +1,13 @@
+# 1204. `status` is in doubt of an idle cluster that can commit
+
+**Status:** open
+
+**Found by.** A reader of the project's records at 370d2925. It is what [bug 222](222-not-serving-while-it-commits.md) left.
+
+**How it shows.** The majority needs a node whose reads hang, but which still stores writes. Unless something has committed in the last 1.2 s, no node says that it serves.
+
+**Cause.** No report tells a hung read from a hung write.
+
+**Proposed fix.** Report the two apart.
+
+**Test.** None yet.

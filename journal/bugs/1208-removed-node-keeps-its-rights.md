@@ -1,0 +1,13 @@
+# 1208. A removed node's file and key still operate the cluster
+
+**Status:** open
+
+**Found by.** A reader of the project's records at 370d2925. [The runbook](../../docs/runbook.md) warns of it.
+
+**How it shows.** Whoever has the cluster file of a removed machine can still take a backup or give any command. A changed password counts only after a restart.
+
+**Cause.** Operators sign with the secret that every node holds, and it never changes. Certificates cannot be revoked, and users are read once.
+
+**Proposed fix.** Sign commands with a key of which nodes hold only the public half. Refuse links from removed ids. Read users again when the file changes.
+
+**Test.** None yet.

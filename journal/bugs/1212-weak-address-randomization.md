@@ -1,0 +1,13 @@
+# 1212. The program's addresses are less random than usual
+
+**Status:** open
+
+**Found by.** A reader of the project's records at 370d2925. It came with [work on speed](../runtime-path.md).
+
+**How it shows.** `harbor` is loaded at a multiple of 2 MiB, which leaves 19 of 28 random bits. Up to 2 MiB of its heap lie at a fixed distance from its code.
+
+**Cause.** A linker flag in `crates/cli/build.rs`, and an aligned static in `crates/alloc/src/dense.rs`, both for huge pages.
+
+**Proposed fix.** Remove both. Members would be about 3% slower.
+
+**Test.** None yet.

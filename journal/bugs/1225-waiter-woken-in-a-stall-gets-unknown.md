@@ -1,0 +1,13 @@
+# 1225. A waiter that is woken late in a stall gets `Unknown`
+
+**Status:** open
+
+**Found by.** A reader of the project's records at 370d2925. It is what [bug 228](228-woken-writer-is-held-twice-as-long.md) left.
+
+**How it shows.** Commits stall for over 8 s. A waiter is woken near the end by a write that is not yet durable, writes, and soon gets `Unknown`. Left asleep, it would have outlasted the stall.
+
+**Cause.** Its age counts from its submission, so it fails as soon as the lease runs out.
+
+**Proposed fix.** Wake no waiter while the lease is overdue.
+
+**Test.** None yet.

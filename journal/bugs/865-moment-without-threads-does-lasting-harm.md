@@ -1,0 +1,13 @@
+# 865. A moment at the limit of threads ends the Redis port, the sweeper or the handling of signals
+
+**Status:** open
+
+**Found by.** A tester who followed up other systems' reports.
+
+**How it shows.** The system refuses threads for a few seconds. If a node's first Redis client comes then, the port closes for good, while `/ready` stays 200. After a failover in that moment, nothing is swept. After a SIGTERM in it, the node runs on with no HTTP port, deaf to signals.
+
+**Cause.** Three threads are started late, and tried only once: that of `futures_timer` (`crates/redis/src/session/host.rs`), the sweeper's (`crates/harbor/src/api/sweeper.rs`), and the one that stops the node (`crates/cli/src/node.rs`). Nobody notices when a port's thread dies.
+
+**Proposed fix.** Use the runtime's timer, try again for the sweeper, and stop on the main thread. Fail `/health` if a port's thread has ended.
+
+**Test.** None yet.

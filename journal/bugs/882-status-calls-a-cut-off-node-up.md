@@ -1,0 +1,13 @@
+# 882. `status` calls a cut-off node up, and allows one failure too many
+
+**Status:** open
+
+**Found by.** A tester of changes of membership.
+
+**How it shows.** Three of five nodes have no HTTP port, and one that has is cut off. `status` says that all are up and that two may fail. Killing two stops the cluster.
+
+**Cause.** `list_nodes` in `crates/harbor/src/http/monitor/poll.rs` infers from the few reports that too few nodes run for any to serve. `State::of` then excuses the node, whatever the leader says of it.
+
+**Proposed fix.** Put the leader's word first, and count the members that it hears as running.
+
+**Test.** None yet.

@@ -1,0 +1,13 @@
+# 886. A backup gives up while nodes are restarted gracefully
+
+**Status:** open
+
+**Found by.** A tester who followed up leads. [The journal](../backups.md) had foreseen it.
+
+**How it shows.** A backup that takes 9 s fails if the hub is restarted again and again meanwhile, though the cluster serves throughout.
+
+**Cause.** A snapshot ends with its view, so each handover starts the backup afresh. It has ten attempts.
+
+**Proposed fix.** Have each home keep its table as of the snapshot's epoch across views. That costs memory.
+
+**Test.** None yet.
