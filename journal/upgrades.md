@@ -48,7 +48,7 @@ These are choices of rule, so there was little to measure.
 ## What is tested
 Ten clusters were written by the real programs of formats 26, 27 and 28, and killed under load: of one node and of seven, after a forced start, after changes of members, and after two rolling upgrades.
 Each is opened on real processes. Every acknowledged value is read, by Redis and by the library, before and after another cold start.
-Three of them are also put on disks that forget what was not flushed. The power is cut after 10 ms, and then a fifth later at each start, until one has served: about 12 cuts for one node and 23 for several. After every cut, a directory is either unchanged or marked.
+One of each format is also put on disks that forget what was not flushed. The power is cut after 10 ms, and then a fifth later at each start, until one has served: about 12 cuts for one node and 23 for several. After every cut, a directory is either unchanged or marked.
 Others start with the disks of a minority emptied, or with each node in turn killed as it enters its first view.
 
 Not covered: old programs do not run in the tests, so that they refuse a marked directory and a new peer was checked only by hand. No old directory is large, or holds an unfinished restore.

@@ -110,6 +110,15 @@ pub(crate) fn explain(trouble: &Trouble, may_write_off: bool) -> Problem {
                 .into(),
             "Start any missing members, or raise that setting.".into(),
         ),
+        Trouble::NoRoom { short, needed } => (
+            format!(
+                "a change of members, shards or format has been put off: it logs all data afresh, and {} had less than \
+                 the {} MiB of free disk space that this takes",
+                nodes(short.clone()),
+                needed.div_ceil(1 << 20)
+            ),
+            "Make room there, but delete nothing in a data directory.".into(),
+        ),
         Trouble::AwaitsAdmission { leader } => {
             return remark(format!("waiting for the leader, node {leader}, to admit this node"));
         }

@@ -95,10 +95,38 @@ fn a_node_that_meets_no_other_changes_nothing() {
     assert!(files_in(&disk) == before);
 }
 
+#[test]
+fn bug_861_an_upgrade_that_cannot_fit_on_one_disk_leaves_all_as_they_were() {
+    let (cluster, manifest) = Cluster::old("29-seven");
+    let Some(disks) = VolatileDisks::new(1) else { return };
+    let (nodes, moved) = (cluster.config().nodes, disks.mount_point(0).join("data"));
+    assert!(Command::new("mv").arg(&nodes[0].data_dir).arg(&moved).status().unwrap().success());
+    std::os::unix::fs::symlink(&moved, &nodes[0].data_dir).unwrap();
+    let (ballast, stats) = (disks.mount_point(0).join("ballast"), rustix::fs::statvfs(&moved).unwrap());
+    fs::write(&ballast, vec![1; (stats.f_bavail * stats.f_frsize) as usize - (1 << 20)]).unwrap();
+    let contents = || Vec::from_iter(nodes.iter().map(|node| files_in(&node.data_dir)));
+    let before = contents();
+
+    (1..7).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    cluster.refuses("cluster start --node 0", "MiB of free disk space");
+    eventually(|| {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        expect(status.contains("write-off"), || status.clone())
+    });
+    assert!(contents() == before);
+
+    fs::remove_file(ballast).unwrap();
+    rustix::fs::syncfs(fs::File::open(&moved).unwrap()).unwrap();
+    cluster.run("cluster start --node 0");
+    cluster.wait_until_healthy();
+    manifest.check(&cluster.resp_address(0));
+    cluster.run("cluster down");
+}
+
 /// Each cut comes later than the last, and the next start finds what that one has left.
 #[test]
 fn power_cuts_all_through_the_first_start_lose_nothing() {
-    for name in ["26-one", "27-seven", "28-changed"] {
+    for name in ["26-one", "27-seven", "28-changed", "29-changed"] {
         let (cluster, manifest) = Cluster::old(name);
         let nodes = cluster.config().nodes;
         let Some(mut disks) = VolatileDisks::new(nodes.len()) else { return };
@@ -152,7 +180,7 @@ fn kill_all(mut processes: Vec<Child>) -> String {
 /// All but the draft of an identity, which every release passes over.
 fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    let kept = paths.filter(|path| !path.ends_with("identity.toml.new"));
+    let kept = paths.filter(|path| path.extension().is_none_or(|extension| extension != "new"));
     kept.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 

@@ -42,7 +42,7 @@ use crate::types::messages::{Lineage, LogMessage};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
 use crate::types::view::View;
-use crate::types::{Epoch, NodeId, ObjectId, Time, Value};
+use crate::types::{Epoch, NodeId, ObjectId, Time, Value, ViewId};
 use recovery::RecoveryCoordinator;
 use replica::Replicas;
 use salvage::SavedTables;
@@ -63,6 +63,8 @@ pub(crate) struct Log {
     roles: Option<LogRoles>,
     /// Rounds for lenders that have outlasted their views, with when they began. They show that the disk hangs.
     old_rounds: Vec<(OpId, Time)>,
+    /// Why this node, as the root of that view, refused a rewrite. It says so in the next view too, which does without.
+    lack_of_room: Option<(ViewId, Trouble)>,
 }
 
 /// The state that ends with the view.
@@ -84,12 +86,14 @@ impl Log {
             replicas: Replicas::default(),
             roles: None,
             old_rounds: Vec::new(),
+            lack_of_room: None,
         }
     }
 
     /// Seals older views and starts recovery, which ends in [`Log::take_recovery_point`] on one node.
     pub fn enter(&mut self, cx: &mut Context, view: &Arc<View>, disk_is_new: bool) {
         self.old_rounds.extend(self.round_under_way());
+        self.lack_of_room.take_if(|(refused, _)| view.id.0 > refused.0 + 1);
         if let Some(progress) = self.roles.take().and_then(|old| old.writer?.fanout.progress()) {
             self.server.note(progress);
         }
@@ -156,6 +160,7 @@ impl Log {
             return false;
         };
         roles.live = true;
+        self.lack_of_room.take_if(|_| recovery::rewrite::is_possible(&roles.view));
         self.server.go_live(cx.me, recovery_point);
         let (me, shards) = (cx.me, &roles.view.shards);
         self.replicas.retain(cx, |shard, count, _| {
@@ -235,6 +240,9 @@ impl Log {
         coordinator.take_if(|coordinator| *live && coordinator.is_done());
         if let Some(coordinator) = coordinator {
             wake = wake.min(coordinator.tick(cx, view, *live));
+            if let Some(lack) = &coordinator.lack_of_room {
+                self.lack_of_room = Some((view.id, lack.clone()));
+            }
         }
         if let Some(writer) = writer {
             wake = wake.min(writer.tick(cx, view, &mut self.replicas, self.server.store()));
@@ -323,7 +331,11 @@ impl Log {
             damaged_batches: store.damaged_batches(),
             objects,
             object_bytes,
-            trouble: self.roles.as_ref().and_then(LogRoles::trouble),
+            trouble: self
+                .roles
+                .as_ref()
+                .and_then(LogRoles::trouble)
+                .or_else(|| Some(self.lack_of_room.clone()?.1)),
         }
     }
 

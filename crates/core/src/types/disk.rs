@@ -69,6 +69,15 @@ pub enum Op {
 
 pub const YES: u8 = 1;
 
+/// Says by how many bytes this node's files may grow. It is asked only in a view that may have to log the state afresh.
+pub type Gauge = Box<dyn Fn() -> u64 + Send>;
+
+/// The room that a member must have before a recovery sends it so many bytes. The slack is for records' heads and padding,
+/// for the segments that are open or made ready, and for the `views` files.
+pub fn room_for_copy(bytes: u64, segment_bytes: u64) -> u64 {
+    bytes.saturating_add(bytes / 16).saturating_add(4 * segment_bytes)
+}
+
 /// The lender, and its number for the loan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LoanId(pub Incarnation, pub u64);

@@ -199,6 +199,11 @@ impl History {
         self.view_spans.iter().rev().find(|view_span| view_span.first <= epoch).copied()
     }
 
+    /// Whether that fragment is part of the log.
+    pub(crate) fn needs(&self, tag: ViewTag, epoch: Epoch) -> bool {
+        epoch >= self.log_start && self.view_span_of(epoch).is_some_and(|view_span| view_span.tag == tag)
+    }
+
     /// The earlier memberships that have epochs at or after `from`.
     pub(crate) fn rosters_from(&self, from: Epoch) -> &[Roster] {
         &self.rosters[self.rosters.partition_point(|roster| roster.last < from)..]

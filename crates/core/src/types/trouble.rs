@@ -64,6 +64,11 @@ pub enum Trouble {
     },
     /// Every member stores every write.
     Throttled,
+    /// The state must be logged afresh, and these members have less than the `needed` bytes of disk space.
+    NoRoom {
+        short: Vec<NodeId>,
+        needed: u64,
+    },
 }
 
 impl Trouble {

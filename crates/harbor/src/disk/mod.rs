@@ -9,12 +9,14 @@ mod extents;
 mod file;
 mod loans;
 mod remnant;
+mod space;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use borrowed::LOANS;
 pub(crate) use directory::Directory;
 pub(crate) use remnant::Remnant;
+pub(crate) use space::Space;
 
 use crate::os::{BlockingPool, EACH_SIGNAL, Epoll, Syncs};
 use aio::Aio;

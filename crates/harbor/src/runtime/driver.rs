@@ -11,7 +11,7 @@ use super::timers::Timers;
 use super::watchers::Watchers;
 use super::workers::WorkerPool;
 use crate::config::{Config, NodeConfig, random_bytes};
-use crate::disk::{self, Directory, Disk};
+use crate::disk::{self, Directory, Disk, Space};
 use crate::encoding::keys::Hasher;
 use crate::error::{Result, panic_message};
 use crate::lines::{self, Lines};
@@ -107,6 +107,8 @@ impl Driver {
             Footing::Member(directory) => {
                 let borrowed = directory.borrowed_segments()?;
                 let (format, files) = directory.claim(config, id)?;
+                let space = Space { directory: directory.clone(), config: config.clone() };
+                space.check_upgrade(format, &files, settings.limits.segment_bytes)?;
                 let on_finished = move |batch| for_disk.post(Input::Disk(batch));
                 let disk = Disk::new(
                     directory,
@@ -115,6 +117,7 @@ impl Driver {
                     on_finished,
                 );
                 let mut node = Node::new(clock.now(), settings, Boot { incarnation, seed, files, borrowed });
+                node.measure_free_space_with(space.into_gauge());
                 if let Some(tls) = &config.tls {
                     node.sign_with(Box::new(crate::tls::Signatures::load(tls, config.cluster, id)?));
                 }

@@ -3,8 +3,10 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use harbor_core::Time;
-use harbor_core::disk::{ALIGN, File, LentWrite, LoanId, Op, OpId, OpResult};
+use harbor_core::disk::{ALIGN, File, Gauge, LentWrite, LoanId, Op, OpId, OpResult};
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 const SECTOR: u64 = 512;
@@ -15,6 +17,9 @@ pub(crate) struct Disk {
     /// Operations not yet completed, by file. The first of each is under way.
     queues: BTreeMap<File, VecDeque<(OpId, Op)>>,
     pub trouble: Option<DiskTrouble>,
+    capacity: Option<u64>,
+    /// `u64::MAX` less the free bytes, for the gauge.
+    fullness: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Debug)]
@@ -184,6 +189,25 @@ impl Disk {
         self.files.0.values_mut().find(|contents| contents.loans.contains(&loan))
     }
 
+    pub fn set_capacity(&mut self, capacity: Option<u64>) {
+        self.capacity = capacity;
+        self.move_gauge();
+    }
+
+    pub fn gauge(&self) -> Gauge {
+        self.move_gauge();
+        let fullness = self.fullness.clone();
+        Box::new(move || u64::MAX - fullness.load(Relaxed))
+    }
+
+    fn move_gauge(&self) {
+        self.fullness.store(u64::MAX - self.free_bytes(), Relaxed);
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.files.bytes()))
+    }
+
     pub fn apply(&mut self, file: File, op: Op, rng: &mut Rng) -> OpResult {
         let (end, sync) = match op {
             Op::Read { offset, len } => {
@@ -191,6 +215,7 @@ impl Disk {
             }
             Op::Remove => {
                 self.files.0.remove(&file);
+                self.move_gauge();
                 return Ok(Vec::new());
             }
             Op::Write { offset, ref data, sync } => (offset + data.len() as u64, sync),
@@ -199,8 +224,9 @@ impl Disk {
             }
             Op::Allocate { len } => (len, true),
         };
+        let free = if self.trouble == Some(DiskTrouble::Full) { 0 } else { self.free_bytes() };
         let contents = self.files.0.entry(file).or_default();
-        if self.trouble == Some(DiskTrouble::Full) && end > contents.len() {
+        if end.saturating_sub(contents.len()) > free {
             return Err("no space left on device".into());
         }
         contents.unsynced.push(match op {
@@ -214,6 +240,7 @@ impl Disk {
         if sync {
             contents.sync();
         }
+        self.move_gauge();
         Ok(Vec::new())
     }
 

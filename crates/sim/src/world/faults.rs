@@ -71,6 +71,7 @@ impl<B: Body> World<B> {
         } else {
             let mut node =
                 Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount(), borrowed });
+            node.measure_free_space_with(machine.disk.gauge());
             if let Some(key) = key {
                 node.sign_with(Box::new(key));
             }
@@ -269,6 +270,12 @@ impl<B: Body> World<B> {
     pub fn set_disk_trouble(&mut self, id: NodeId, trouble: Option<DiskTrouble>) {
         self.note(id, format_args!("!! disk trouble: {trouble:?}"));
         self.machine_mut(id).disk.trouble = trouble;
+    }
+
+    /// No write may take that node's files beyond so many bytes.
+    pub fn set_disk_capacity(&mut self, id: NodeId, bytes: Option<u64>) {
+        self.note(id, format_args!("!! disk capacity: {bytes:?}"));
+        self.machine_mut(id).disk.set_capacity(bytes);
     }
 }
 

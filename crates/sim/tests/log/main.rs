@@ -7,6 +7,7 @@ mod log;
 mod rebuilding;
 mod recovery;
 mod resizing;
+mod room;
 mod salvage;
 mod scans;
 mod scrub;

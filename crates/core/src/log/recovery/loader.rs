@@ -275,6 +275,7 @@ impl Loader {
             return cx.send_now(view.root, ToRoot::Loading(wants.collect()));
         }
         let mut rewrite_epochs = 0;
+        let mut bytes: u64 = self.tails.values().flatten().map(|update| wire::size(update) as u64).sum();
         for &shard in self.tails.keys() {
             if let Some(rebuild) = self.rebuilds.get(&shard) {
                 cx.send_now(view.root, ToRoot::Rebuilding(shard as u16, Some(rebuild.next)));
@@ -283,8 +284,9 @@ impl Loader {
             let replica = replicas.own(shard, view.shards.len());
             (replica.state, replica.through) = (ReplicaState::Complete, self.plan.durable);
             rewrite_epochs = rewrite_epochs.max(Home::rewrite_epochs(cx, view, replica.objects.bytes()));
+            bytes += replica.objects.bytes();
         }
-        cx.send_now(view.root, ToRoot::Loaded { rewrite_epochs });
+        cx.send_now(view.root, ToRoot::Loaded { rewrite_epochs, bytes });
     }
 }
 

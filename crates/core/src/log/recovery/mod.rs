@@ -5,7 +5,8 @@
 //! 3. [`loader`]: each home brings its tables up to the last epoch *known* durable, from its own, from
 //!    another node's, or from fragments, which all hubs [decode](decoder). It also rebuilds the *tail*: the epochs that only may have been.
 //! 4. The homes *carry* the tail into the new view, by logging it again under the new k. Older epochs
-//!    keep their code, even if the members change. Where they [cannot](rewrite), the homes log their whole tables as well.
+//!    keep their code, even if the members change. Where they [cannot](rewrite), the homes log their whole tables as well,
+//!    if there is [`room`].
 //! 5. Once that is durable, the root proposes the *recovery point*, which says which old epochs count.
 //! 6. A shard that had no table left is rebuilt from fragments in the live view, while the others serve.
 //!
@@ -17,7 +18,8 @@ mod fetcher;
 mod headway;
 mod loader;
 mod reports;
-mod rewrite;
+pub(super) mod rewrite;
+mod room;
 mod supplier;
 
 pub(super) use fetcher::run_bytes;
@@ -26,7 +28,7 @@ pub(super) use loader::Loader;
 pub(super) use supplier::Supplier;
 
 use crate::context::Context;
-use crate::types::messages::{Plan, ToLoader, ToRoot};
+use crate::types::messages::{Complaint, Plan, ToLoader, ToRoot};
 use crate::types::recovery_point::{History, RecoveryPoint, ViewSpan, ViewTag};
 use crate::types::trouble::Trouble;
 use crate::types::view::View;
@@ -46,13 +48,15 @@ pub(super) struct RecoveryCoordinator {
     /// The last carried epoch, once all homes have loaded.
     carried: Option<Epoch>,
     has_proposed: bool,
+    /// Why this view carries nothing.
+    pub lack_of_room: Option<Trouble>,
     /// The shards that are left to the live view, with the next epoch that each lacks.
     rebuilding: BTreeMap<usize, Epoch>,
 }
 
 enum LoadStage {
     Loading(Vec<(usize, Epoch)>),
-    Loaded { rewrite_epochs: u64 },
+    Loaded { rewrite_epochs: u64, bytes: u64 },
     Ready,
 }
 
@@ -79,7 +83,7 @@ impl RecoveryCoordinator {
                 return self.announce_rebuilds(cx, view);
             }
             ToRoot::Loading(wants) => LoadStage::Loading(wants),
-            ToRoot::Loaded { rewrite_epochs } => LoadStage::Loaded { rewrite_epochs },
+            ToRoot::Loaded { rewrite_epochs, bytes } => LoadStage::Loaded { rewrite_epochs, bytes },
             ToRoot::Ready => LoadStage::Ready,
         };
         self.hubs.insert(from, stage);
@@ -101,14 +105,15 @@ impl RecoveryCoordinator {
             let wants = Vec::from_iter(self.rebuilding.iter().map(|(&shard, &next)| (shard, next)));
             return self.fetcher.tick(cx, view, plan, &self.reports, &wants);
         }
-        if self.hubs.len() < view.cells.len() || self.carried.is_some() {
+        if self.hubs.len() < view.cells.len() || self.carried.is_some() || self.lack_of_room.is_some() {
             return Time::NEVER;
         }
-        let (mut wants, mut longest_rewrite) = (Vec::new(), 0);
+        let (mut wants, mut longest_rewrite, mut all_bytes) = (Vec::new(), 0, 0u64);
         for stage in self.hubs.values() {
             match stage {
                 LoadStage::Loading(more) => wants.extend(more),
-                LoadStage::Loaded { rewrite_epochs } => {
+                LoadStage::Loaded { rewrite_epochs, bytes } => {
+                    all_bytes = all_bytes.saturating_add(*bytes);
                     longest_rewrite = longest_rewrite.max(*rewrite_epochs)
                 }
                 LoadStage::Ready => {}
@@ -121,6 +126,13 @@ impl RecoveryCoordinator {
         // store while the change can still be taken back.
         let added = if plan.rewrite { longest_rewrite.max(1) } else { view.changes_members().into() };
         let carried = Epoch(plan.last.0.saturating_add(added));
+        if plan.rewrite
+            && let Err(lack) = room::check(cx, view, &self.reports, all_bytes, carried.0 - plan.durable.0)
+        {
+            self.lack_of_room = Some(lack);
+            cx.complain(Complaint::NoRoom);
+            return Time::NEVER;
+        }
         self.carried = Some(carried);
         if !self.rebuilding.is_empty() {
             self.fetcher.turn_to_rebuilds();

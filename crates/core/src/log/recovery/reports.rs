@@ -48,6 +48,10 @@ impl Reports {
         self.reports.get(&member).map_or(&[], |report| &report.runs)
     }
 
+    pub fn room_of(&self, member: NodeId) -> Option<u64> {
+        self.reports.get(&member)?.room
+    }
+
     pub fn trouble(&self) -> Option<&Trouble> {
         self.trouble.as_ref()
     }

@@ -13,6 +13,15 @@ use crate::types::view::View;
 use crate::types::{Epoch, Format, NodeId};
 use std::collections::BTreeMap;
 
+/// Whether it can be needed, whatever the members report.
+pub(in crate::log) fn is_possible(view: &View) -> bool {
+    view.previous.as_ref().is_some_and(|previous| is_certain(view, previous) || view.changes_members())
+}
+
+fn is_certain(view: &View, RecoveryPoint { history, .. }: &RecoveryPoint) -> bool {
+    history.format != Format::NEWEST || view.shards.len() != history.shards
+}
+
 /// `is_whole_on` says whether these members have reported enough of every epoch that is known to be durable.
 pub(super) fn is_needed(
     view: &View,
@@ -22,7 +31,7 @@ pub(super) fn is_needed(
     is_whole_on: impl Fn(&[Member]) -> bool,
 ) -> bool {
     let history = &previous.history;
-    if history.format != Format::NEWEST || view.shards.len() != history.shards {
+    if is_certain(view, previous) {
         return true;
     }
     if !view.changes_members() {

@@ -24,6 +24,9 @@ pub(super) struct Segments {
     rest_may_have_strays: bool,
     /// This member lends, so it opens no segment that may hold a stray.
     shuns_strays: bool,
+    /// `Some` while a record that does not fit makes its segment grow, so that no end of one goes unused. With the bytes of
+    /// such growth, less those of the free segments that were removed for it.
+    packing: Option<i64>,
 }
 
 #[derive(Default)]
@@ -63,6 +66,26 @@ impl Segments {
 
     pub fn has_room(&self, cx: &Context, len: u64) -> bool {
         self.end.is_some_and(|(_, offset)| offset + len <= cx.settings.limits.segment_bytes)
+    }
+
+    pub fn set_packing(&mut self, packs: bool) {
+        self.packing = packs.then_some(0);
+    }
+
+    /// Whether a record of this length goes in the open segment.
+    pub fn takes(&self, cx: &Context, len: u64) -> bool {
+        let has_rest = |(segment, offset)| offset < self.files[&segment].len;
+        self.has_room(cx, len) || self.packing.is_some() && self.end.is_some_and(has_rest)
+    }
+
+    /// Otherwise packed segments would take new space, while free ones hold what they will never be needed for.
+    pub fn make_up_for_growth(&mut self, cx: &mut Context) {
+        while let Some(grown @ 1..) = self.packing
+            && let [oldest, _, ..] = self.free()[..]
+        {
+            self.packing = Some(grown - self.files[&oldest].len as i64);
+            self.remove(cx, oldest);
+        }
     }
 
     /// The open segment, and where its next record goes.
@@ -123,7 +146,9 @@ impl Segments {
         let (segment, offset) = self.end.expect("a segment is open");
         self.end = Some((segment, offset + len));
         let file = self.file(segment);
-        file.len = file.len.max(offset + len);
+        let growth = (offset + len).saturating_sub(file.len);
+        file.len += growth;
+        self.packing = self.packing.map(|grown| grown + growth as i64);
         (segment, offset)
     }
 

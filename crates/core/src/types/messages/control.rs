@@ -266,6 +266,8 @@ pub(crate) enum Complaint {
     Absentees,
     /// A restore has begun, and every node must hear of it.
     Restore,
+    /// The view must log the state afresh, and its members lack the disk space.
+    NoRoom,
 }
 
 impl Complaint {

@@ -182,6 +182,8 @@ pub(crate) enum ToRoot {
     /// The sender has all that it needs. Rewriting its tables would take this many epochs.
     Loaded {
         rewrite_epochs: u64,
+        /// Those of its tables and their tails.
+        bytes: u64,
     },
     /// The next epoch that the sender lacks of a shard that it rebuilds in the live view. `None` once it is done.
     Rebuilding(u16, Option<Epoch>),
@@ -214,6 +216,8 @@ pub(crate) struct RecoveryReport {
     pub runs: Vec<Span>,
     /// The shards of which it has a table, each as of some epoch.
     pub tables: Vec<(usize, Epoch)>,
+    /// How many bytes of this view it can store. It says so only if the view may log the state afresh.
+    pub room: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

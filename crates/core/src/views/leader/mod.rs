@@ -7,6 +7,7 @@ mod admission;
 mod connectivity;
 mod detector;
 mod fallback;
+mod holders;
 mod lag;
 mod majority;
 mod next_members;

@@ -6,6 +6,7 @@
 use super::connectivity::ConnectivityMatrix;
 use super::detector::{FailureDetector, Peer, Standing};
 use super::fallback::Fallback;
+use super::holders::{holders, needed};
 use super::majority::count_quick;
 use super::next_members::{is_admitted, needs_a_hung_disk, wanted_members};
 use super::slow_holders::{self, SlowHolders};
@@ -260,7 +261,7 @@ impl ViewChanger {
         let ends_view = |complaint: &Complaint| match complaint {
             Complaint::Link(_) => true,
             Complaint::Stalled => had_its_chance && !self.can_recover_anyway(placement, members, detector),
-            Complaint::Absentees | Complaint::Restore => false,
+            Complaint::Absentees | Complaint::Restore | Complaint::NoRoom => false,
         };
         let judges_speed = self.judges_speed(cx, detector);
         if needed(state, detector).any(lost) {
@@ -271,6 +272,11 @@ impl ViewChanger {
             Some(Reason::WriteOff)
         } else if self.connectivity.has_strays {
             Some(Reason::DeadLinks)
+        } else if self.lacks_room() && members != state.members() {
+            Some(Reason::Membership)
+        } else if self.lacks_room() && had_its_chance {
+            // Nobody is to blame, and a fallback's smaller k would need more room still. The next view keeps the old shards.
+            Some(Reason::Improvement)
         } else if self.complaints.values().flatten().any(ends_view) {
             Some(Reason::Complaints)
         } else if judges_speed && self.slow_holders.should_end_view(cx, placement, detector, self.live_since)
@@ -350,7 +356,11 @@ impl ViewChanger {
     fn change_fails(&self, reason: Reason, state: &ClusterState, detector: &FailureDetector) -> bool {
         let new = state.view_members();
         let keeps_failing = reason == Reason::Complaints && self.fallback.is_on();
-        new != state.members() && (keeps_failing || needs_a_hung_disk(new, detector))
+        new != state.members() && (keeps_failing || self.lacks_room() || needs_a_hung_disk(new, detector))
+    }
+
+    fn lacks_room(&self) -> bool {
+        self.complaints.values().any(|all| all.contains(&Complaint::NoRoom))
     }
 
     /// Role holders are waited for until they answer or are down; the others, only for a while.
@@ -471,24 +481,4 @@ impl ViewChanger {
             reason: if self.connectivity.has_dead_links() { Reason::DeadLinks } else { reason },
         }))
     }
-}
-
-fn holders<'a>(
-    state: &'a ClusterState,
-    detector: &'a FailureDetector,
-) -> impl Iterator<Item = (Incarnation, &'a Peer)> {
-    let holders = state.placement().into_iter().flat_map(|placement| &placement.holders);
-    holders.filter_map(|(node, &incarnation)| Some((incarnation, detector.peers.get(node)?)))
-}
-
-/// The role holders without whom the view cannot go on.
-fn needed<'a>(
-    state: &'a ClusterState,
-    detector: &'a FailureDetector,
-) -> impl Iterator<Item = (Incarnation, &'a Peer)> {
-    state.placement().into_iter().flat_map(|placement| {
-        placement
-            .needed()
-            .filter_map(|node| Some((*placement.holders.get(&node)?, detector.peers.get(&node)?)))
-    })
 }

@@ -151,6 +151,7 @@ fn what_one_node_says_of_itself_gives_up_no_disk() {
         Trouble::Gap { first: Epoch(1), last: Epoch(2) },
         Trouble::FewAnswer { answering: 1, needed: 2 },
         Trouble::Throttled,
+        Trouble::NoRoom { short: vec![node], needed: 1 },
     ];
     let halts = [Halt::Replaced, Halt::Outgrown].map(|halt| troubles::describe_halt(&halt));
     for said in waits.iter().chain(&others).map(troubles::describe).chain(halts) {

@@ -1,0 +1,70 @@
+//! Logging the state afresh, on disks that have an end.
+
+use super::*;
+use harbor_core::trouble::Trouble;
+use harbor_sim::ms;
+
+const OBJECTS: i64 = 100;
+const VALUE_BYTES: u64 = 70_000;
+const COPY: u64 = OBJECTS as u64 * VALUE_BYTES;
+const SEGMENT: u64 = 128 << 10;
+const STAYERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+/// Five members are told to become three, which takes a rewrite. Returns what the first one's disk held.
+fn shrinking(free_bytes: [u64; 3]) -> (Story, u64) {
+    let mut story = Story::with(Setup::new(5).with(|settings| settings.limits.segment_bytes = SEGMENT));
+    for n in 0..OBJECTS {
+        story.commit(NodeId(0), txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
+    }
+    story.run_for(ms(1000));
+    for (node, free) in STAYERS.into_iter().zip(free_bytes) {
+        let capacity = story.disk_bytes(node) + free;
+        story.set_disk_capacity(node, Some(capacity));
+    }
+    let (leader, held) = (story.leader().expect("there is a leader"), story.disk_bytes(STAYERS[0]));
+    story.command(leader, Command::Remove(vec![NodeId(3), NodeId(4)]));
+    (story, held)
+}
+
+fn ends_with_three_sound_members(story: &mut Story) {
+    story.run_until("three members serve", |story| {
+        assert!(STAYERS.iter().all(|&node| story.is_up(node)), "a disk has filled");
+        story.view().members.len() == 3 && STAYERS.iter().all(|&node| story.serves_newest(node))
+    });
+    (0..OBJECTS).for_each(|n| story.expect(&format!("stack{n}"), n + 1));
+}
+
+#[test]
+fn bug_860_power_cuts_within_a_rewrite_do_not_raise_its_peak() {
+    let (mut story, _) = shrinking([COPY * 4 / 3; 3]);
+    let log_bytes = |story: &Story| story.node(STAYERS[0]).expect("its disk has filled").log_bytes();
+    let old = log_bytes(&story);
+    for _ in 0..8 {
+        story.run_until("most of the copy is written", |story| log_bytes(story) > old + COPY * 4 / 5);
+        cut_all_power(&mut story);
+        start_all(&mut story);
+        story.run_until("the log is read", |story| !status(story, STAYERS[0]).loading);
+        story.run_until("the dead copy is freed", |story| log_bytes(story) < old + COPY / 2);
+    }
+    ends_with_three_sound_members(&mut story);
+}
+
+#[test]
+fn bug_861_a_rewrite_that_cannot_fit_waits_for_room_while_the_old_members_serve() {
+    let (mut story, held) = shrinking([COPY * 9 / 10, COPY * 9 / 10, 2 * COPY]);
+    let names_the_short = |story: &Story| {
+        assert!(story.nodes().into_iter().all(|node| story.is_up(node)), "a disk has filled");
+        let mut troubles = story.nodes().into_iter().filter_map(|node| status(story, node).trouble);
+        troubles.any(|trouble| matches!(trouble, Trouble::NoRoom { short, .. } if short == STAYERS[..2]))
+    };
+    for _ in 0..10 {
+        story.run_until("the lack of room is told", names_the_short);
+        let ended = story.commit(STAYERS[0], txn().add("tugs", 1));
+        assert!(ended.ended_at - ended.submitted_at < ms(1000));
+        story.run_for(ms(5000));
+    }
+    assert!(story.disk_bytes(STAYERS[0]) <= held + 2 * SEGMENT, "a copy was begun");
+    STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, None));
+    ends_with_three_sound_members(&mut story);
+    assert!(!names_the_short(&story));
+}

@@ -1,0 +1,33 @@
+# Room: a copy of the data begins only where it fits
+
+**Decision.** Before a recovery logs the state afresh, the root compares its size with the room that each member has reported. Members free dead fragments before they store the first new one, and pack the copy without gaps. A node checks for an upgrade's room as it opens its directory.
+
+## The problem
+A rewrite frees nothing until it is over. Bugs [860](bugs/860-an-interrupted-rewrite-leaves-a-dead-copy.md) and [861](bugs/861-an-upgrade-finds-out-too-late-that-it-cannot-fit.md) filled every disk at once, so that no start could end. Five nodes of 152 MiB each that became three peaked at 384 to 428 MiB. They now peak at 295 (one run).
+
+## Options
+| When dead fragments are freed | |
+|---|---|
+| On entering a view | The log may still be loading. And if Raft's log came from old disks, a view that seems to have failed may have served, and a salvage needs it |
+| **At the view's first fragment** | The root has then found nothing against the history. A disk that has seen a later view live still frees nothing |
+
+| How a large record meets a segment's end | |
+|---|---|
+| It opens the next, as in a live view | Up to half of each segment is wasted |
+| Only the batches that fit are written | More syncs, and a value of 1 MiB still wastes half |
+| **It runs on, and the file grows** | No waste. Growing is slower than overwriting, so only a view that may rewrite does it. Reused segments would grow at each attempt, so free ones are removed to make up for it |
+
+| Who checks the room | |
+|---|---|
+| The command | An eviction or a cold start has none, and an order may be carried out much later |
+| **The root, once the homes have loaded** | It knows the size and k. The leader goes back to the old members or shards, blames nobody, and tries a change of members again later |
+| **For an upgrade, each node too, at its start** | By the time of the root's check, Raft has written and the directories are marked. A node knows only its directory's size, which may be three times the copy's |
+
+## What is left
+- A node whose disk is empty or far behind asks for too little at its start, and so do all if k falls because members are written off. The root then makes the upgrade wait for room, but the way back is shut.
+- An upgrade goes on if a write quorum has room. Any other member then fills its disk, and stops.
+- Another program can take the space after the check. Nodes in separate containers on one file system do not see that they share it.
+
+## What we got wrong
+- We first allowed two pages for each epoch's padding. With the simulator's small segments that refused rewrites which fitted.
+- We meant to show the waste in a simulated cluster. Over 32 sizes of value, its records never fell as badly as on real disks. So the store is tested by itself.
