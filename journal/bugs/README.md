@@ -414,6 +414,7 @@ At e4d223f it was busy during the first two.
 |--:|---|---|
 | [800](800-early-commit-by-equal-bytes.md) | `commit_retaining` says `Ok` for writes that never committed | fixed |
 | [801](801-guest-of-one-node-works-in-mid-restore.md) | A guest of a one-node cluster works in the middle of a restore | fixed |
+| [802](802-two-first-starts-lose-the-secret.md) | Two first starts at once lose the cluster's secret, and with it every write | fixed |
 | [803](803-neighbours-record-changes-values.md) | A neighbour's record passes every check, and changes values | fixed |
 | [804](804-removal-reported-before-it-holds.md) | The library reports a removal before it holds, and a program that believes it loses data | fixed |
 | [805](805-write-off-beside-known-damage.md) | `status` advises a write-off beside damage that it reports, and that loses a write | fixed |
@@ -441,8 +442,12 @@ At e4d223f it was busy during the first two.
 | [853](853-departed-guest-blocks-others.md) | A guest that has gone still blocks distant clients | open |
 | [854](854-guests-waiters-take-a-gigabyte.md) | One guest's waiters take a gigabyte of its hub | open |
 | [855](855-small-objects-pass-the-ceiling.md) | Small objects take a guest far past the memory ceiling | open |
+| [856](856-init-keeps-an-old-clusters-keys.md) | `init` gives a new cluster the old one's private keys | fixed |
+| [857](857-the-cluster-file-becomes-readable-by-all.md) | A change of members can make the cluster file readable by all | fixed |
 | [858](858-another-user-takes-the-ports-folder.md) | Another local user can take the folder of claimed ports | open |
 | [859](859-stored-removal-onto-an-emptied-member.md) | A stored `remove` is carried out onto an emptied member, and the cluster never serves again | fixed |
+| [860](860-an-interrupted-rewrite-leaves-a-dead-copy.md) | An interrupted upgrade or removal leaves a dead copy on each disk | fixed |
+| [861](861-an-upgrade-finds-out-too-late-that-it-cannot-fit.md) | An upgrade needs more room than is said, and finds out when there is no way back | fixed |
 | [862](862-open-fails-after-add-nodes.md) | `Harbor::open` fails for good after two calls of `add_nodes`, which also pass the bound on growth | fixed |
 | [863](863-copy-of-the-disks-stops-the-original.md) | A copy of the disks, started on other hosts, stops the original cluster | open |
 | [864](864-commands-on-a-copy-act-on-the-original.md) | Commands on a copy of a local cluster's folder act on the original | open |
@@ -472,6 +477,7 @@ At e4d223f it was busy during the first two.
 | [888](888-waiter-outlasts-its-deadline.md) | A waiter on a busy key outlasts its deadline many times over | open |
 | [889](889-removal-excuses-the-wrong-writes.md) | The note of a removal does not follow the writes | open |
 | [890](890-full-cluster-refuses-a-new-score.md) | A full cluster refuses to change a score in a large sorted set | open |
+| [891](891-a-refused-node-rewrites-the-cluster-file.md) | A refused `harbor node` has already rewritten the running one's cluster file | fixed |
 | [892](892-command-of-another-format-changes-the-file.md) | A command of another format changes the cluster file, and others give a wrong cause | open |
 | [893](893-own-certificates-forbid-add.md) | With the operator's own certificates, `add` and `replace` always fail | open |
 | [894](894-interrupted-add-cannot-be-repeated.md) | An `add` that is interrupted between its steps cannot be repeated as it was given | open |

@@ -67,11 +67,12 @@ pub fn run(args: NodeArgs) -> Result<()> {
     start_logging(args.log);
     cluster::raise_file_limit();
 
-    let file = match &args.config {
-        Some(file) => std::path::absolute(file)?,
-        None => prepare_one_node(&args)?,
+    let (file, folder_lock) = match &args.config {
+        Some(file) => (std::path::absolute(file)?, None),
+        None => prepare_one_node(&args).map(|(file, lock)| (file, Some(lock)))?,
     };
     let mut config = Config::load(&file)?;
+    take_addresses(&args, &mut config.nodes[0]);
     config.insecure |= args.insecure;
     let me = config.node(NodeId(args.id.unwrap_or(0)))?.clone();
     if args.prefer_roles {
@@ -88,10 +89,13 @@ pub fn run(args: NodeArgs) -> Result<()> {
     // First the library, which decides whether these addresses may be opened at all.
     let harbor = Harbor::start_without_http(config, me.id)?;
     crate::profile::follow_roles(&harbor);
-    let _redis =
-        listen(&me.resp, "resp")?.map(|listener| harbor_redis::serve_on(&harbor, listener)).transpose()?;
+    let (resp, metrics) = (listen(&me.resp, "resp")?, listen(&me.metrics, "metrics")?);
+    if let Some(_lock) = folder_lock {
+        save_addresses(&args, &file)?;
+    }
+    let _redis = resp.map(|listener| harbor_redis::serve_on(&harbor, listener)).transpose()?;
     harbor.serve_guests(Some(file.clone()))?;
-    start_admin_thread(&harbor, listen(&me.metrics, "metrics")?, &file)?;
+    start_admin_thread(&harbor, metrics, &file)?;
     announce(&harbor, &me);
 
     harbor.wait()?;
@@ -113,42 +117,61 @@ fn start_logging(level: LevelFilter) {
     }
 }
 
-/// Returns the cluster file. Other commands find the node through it, so it must show today's addresses.
-fn prepare_one_node(args: &NodeArgs) -> Result<PathBuf> {
-    // Whoever moves the Redis port may have another node on the usual ones.
-    let first_guest = args.guest.clone().or(args.resp.is_none().then(|| DEFAULT_GUEST.into()));
+/// Makes the one-node cluster if there is none. Returns its file, and the lock on its folder.
+fn prepare_one_node(args: &NodeArgs) -> Result<(PathBuf, fs::File)> {
     // A first start that cannot listen should leave nothing behind.
     if !args.dir.exists() {
-        listen(&args.resp.clone().or(Some(DEFAULT_RESP.into())), "resp")?;
-        listen(&first_guest, "guest")?;
-        listen(&args.metrics.clone().or(Some(DEFAULT_METRICS.into())), "metrics")?;
+        try_ports(&with_first_addresses(args, NodeConfig::new(NodeId(0), "")))?;
     }
     fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
     let dir = args.dir.canonicalize()?;
-    let file = dir.join(CONFIG_FILE);
-    let mut config: Config = if file.exists() {
-        fs::read_to_string(&file)?.parse().with_context(|| file.display().to_string())?
-    } else {
+    let (lock, file) = (cluster::lock(&dir)?, dir.join(CONFIG_FILE));
+    if !cluster::has_file(&dir)? {
         // It gets a `peer` address too, so that the cluster can grow.
-        let mut config = Config::new(addresses::on_free_ports(&dir, &[NodeId(0)])?);
-        (config.nodes[0].resp, config.nodes[0].metrics) =
-            (Some(DEFAULT_RESP.into()), Some(DEFAULT_METRICS.into()));
-        config.nodes[0].guest = first_guest.or(config.nodes[0].guest.take());
-        // Before the file is saved: whenever that exists, the cluster may have grown.
-        let mut placed = config.clone();
-        placed.nodes[0].data_dir = dir.join(&config.nodes[0].data_dir);
-        Harbor::found(&placed, NodeId(0))?;
-        config
-    };
-    if !file.exists() || args.resp.is_some() || args.guest.is_some() || args.metrics.is_some() {
-        let node = &mut config.nodes[0];
-        node.resp = args.resp.clone().or(node.resp.take());
-        node.guest = args.guest.clone().or(node.guest.take());
-        node.metrics = args.metrics.clone().or(node.metrics.take());
+        let node = with_first_addresses(args, addresses::on_free_ports(&dir, &[NodeId(0)])?.remove(0));
+        let config = Config::new(vec![node.clone()]);
         config.validate()?;
+        let mut placed = config.clone();
+        (placed.nodes[0].data_dir, placed.insecure) = (dir.join(&node.data_dir), args.insecure);
+        placed.check_exposure(&node)?;
+        try_ports(&node)?;
+        // Before the file is saved: whenever that exists, the cluster may have grown.
+        Harbor::found(&placed, NodeId(0))?;
         config.save(&file)?;
     }
-    Ok(file)
+    Ok((file, lock))
+}
+
+fn with_first_addresses(args: &NodeArgs, mut node: NodeConfig) -> NodeConfig {
+    (node.resp, node.metrics) = (Some(DEFAULT_RESP.into()), Some(DEFAULT_METRICS.into()));
+    // Whoever moves the Redis port may have another node on the usual ones.
+    if args.resp.is_none() {
+        node.guest = Some(DEFAULT_GUEST.into());
+    }
+    take_addresses(args, &mut node);
+    node
+}
+
+fn take_addresses(args: &NodeArgs, node: &mut NodeConfig) {
+    node.resp = args.resp.clone().or(node.resp.take());
+    node.guest = args.guest.clone().or(node.guest.take());
+    node.metrics = args.metrics.clone().or(node.metrics.take());
+}
+
+/// Other commands find the node through the file, so it must show the addresses of the process that has the data directory.
+fn save_addresses(args: &NodeArgs, file: &Path) -> Result<()> {
+    let mut config: Config = fs::read_to_string(file)?.parse()?;
+    let saved = config.nodes[0].clone();
+    take_addresses(args, &mut config.nodes[0]);
+    if config.nodes[0] != saved {
+        listen(&args.guest, "guest")?;
+        config.save(file)?;
+    }
+    Ok(())
+}
+
+fn try_ports(node: &NodeConfig) -> Result<[Option<TcpListener>; 3]> {
+    Ok([listen(&node.resp, "resp")?, listen(&node.guest, "guest")?, listen(&node.metrics, "metrics")?])
 }
 
 fn listen(address: &Option<String>, key: &str) -> Result<Option<TcpListener>> {

@@ -16,7 +16,7 @@ use anyhow::{Result, bail, ensure};
 use harbor::{Config, NodeConfig, NodeId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::de::DeserializeOwned;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
@@ -24,6 +24,7 @@ use tokio::runtime::Runtime;
 pub const CONFIG_FILE: &str = "cluster.toml";
 /// Where `harbor node` keeps a one-node cluster, and so where every other command looks unless told.
 pub const DEFAULT_DIR: &str = "harbor-data";
+const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Dir {
@@ -115,9 +116,7 @@ impl Cluster {
 
     /// Keeps two commands from changing the directory at once, until the result is dropped.
     pub fn lock(&self) -> Result<File> {
-        let dir = File::open(&self.dir)?;
-        dir.lock()?;
-        Ok(dir)
+        lock(&self.dir)
     }
 
     /// Changes the file as it is written, with its relative paths, and takes up the result.
@@ -130,6 +129,29 @@ impl Cluster {
         *self = Cluster::open(&self.dir)?;
         Ok(())
     }
+}
+
+/// [`Cluster::lock`], for a directory that may have no cluster yet. Whoever makes one holds this from its look for the
+/// cluster file until it has saved it, so that no new secret replaces one that a node has taken up.
+pub fn lock(dir: &Path) -> Result<File> {
+    let (handle, start) = (File::open(dir)?, Instant::now());
+    loop {
+        match handle.try_lock() {
+            Ok(()) => return Ok(handle),
+            Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", dir.display()),
+            // It may be a node's data directory, which stays locked.
+            Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_TIMEOUT => {
+                bail!("{} is in use by another command, or by a node", dir.display())
+            }
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(5)),
+        }
+    }
+}
+
+/// A link counts even if it leads nowhere for now.
+pub fn has_file(dir: &Path) -> Result<bool> {
+    let file = dir.join(CONFIG_FILE);
+    Ok(file.is_symlink() || file.try_exists()?)
 }
 
 pub fn page_address(config: &Config, node: &NodeConfig) -> String {

@@ -28,7 +28,7 @@ pub(crate) use process::cpu_time;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use harbor::{Config, Harbor, NodeId};
-use harbor_admin::cluster::{CONFIG_FILE, Cluster};
+use harbor_admin::cluster::{self, CONFIG_FILE, Cluster};
 use harbor_admin::monitor::{ClusterStatus, NodeReport};
 use harbor_workload::Topology;
 use process::Process;
@@ -70,8 +70,12 @@ impl LocalCluster {
     ) -> Result<LocalCluster> {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir = dir.canonicalize()?;
-        let file = dir.join(CONFIG_FILE);
-        ensure!(!file.exists(), "{} already holds a cluster; delete it, or use another", dir.display());
+        let (_lock, file) = (cluster::lock(&dir)?, dir.join(CONFIG_FILE));
+        ensure!(
+            !cluster::has_file(&dir)?,
+            "{} already holds a cluster; delete it, or use another",
+            dir.display()
+        );
         let local = hosts.map_or(0..topology.nodes, |hosts| hosts.share(&topology));
         preflight::check(&dir, local.len(), topology.nodes)?;
 

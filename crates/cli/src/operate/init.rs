@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use harbor::config::{Role, Tls, User};
 use harbor::{Config, NodeConfig, NodeId};
-use harbor_admin::cluster::CONFIG_FILE;
 use harbor_admin::cluster::addresses::{check_addresses, node_on};
+use harbor_admin::cluster::{self, CONFIG_FILE};
 use harbor_admin::words::count;
 use std::fs::{DirBuilder, File};
 use std::io::Write;
@@ -40,13 +40,19 @@ pub fn run(args: InitArgs) -> Result<()> {
     let mut config = Config::new(place_nodes(&args)?);
     config.prefer_roles_on(&Vec::from_iter(args.prefer_roles.iter().copied().map(NodeId)))?;
     config.validate()?;
-    let file = args.dir.join(CONFIG_FILE);
+    DirBuilder::new().recursive(true).mode(0o700).create(&args.dir).context("cannot create the directory")?;
+    let (_lock, file) = (cluster::lock(&args.dir)?, args.dir.join(CONFIG_FILE));
     ensure!(
-        !file.exists(),
+        !cluster::has_file(&args.dir)?,
         "{} exists, and new secrets would lock its nodes out; use a new directory",
         file.display()
     );
-    DirBuilder::new().recursive(true).mode(0o700).create(&args.dir).context("cannot create the directory")?;
+    let old_keys = args.dir.join("tls");
+    ensure!(
+        !old_keys.exists() || old_keys.read_dir().is_ok_and(|mut files| files.next().is_none()),
+        "{} exists, and a new cluster must not have another's keys; use a new directory",
+        old_keys.display()
+    );
 
     let passwords = args.dir.join("passwords");
     let mut list = File::options()

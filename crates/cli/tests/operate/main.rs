@@ -9,6 +9,7 @@ mod cluster;
 mod compose;
 mod disks;
 mod embedded;
+mod first_starts;
 mod founding;
 mod growth;
 mod guests;

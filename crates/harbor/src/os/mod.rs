@@ -29,7 +29,7 @@ pub(crate) use forks::ProcessMark;
 pub(crate) use locks::{Condvar, Mutex, MutexGuard};
 pub(crate) use own_user::is_own_user;
 pub(crate) use pool::BlockingPool;
-pub(crate) use private_file::{open_in, write_private, write_private_in};
+pub(crate) use private_file::{is_file_or_draft, open_in, write_private, write_private_in};
 pub use queued_stderr::QueuedStderr;
 pub(crate) use resolver::Resolver;
 pub use standard_streams::fill_standard_streams;

@@ -1,8 +1,9 @@
 //! Writing a small file that only its owner may read.
 
-use rustix::fs::{Mode, OFlags, openat, renameat};
+use rustix::fs::{AtFlags, Mode, OFlags, openat, renameat, unlinkat};
 use std::ffi::OsStr;
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
@@ -16,12 +17,20 @@ pub(crate) fn write_private(path: &Path, contents: &[u8]) -> io::Result<()> {
 /// The same, in a folder that is open.
 pub(crate) fn write_private_in(folder: &File, name: &OsStr, contents: &[u8]) -> io::Result<()> {
     let mut draft = name.to_owned();
-    draft.push(".new");
-    let mut file = open_in(folder, &draft, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
-    file.write_all(contents)?;
-    super::sync_all(&file)?;
-    renameat(folder, &draft, folder, name)?;
+    draft.push(format!(".{:016x}.new", RandomState::new().hash_one(std::process::id())));
+    let mut file = open_in(folder, &draft, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+    file.write_all(contents)
+        .and_then(|()| super::sync_all(&file))
+        .and_then(|()| Ok(renameat(folder, &draft, folder, name)?))
+        .inspect_err(|_| _ = unlinkat(folder, &draft, AtFlags::empty()))?;
     super::sync_all(folder)
+}
+
+/// Whether `found` is that file, or a draft of it that a crash has left.
+pub(crate) fn is_file_or_draft(found: &str, name: &str) -> bool {
+    found
+        .strip_prefix(name)
+        .is_some_and(|rest| rest.is_empty() || rest.starts_with('.') && rest.ends_with(".new"))
 }
 
 /// If this creates the file, only its owner may read it.
