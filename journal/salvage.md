@@ -43,7 +43,9 @@ Then a write can be missing only if half the disks or more are old or damaged an
 | Stop at the first gap | The checkpoint is spread through the log, so a prefix is no whole state. It would lack most cold keys |
 | Replay as a home does, and skip the gap | What the forced start did. A checkpoint's entry never changes a value there, so a write that was lost stays lost though a later checkpoint has it |
 | **The latest fact about each object wins** | The same result without a gap, the newest value with one, and the epochs may come in any order |
-| Also use what is left from before the log's start | Recycled segments are partial, so one damaged record would bring back keys that were deleted long ago. Refused. Old copies can be salvaged by themselves |
+| Also use what is left from before the log's start | Recycled segments are partial, so one damaged record would bring back keys that were deleted long ago. Refused |
+| Leave old copies to be salvaged by themselves | What we did at first. But nothing told the operator to, and [one more disk turned 2,000 keys into 1](bugs/815-salvage-drops-keys-of-old-copies.md) |
+| **After a gap, also use what some source still counts as its log,** back to the newest whole state | One more source never costs a key, and what every disk has trimmed stays out |
 
 An epoch is used whole or not at all, so each lost transaction is lost whole. But later ones may depend on it. After the last epoch that is known to be durable, the first that is missing ends the log, as in a recovery.
 
@@ -57,7 +59,7 @@ A node clones its tables in one step, sharing the values, and streams them. It a
 Paging would spare a serving node that one step, but a table that moves meanwhile is no single state. With 2 million keys on three serving nodes, the longest commit meanwhile took 251 ms, against 23 ms before, in one run on a busy machine.
 
 ## Cost
-Each disk is read once, and at most k fragments of an epoch are kept. Keys of 12 bytes and values of 100; an optimized development build, on a busy 32-core machine; one run each, in processor time and peak memory.
+Without a gap each disk is read once, and at most k fragments of an epoch are kept. Keys of 12 bytes and values of 100; an optimized development build, on a busy 32-core machine; one run each, in processor time and peak memory.
 
 | Nodes | Keys | All disks | From all | From two fifths | From tables |
 |--:|--:|--:|--:|--:|--:|

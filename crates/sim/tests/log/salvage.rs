@@ -400,3 +400,51 @@ fn a_cluster_that_is_struck_under_load_is_salvaged_as_far_as_its_findings_say() 
     });
     assert_eq!(complete.count(), 300, "all the disks did not prove enough");
 }
+
+#[test]
+fn a_newer_disk_with_gaps_takes_nothing_away_from_what_older_sources_give() {
+    let meanwhile: [fn(&mut Story); 3] = [
+        |_| {},
+        // The history no longer names the view of the copies.
+        |story| {
+            power_cycle(story);
+            (0..600).for_each(|_| _ = story.commit(NodeId(1), txn().add("berth", 1).padded_to(300)));
+            power_cycle(story);
+        },
+        |story| {
+            let nodes = story.nodes();
+            story.command(NodeId(0), Command::Remove(nodes[nodes.len() - 2..].to_vec()));
+            await_members(story, nodes.len() - 2);
+        },
+    ];
+    meanwhile.into_par_iter().enumerate().for_each(|(case, meanwhile)| {
+        let mut story = filled_cells();
+        let (copies, tables) = (story.save_disks(&story.nodes()), story.save_tables(&story.nodes()));
+        meanwhile(&mut story);
+        (0..600).for_each(|_| _ = story.commit(NodeId(1), txn().add("berth", 1).padded_to(300)));
+        let survivor = story.save_disks(&[NodeId(3)]);
+        for (disks, tables) in [([copies, survivor.clone()].concat(), Vec::new()), (survivor, tables)] {
+            let salvaged = story.salvage(&disks, tables).unwrap();
+            let findings = &salvaged.findings;
+            assert!(!findings.gaps.is_empty(), "case {case}");
+            let has_all = (0..400).all(|n| number(&salvaged, &format!("stack{n}")) == n + 1);
+            assert!(has_all || findings.tables.iter().any(|it| it.is_apart), "case {case}: {findings:?}");
+            assert_eq!(number(&salvaged, "scrapped"), 0);
+        }
+    });
+}
+
+#[test]
+fn of_two_older_states_the_later_decides() {
+    let mut story = filled_cells();
+    let mut disks = Vec::new();
+    for _ in 0..2 {
+        disks.extend(story.save_disks(&story.nodes()));
+        story.commit(NodeId(0), txn().set("stack0", 0).add("stack1", 5));
+        (0..600).for_each(|_| _ = story.commit(NodeId(1), txn().add("berth", 1).padded_to(300)));
+        story.run_for(ms(100));
+    }
+    disks.extend(story.save_disks(&[NodeId(3)]));
+    let salvaged = story.salvage(&disks, Vec::new()).unwrap();
+    assert_eq!(["stack0", "stack1", "stack2"].map(|name| number(&salvaged, name)), [0, 7, 3]);
+}

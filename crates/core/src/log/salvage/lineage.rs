@@ -23,7 +23,7 @@ pub(super) struct Lines(BTreeMap<(Option<Incarnation>, u64), SavedLog>);
 /// The history that is salvaged.
 pub(super) struct Chosen {
     pub point: RecoveryPoint,
-    lineage: Lineage,
+    pub lineage: Lineage,
 }
 
 impl Lines {

@@ -4,6 +4,7 @@
 //! 1. [`lineage`]: Raft's files say which fragments count.
 //! 2. [`survey`]: each disk is read once, and of each epoch as many fragments are kept as rebuild it.
 //! 3. [`replay`]: each shard is brought from its best table, or from nothing, to the last epoch that all can reach.
+//! 4. If a gap leaves a shard with no whole state to begin from, 2 and 3 are repeated for the histories of older sources.
 //!
 //! Invariant: if the [`Findings`] have no gap, the objects are one state that the cluster was in, or could have gone on to.
 //! If they have no doubt either, it has every acknowledged write, unless half the disks or more are old or damaged, and do not show it.
@@ -23,10 +24,10 @@ use crate::types::quorum::largest_minority;
 use crate::types::recovery_point::{Progress, RecoveryPoint};
 use crate::types::{NodeId, ObjectId, Value};
 use crate::views::saved::SavedLog;
-use lineage::Lines;
-use replay::Merger;
+use lineage::{Chosen, Lines};
+use replay::{Merger, Replayed};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use survey::Survey;
 
 /// What is left of a cluster.
@@ -63,19 +64,31 @@ pub enum SalvageError {
     NoHistory,
 }
 
+/// What the sources hold of one history, and where in it each of them stands.
+struct Followed {
+    replayed: Replayed,
+    /// The most that any disk knows of it.
+    progress: Progress,
+    disks: Vec<SourcePosition>,
+    tables: Vec<SourcePosition>,
+}
+
 impl Wreck {
-    /// `read` is given a disk's place in `disks`, and returns one of its files whole. Each is asked for once.
+    /// `read` is given a disk's place in `disks`, and returns one of its files whole.
     pub fn salvage(
         mut self,
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
     ) -> Result<Salvaged, SalvageError> {
-        let on = |disk| move |why| SalvageError::Unreadable(disk, why);
         let (mut lines, mut lineages) = (Lines::default(), vec![None; self.disks.len()]);
+        let mut histories = Vec::new();
         for (disk, (node, files)) in self.disks.iter().enumerate() {
             for &file in files.iter().filter(|file| matches!(file, File::Views(_))) {
                 let log = read(disk, file).and_then(|bytes| SavedLog::read(*node, &bytes));
                 if let Some(log) = log.map_err(on(disk))? {
                     lineages[disk] = Some(log.lineage.clone());
+                    let point = log.recovery_point.clone();
+                    histories
+                        .extend(point.map(|point| (disk, Chosen { point, lineage: log.lineage.clone() })));
                     lines.add(log);
                 }
             }
@@ -83,7 +96,43 @@ impl Wreck {
         let from_tables = self.tables.iter().map(|saved| (&saved.recovery_point, &saved.lineage));
         let (chosen, expected) = lines.choose(from_tables, &self.listed).ok_or(SalvageError::NoHistory)?;
 
-        let (mut survey, mut disks) = (Survey::new(&chosen, self.disk_salt), Vec::new());
+        let Followed { mut replayed, progress, disks, tables } =
+            self.follow(&chosen, &lineages, &mut read)?;
+
+        histories.retain(|&(disk, _)| !disks[disk].is_apart);
+        self.disks
+            .iter_mut()
+            .zip(&disks)
+            .filter(|(_, it)| it.is_apart)
+            .for_each(|((_, files), _)| files.clear());
+        let mut positions = tables.iter();
+        self.tables.retain(|_| positions.next().is_some_and(|position| !position.is_apart));
+        let of_tables = (self.tables.iter())
+            .map(|it| Chosen { point: it.recovery_point.clone(), lineage: it.lineage.clone() });
+        let older = histories.into_iter().map(|(_, history)| history).chain(of_tables);
+        let older = older.filter(|it| it.point.fits(it.point.members.len()));
+        let older = BTreeMap::from_iter(older.map(|it| (it.point.history.tag().view, it)));
+        for (_, history) in older.range(..chosen.point.history.tag().view).rev() {
+            if replayed.lacks_a_beginning() {
+                replayed.fall_back_on(self.follow(history, &lineages, &mut read)?.replayed);
+            }
+        }
+
+        let (gaps, last) = (std::mem::take(&mut replayed.gaps), replayed.last);
+        let mut doubts = self.doubts(&chosen.point, expected, &disks, &progress);
+        doubts.extend(disks.iter().chain(&tables).any(|it| it.is_apart).then_some(Doubt::OtherBranch));
+        let findings =
+            Findings { members: chosen.point.members.len(), disks, tables, last_epoch: last.0, gaps, doubts };
+        Ok(Salvaged { findings, objects: replayed.into_objects() })
+    }
+
+    fn follow(
+        &mut self,
+        chosen: &Chosen,
+        lineages: &[Option<Lineage>],
+        mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
+    ) -> Result<Followed, SalvageError> {
+        let (mut survey, mut disks) = (Survey::new(chosen, self.disk_salt), Vec::new());
         for (disk, (node, files)) in self.disks.iter().enumerate() {
             if files.contains(&File::Marks) {
                 survey.read_marks(*node, &read(disk, File::Marks).map_err(on(disk))?);
@@ -92,17 +141,16 @@ impl Wreck {
                 File::Segment(segment) => Some((segment, read(disk, file))),
                 _ => None,
             });
-            disks.push(survey.read_disk(*node, lineages[disk].take(), segments).map_err(on(disk))?);
+            disks.push(survey.read_disk(*node, lineages[disk].clone(), segments).map_err(on(disk))?);
         }
-        let mut replay = Merger::new(&chosen, survey.progress);
-        let tables = Vec::from_iter(self.tables.drain(..).map(|saved| replay.offer(saved)));
-        let (gaps, last, objects) = replay.run(survey.epochs);
-
-        let mut doubts = self.doubts(&chosen.point, expected, &disks, &survey.progress);
-        doubts.extend(disks.iter().chain(&tables).any(|it| it.is_apart).then_some(Doubt::OtherBranch));
-        let findings =
-            Findings { members: chosen.point.members.len(), disks, tables, last_epoch: last.0, gaps, doubts };
-        Ok(Salvaged { findings, objects })
+        let mut replay = Merger::new(chosen, survey.progress);
+        let tables = Vec::from_iter(self.tables.iter_mut().map(|saved| replay.offer(saved)));
+        Ok(Followed {
+            replayed: replay.run(survey.epochs, survey.extents),
+            progress: survey.progress,
+            disks,
+            tables,
+        })
     }
 
     /// A disk cannot show that it is the newest copy of itself. So, as in a cold start, only all of them prove anything.
@@ -131,4 +179,8 @@ impl Wreck {
         doubts.extend(lineage::was_forced(point).then_some(Doubt::Forced));
         doubts
     }
+}
+
+fn on(disk: usize) -> impl Fn(String) -> SalvageError {
+    move |why| SalvageError::Unreadable(disk, why)
 }

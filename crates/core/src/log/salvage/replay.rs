@@ -2,6 +2,9 @@
 //!
 //! Each table, write and checkpoint's entry says what an object held at some moment, and the latest moment wins. Without a
 //! gap that is what a home would load. With one, an object has the newest value that is left of it.
+//!
+//! The gap may hold the checkpoint that moved the log's start. So a shard with no table then goes back to the newest whole
+//! state that an older source gives. It goes no further, nor to what every disk has trimmed, for deleted keys would return.
 
 use super::SavedTables;
 use super::findings::{Gap, SourcePosition};
@@ -29,6 +32,14 @@ struct ShardSources {
     writes: BTreeMap<Epoch, Vec<Write>>,
 }
 
+pub(super) struct Replayed {
+    pub gaps: Vec<Gap>,
+    pub last: Epoch,
+    latest: Latest,
+    /// For each history that it has drawn on, which of its shards began from a whole state.
+    whole: Vec<Vec<bool>>,
+}
+
 /// For each object, the latest epoch at whose start its value is known, and that value.
 #[derive(Default)]
 struct Latest(Map<ObjectId, (Epoch, Value)>);
@@ -42,20 +53,22 @@ impl<'a> Merger<'a> {
         }
     }
 
+    /// Takes out the tables that belong to this history.
     pub fn offer(
         &mut self,
-        SavedTables { recovery_point, lineage, mut tables }: SavedTables,
+        SavedTables { recovery_point, lineage, tables }: &mut SavedTables,
     ) -> SourcePosition {
         let (ours, theirs) = (&self.chosen.point.history, &recovery_point.history);
         let durable = tables.iter().map(|table| table.through).max().unwrap_or_default();
         let seen = Progress { durable, ..recovery_point.progress() };
-        let is_apart = self.chosen.is_apart(&lineage, seen, &[theirs.tag()].into());
-        tables.retain(|table| !is_apart && theirs.log_id == ours.log_id && table.shard < ours.shards);
+        let is_apart = self.chosen.is_apart(lineage, seen, &[theirs.tag()].into());
+        let fits =
+            |table: &SavedTable| !is_apart && theirs.log_id == ours.log_id && table.shard < ours.shards;
         // A later view may have used the same numbers for other epochs.
         let shared = self.chosen.last_shared(theirs);
         let counts = |epoch| Some(epoch) <= shared;
-        let is_apart = is_apart || tables.iter().any(|table| !counts(table.through));
-        tables.retain(|table| counts(table.through));
+        let is_apart = is_apart || tables.iter().any(|table| fits(table) && !counts(table.through));
+        let tables = tables.extract_if(.., |table| fits(table) && counts(table.through));
         let mut epochs: Option<(u64, u64)> = None;
         for SavedTable { shard, through, objects, later } in tables {
             let later = (through.next().0..).map(Epoch).zip(later).take_while(|&(epoch, _)| counts(epoch));
@@ -70,11 +83,21 @@ impl<'a> Merger<'a> {
         SourcePosition { view: theirs.tag().view.0, epochs, was_emptied: false, is_apart }
     }
 
-    /// Returns the gaps, the last epoch, and the objects.
-    pub fn run(mut self, mut epochs: BTreeMap<Epoch, Blocks>) -> (Vec<Gap>, Epoch, Vec<(ObjectId, Value)>) {
+    /// `extents` are those of the [`Survey`](super::survey::Survey).
+    pub fn run(
+        mut self,
+        mut epochs: BTreeMap<Epoch, Blocks>,
+        mut extents: BTreeSet<(Epoch, Epoch)>,
+    ) -> Replayed {
         let mut rebuilt = BTreeSet::from_iter(epochs.keys().copied());
         let Progress { log_start, durable: mut last, .. } = self.progress;
-        let log_is_whole = (log_start.0..=last.0).all(|epoch| rebuilt.contains(&Epoch(epoch)));
+        let is_whole =
+            |&(first, last): &(Epoch, Epoch)| (first.0..=last.0).all(|it| rebuilt.contains(&Epoch(it)));
+        let log_is_whole = is_whole(&(log_start, last));
+        extents.retain(|&(first, _)| first <= log_start);
+        extents.insert((log_start, last));
+        let base = extents.iter().copied().rfind(is_whole);
+        let (oldest_needed, _) = base.or(extents.first().copied()).expect("one was inserted");
         // The last epochs count only as far as they are whole. But a shard that is lost holds no other back.
         let kept =
             Vec::from_iter(self.shards.iter().filter(|sources| log_is_whole || sources.table.is_some()));
@@ -84,9 +107,11 @@ impl<'a> Merger<'a> {
             last = last.next();
         }
 
-        let (mut latest, mut firsts) = (Latest::default(), Vec::new());
+        let whole = self.shards.iter().map(|sources| base.is_some() || sources.table.is_some()).collect();
+        let (mut latest, mut firsts, mut starts) = (Latest::default(), Vec::new(), Vec::new());
         for sources in &mut self.shards {
             let table = sources.table.take().filter(|_| !log_is_whole);
+            starts.push(table.as_ref().map_or(oldest_needed, |(through, _)| through.next()));
             let (through, objects) = table.unwrap_or((before(log_start), Vec::new()));
             objects.into_iter().for_each(|(object, value)| latest.note(object, through.next(), value));
             for (&epoch, writes) in
@@ -96,14 +121,14 @@ impl<'a> Merger<'a> {
             }
             firsts.push(through.next());
         }
-        let first = firsts.iter().copied().min().unwrap_or(log_start);
+        let first = starts.iter().copied().min().unwrap_or(log_start);
         epochs.retain(|epoch, _| (first..=last).contains(epoch));
         for (epoch, blocks) in epochs {
-            if latest.replay(epoch, blocks, &firsts).is_none() {
+            if latest.replay(epoch, blocks, &starts).is_none() {
                 rebuilt.remove(&epoch);
             }
         }
-        (self.gaps(&firsts, last, &rebuilt), last, latest.into_objects())
+        Replayed { gaps: self.gaps(&firsts, last, &rebuilt), last, latest, whole: vec![whole] }
     }
 
     /// Each shard needs the epochs from its own first on. A gap may be very long, so only its ends are looked at.
@@ -157,9 +182,27 @@ impl Latest {
             *known = (at_start_of, value);
         }
     }
+}
 
-    fn into_objects(self) -> Vec<(ObjectId, Value)> {
-        let mut objects = Vec::from_iter(self.0.into_iter().map(|(object, (_, value))| (object, value)));
+impl Replayed {
+    /// Whether an object that it knows nothing of may exist.
+    pub fn lacks_a_beginning(&self) -> bool {
+        self.whole.iter().all(|shards| shards.contains(&false))
+    }
+
+    /// Takes such objects from an earlier state of the same cluster.
+    pub fn fall_back_on(&mut self, older: Replayed) {
+        for (object, known) in older.latest.0 {
+            if !self.whole.iter().any(|shards| shards[object.shard(shards.len())]) {
+                self.latest.0.entry(object).or_insert(known);
+            }
+        }
+        self.whole.extend(older.whole);
+    }
+
+    pub fn into_objects(self) -> Vec<(ObjectId, Value)> {
+        let mut objects =
+            Vec::from_iter(self.latest.0.into_iter().map(|(object, (_, value))| (object, value)));
         objects.retain(|(object, value)| !value.is_empty() && !object.is_internal());
         objects.sort_unstable_by_key(|&(object, _)| object);
         objects

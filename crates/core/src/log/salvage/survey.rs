@@ -14,6 +14,8 @@ pub(super) struct Survey<'a> {
     salt: u32,
     /// The most that any disk knows of this history.
     pub progress: Progress,
+    /// Where each disk of this history takes the log to start, and the last epoch that it knows to be durable.
+    pub extents: BTreeSet<(Epoch, Epoch)>,
     pub epochs: BTreeMap<Epoch, Blocks>,
     undecoded: BTreeMap<Epoch, Fragments>,
 }
@@ -24,6 +26,7 @@ impl<'a> Survey<'a> {
             chosen,
             salt,
             progress: chosen.point.progress(),
+            extents: BTreeSet::new(),
             epochs: BTreeMap::new(),
             undecoded: BTreeMap::new(),
         }
@@ -62,6 +65,7 @@ impl<'a> Survey<'a> {
         let is_apart = self.chosen.is_apart(&lineage.unwrap_or_default(), progress, &tags);
         if !is_apart && self.chosen.has_all_of(progress) {
             self.progress.merge(progress);
+            self.extents.insert((progress.log_start, progress.durable));
         }
         if progress.log_id == history.log_id {
             log_start = log_start.max(progress.log_start);
