@@ -17,6 +17,8 @@ use ring::digest::SHA256_OUTPUT_LEN;
 use serde::{Deserialize, Serialize};
 
 const LISTS: u32 = 1 << 22;
+/// Only forged lists hold more receipts, and those might not fit in one object.
+const MOST_MERGED: usize = 1024;
 /// Stands for a result that is not known. Neither a typed value nor a reply of Redis can be read from it.
 const UNREADABLE: [u8; 1] = [u8::MAX];
 
@@ -168,6 +170,7 @@ pub(crate) fn write_keeping_receipts(
     if let Some(list) = ReceiptList::at(key)
         && let Some((_, stored)) = tx.read(key, Mode::Write)?
         && let (Ok(mut receipts), Ok(saved)) = (list.decode(&stored), list.decode(value))
+        && receipts.len() + saved.len() <= MOST_MERGED
     {
         for (saved, at) in saved {
             let Some((kept, stamp)) = receipts.iter_mut().find(|(kept, _)| kept.digest == saved.digest)

@@ -8,7 +8,7 @@
 
 use super::node::Node;
 use super::parts::{PartId, Parts, TOP};
-use super::root::{id_of, large_root};
+use super::root::{id_of, with_id};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::{Key, unless_spoiled};
@@ -42,7 +42,9 @@ pub(crate) fn salted(key: Key, kind: Kind, value: &[u8], salt: u64) -> Option<(O
         0 => PartId::new(0, id.number() ^ salt),
         collection => PartId::new(collection ^ salt, id.number()),
     };
-    let Some(id) = PartId::of(key) else { return id_of(kind, value).map(|id| (None, large_root(id ^ salt))) };
+    let Some(id) = PartId::of(key) else {
+        return id_of(kind, value).map(|id| (None, with_id(value, id ^ salt)));
+    };
     let list = (id.collection() == 0).then(|| Node::parse(value.into()).ok()).flatten();
     let value = list.map_or_else(|| value.into(), |list| encode(&Vec::from_iter(decode(&list).map(renamed))));
     Some((Some(renamed(id)), value))

@@ -146,6 +146,11 @@ pub(crate) fn large_root(id: u64) -> Bytes {
     Bytes::from(&bytes[..])
 }
 
+/// That root of a large collection, with another id. It is no longer, so it still fits beside its key.
+pub(super) fn with_id(root: &[u8], id: u64) -> Bytes {
+    Bytes::from(&large_root(id)[..root.len().min(LARGE_ROOT_BYTES)])
+}
+
 fn large(root: &[u8]) -> Option<u64> {
     Some(u64::from_be_bytes(*root.strip_prefix(&[LARGE])?.first_chunk()?)).filter(|&id| id != 0)
 }

@@ -18,6 +18,7 @@ use super::path::Target;
 use super::root::{Root, large_root};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
+use crate::encoding::keys::unless_spoiled;
 use crate::error::Result;
 use harbor_core::client::Mode;
 use std::collections::BTreeMap;
@@ -215,7 +216,7 @@ pub(super) fn remove_stale_names(
     parts.prefetch_parts(&Vec::from_iter(tops.iter().map(|&top| (top, Mode::Write))))?;
     let mut unfinished = Vec::new();
     for top in tops {
-        let node = parts.part(top, Mode::Write)?.and_then(|bytes| Node::parse(bytes).ok());
+        let node = unless_spoiled(parts.part(top, Mode::Write))?.and_then(|bytes| Node::parse(bytes).ok());
         if node.is_none_or(|node| node.header.tally <= 0) {
             continue;
         }

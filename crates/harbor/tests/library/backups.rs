@@ -314,3 +314,22 @@ fn a_backup_replaces_only_a_plain_file() {
     }
     assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 3);
 }
+
+/// A hub cannot refuse these, for each is a sound bucket.
+#[test]
+fn no_value_that_a_guest_can_store_outgrows_its_object_in_a_restore() {
+    let entry = |key: &[u8], envelope, value, hidden| Entry { key: key.into(), value, envelope, hidden };
+    let list = Envelope { kind: harbor::Kind::List, ..Envelope::default() };
+    let unpadded_root = entry(&vec![7; (1 << 20) - 32], list, vec![0xff; 9], false);
+    // Their number as a varint, and then each with its digest, and no expiry, kind or result.
+    let receipts = (0..28_672_u32).flat_map(|number| [&number.to_le_bytes()[..], &[0; 31]].concat());
+    let receipts = [0x80, 0xe0, 0x01].into_iter().chain(receipts).collect();
+    let unstamped_receipts = entry(&[7; 4], Envelope::default(), receipts, true);
+    let failed = [unpadded_root, unstamped_receipts].map(|entry| {
+        let cluster = one_node();
+        let restore = cluster.nodes[0].admin().restore(1);
+        restore.begin().unwrap();
+        (0..2).try_for_each(|_| restore.write(vec![entry.clone()])).and_then(|()| restore.finish()).is_err()
+    });
+    assert_eq!(failed, [false; 2]);
+}
