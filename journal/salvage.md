@@ -23,7 +23,7 @@ The highest view alone is wrong too, since a later leader may have passed over a
 Disks of another line are marked `apart`. Their fragments count only under a tag that the chosen history names, and what they say of the log's start is ignored. Naming only those disks gives their side.
 
 A history also forks if half the disks are put back and started, or founded anew ([333](bugs/333-salvage-mixes-two-histories.md)). So a disk or table is also `apart` if its Raft log has another lineage, if its view has a namesake in the history,
-or if it knows a durable epoch that the next recovery did not carry over. The history shows how far only the last recovery carried. For an earlier one the bound is the start of the view after it, so a short branch can go unmarked.
+or if it knows a durable epoch that the next recovery did not carry over. The history shows [how far each recovery carried](bugs/1131-salvage-misses-a-short-branch.md). Formats before 30 kept only the last. For their others the bound is the start of the view after it, so a short branch of that time can go unmarked.
 What such a source says of the log's start is therefore believed only if its last durable epoch is in the history's span of that source's own view.
 A table brings its own history, and is used only if both histories share a view that reaches the table's last epoch. Otherwise it is `apart` ([390](bugs/390-salvage-takes-a-table-of-a-short-branch.md)). Tables are used only if the log is not whole.
 

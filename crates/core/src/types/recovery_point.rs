@@ -30,6 +30,7 @@ pub struct History {
     pub(crate) log_start: Epoch,
     /// Each ends where the next begins. The last is that of the view that the recovery point opens, and has
     /// no end yet.
+    #[serde(with = "with_openings")]
     pub(crate) view_spans: Vec<ViewSpan>,
     /// Oldest first. All later epochs are coded for the recovery point's own members.
     pub(crate) rosters: Vec<Roster>,
@@ -42,6 +43,33 @@ pub(crate) struct ViewSpan {
     pub tag: ViewTag,
     pub first: Epoch,
     pub k: usize,
+    /// The first epoch after those that its recovery carried over. The last span's is the recovery point's `first_epoch`,
+    /// and formats before 30 kept no other.
+    #[serde(skip)]
+    pub opening: Option<Epoch>,
+}
+
+/// A span's opening is written after it, as a further span whose `k` is 0. No real one has that.
+mod with_openings {
+    use super::ViewSpan;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(spans: &[ViewSpan], serializer: S) -> Result<S::Ok, S::Error> {
+        let written =
+            |&span: &ViewSpan| [Some(span), span.opening.map(|first| ViewSpan { first, k: 0, ..span })];
+        Vec::from_iter(spans.iter().flat_map(written).flatten()).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<ViewSpan>, D::Error> {
+        let mut spans = Vec::<ViewSpan>::new();
+        for read in Vec::<ViewSpan>::deserialize(deserializer)? {
+            match spans.last_mut() {
+                Some(span) if read.k == 0 && read.tag == span.tag => span.opening = Some(read.first),
+                _ => spans.push(read),
+            }
+        }
+        Ok(spans)
+    }
 }
 
 /// An earlier membership. The view spans from the end of the roster before it, through epoch `last`, are coded for it.
@@ -139,6 +167,9 @@ impl RecoveryPoint {
         let ids = |members: &[Member]| Vec::from_iter(members.iter().map(|member| member.id));
         let (old, new, last) = (ids(&self.members), ids(members), before(view_span.first));
         let mut history = self.history.continued(log_start, view_span);
+        if let Some(own) = history.view_spans.iter_mut().find(|span| span.tag == self.history.tag()) {
+            own.opening = Some(self.first_epoch);
+        }
         if old != new && log_start <= last && history.roster_of(last).is_none() {
             history.rosters.push(Roster { members: old.clone(), last });
         }
@@ -170,7 +201,7 @@ impl RecoveryPoint {
 impl History {
     #[cfg(test)]
     pub(crate) fn begun_by(tag: ViewTag, shards: usize, k: usize) -> History {
-        let view_span = ViewSpan { tag, first: Epoch(1), k };
+        let view_span = ViewSpan { tag, first: Epoch(1), k, opening: None };
         History {
             log_id: view_span.tag,
             format: Format::NEWEST,

@@ -448,3 +448,11 @@ fn of_two_older_states_the_later_decides() {
     let salvaged = story.salvage(&disks, Vec::new()).unwrap();
     assert_eq!(["stack0", "stack1", "stack2"].map(|name| number(&salvaged, name)), [0, 7, 3]);
 }
+
+#[test]
+fn a_disk_of_a_short_branch_is_apart_though_later_views_have_followed() {
+    let (story, _) = forked([3, 8], [false, true]);
+    let findings = from_all_disks(&story).findings;
+    assert_eq!(Vec::from_iter(findings.disks.iter().map(|disk| disk.is_apart)), [false, false, true]);
+    assert!(!findings.is_complete());
+}

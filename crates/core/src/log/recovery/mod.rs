@@ -153,7 +153,8 @@ impl RecoveryCoordinator {
             return None;
         }
         self.has_proposed = true;
-        let view_span = ViewSpan { tag: ViewTag::of(view), first: plan.durable.next(), k: view.k };
+        let view_span =
+            ViewSpan { tag: ViewTag::of(view), first: plan.durable.next(), k: view.k, opening: None };
         let mut history = match &view.previous {
             Some(previous) if !plan.rewrite => previous.continued(plan.log_start, view_span, &view.members),
             _ => History {

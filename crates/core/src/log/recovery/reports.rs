@@ -340,7 +340,7 @@ mod tests {
             format: Format::NEWEST,
             shards: 1,
             log_start: first,
-            view_spans: vec![ViewSpan { tag, first, k: 1 }],
+            view_spans: vec![ViewSpan { tag, first, k: 1, opening: None }],
             rosters: Vec::new(),
             unheard: Default::default(),
         };

@@ -67,10 +67,11 @@ impl Chosen {
             log_id != history.log_id && (view >= history.log_id.view || lineage.is_foreign_to(&self.lineage));
         let is_namesake = |ours: ViewTag| tags.iter().any(|tag| tag.view == ours.view && *tag != ours);
         let has_namesake = spans.clone().any(|span| span.tag.view == view && is_namesake(span.tag));
-        // The next recovery carries over all that was durable. Only the last one still says how far it carried.
-        let after_next = spans.filter(|span| span.tag.view > view).nth(1);
-        let has_run_on =
-            view < last && durable >= after_next.map_or(self.point.first_epoch, |span| span.first);
+        // The next recovery carries over all that was durable. Where an older format has not kept how far, the start of the
+        // view after it is a bound.
+        let mut later = spans.filter(|span| span.tag.view > view);
+        let opening = later.next().and_then(|next| next.opening).or(later.next().map(|span| span.first));
+        let has_run_on = view < last && durable >= opening.unwrap_or(self.point.first_epoch);
         view > last
             || has_other_log
             || has_namesake
@@ -92,7 +93,9 @@ impl Chosen {
     /// what both have kept of the newest view that they share.
     pub fn last_shared(&self, theirs: &History) -> Option<Epoch> {
         self.point.history.spans(Epoch(0)).rev().find_map(|(ours, span)| {
-            let (_, their_span) = theirs.spans(Epoch(0)).find(|(it, _)| *it == ours)?;
+            let (_, their_span) = theirs
+                .spans(Epoch(0))
+                .find(|(it, _)| (it.tag, it.first, it.k) == (ours.tag, ours.first, ours.k))?;
             Some(span.last.min(their_span.last))
         })
     }
@@ -159,7 +162,10 @@ mod tests {
     #[test]
     fn nothing_is_believed_of_a_view_that_the_history_does_not_name() {
         let continued = |history: &History, log_start, view, first| {
-            history.continued(Epoch(log_start), ViewSpan { tag: tag(view), first: Epoch(first), k: 1 })
+            history.continued(
+                Epoch(log_start),
+                ViewSpan { tag: tag(view), first: Epoch(first), k: 1, opening: None },
+            )
         };
         let chosen = |history| {
             let point = RecoveryPoint { members: Vec::new(), first_epoch: Epoch(400), history };

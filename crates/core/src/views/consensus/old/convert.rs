@@ -72,8 +72,9 @@ impl Convert<RecoveryPoint> for OldRecoveryPoint {
     fn convert(self, format: u32) -> Option<RecoveryPoint> {
         let epoch = |number| (number <= LARGEST_COUNT).then_some(Epoch(number));
         let tag = |old: OldViewTag| ViewTag { view: ViewId(old.view), root: incarnation(old.root) };
-        let span =
-            |old: OldViewSpan| Some(ViewSpan { tag: tag(old.tag), first: epoch(old.first)?, k: old.k });
+        let span = |old: OldViewSpan| {
+            Some(ViewSpan { tag: tag(old.tag), first: epoch(old.first)?, k: old.k, opening: None })
+        };
         let OldHistory { log_id, shards, log_start, view_spans, unheard } = self.history;
         let history = History {
             log_id: tag(log_id),
