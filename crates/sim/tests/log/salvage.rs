@@ -456,3 +456,22 @@ fn a_disk_of_a_short_branch_is_apart_though_later_views_have_followed() {
     assert_eq!(Vec::from_iter(findings.disks.iter().map(|disk| disk.is_apart)), [false, false, true]);
     assert!(!findings.is_complete());
 }
+
+/// The next view logs those again, so in its history the copies' fragments of them are dead.
+#[test]
+fn the_last_writes_of_old_copies_are_salvaged_beside_a_newer_disk() {
+    for later_writes in [3, 600] {
+        let mut story = Story::with(small_log(three_cells()));
+        story.commit(NodeId(0), txn().set("tide", 1));
+        story.run_for(ms(100));
+        story.commit(NodeId(0), txn().set("tide", 2).set("ship", 7));
+        cut_all_power(&mut story);
+        let mut disks = story.save_disks(&story.nodes());
+        start_all(&mut story);
+        story.settle();
+        (0..later_writes).for_each(|_| _ = story.commit(NodeId(1), txn().add("berth", 1).padded_to(300)));
+        disks.extend(story.save_disks(&[NodeId(3)]));
+        let salvaged = story.salvage(&disks, Vec::new()).unwrap();
+        assert_eq!(["tide", "ship"].map(|name| number(&salvaged, name)), [2, 7], "{:?}", salvaged.findings);
+    }
+}

@@ -67,16 +67,30 @@ impl Chosen {
             log_id != history.log_id && (view >= history.log_id.view || lineage.is_foreign_to(&self.lineage));
         let is_namesake = |ours: ViewTag| tags.iter().any(|tag| tag.view == ours.view && *tag != ours);
         let has_namesake = spans.clone().any(|span| span.tag.view == view && is_namesake(span.tag));
-        // The next recovery carries over all that was durable. Where an older format has not kept how far, the start of the
-        // view after it is a bound.
-        let mut later = spans.filter(|span| span.tag.view > view);
-        let opening = later.next().and_then(|next| next.opening).or(later.next().map(|span| span.first));
-        let has_run_on = view < last && durable >= opening.unwrap_or(self.point.first_epoch);
+        // The next recovery carries over all that was durable.
+        let has_run_on = view < last && durable >= self.opening_after(view);
         view > last
             || has_other_log
             || has_namesake
             || has_run_on
             || view > ViewId(0) && era(view) != era(last)
+    }
+
+    /// The first epoch that was not carried over from that view. Where an older format has not kept that, the start of the
+    /// next view but one is a bound.
+    fn opening_after(&self, view: ViewId) -> Epoch {
+        let mut later = self.point.history.view_spans.iter().filter(|span| span.tag.view > view);
+        let opening = later.next().and_then(|next| next.opening).or(later.next().map(|span| span.first));
+        opening.unwrap_or(self.point.first_epoch)
+    }
+
+    /// The epochs before this one have the same numbers in that older history as in this.
+    pub fn parting_from(&self, older: &History) -> Epoch {
+        if older.log_id == self.point.history.log_id {
+            self.opening_after(older.tag().view)
+        } else {
+            Epoch(0)
+        }
     }
 
     /// Whether all that a source has `seen` to be durable lies in this history, if it is not apart. A later view may have

@@ -22,7 +22,7 @@ use crate::types::disk::File;
 use crate::types::messages::Lineage;
 use crate::types::quorum::largest_minority;
 use crate::types::recovery_point::{Progress, RecoveryPoint};
-use crate::types::{NodeId, ObjectId, Value};
+use crate::types::{NodeId, ObjectId, Value, ViewId};
 use crate::views::saved::SavedLog;
 use lineage::{Chosen, Lines};
 use replay::{Merger, Replayed};
@@ -96,8 +96,9 @@ impl Wreck {
         let from_tables = self.tables.iter().map(|saved| (&saved.recovery_point, &saved.lineage));
         let (chosen, expected) = lines.choose(from_tables, &self.listed).ok_or(SalvageError::NoHistory)?;
 
+        let views = BTreeSet::from_iter(histories.iter().map(|(_, it)| it.point.history.tag().view));
         let Followed { mut replayed, progress, disks, tables } =
-            self.follow(&chosen, &lineages, &mut read)?;
+            self.follow(&chosen, &lineages, &views, &mut read)?;
 
         histories.retain(|&(disk, _)| !disks[disk].is_apart);
         self.disks
@@ -114,7 +115,10 @@ impl Wreck {
         let older = BTreeMap::from_iter(older.map(|it| (it.point.history.tag().view, it)));
         for (_, history) in older.range(..chosen.point.history.tag().view).rev() {
             if replayed.lacks_a_beginning() {
-                replayed.fall_back_on(self.follow(history, &lineages, &mut read)?.replayed);
+                replayed.fall_back_on(
+                    self.follow(history, &lineages, &views, &mut read)?.replayed,
+                    chosen.parting_from(&history.point.history),
+                );
             }
         }
 
@@ -126,10 +130,12 @@ impl Wreck {
         Ok(Salvaged { findings, objects: replayed.into_objects() })
     }
 
+    /// `views` are those whose own histories are at hand. Only such a history has all that a disk of its view holds.
     fn follow(
         &mut self,
         chosen: &Chosen,
         lineages: &[Option<Lineage>],
+        views: &BTreeSet<ViewId>,
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
     ) -> Result<Followed, SalvageError> {
         let (mut survey, mut disks) = (Survey::new(chosen, self.disk_salt), Vec::new());
@@ -145,8 +151,10 @@ impl Wreck {
         }
         let mut replay = Merger::new(chosen, survey.progress);
         let tables = Vec::from_iter(self.tables.iter_mut().map(|saved| replay.offer(saved)));
+        let counts = |view| view == chosen.point.history.tag().view || !views.contains(&view);
+        let extents = survey.extents.into_iter().filter_map(|(view, extent)| counts(view).then_some(extent));
         Ok(Followed {
-            replayed: replay.run(survey.epochs, survey.extents),
+            replayed: replay.run(survey.epochs, extents.collect()),
             progress: survey.progress,
             disks,
             tables,

@@ -190,11 +190,13 @@ impl Replayed {
         self.whole.iter().all(|shards| shards.contains(&false))
     }
 
-    /// Takes such objects from an earlier state of the same cluster.
-    pub fn fall_back_on(&mut self, older: Replayed) {
-        for (object, known) in older.latest.0 {
-            if !self.whole.iter().any(|shards| shards[object.shard(shards.len())]) {
-                self.latest.0.entry(object).or_insert(known);
+    /// Takes such objects from an earlier state of the same cluster. Its last epochs before the `parting` were logged again
+    /// by a later view, and may be in a gap there, so its values from those may be the newest too.
+    pub fn fall_back_on(&mut self, older: Replayed, parting: Epoch) {
+        for (object, (epoch, value)) in older.latest.0 {
+            let is_settled = self.whole.iter().any(|shards| shards[object.shard(shards.len())]);
+            if !is_settled && (epoch <= parting || !self.latest.0.contains_key(&object)) {
+                self.latest.note(object, epoch, value);
             }
         }
         self.whole.extend(older.whole);

@@ -6,7 +6,7 @@ use crate::log::fragments::{Blocks, Decoding, Fragments};
 use crate::log::store::{LogMarks, Remains};
 use crate::types::messages::Lineage;
 use crate::types::recovery_point::{Coverage, Progress};
-use crate::types::{Epoch, NodeId};
+use crate::types::{Epoch, NodeId, ViewId};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct Survey<'a> {
@@ -14,8 +14,8 @@ pub(super) struct Survey<'a> {
     salt: u32,
     /// The most that any disk knows of this history.
     pub progress: Progress,
-    /// Where each disk of this history takes the log to start, and the last epoch that it knows to be durable.
-    pub extents: BTreeSet<(Epoch, Epoch)>,
+    /// For each disk of this history: its view, where it takes the log to start, and the last epoch that it knows to be durable.
+    pub extents: BTreeSet<(ViewId, (Epoch, Epoch))>,
     pub epochs: BTreeMap<Epoch, Blocks>,
     undecoded: BTreeMap<Epoch, Fragments>,
 }
@@ -65,7 +65,7 @@ impl<'a> Survey<'a> {
         let is_apart = self.chosen.is_apart(&lineage.unwrap_or_default(), progress, &tags);
         if !is_apart && self.chosen.has_all_of(progress) {
             self.progress.merge(progress);
-            self.extents.insert((progress.log_start, progress.durable));
+            self.extents.insert((progress.view, (progress.log_start, progress.durable)));
         }
         if progress.log_id == history.log_id {
             log_start = log_start.max(progress.log_start);
