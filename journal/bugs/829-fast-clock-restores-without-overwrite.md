@@ -6,7 +6,7 @@
 
 **How it showed.** All keys had an expiry, and the node that took the command was past it. The restore went ahead, and the old keys were alive beside the backup's.
 
-**Cause.** `holds_keys` judged expiry by its own clock, outside any transaction, so nothing made its verdict true.
+**Cause.** The look for keys judged expiry by its own clock, outside any transaction, so nothing made its verdict true.
 
 **Fix.** A key counts for as long as it is stored. The other way was to delete such keys first, but then a restore without `--overwrite` would destroy keys that are alive.
 

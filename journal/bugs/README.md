@@ -425,6 +425,7 @@ At e4d223f it was busy during the first two.
 | [812](812-replaced-directory-loses-writes.md) | A lone node goes on acknowledging into a directory that was replaced | fixed |
 | [813](813-backup-replaces-a-link-or-a-device.md) | `backup` to a pipe, a device or a link says "Saved", and replaces that name | fixed |
 | [814](814-renamed-collection-stops-every-salvage.md) | One renamed collection stops every salvage | fixed |
+| [815](815-salvage-drops-keys-of-old-copies.md) | A salvage drops keys that its sources hold | fixed |
 | [816](816-restore-deletes-a-live-key.md) | `restore --overwrite` deletes a live key whose namesake in the file has expired | fixed |
 | [817](817-or-else-keeps-a-retried-write.md) | Python's `or_else` commits the writes of an alternative that retried | fixed |
 | [818](818-extend-keeps-the-callers-buffer.md) | Python's `Map.extend` stores a reused buffer's last contents under every key | fixed |
@@ -500,6 +501,11 @@ At e4d223f it was busy during the first two.
 | [1012](1012-two-members-are-too-large-to-draw.md) | After a long range is removed, two members are too large for `ZRANDMEMBER` | open |
 | [1013](1013-scripts-garbage-counts-as-memory.md) | A script's garbage counts against its 64 MiB | open |
 | [1014](1014-scripts-lower-the-argument-limit.md) | Other scripts lower the number of arguments that `redis.call` takes | open |
+| [1020](1020-finished-restore-is-called-unfinished.md) | A restore that has ended is called unfinished | fixed |
+| [1021](1021-tokens-of-an-aborted-restore.md) | Tokens of an aborted restore outlive `FLUSHALL`, and swallow writes | fixed |
+| [1022](1022-two-backups-pass-for-one.md) | Two backups pass for one, if their values carry their own CRC-32 | fixed |
+| [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
+| [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |
 | [1200](1200-change-of-members-spends-the-spare-disk.md) | During a change of members, an even cluster has no disk to spare | open |
 | [1201](1201-flushall-is-not-atomic.md) | `FLUSHALL` is not atomic | open |
 | [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | open |

@@ -152,6 +152,10 @@ pub(super) fn stamps(key: Key, envelope: Envelope, value: &[u8]) -> Vec<Stamp> {
     }
 }
 
+pub(crate) fn holds_receipts(key: Key) -> bool {
+    ReceiptList::at(key).is_some() || is_of_one_token(key)
+}
+
 /// Whether it is the key of a spilled result, or of a receipt of Redis.
 fn is_of_one_token(key: Key) -> bool {
     if key.hidden { key.name.len() == SHA256_OUTPUT_LEN } else { key.name.starts_with(REDIS_RECEIPTS) }

@@ -9,8 +9,8 @@
 use super::file::Contents;
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
-use crate::api::own_keys::OWN_KEYS;
-use crate::api::receipts::write_keeping_receipts;
+use crate::api::own_keys::{ABORTED, OWN_KEYS};
+use crate::api::receipts::{holds_receipts, write_keeping_receipts};
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::retention::Stamp;
 use crate::api::scan::Listing;
@@ -40,7 +40,7 @@ pub enum Obstacle {
     /// It holds keys already. One that has expired counts until it is swept.
     #[error("the cluster already holds keys, and a mixture would be no state that ever existed")]
     Keys,
-    /// The restore of another backup is unfinished.
+    /// The restore of another backup is unfinished, or an aborted one may have left tokens.
     #[error(
         "the cluster already holds part of another backup, and a mixture would be no state that ever existed"
     )]
@@ -75,7 +75,7 @@ pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, overwrite: bool) -> 
     match lack {
         None if !overwrite => match unfinished(harbor)? {
             Some(backup) => Ok((backup != contents.id).then_some(Obstacle::AnotherRestore)),
-            None => Ok(holds_keys(harbor)?.then_some(Obstacle::Keys)),
+            None => stored_obstacle(harbor),
         },
         obstacle => Ok(obstacle),
     }
@@ -95,7 +95,10 @@ pub(crate) fn abort(harbor: &Harbor, order: RestoreOrder) -> Result<bool> {
         marker.end_loading(tx)?;
         let aborting = match marker.phase {
             Phase::Closing => tx.write(MARKER, None).map(|()| None),
-            _ => Marker { phase: Phase::Aborting, ..marker }.write(tx).map(Some),
+            _ => {
+                tx.write(ABORTED, Some((Envelope::default(), &[])))?;
+                Marker { phase: Phase::Aborting, ..marker }.write(tx).map(Some)
+            }
         };
         Ok((true, aborting?))
     });
@@ -149,17 +152,17 @@ impl Attempt {
         // Once this has committed, the views before the announcement are over.
         let marker = Marker::transaction(harbor, Mode::Write).run(read_marker)?;
         let marker = marker.filter(|marker| marker.salt == salt).ok_or(Error::RestoreEnded)?;
-        let mut next = Some(Phase::Loading);
+        let mut obstacle = None;
         match marker.phase {
             // A client, or a whole restore, may have written since `obstacle` looked.
-            Phase::Closing if !overwrite && holds_keys(harbor)? => next = None,
+            Phase::Closing if !overwrite => obstacle = stored_obstacle(harbor)?,
             Phase::Closing | Phase::Loading => {}
             Phase::Replacing => delete_orphans(harbor, marker)?,
             Phase::Aborting => return Err(Error::RestoreEnded),
         }
-        match marker.advance(harbor, next)? {
+        match marker.advance(harbor, obstacle.is_none().then_some(Phase::Loading))? {
             Some(now) if (now.salt, now.phase) == (salt, Phase::Loading) => Ok(Ok(Attempt(salt))),
-            None if next.is_none() => Ok(Err(Obstacle::Keys)),
+            None => obstacle.map(Err).ok_or(Error::RestoreEnded),
             _ => Err(Error::RestoreEnded),
         }
     }
@@ -226,6 +229,7 @@ impl Attempt {
         let Attempt(salt) = self;
         let finish = move |tx: &mut Tx| {
             Marker::loading(tx, salt)?.end_loading(tx)?;
+            tx.write(ABORTED, None)?;
             tx.write(MARKER, None)
         };
         let transaction = Marker::transaction(harbor, Mode::Write);
@@ -270,17 +274,20 @@ fn lack_of_memory(harbor: &Harbor, bytes: u64) -> Option<Obstacle> {
 }
 
 /// A key counts until it is deleted, for this node's clock may be alone in taking it for expired.
-fn holds_keys(harbor: &Harbor) -> Result<bool> {
-    let mut next = Some(0);
+/// Tokens count only after an aborted restore, which may have left some whose writes never happened here.
+fn stored_obstacle(harbor: &Harbor) -> Result<Option<Obstacle>> {
+    let (mut next, mut was_aborted, mut has_tokens) = (Some(0), false, false);
     let is_key = |entry: &Entry| entry.is_users() && entry.envelope.kind != Kind::Placeholder;
     while let Some(cursor) = next {
         let page = harbor.live_page(cursor, 1000, Listing::Everything)?;
         if page.entries.iter().any(is_key) {
-            return Ok(true);
+            return Ok(Some(Obstacle::Keys));
         }
+        was_aborted |= page.entries.iter().any(|entry| entry.as_key() == ABORTED);
+        has_tokens |= page.entries.iter().any(|entry| holds_receipts(entry.as_key()));
         next = page.cursor;
     }
-    Ok(false)
+    Ok((was_aborted && has_tokens).then_some(Obstacle::AnotherRestore))
 }
 
 #[cfg(test)]
@@ -296,7 +303,7 @@ mod tests {
         let envelope = Envelope { expires: Some(1), ..Envelope::default() };
         let lease = Entry { key: "lease".into(), value: Vec::new(), envelope, hidden: false };
         attempt.write(&node, vec![lease]).unwrap();
-        assert!(holds_keys(&node).unwrap());
+        assert_eq!(stored_obstacle(&node).unwrap(), Some(Obstacle::Keys));
     }
 
     #[cfg(feature = "simulation")]

@@ -11,6 +11,7 @@
 use crate::api::Entry;
 use crate::error::{Error, Result};
 use harbor_core::Format;
+use ring::digest;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 
@@ -48,11 +49,18 @@ pub(super) struct Decoder<R> {
     source: R,
     checksum: u32,
     offset: u64,
+    digest: digest::Context,
 }
 
 impl<R: Read> Decoder<R> {
     pub fn new(source: R) -> Result<Decoder<R>> {
-        let mut decoder = Decoder { format: Format::FIRST, source, checksum: 0, offset: 0 };
+        let mut decoder = Decoder {
+            format: Format::FIRST,
+            source,
+            checksum: 0,
+            offset: 0,
+            digest: digest::Context::new(&digest::SHA256),
+        };
         let line = Vec::from_iter(
             (0..MAGIC.len() + 10).map_while(|_| decoder.take(1).ok()?.pop().filter(|&byte| byte != b'\n')),
         );
@@ -83,9 +91,9 @@ impl<R: Read> Decoder<R> {
         }
     }
 
-    /// Of all that has been read.
+    /// Of all that has been read. The checksum would not do: a value that ends with its own leaves that unchanged.
     pub fn fingerprint(&self) -> u64 {
-        self.offset << 32 | u64::from(self.checksum)
+        u64::from_le_bytes(*self.digest.clone().finish().as_ref().first_chunk().expect("8 of 32"))
     }
 
     fn take_number(&mut self) -> Result<u32> {
@@ -99,6 +107,7 @@ impl<R: Read> Decoder<R> {
         if bytes.len() < length as usize {
             return Err(unusable(format!("it is cut short, at byte {}", self.offset)));
         }
+        self.digest.update(&bytes);
         Ok(bytes)
     }
 }

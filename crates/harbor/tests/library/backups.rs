@@ -333,3 +333,32 @@ fn no_value_that_a_guest_can_store_outgrows_its_object_in_a_restore() {
     });
     assert_eq!(failed, [false; 2]);
 }
+
+#[test]
+fn the_tokens_that_an_aborted_restore_has_left_are_part_of_another_backup() {
+    let (old, new, dir) = (one_node(), one_node(), tempfile::tempdir().unwrap());
+    let (old, new, monday) = (&old.nodes[0], &new.nodes[0], dir.path().join("monday"));
+    let contents = old.admin().save_backup(&monday).unwrap();
+    old.transaction().token("invoice").run(|tx| add(tx, "balance", 10)).unwrap();
+    let obstacle = || new.admin().restore(contents.id).obstacle(contents, false).unwrap();
+    for writes_the_token in [false, true] {
+        let (restore, mut tuesday) = (new.admin().restore(1), entries(old));
+        tuesday.retain(|entry| entry.hidden && writes_the_token);
+        restore.begin().and_then(|()| restore.write(tuesday)).unwrap();
+        new.admin().abort_restore().unwrap();
+        assert_eq!(obstacle(), writes_the_token.then_some(Obstacle::AnotherRestore));
+    }
+    new.admin().restore_backup(&monday, true).unwrap();
+    assert_eq!(obstacle(), None);
+}
+
+#[test]
+fn backups_whose_values_carry_their_own_checksums_have_different_ids() {
+    let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
+    let [monday, tuesday] = [b"mon", b"tue"].map(|day| {
+        let record = [&day[..], &crc32fast::hash(day).to_le_bytes()].concat();
+        cluster.nodes[0].atomically(move |tx| tx.set_raw("berth", &record)).unwrap();
+        cluster.nodes[0].admin().save_backup(dir.path().join("backup")).unwrap().id
+    });
+    assert_ne!(monday, tuesday);
+}

@@ -25,6 +25,9 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 10_000;
 const LONGEST_STEP: Duration = Duration::from_secs(3600);
 const UNFINISHED: &str = "the restore is unfinished, and the cluster refuses clients until you run it again, \
                           or `harbor restore --abort`";
+const MAY_HAVE_ENDED: &str = "all of the backup is written, but the last step got no answer, so clients may be served \
+                              already. Do not restore again, which would undo their writes. `harbor restore --abort` \
+                              lets them in to the whole backup, and does nothing if they are in";
 
 /// Each may be repeated, so any failure is met by trying again.
 #[derive(Serialize, Deserialize)]
@@ -63,10 +66,7 @@ pub async fn restore(
             bail!("nothing was written: {obstacle}. Raise the limit")
         }
         StepOutcome::Refused(obstacle) => bail!("{obstacle}. Restore into a new cluster, or add --overwrite"),
-        StepOutcome::Begun(attempt) => match load(client, file, contents.id, attempt, progress).await {
-            Err(error) if matches!(error.downcast_ref(), Some(Error::RestoreEnded)) => Err(error),
-            loaded => loaded.context(UNFINISHED),
-        },
+        StepOutcome::Begun(attempt) => load(client, file, contents.id, attempt, progress).await,
         _ => Err(Error::RestoreEnded.into()),
     }
 }
@@ -100,6 +100,34 @@ async fn load(client: &Client, file: &Path, id: u64, attempt: Attempt, progress:
         }
         Ok(())
     };
+    load_by(take, file, id, attempt, progress).await
+}
+
+/// Its error says what the operator is to do.
+async fn load_by(
+    take: impl AsyncFn(RestoreStep) -> Result<()>,
+    file: &Path,
+    id: u64,
+    attempt: Attempt,
+    progress: impl Fn(u64),
+) -> Result<()> {
+    let advise = |advice| {
+        move |error: anyhow::Error| match error.downcast_ref() {
+            Some(Error::RestoreEnded) => error,
+            _ => error.context(advice),
+        }
+    };
+    write_all(&take, file, id, attempt, progress).await.map_err(advise(UNFINISHED))?;
+    take(RestoreStep::FinishAttempt(attempt)).await.map_err(advise(MAY_HAVE_ENDED))
+}
+
+async fn write_all(
+    take: &impl AsyncFn(RestoreStep) -> Result<()>,
+    file: &Path,
+    id: u64,
+    attempt: Attempt,
+    progress: impl Fn(u64),
+) -> Result<()> {
     let write = |entries: Vec<Entry>| {
         let (bytes, take, progress) = (entries.iter().map(Entry::size).sum(), &take, &progress);
         (bytes, async move { take(RestoreStep::WriteIn(attempt, entries)).await.map(|()| progress(bytes)) })
@@ -111,8 +139,7 @@ async fn load(client: &Client, file: &Path, id: u64, attempt: Attempt, progress:
         Ok(write(entries))
     });
     run_paced(writes, PACE).await?;
-    run_paced(frames(roots).map(|entries| Ok(write(entries))), PACE).await?;
-    take(RestoreStep::FinishAttempt(attempt)).await
+    run_paced(frames(roots).map(|entries| Ok(write(entries))), PACE).await
 }
 
 /// Each write comes with its size. One always runs, and more while their bytes are no more than were written in the last `pace`.
@@ -255,6 +282,27 @@ mod tests {
     fn finish(node: &Harbor, attempt: Attempt) {
         let outcome = take(node, &encode(CONTENTS.id, RestoreStep::FinishAttempt(attempt)));
         assert!(matches!(outcome, StepOutcome::Taken));
+    }
+
+    #[test]
+    fn a_restore_is_to_be_run_again_only_if_clients_are_certainly_shut_out() {
+        let dir = tempfile::tempdir().unwrap();
+        let (node, file) = (&Harbor::open(dir.path().join("node")).unwrap(), dir.path().join("backup"));
+        node.atomically(|tx| tx.set_raw("berth", "Aurora")).unwrap();
+        let id = node.admin().save_backup(&file).unwrap().id;
+        for loses_the_last_answer in [false, true] {
+            let take_step = async |step| {
+                let is_last = matches!(step, RestoreStep::FinishAttempt(_));
+                take(node, &encode(id, step));
+                anyhow::ensure!(is_last != loses_the_last_answer, "no answer");
+                Ok(())
+            };
+            let loading = load_by(take_step, &file, id, begun(node, &request(node, begin)), drop);
+            let advice = futures_util::FutureExt::now_or_never(loading).unwrap().unwrap_err().to_string();
+            let is_unfinished = node.admin().unfinished_restore().unwrap().is_some();
+            assert_eq!(advice, if is_unfinished { UNFINISHED } else { MAY_HAVE_ENDED });
+            assert_ne!(is_unfinished, loses_the_last_answer);
+        }
     }
 
     /// A megabyte at 15 kB/s, with a millisecond for each second.
