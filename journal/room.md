@@ -26,6 +26,7 @@ A rewrite frees nothing until it is over. Bugs [860](bugs/860-an-interrupted-rew
 ## What is left
 - A node whose disk is empty or far behind asks for too little at its start, and so do all if k falls because members are written off. The root then makes the upgrade wait for room, but the way back is shut.
 - An upgrade goes on if a write quorum has room. Any other member then fills its disk, and stops.
+- A checkpoint goes [in slices](bugs/1120-a-checkpoint-for-new-members-fills-the-disks.md) by the room on its home's own disk. Members with far less can still fill theirs.
 - Another program can take the space after the check. Nodes in separate containers on one file system do not see that they share it.
 
 ## What we got wrong

@@ -69,7 +69,7 @@ pub enum Op {
 
 pub const YES: u8 = 1;
 
-/// Says by how many bytes this node's files may grow. It is asked only in a view that may have to log the state afresh.
+/// Says by how many bytes this node's files may grow. It is asked only when much of the state may have to be logged again.
 pub type Gauge = Box<dyn Fn() -> u64 + Send>;
 
 /// The room that a member must have before a recovery sends it so many bytes. The slack is for records' heads and padding,

@@ -10,8 +10,8 @@ const COPY: u64 = OBJECTS as u64 * VALUE_BYTES;
 const SEGMENT: u64 = 128 << 10;
 const STAYERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
-/// Five members are told to become three, which takes a rewrite. Returns what the first one's disk held.
-fn shrinking(free_bytes: [u64; 3]) -> (Story, u64) {
+/// Five members are told to become fewer. Three take a rewrite, and four a checkpoint. Returns what the first disk held.
+fn shrinking(members: u16, free_bytes: [u64; 3]) -> (Story, u64) {
     let mut story = Story::with(Setup::new(5).with(|settings| settings.limits.segment_bytes = SEGMENT));
     for n in 0..OBJECTS {
         story.commit(NodeId(0), txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
@@ -22,7 +22,7 @@ fn shrinking(free_bytes: [u64; 3]) -> (Story, u64) {
         story.set_disk_capacity(node, Some(capacity));
     }
     let (leader, held) = (story.leader().expect("there is a leader"), story.disk_bytes(STAYERS[0]));
-    story.command(leader, Command::Remove(vec![NodeId(3), NodeId(4)]));
+    story.command(leader, Command::Remove((members..5).map(NodeId).collect()));
     (story, held)
 }
 
@@ -36,7 +36,7 @@ fn ends_with_three_sound_members(story: &mut Story) {
 
 #[test]
 fn bug_860_power_cuts_within_a_rewrite_do_not_raise_its_peak() {
-    let (mut story, _) = shrinking([COPY * 4 / 3; 3]);
+    let (mut story, _) = shrinking(3, [COPY * 4 / 3; 3]);
     let log_bytes = |story: &Story| story.node(STAYERS[0]).expect("its disk has filled").log_bytes();
     let old = log_bytes(&story);
     for _ in 0..8 {
@@ -51,7 +51,7 @@ fn bug_860_power_cuts_within_a_rewrite_do_not_raise_its_peak() {
 
 #[test]
 fn bug_861_a_rewrite_that_cannot_fit_waits_for_room_while_the_old_members_serve() {
-    let (mut story, held) = shrinking([COPY * 9 / 10, COPY * 9 / 10, 2 * COPY]);
+    let (mut story, held) = shrinking(3, [COPY * 9 / 10, COPY * 9 / 10, 2 * COPY]);
     let names_the_short = |story: &Story| {
         assert!(story.nodes().into_iter().all(|node| story.is_up(node)), "a disk has filled");
         let mut troubles = story.nodes().into_iter().filter_map(|node| status(story, node).trouble);
@@ -67,4 +67,18 @@ fn bug_861_a_rewrite_that_cannot_fit_waits_for_room_while_the_old_members_serve(
     STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, None));
     ends_with_three_sound_members(&mut story);
     assert!(!names_the_short(&story));
+}
+
+#[test]
+fn bug_1120_the_data_is_coded_for_new_members_with_no_room_for_a_whole_copy() {
+    let (mut story, _) = shrinking(4, [COPY / 3; 3]);
+    story.run_until("the whole log is coded for four", |story| {
+        assert!(STAYERS.iter().all(|&node| story.is_up(node)), "a disk has filled");
+        let is_done =
+            |&node: &NodeId| story.serves_newest(node) && status(story, node).earlier_members.is_empty();
+        story.view().members.len() == 4 && STAYERS.iter().all(is_done)
+    });
+    await_members(&mut story, 4);
+    power_cycle(&mut story);
+    (0..OBJECTS).for_each(|n| story.expect(&format!("stack{n}"), n + 1));
 }

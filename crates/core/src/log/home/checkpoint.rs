@@ -62,6 +62,8 @@ pub(in crate::log) struct TrimTarget {
     pub members_since: Epoch,
     /// Once the log is trimmed to this epoch, all members are caught up, and all of it is coded for them.
     needed: Epoch,
+    /// A log start, and how far toward `needed` the next checkpoint may go from there, if disk space is short.
+    slice: Option<(Epoch, Option<Epoch>)>,
     /// Whether so many are not caught up that a few more failures would stop the cluster.
     urgent: bool,
 }
@@ -90,8 +92,8 @@ impl Checkpointer {
             return Vec::new();
         }
         // An entry that belongs to an epoch before the target would be trimmed with it.
-        let targets =
-            [trim.target, trim.needed].into_iter().filter(|&target| target <= replica.through.next());
+        let needed = trim.slice.and_then(|(_, end)| end).map_or(trim.needed, |end| end.min(trim.needed));
+        let targets = [trim.target, needed].into_iter().filter(|&target| target <= replica.through.next());
         if let Some(target) = targets.max().filter(|&target| target > self.log_start) {
             self.checkpoint.get_or_insert_with(|| Checkpoint::to(target));
         }
@@ -166,9 +168,14 @@ impl TrimTarget {
         self.logged = ledger.logged;
         self.needed = cluster.needs.unwrap_or_default().max(self.members_since);
         self.urgent = 4 * usize::from(cluster.needy) >= view.f();
-        let log_start = Some(store.synced_progress().log_start);
-        if self.excess > 0.0 && self.chosen_at != log_start {
-            self.chosen_at = log_start;
+        let log_start = store.synced_progress().log_start;
+        if self.needed <= log_start {
+            self.slice = None;
+        } else if self.slice.is_none_or(|(from, _)| from != log_start) {
+            self.slice = Some((log_start, store.furthest_trim(cx, table_bytes / view.k as u64)));
+        }
+        if self.excess > 0.0 && self.chosen_at != Some(log_start) {
+            self.chosen_at = Some(log_start);
             let over = |log_bytes: u64| (log_bytes as f64 - 0.875 * budget) as u64;
             let targets =
                 [store.log_start_to_free(over(store.log_bytes())), ledger.log_start_to_free(over(sent))];

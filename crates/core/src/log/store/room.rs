@@ -5,6 +5,7 @@
 use super::FragmentStore;
 use super::record::Key;
 use crate::context::Context;
+use crate::types::Epoch;
 use crate::types::recovery_point::{History, Progress, ViewTag};
 use std::collections::BTreeSet;
 
@@ -17,7 +18,18 @@ impl FragmentStore {
 
     /// How many bytes it can store after [`FragmentStore::free_dead`].
     pub fn room(&self, cx: &Context, history: &History, current: ViewTag) -> u64 {
-        let kept = self.index.iter().filter(|&(&key, _)| !is_dead(key, history, current, self.progress()));
+        self.room_beside(cx, |key| !is_dead(key, history, current, self.progress()))
+    }
+
+    /// The furthest that one checkpoint should move the log's start, if there is no room for a whole copy of `share` bytes. It
+    /// may take a third of the room: in a live view as much again may go unused in segments, and transactions write too.
+    pub fn furthest_trim(&self, cx: &Context, share: u64) -> Option<Epoch> {
+        let slice = self.room_beside(cx, |_| true) / 3;
+        (slice < share.min(self.log_bytes)).then(|| self.log_start_to_free(slice.max(1)))
+    }
+
+    fn room_beside(&self, cx: &Context, is_kept: impl Fn(Key) -> bool) -> u64 {
+        let kept = self.index.iter().filter(|&(&key, _)| is_kept(key));
         let kept = BTreeSet::from_iter(kept.map(|(_, place)| place.segment));
         let in_use: u64 = kept.into_iter().filter_map(|segment| self.segments.len_in_use(segment)).sum();
         (cx.free_space)().saturating_add(self.segments.bytes() - in_use)
@@ -34,7 +46,7 @@ fn is_dead((tag, epoch): Key, history: &History, current: ViewTag, on_disk: Prog
 mod tests {
     use super::*;
     use crate::types::settings::Settings;
-    use crate::types::{Epoch, Incarnation, NodeId, Time, ViewId};
+    use crate::types::{Incarnation, NodeId, Time, ViewId};
     use std::sync::Arc;
 
     const SEGMENT: u64 = 256 << 10;
