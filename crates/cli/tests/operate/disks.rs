@@ -126,29 +126,28 @@ fn every_acknowledged_write_was_flushed_when_a_hub_flushes_for_its_members() {
 
 #[test]
 fn a_write_outlasts_a_power_cut_though_its_file_was_just_defragmented() {
-    defragment_and_cut_the_power(false);
+    defragment_and_cut_the_power(false, &[]);
 }
 
 #[test]
 fn a_write_that_a_hub_flushed_outlasts_defragmenting_and_a_power_cut() {
-    defragment_and_cut_the_power(true);
+    defragment_and_cut_the_power(true, &[]);
 }
 
 /// As with ext4's `fast_commit` on older kernels.
 #[test]
 fn a_write_outlasts_defragmenting_and_a_power_cut_though_fsync_commits_no_move() {
-    if VolatileDisks::new(0).is_some() {
-        feign_calls(&[libc::SYS_fsync]);
-        defragment_and_cut_the_power(false);
-    }
+    defragment_and_cut_the_power(false, &[libc::SYS_fsync]);
 }
 
 /// As with ext4's journal on another device, on older kernels.
 #[test]
 fn a_write_that_makes_a_segment_grow_outlasts_a_power_cut_though_its_files_syncs_flush_nothing() {
     let Some(mut disks) = VolatileDisks::new(1) else { return };
-    feign_calls(&[libc::SYS_fsync, libc::SYS_fdatasync]);
     let (cluster, cargo) = (three_nodes_on_one(&disks, false), "x".repeat(900_000));
+    feign_calls(&[libc::SYS_fsync, libc::SYS_fdatasync]);
+    cluster.run("cluster down");
+    cluster.run("cluster up");
     cluster.redis::<()>(0, &format!("MSET hold:1 {cargo} hold:2 {cargo} hold:3 {cargo}")).unwrap();
     power_cycle(&mut disks, &cluster);
     assert_eq!(cluster.redis::<usize>(0, "STRLEN hold:3").unwrap(), cargo.len());
@@ -220,10 +219,11 @@ fn defragment_beneath_an_overlay(mut disks: VolatileDisks) {
     assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Aurora");
 }
 
-/// The hub's own copy is erased, as one of three may be.
-fn defragment_and_cut_the_power(shared_flushes: bool) {
+/// The hub's own copy is erased, as one of three may be. From the second round on, the `feigned` calls do nothing.
+fn defragment_and_cut_the_power(shared_flushes: bool, feigned: &[libc::c_long]) {
     let Some(mut disks) = VolatileDisks::new(1) else { return };
     let cluster = three_nodes_on_one(&disks, shared_flushes);
+    feign_calls(feigned);
     let is_hub = |node: &serde_json::Value| node["roles"].as_array().unwrap().contains(&"hub".into());
     for ship in ["Aurora", "Borealis", "Corona"] {
         cluster.wait_until_healthy();

@@ -94,12 +94,12 @@ fn power_cuts_in_resumed_segments_lose_nothing() {
 }
 
 /// Node 0 of seven has the first half of a block. That page goes to the same place on the `victims`, by way of `change`.
-fn with_misplaced_page(victims: &[u16], change: impl Fn(&mut [u8], u16)) -> Story {
+fn with_misplaced_page(victims: &[u16], padding: usize, change: impl Fn(&mut [u8], u16)) -> Story {
     const VALUE: i64 = 0x1122_3344_5566_7788;
     let mut story = Story::new(7);
     assert_eq!(story.view().k, 2);
     let names = Vec::from_iter((0..20).map(|number| format!("berth{number}")));
-    story.commit(NodeId(0), names.iter().fold(txn(), |txn, name| txn.set(name, VALUE)));
+    story.commit(NodeId(0), names.iter().fold(txn().padded_to(padding), |txn, name| txn.set(name, VALUE)));
     (0..3).for_each(|_| _ = story.commit(NodeId(0), txn().add("crane", 1)));
     story.run_for(ms(100));
     cut_all_power(&mut story);
@@ -119,8 +119,9 @@ fn damaged_nodes(story: &Story) -> Vec<u16> {
 
 #[test]
 fn a_neighbours_record_changes_no_value() {
-    for victim in 1..7 {
-        let story = with_misplaced_page(&[victim], |_, _| {});
+    // Only at some lengths does a wrong block still parse.
+    for (victim, padding) in (1..7).flat_map(|victim| (8..24).map(move |padding| (victim, padding))) {
+        let story = with_misplaced_page(&[victim], padding, |_, _| {});
         assert_eq!(story.reached(Rare::FragmentRefuted), 0, "node {victim} took the record for its own");
     }
 }
@@ -135,7 +136,7 @@ fn a_wrong_fragment_in_an_intact_record_is_passed_over_and_its_node_named() {
     };
     let mut named = Vec::new();
     for victims in [&[1][..], &[2], &[3], &[1, 2, 3], &[4, 5, 6]] {
-        let damaged = damaged_nodes(&with_misplaced_page(victims, readdress));
+        let damaged = damaged_nodes(&with_misplaced_page(victims, 8, readdress));
         assert!(damaged.iter().all(|node| victims.contains(node)), "{damaged:?} for {victims:?}");
         named.extend(damaged);
     }
