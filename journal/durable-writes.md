@@ -31,6 +31,15 @@ The table of mended kernels is gone, with the mode for kernels that skip inodes.
 So full syncs are kept rare. A segment gets one as it is made, ahead of its use, and none when it is reused or lent. A start's one covers all the files that it finds. The `views` files grow by doubling.
 A commit waits for one if its record is longer than a segment, or if the log grows faster than segments are made.
 
+Both main jobs ran on 600 processes and that disk, at a tenth of their rate, with a million objects, for 20 s. Every run verified.
+Other work kept the load between 80 and 210 on 32 cores, and 370d2925 was a release build where the new one was not. So these runs do not settle the cost, and **the full rate was not run**.
+
+| | 370d2925 | With this rule |
+|---|--:|--:|
+| `shift-change`: p50 / p99, ms | 139 / 237 | 162 / 307 |
+| ... the log's mean / p99, ms | 92 / 160 | 110 / 210 |
+| `shift-peak`: refused | 47% | 27% and 22% |
+
 ## Options
 | Option | Verdict |
 |---|---|
