@@ -37,6 +37,8 @@ Reading the clock first is not enough. A renewal may have run before that and co
 transaction has found it gone. The price: a snapshot [first walks over all keys](bugs/22-library-scan-misses-a-key.md), to delete those that have expired. The expirer and `FLUSHALL` had
 no such fault, for they decide inside their transactions. But their batches, like a restore's, could outgrow a transaction, and are now halved.
 
+That state could still have keys that had expired meanwhile. [One time](one-time.md#listings) says how that ended.
+
 ## How we know
 The random runs begin walks on any node, before faults and during them. Each object in a live page's range enters the history as a reader between the
 question and its answer, so a missing object shows too. A refusal on a node that stayed with the majority fails the run. With the

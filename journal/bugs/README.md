@@ -430,6 +430,15 @@ At e4d223f it was busy during the first two.
 | [817](817-or-else-keeps-a-retried-write.md) | Python's `or_else` commits the writes of an alternative that retried | fixed |
 | [818](818-extend-keeps-the-callers-buffer.md) | Python's `Map.extend` stores a reused buffer's last contents under every key | fixed |
 | [819](819-refused-set-with-ttl-is-stored.md) | Python's `set(ttl=)` raises, yet has replaced the value | fixed |
+| [820](820-commit-on-keys-that-never-existed-together.md) | A transaction commits on keys that never existed together, as they expire | fixed |
+| [821](821-panic-from-a-state-that-never-was.md) | A panic from a state that never was is returned to the caller | fixed |
+| [822](822-body-sees-a-renewed-lease-as-expired.md) | A body sees a lease as expired that was renewed in time | fixed |
+| [823](823-read-only-guest-misses-a-renewed-key.md) | A read-only guest finds a renewed key missing, and then finds it again | fixed |
+| [824](824-paused-read-only-guest-misses-a-live-key.md) | A paused read-only guest is told that a live key is missing | fixed |
+| [825](825-read-only-snapshot-lists-expired-keys.md) | A read-only guest's snapshot lists expired keys | fixed |
+| [826](826-key-returns-after-a-read-only-guest.md) | A key that a read-only guest found gone comes back | fixed |
+| [827](827-listings-show-expired-keys.md) | `KEYS`, `DBSIZE` and `snapshot` show expired keys, in a state that never was | fixed |
+| [828](828-lifetime-is-a-second-too-long.md) | A lifetime that the library sets can be a second too long | fixed |
 | [829](829-fast-clock-restores-without-overwrite.md) | With a fast clock, `restore` needs no `--overwrite` | fixed |
 | [844](844-other-fields-hide-an-upgrade.md) | `OtherFields` hides a declared upgrade | fixed |
 | [845](845-python-upgrade-runs-on-a-present-value.md) | In Python an upgrade runs on a value of the present type | fixed |

@@ -125,6 +125,13 @@ impl Client {
         self.member.end_snapshot(&mut self.cx, cursor);
     }
 
+    /// Asks all nodes and guests to begin no turn for `span`, or for their own limit. Zero ends that.
+    /// `walk` tells this node's callers apart.
+    pub fn hush(&mut self, now: Time, walk: u64, span: Duration) {
+        self.cx.advance(now);
+        self.member.hush(&mut self.cx, walk, span);
+    }
+
     /// Before a poll. Packets that go by a line have yet to be put on it.
     pub(crate) fn take_early_effects(&mut self, effects: &mut Vec<Effect>) {
         Links::divert(&mut self.cx.for_links());

@@ -125,6 +125,12 @@ impl Error {
     }
 }
 
+/// Makes a panic an error like any other, so that it skips none of the checks that follow.
+pub(crate) fn catching<T>(body: impl FnOnce() -> Result<T>) -> Result<T> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(body))
+        .unwrap_or_else(|panic| Err(Error::Panicked(panic_message(&*panic))))
+}
+
 pub(crate) fn panic_message(panic: &(dyn std::any::Any + Send)) -> String {
     let text = panic.downcast_ref::<&str>().copied().or(panic.downcast_ref::<String>().map(String::as_str));
     text.unwrap_or("no message").into()

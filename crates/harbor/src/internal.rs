@@ -29,10 +29,24 @@ pub use harbor_core::views::{Command, Member, View};
 /// Real bodies, for a driver other than ours.
 #[cfg(feature = "simulation")]
 pub mod simulation {
+    pub use crate::body::appraisal::APPRAISER;
     pub use crate::body::handle::{Pause, RunHandle};
     pub use crate::body::run::{Progress, Run};
     pub use crate::body::stack::Stack;
     pub use crate::encoding::keys::{Hasher, Names};
+
+    /// The body as a transaction runs it, as far as expiry goes.
+    pub fn with_expiry<T>(
+        only_reads: bool,
+        planted: Option<super::planted::Bug>,
+        body: impl Fn(&mut crate::Tx) -> crate::Result<T>,
+    ) -> impl Fn(&mut crate::Tx) -> crate::Result<T> {
+        let losses = crate::body::Losses::default();
+        move |tx| {
+            (tx.only_reads, tx.expiry.planted) = (only_reads, planted);
+            tx.at_one_moment(&losses, &body)
+        }
+    }
 
     /// One step of the garbage collector. Returns whether it found anything.
     pub fn collect_garbage(tx: &mut crate::Tx) -> crate::Result<bool> {

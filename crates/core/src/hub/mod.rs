@@ -19,6 +19,7 @@
 //! | [`procedures`] | members' calls that it runs itself, and how much of its time they may have |
 //! | [`requests`] | (no state) how a turn begins |
 //! | [`extensions`] | (no state) a turn that waits for more objects |
+//! | [`expiry`] | (no state) deleting what has ended, for a guest that may only read |
 //! | [`commit`] | (no state) how a turn ends: the commit point |
 //!
 //! It also has an `AdmissionQueue`, from the admission module, and its `Epochs`, from the log.
@@ -27,6 +28,7 @@ mod abandoned;
 mod collected;
 mod commit;
 mod eviction;
+mod expiry;
 mod extensions;
 mod fetch_queue;
 mod flow_control;
@@ -78,6 +80,7 @@ use turns::Turns;
 use waiters::Waiters;
 
 pub(crate) struct Hub {
+    view: Arc<View>,
     cell: CellId,
     parent: VertexAddress,
     gate: Gate,
@@ -108,6 +111,7 @@ impl Hub {
         let cell = view.cell_of_hub(cx.me)? as CellId;
         let parent = Tree(view).parent_of_hub(cell);
         Some(Hub {
+            view: view.clone(),
             cell,
             parent,
             gate: Gate::new(cx, view, Level::Hub, Some(parent)),
@@ -146,6 +150,7 @@ impl Hub {
             ToHub::RollCallAnswer(cutoff) => self.roll_calls.take_answer(from, cutoff),
             ToHub::Claim { object, hunger_ms } => self.waiters.take_claim(cx.now, from, object, hunger_ms),
             ToHub::WithdrawClaim(object) => self.waiters.withdraw_claim(from, object),
+            ToHub::HushFor { asker, millis } => self.sessions.tell_all(cx, &ToMember::Hush { asker, millis }),
             _ => self.hear_member(cx, from, message),
         }
     }
@@ -219,6 +224,9 @@ impl Hub {
             }
             ToHub::Collected(txn) => self.sessions.accepted(member_index).drop_results_through(txn),
             ToHub::ExpireCalls { until } => self.expire_calls(cx, member_index, until),
+            ToHub::Hush { millis } => {
+                self.view.hubs().for_each(|hub| cx.send_now(hub, ToHub::HushFor { asker: from, millis }))
+            }
             ToHub::Slow { round_trip_us } => {
                 self.sessions.set_lag(cx, member_index, Duration::from_micros(round_trip_us.into()))
             }

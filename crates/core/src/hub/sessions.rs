@@ -222,6 +222,12 @@ impl SessionTable {
         member.durable = records;
     }
 
+    pub fn tell_all(&self, cx: &mut Context, message: &ToMember) {
+        for member in self.members.iter().filter(|member| member.attached) {
+            cx.send_now(member.id, message.clone());
+        }
+    }
+
     pub fn tell_memory(&mut self, cx: &mut Context, memory: Memory) {
         if self.memory.replace(memory) != Some(memory) {
             for member in self.members.iter().filter(|member| member.attached) {

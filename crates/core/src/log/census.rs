@@ -1,9 +1,11 @@
 //! Running totals of one shard's objects, and an index of those that end, so that nobody need walk them all.
 //!
-//! Invariant: it is a function of the table's values and of the last date that it was told. So nothing of it is stored.
+//! Invariant: it is a function of the table's values and of the last date that it was told, but for its notes on the latest writes.
+//! Nothing of it is stored.
 
-use crate::types::ObjectId;
-use crate::types::memory::Appraisal;
+use crate::types::memory::{Appraisal, LONG_PAST};
+use crate::types::scan::Summary;
+use crate::types::{Epoch, ObjectId};
 use std::collections::BTreeMap;
 
 pub(super) struct Census {
@@ -16,12 +18,28 @@ pub(super) struct Census {
     date: i64,
     ended_bytes: i64,
     ended_with_parts: i64,
+    /// To remove an object that ends before this is to sweep it.
+    sweeps_before: i64,
+    /// These two are for the [`Summary`].
+    last_swept: Option<i64>,
+    pub written: Epoch,
 }
 
 impl Census {
     pub fn new(appraise: fn(&[u8]) -> Appraisal) -> Census {
         let (endings, date) = (BTreeMap::new(), i64::MIN);
-        Census { appraise, count: 0, garbage_lists: 0, endings, date, ended_bytes: 0, ended_with_parts: 0 }
+        Census {
+            appraise,
+            count: 0,
+            garbage_lists: 0,
+            endings,
+            date,
+            ended_bytes: 0,
+            ended_with_parts: 0,
+            sweeps_before: i64::MIN,
+            last_swept: None,
+            written: Epoch(0),
+        }
     }
 
     pub fn appraise(&self, object: ObjectId, value: &[u8]) -> Appraisal {
@@ -62,8 +80,31 @@ impl Census {
         }
     }
 
-    pub fn count(&self) -> u64 {
-        self.count as u64
+    pub fn expect_sweep(&mut self, before: i64) {
+        self.sweeps_before = self.sweeps_before.max(before);
+    }
+
+    /// An object was `old`, and is `new` from `epoch` on.
+    pub fn note_write(&mut self, old: Appraisal, new: Appraisal, epoch: Epoch) {
+        let is_removed = new.count == 0 && new.ends.is_none_or(|end| end <= LONG_PAST);
+        match old.ends {
+            _ if old.lists_garbage || new.lists_garbage => {}
+            Some(end) if is_removed && end < self.sweeps_before => {
+                self.last_swept = self.last_swept.max(Some(end))
+            }
+            _ => self.written = epoch,
+        }
+    }
+
+    pub fn summary(&self, as_of: Epoch) -> Summary {
+        let first_end = self.endings.range((LONG_PAST + 1, ObjectId(0))..).next().map(|(&(end, _), _)| end);
+        Summary {
+            count: self.count as u64,
+            first_end,
+            last_swept: self.last_swept,
+            written: self.written,
+            as_of,
+        }
     }
 
     pub fn ended_bytes(&self) -> u64 {
@@ -75,8 +116,9 @@ impl Census {
     }
 
     /// The earliest first.
-    pub fn ended_before(&self, date: i64) -> impl Iterator<Item = ObjectId> {
-        self.endings.range(..(date, ObjectId(0))).map(|(&(_, object), _)| object)
+    pub fn ended(&self, dates: std::ops::Range<i64>) -> impl Iterator<Item = ObjectId> {
+        let between = (dates.start.min(dates.end), ObjectId(0))..(dates.end, ObjectId(0));
+        self.endings.range(between).map(|(&(_, object), _)| object)
     }
 }
 
@@ -85,7 +127,6 @@ mod tests {
     use super::super::block::weight;
     use super::super::objects::ShardObjects;
     use super::*;
-    use crate::types::Epoch;
     use crate::types::messages::ValueRef;
 
     fn appraise(value: &[u8]) -> Appraisal {
@@ -109,9 +150,12 @@ mod tests {
             let all =
                 || table.iter().map(|(_, stored)| (appraise(&stored.value), weight(&stored.value) as u64));
             let ended = || all().filter(|(it, _)| it.ends.is_some_and(|ends| ends < date));
-            assert_eq!(table.census.count(), all().map(|(it, _)| u64::from(it.count)).sum::<u64>());
+            assert_eq!(
+                table.census.summary(Epoch(1)).count,
+                all().map(|(it, _)| u64::from(it.count)).sum::<u64>()
+            );
             assert_eq!(table.census.ended_bytes(), ended().map(|(_, bytes)| bytes).sum::<u64>());
-            assert_eq!(table.census.ended_before(date).count(), ended().count());
+            assert_eq!(table.census.ended(i64::MIN..date).count(), ended().count());
             let has_garbage = all().any(|(it, _)| it.lists_garbage) || ended().any(|(it, _)| it.has_parts);
             assert_eq!(table.census.has_garbage(), has_garbage);
         }

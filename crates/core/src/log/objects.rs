@@ -94,6 +94,16 @@ impl ShardObjects {
         &self.parts[part]
     }
 
+    /// Tells the census of a write that is about to be made.
+    pub fn announce(&mut self, object: ObjectId, value: &[u8], epoch: Epoch) {
+        if self.census.written < epoch && !object.is_internal() {
+            let values = [self.get(object).map(|old| &*old.value), Some(value).filter(|new| !new.is_empty())];
+            let [old, new] =
+                values.map(|it| it.map(|it| self.census.appraise(object, it)).unwrap_or_default());
+            self.census.note_write(old, new, epoch);
+        }
+    }
+
     /// Like [`ShardObjects::write`], but a value that fits takes the old one's memory.
     pub fn overwrite(&mut self, object: ObjectId, value: ValueRef, logged: Epoch) {
         let part = self.part_of(object);

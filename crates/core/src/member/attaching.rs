@@ -87,7 +87,7 @@ impl LocalMember {
                 txn.may_have_ended_hub = true;
             }
             match txn.hold_mut() {
-                Hold::Reported | Hold::Asleep => {}
+                Hold::Reported | Hold::Asleep | Hold::Hushed => {}
                 // It is acknowledged already, and outlasts the session's window.
                 Hold::Snapshot { counted_bytes, kept_as_of, .. } => (*counted_bytes, *kept_as_of) = (0, None),
                 _ => {

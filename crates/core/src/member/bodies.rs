@@ -1,7 +1,7 @@
 //! A transaction's dealings with its run: handing it objects, taking its writes, and giving it up.
 
 use super::hold::{HeldTurn, Hold, bytes_of, value_in, write_into};
-use super::run::{Run, RunState};
+use super::run::{Purpose, Run, RunState};
 use super::shelf::Shelf;
 use super::txn::Txn;
 use crate::context::Context;
@@ -31,6 +31,9 @@ impl Txn {
         let handing = match self.hold() {
             Hold::Snapshot { kept_as_of: Some(_), .. } => Handing::KeptSnapshot,
             _ if self.has_refused_writes() => Handing::Refused,
+            Hold::Turn(_) | Hold::Cached(_) if self.run.as_ref().is_some_and(|run| !run.has_news) => {
+                Handing::Held
+            }
             _ => Handing::Plain,
         };
         let (id, call) = match &self.run {
@@ -47,6 +50,7 @@ impl Txn {
         cx.effects.push(Effect::Client(call));
         let run = self.run.get_or_insert_with(|| Run::new(id, self.uses_token));
         (run.given, run.was_supplied) = (None, false);
+        (run.has_news, run.is_upgrading) = (false, false);
         run.queue(bytes);
         run
     }
@@ -112,7 +116,7 @@ impl Txn {
     pub fn resume_confirmed(&mut self, cx: &mut Context) {
         let waited = self.lap(cx.now);
         self.trace.log += waited;
-        if let Some(run) = &mut self.run {
+        if let Some(run) = self.run.as_mut().filter(|run| run.purpose == Purpose::Reveal) {
             run.awaits_own_writes = false;
             run.confirmations += 1;
             if run.confirmations > FREE_CONFIRMATIONS {
@@ -137,7 +141,12 @@ impl Txn {
 
     /// Objects have just come.
     pub fn note_objects(&mut self, now: Time) {
-        self.run.iter_mut().filter(|run| !run.is_shielded).for_each(|run| run.regained_at = now);
+        let Some(run) = &mut self.run else { return };
+        run.has_news = true;
+        // One that upgrades has yet to use the time.
+        if !run.is_shielded && !run.is_upgrading {
+            run.regained_at = now;
+        }
     }
 
     /// If it had the priority token, it no longer has.

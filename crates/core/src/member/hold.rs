@@ -11,6 +11,8 @@ pub(super) enum Hold {
     Nothing,
     /// It waits out a delay, or for room, before it asks again.
     Asleep,
+    /// It waits for the end of a [hush](super::hush).
+    Hushed,
     Asked,
     Turn(HeldTurn),
     /// It uses cached objects, which these are.
@@ -47,7 +49,7 @@ impl Hold {
             Hold::Turn(HeldTurn { objects, .. }) | Hold::Cached(objects) | Hold::Snapshot { objects, .. } => {
                 Some(objects)
             }
-            Hold::Nothing | Hold::Asleep | Hold::Asked | Hold::Reported => None,
+            Hold::Nothing | Hold::Asleep | Hold::Hushed | Hold::Asked | Hold::Reported => None,
         }
     }
 

@@ -22,6 +22,7 @@
 //! | [`cache`] | the objects that it may use without asking |
 //! | [`read_ahead`] | which discovery has followed which |
 //! | [`scans`] | the pages of scans that it has asked for |
+//! | [`hush`] | transactions that wait while a listing catches up with expiry |
 //! | [`heartbeat`] | whether the hub still answers, while transactions sleep |
 //! | [`stalls`] | whether the link to the hub gets anything done, and the way around it |
 //! | [`patience`] | (no state) the periodic look at deadlines, bodies and the lease |
@@ -39,6 +40,7 @@ mod contention;
 mod extensions;
 mod heartbeat;
 mod hold;
+mod hush;
 mod lease;
 mod open_txns;
 mod opening;
@@ -78,6 +80,7 @@ use calls::Calls;
 use extensions::Extensions;
 use heartbeat::HubHeartbeat;
 use hold::Hold;
+use hush::Hushes;
 use lease::Lease;
 use open_txns::OpenTxns;
 use read_ahead::ReadAhead;
@@ -116,6 +119,7 @@ pub(crate) struct LocalMember {
     lease: Lease,
     /// They share the session and the lease with the transactions.
     scans: Asker,
+    hushes: Hushes,
     /// The hub of its cell in the current view, live or not.
     hub: Option<NodeId>,
     /// The transaction that each granted turn belongs to.
@@ -227,6 +231,8 @@ impl LocalMember {
                 self.cached.insert(cx, &self.session, object, mode, value)
             }
             ToMember::Recall(object) => self.cached.give_back(cx, &self.session, object),
+            ToMember::Expired { grant, before, writes } => self.take_expiries(cx, grant, before, &writes),
+            ToMember::Hush { asker, millis } => self.hushes.hear(cx, asker, millis),
             ToMember::Memory(memory) => self.memory = memory,
             ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
             ToMember::Revoked(_)
@@ -254,6 +260,7 @@ impl LocalMember {
         self.is_serving()
             && self.places.all_have_one()
             && self.sleepers.is_empty()
+            && self.hushes.hold_nobody()
             && self.suspended.is_empty()
             && self.heartbeat.is_idle()
             && self.stalls.is_idle(cx, self.hub)
@@ -268,6 +275,7 @@ impl LocalMember {
             self.sleepers.pop_first();
             self.wake(cx, id);
         }
+        self.wake_the_hushed(cx);
         let alarm = if self.suspended.is_empty() { Time::NEVER } else { self.wake_those_due(cx) };
         let ping = self.heartbeat.tick(cx, !self.suspended.is_empty());
         let check_timeouts = self.check_timeouts(cx, node).min(self.watch_link(cx));
@@ -280,7 +288,8 @@ impl LocalMember {
         {
             self.wake(cx, id);
         }
-        let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due);
+        let hushed = self.wake_the_hushed(cx);
+        let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due).min(hushed);
         let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts).min(alarm).min(ping);
         if self.lease.has_run_out() {
             self.scans.give_up(cx);

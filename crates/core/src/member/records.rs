@@ -4,14 +4,14 @@
 //! is durable. `Tx::commit_retaining` asks for that.
 
 use super::LocalMember;
-use super::hold::{Hold, bytes_of, value_in};
+use super::hold::{Hold, bytes_of, value_in, write_into};
 use super::run::{Run, RunState};
 use crate::admission::BudgetVerdict;
 use crate::context::Context;
-use crate::types::client::{Failure, MAX_OBJECT_BYTES, MAX_RECORD_BYTES, TxnId};
-use crate::types::messages::{AcceptedRecords, Report, ToHub};
+use crate::types::client::{Call, Failure, MAX_OBJECT_BYTES, MAX_RECORD_BYTES, TxnId};
+use crate::types::messages::{AcceptedRecords, GrantId, Report, ToHub};
 use crate::types::prefetch::READ_AHEAD;
-use crate::types::{ObjectId, Rare, Value};
+use crate::types::{Effect, ObjectId, Rare, Value};
 
 impl LocalMember {
     /// Nothing is committed until the hub accepts the record, and that stands only if its epoch becomes durable.
@@ -96,13 +96,25 @@ impl LocalMember {
             self.cached.write(&record.writes);
         }
         txn.record = Some(record.number);
+        let expire_before = txn.run.as_ref().and_then(Run::expire_before);
         let turn = txn.hold_mut().turn_mut();
         let (grant, held_us) = turn.map_or((None, 0), |turn| (Some(turn.id), cx.now.0 - turn.since.0));
-        self.session.send(
-            cx,
-            true,
-            ToHub::Report(Box::new(Report { grant, held_us, record: Some(record), ..Report::default() })),
-        );
+        let report = Report { grant, held_us, record: Some(record), expire_before, ..Report::default() };
+        self.session.send(cx, true, ToHub::Report(Box::new(report)));
+    }
+
+    /// The hub has made these writes with the turn's confirmation.
+    #[cold]
+    pub(super) fn take_expiries(
+        &mut self,
+        cx: &mut Context,
+        grant: GrantId,
+        before: i64,
+        writes: &[(ObjectId, Value)],
+    ) {
+        let Some(txn) = self.turn_of(grant).and_then(|id| self.txns.get_mut(id)) else { return };
+        txn.hold_mut().turn_mut().into_iter().for_each(|turn| write_into(&mut turn.objects, writes));
+        cx.effects.extend(txn.run.as_ref().map(|run| Effect::Client(Call::Expired(run.id, before))));
     }
 
     #[cold]

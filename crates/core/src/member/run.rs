@@ -42,6 +42,12 @@ pub(super) struct Run {
     pub stands_until: Time,
     /// When it last had objects again that others could have written. Zero until then.
     pub regained_at: Time,
+    /// Whether any objects have come since it was last handed its own.
+    pub has_news: bool,
+    /// Its last step was a [`Step::Upgrade`](crate::types::client::Step::Upgrade), and it has not been resumed.
+    pub is_upgrading: bool,
+    /// What its last step confirms, if anything.
+    pub purpose: Purpose,
     /// Whether it has had the priority token all along, so that nobody has written what it has read.
     pub is_shielded: bool,
     pub excuse: Excuse,
@@ -56,6 +62,13 @@ pub(super) struct Run {
     pub confirmations: u32,
     /// How many extensions it has asked for. `None` once it has given its turn back instead.
     pub extensions: Option<u8>,
+}
+
+/// Why a run waits for a confirmation.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    Reveal,
+    Verify { expire_before: Option<i64> },
 }
 
 pub(super) enum RunState {
@@ -94,6 +107,9 @@ impl Run {
             awaits_own_writes: false,
             stands_until: Time::NEVER,
             regained_at: Time(0),
+            has_news: false,
+            is_upgrading: false,
+            purpose: Purpose::Reveal,
             is_shielded,
             excuse: Excuse::default(),
             spent: Duration::ZERO,
@@ -109,6 +125,14 @@ impl Run {
     pub fn needs(&self) -> impl Iterator<Item = Want> {
         let writes = if let RunState::Finished(writes) = &self.state { &writes[..] } else { &[] };
         self.needed.iter().copied().chain(written(writes))
+    }
+
+    /// The date by which its hub is to delete what has ended. That takes a turn.
+    pub fn expire_before(&self) -> Option<i64> {
+        match (self.purpose, &self.state) {
+            (Purpose::Verify { expire_before }, RunState::NeedsConfirmation(_)) => expire_before,
+            _ => None,
+        }
     }
 
     /// `hold` is about to change.

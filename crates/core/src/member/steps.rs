@@ -1,7 +1,8 @@
 //! What follows from a body's step. One that needs more than the transaction wants has *strayed*.
 
 use super::LocalMember;
-use super::run::{Run, RunState, written};
+use super::hold::Hold;
+use super::run::{Purpose, Run, RunState, written};
 use crate::context::Context;
 use crate::types::client::{Mode, RunId, Step, TxnId, Want, Wants};
 use crate::types::{Rare, Time};
@@ -37,8 +38,12 @@ impl LocalMember {
     fn body_paused(&mut self, cx: &mut Context, id: TxnId, step: Step) {
         let txn = &mut self.txns[id];
         let run = txn.run.as_mut().expect("it has stepped");
-        let confirms = matches!(step, Step::Confirm { .. });
-        let (upgrades, is_outdated) = (matches!(step, Step::Upgrade(_)), matches!(step, Step::Outdated));
+        let confirms = matches!(step, Step::Confirm { .. } | Step::Verify { .. });
+        let upgrades = matches!(step, Step::Upgrade(_) | Step::Verify { .. });
+        let is_outdated = matches!(step, Step::Outdated);
+        let needs_turn = matches!(step, Step::Verify { expire_before: Some(_), .. });
+        (run.is_upgrading, run.purpose) = (matches!(step, Step::Upgrade(_)), Purpose::Reveal);
+        let snapshot = if let Step::Snapshot { pause } = step { Some(pause) } else { None };
         let sleep = if let Step::Sleep { span, .. } = step { Some(span) } else { None };
         (run.read, run.needed, run.state) = match step {
             Step::Need { read, mut wants } => {
@@ -48,7 +53,11 @@ impl LocalMember {
                 (read, wants.into_vec(), RunState::NeedsObjects)
             }
             Step::Upgrade(wants) => (Vec::new(), wants.into_vec(), RunState::NeedsObjects),
-            Step::Outdated => (Vec::new(), Vec::new(), RunState::NeedsObjects),
+            Step::Verify { read, wants, expire_before } => {
+                run.purpose = Purpose::Verify { expire_before };
+                (read, wants.into_vec(), RunState::NeedsConfirmation(Vec::new()))
+            }
+            Step::Outdated | Step::Snapshot { .. } => (Vec::new(), Vec::new(), RunState::NeedsObjects),
             Step::Sleep { read, .. } => (read, Vec::new(), RunState::NeedsObjects),
             Step::Confirm { read, writes } => {
                 (read, written(&writes).collect(), RunState::NeedsConfirmation(writes))
@@ -61,12 +70,19 @@ impl LocalMember {
         };
         if is_outdated {
             self.start_over(cx, id);
+        } else if let Some(pause) = snapshot {
+            self.sleep(cx, id, pause);
+            let txn = &mut self.txns[id];
+            (txn.strayed, txn.place.takes_snapshot) = (true, true);
         } else if let Some(span) = sleep {
             self.sleep_in_mid_run(cx, id, span);
         } else if !txn.run.iter().flat_map(Run::needs).all(|want| txn.has(want)) {
             self.stray(cx, id, upgrades);
         } else if confirms && txn.takes_snapshot() {
             self.outgrow_snapshot(cx, id);
+            self.proceed_out_of_turn(cx, id);
+        } else if needs_turn && matches!(txn.hold(), Hold::Cached(_)) {
+            self.let_go(cx, id);
             self.proceed_out_of_turn(cx, id);
         } else {
             self.proceed(cx, id);

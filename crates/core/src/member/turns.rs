@@ -68,6 +68,7 @@ impl LocalMember {
             held_us: cx.now.0 - turn.since.0,
             body_us: (cx.now.0 - turn.supplied.0).try_into().unwrap_or(u32::MAX),
             record,
+            expire_before: None,
         };
         // While the object stays with this member, the hub can do nothing with the news.
         self.session.send(cx, turn.hot && !stays, ToHub::Report(Box::new(report)));
@@ -104,7 +105,7 @@ impl LocalMember {
             Hold::Turn(turn) => self.end_turn(cx, turn, None),
             Hold::Cached(objects) => self.cached.release(cx, &self.session, &objects),
             Hold::Snapshot { counted_bytes, .. } => self.drop_snapshot(cx, counted_bytes),
-            Hold::Nothing | Hold::Asleep | Hold::Asked | Hold::Reported => {}
+            Hold::Nothing | Hold::Asleep | Hold::Hushed | Hold::Asked | Hold::Reported => {}
         }
         self.txns[id].join_pieces();
     }

@@ -132,6 +132,8 @@ pub enum Reads {
     /// Whatever it declares, it runs under the priority token from the start, and so loses no run. Its body must not
     /// wait for a change.
     Pinned,
+    /// It locks them, and deletes what has ended. So no [hush](crate::ClientSide::hush) holds it up.
+    Sweeping,
 }
 
 pub type Wants = SmallVec<[Want; 8]>;
@@ -151,6 +153,9 @@ pub enum Call {
     Abandon(RunId),
     /// Run another node's call on these objects.
     Host(RunId, ProcedureCall, Objects),
+    /// The hub has deleted what had ended before this date, as the run's [`Step::Verify`] asked. The date is the hub's
+    /// own, if that is earlier than the run's.
+    Expired(RunId, i64),
     /// The hub has run this call, with this result. `Done` follows.
     Returned(TxnId, Value),
     /// The end. Nothing further is said of this transaction.
@@ -162,6 +167,8 @@ pub enum Call {
 pub enum Handing {
     /// All that it has, from a turn or a plain snapshot.
     Plain,
+    /// All that it had. It has held them since it was last handed them, so no other transaction has written any.
+    Held,
     /// All that it has, from a snapshot that has just been taken, and in which it may read on for long.
     KeptSnapshot,
     /// More of that snapshot: only what it asked for. It keeps all that it had. If its next step is a `Need`, that may
@@ -188,6 +195,12 @@ pub enum Step {
     Need { read: Vec<ObjectId>, wants: Wants },
     /// It has read nothing yet, and will write these of the objects that it was given. That is no discovery.
     Upgrade(Wants),
+    /// These objects, which it was given, seem to have [ended](super::memory::Appraisal::ends). It takes them for writing,
+    /// which is no discovery, and then waits as in a `Confirm` with no writes, which is not counted. A run that may not
+    /// write can have the hub delete what ends before a date.
+    Verify { read: Vec<ObjectId>, wants: Wants, expire_before: Option<i64> },
+    /// It has read nothing yet. It gives up what it holds, and after `pause` asks for a snapshot in which it can read on.
+    Snapshot { pause: Duration },
     /// The clock has overtaken what it read. `Abandon` follows, and another `Run`, which is a retry.
     Outdated,
     /// It gives its turn back, and asks for the same objects again after `span`. That is not charged to the body.

@@ -1,14 +1,21 @@
 //! What the homes know of their data, though they cannot read it, and how full they are. `journal/memory-limit.md` has the reasons.
 
+use super::ids::Value;
 use serde::{Deserialize, Serialize};
 
-/// The driver's knowledge of values and dates. A date decides whether there is room, and what a scan offers for deletion, but never a value.
+/// An end that has come by any clock. An object that has it counts for nothing.
+pub const LONG_PAST: i64 = 0;
+
+/// The driver's knowledge of values and dates. A date decides whether there is room, what a scan offers for deletion,
+/// and what a hub deletes for a guest that may only read.
 #[derive(Clone, Copy, Debug)]
 pub struct Appraiser {
     /// It must depend on the bytes alone.
     pub appraise: fn(&[u8]) -> Appraisal,
-    /// The present, in the unit of [`Appraisal::ends`]. It is asked only under a memory limit.
+    /// The present, in the unit of [`Appraisal::ends`].
     pub date: fn() -> i64,
+    /// A value without what ends before this date. `None` if nothing does.
+    pub expire: fn(&[u8], i64) -> Option<Value>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -26,7 +33,11 @@ pub struct Appraisal {
 impl Default for Appraiser {
     /// Each object counts once, and none ends.
     fn default() -> Appraiser {
-        Appraiser { appraise: |_| Appraisal { count: 1, ..Appraisal::default() }, date: || 0 }
+        Appraiser {
+            appraise: |_| Appraisal { count: 1, ..Appraisal::default() },
+            date: || 0,
+            expire: |_, _| None,
+        }
     }
 }
 

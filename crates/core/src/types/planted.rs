@@ -85,6 +85,11 @@ pub enum Bug {
     SettleAtSecondHub,
     // Directory
     WriteDespiteCopies,
+    // Expiry
+    /// A run calls a key gone by its own clock, however old its value is.
+    TrustOldExpiry,
+    /// A body is shown objects that came after a key which it found alive had expired.
+    RunOnBehindTheTime,
     // Redis
     WatchWithoutConfirming,
     KeepMarksUncommitted,

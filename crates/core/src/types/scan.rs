@@ -1,6 +1,6 @@
 //! A scan, as its caller sees it.
 
-use super::ids::{ObjectId, Value};
+use super::ids::{Epoch, ObjectId, Value};
 use serde::{Deserialize, Serialize};
 
 /// A walk over all objects, page by page. Harbor's internal objects are left out.
@@ -13,10 +13,12 @@ pub enum Scan {
     Snapshot,
     /// Goes on with a `Snapshot`, from the cursor of its last page.
     SnapshotFrom { cursor: u64 },
-    /// One page of the objects that [end](super::memory::Appraisal::ends) before this date. Delete them to get the next.
-    Ended { before: i64 },
-    /// No objects, but their [count](super::memory::Appraisal::count) in one consistent state.
+    /// One page of the objects that [end](super::memory::Appraisal::ends) between these dates. Delete them to get the next.
+    Ended { from: i64, before: i64 },
+    /// No objects, but their [`Summary`] in one consistent state.
     Count,
+    /// Like `Count`, but that state is kept. The page's cursor is for `SnapshotFrom`.
+    Survey,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,8 +26,40 @@ pub struct Page {
     pub objects: Vec<(ObjectId, Value)>,
     /// `None` at the end.
     pub cursor: Option<u64>,
-    /// The answer to [`Scan::Count`].
+    /// The answer to [`Scan::Count`] and [`Scan::Survey`].
+    pub summary: Summary,
+}
+
+/// What the homes know of one state, without reading it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The sum of its objects' [counts](super::memory::Appraisal::count).
     pub count: u64,
+    /// The first date at which an object ends, but for those that are [long past](super::memory::LONG_PAST).
+    pub first_end: Option<i64>,
+    /// The latest end of an object that was *swept*: removed after a [`Scan::Ended`] had asked for its like.
+    pub last_swept: Option<i64>,
+    /// The last epoch in which any other write was made, but to a list of garbage.
+    pub(crate) written: Epoch,
+    pub(crate) as_of: Epoch,
+}
+
+impl Summary {
+    /// Whether the two states differ only by objects that were swept, and the garbage that those left.
+    pub fn is_only_swept_since(&self, earlier: &Summary) -> bool {
+        self.written <= earlier.as_of
+    }
+
+    /// With that of another shard.
+    pub(crate) fn and(self, other: Summary) -> Summary {
+        Summary {
+            count: self.count.saturating_add(other.count),
+            first_end: self.first_end.into_iter().chain(other.first_end).min(),
+            last_swept: self.last_swept.max(other.last_swept),
+            written: self.written.max(other.written),
+            as_of: self.as_of.max(other.as_of),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -185,6 +185,11 @@ impl Timing {
         self.body_limit * 2 + self.turn_deadline * 10
     }
 
+    /// For how long listings may hold a transaction up. That is well within a lease.
+    pub fn longest_hush(&self) -> Duration {
+        self.give_up_after / 2
+    }
+
     /// How often a silent link is probed.
     pub(crate) fn probe_period(&self) -> Duration {
         self.suspect_after + self.widest_rtt

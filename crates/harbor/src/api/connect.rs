@@ -61,8 +61,11 @@ impl Harbor {
         let (settings, hasher) = (config.settings_for_guest(id)?, Hasher::with_keys(welcome.hash_keys));
         let runtime = runtime::start(config, settings, Footing::Guest(Dialling::new(dialer, first), hasher))?;
         let patience = runtime.timing.give_up_after;
-        let harbor =
-            Harbor::owning(Arc::new(LocalNode { retention, guest: Some(terms), ..LocalNode::new(runtime) }));
+        let harbor = Harbor::owning(Arc::new(LocalNode {
+            retention,
+            guest: Some(terms),
+            ..LocalNode::new(runtime, Harbor::begin_in_lull)
+        }));
         harbor.wait_until_serving(patience)?;
         Ok(harbor)
     }

@@ -82,8 +82,10 @@ impl Harbor {
         settings.founder &= directory.is_founder();
         settings.appraiser = crate::body::appraisal::APPRAISER;
         settings.guest_writes = super::own_keys::guest_writes(&config.secret);
-        let node =
-            Arc::new(LocalNode::new(runtime::start(config, settings, Footing::Member(Arc::new(directory)))?));
+        let node = Arc::new(LocalNode::new(
+            runtime::start(config, settings, Footing::Member(Arc::new(directory)))?,
+            Harbor::begin_in_lull,
+        ));
         super::collector::schedule(&node);
         let harbor = Harbor::owning(node);
         harbor.start_sweeper();

@@ -2,6 +2,7 @@
 
 use super::restore_check::RestoreCheck;
 use super::retention::Retention;
+use crate::body::Tx;
 use crate::error::{Error, Result};
 use crate::os::{Mutex, ProcessMark};
 use crate::runtime::{Capacity, Runtime};
@@ -16,7 +17,11 @@ pub(crate) struct LocalNode {
     /// One that this node's sweeper has met, and not yet found mended.
     pub bad_object: Mutex<Option<ObjectId>>,
     pub guest: Option<GuestTerms>,
+    pub begin_in_lull: BeginInLull,
 }
+
+/// A transaction may need a [lull](super::lull), which is itself made with transactions.
+type BeginInLull = fn(Arc<LocalNode>, &mut Tx) -> Result<()>;
 
 #[derive(Clone, Copy)]
 pub(crate) struct GuestTerms {
@@ -26,10 +31,18 @@ pub(crate) struct GuestTerms {
 }
 
 impl LocalNode {
-    pub fn new(runtime: Arc<Runtime>) -> LocalNode {
+    pub fn new(runtime: Arc<Runtime>, begin_in_lull: BeginInLull) -> LocalNode {
         let restore_check = Arc::new(RestoreCheck::new(runtime.driver.lock().restore_alerts.clone()));
         let (capacity, retention) = (Arc::default(), Retention::new(&runtime.config, runtime.id));
-        LocalNode { runtime, capacity, restore_check, retention, bad_object: Mutex::new(None), guest: None }
+        LocalNode {
+            runtime,
+            capacity,
+            restore_check,
+            retention,
+            bad_object: Mutex::new(None),
+            guest: None,
+            begin_in_lull,
+        }
     }
 
     /// A forked child has none of the runtime's threads, and perhaps locks that they held. So it must touch nothing.

@@ -4,6 +4,7 @@ use super::batches::in_batches;
 use super::handle::Harbor;
 use super::own_keys::OWN_KEYS;
 use super::restore_check::MARKER;
+use crate::body::appraisal::is_listed;
 use crate::body::nesting;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{Hasher, Key};
@@ -16,7 +17,7 @@ use harbor_core::scan::{self, Scan, ScanFailure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
 
-const SNAPSHOT_PAGE: usize = 4096;
+pub(super) const SNAPSHOT_PAGE: usize = 4096;
 
 /// A key with its value, as a scan or a snapshot lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +101,7 @@ impl Listing {
     fn shows(self, key: Key, envelope: Envelope) -> bool {
         let is_value = envelope.kind != Kind::Placeholder;
         match self {
-            Listing::Values => key.is_users() && is_value,
+            Listing::Values => is_listed(key, envelope),
             Listing::Stored => !key.hidden,
             Listing::Backup => is_value && !OWN_KEYS.contains(&key),
             Listing::Everything => true,
@@ -130,12 +131,12 @@ impl Harbor {
     /// Like a transaction, a page has all that any node acknowledged before the call, waits out a change of view,
     /// and fails on a node that is cut off.
     pub fn scan(&self, cursor: u64, count: usize) -> Result<Page> {
-        let now = unix_millis();
         let page = self.live_page(cursor, count, Listing::Values)?;
-        Ok(Page { entries: without_expired(self, page.entries, now)?, ..page })
+        Ok(Page { entries: without_expired(self, page.entries, unix_millis())?, ..page })
     }
 
-    /// One consistent state of all keys. Its first page waits until the keys that have expired are deleted.
+    /// One consistent state of all keys. Its first page waits until the keys that have expired are deleted. If more
+    /// keep expiring while others write, it holds those up for a moment.
     ///
     /// ```
     /// # let dir = tempfile::tempdir().unwrap();
@@ -147,37 +148,6 @@ impl Harbor {
     /// ```
     pub fn snapshot(&self) -> Snapshot {
         Snapshot::new(self, Listing::Values)
-    }
-
-    /// For before a snapshot. Afterwards, a key that was renewed could not be told from one that was written anew.
-    pub(super) fn delete_expired(&self) -> Result<()> {
-        if self.node().guest.is_some_and(|terms| !terms.may_write) {
-            return Ok(());
-        }
-        let (now, mut last) = (unix_millis(), Vec::new());
-        loop {
-            let page = self.page(Scan::Ended { before: now }, SNAPSHOT_PAGE, Listing::Stored)?;
-            // The same ones come again if the clock has been set back.
-            if page.objects.is_empty() || page.objects == last {
-                return Ok(());
-            }
-            // No key may lead to what has ended there.
-            self.mend_objects(&page)?;
-            let keys = Vec::from_iter(
-                Listing::Stored.entries(&self.runtime().hasher, &page)?.into_iter().map(|entry| entry.key),
-            );
-            in_batches(&keys, |batch| {
-                let transaction = self.transaction().writes(&batch);
-                transaction.run(move |tx| batch.iter().map(|key| tx.expire(Key::plain(key))).collect())
-            })?;
-            last = page.objects;
-        }
-    }
-
-    /// How many of the user's keys a [snapshot](Harbor::snapshot) would list. The homes keep count, so this reads only the expired ones.
-    pub(crate) fn count_keys(&self) -> Result<u64> {
-        self.delete_expired()?;
-        Ok(self.page(Scan::Count, 1, Listing::Values)?.count)
     }
 
     pub(crate) fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
@@ -199,13 +169,13 @@ impl Harbor {
             if !alert.is_raised() || matches!(scan, Scan::SnapshotFrom { .. }) {
                 return Ok(page);
             }
-            if let (Scan::Snapshot, Some(cursor)) = (&scan, page.cursor) {
+            if let (Scan::Snapshot | Scan::Survey, Some(cursor)) = (&scan, page.cursor) {
                 self.end_snapshot(cursor);
             }
         }
     }
 
-    fn end_snapshot(&self, cursor: u64) {
+    pub(super) fn end_snapshot(&self, cursor: u64) {
         if self.node().check_process().is_ok() {
             self.runtime().with_driver(|driver, now| driver.client_mut().end_snapshot(now, cursor));
         }
@@ -222,7 +192,8 @@ impl Harbor {
                 Ok(page) => return Ok(page),
                 Err(ScanFailure::Unavailable) => return Err(Failure::Unavailable.into()),
                 // Nobody has seen any of it.
-                Err(ScanFailure::SnapshotLost) if matches!(scan, Scan::Snapshot | Scan::Count) => {}
+                Err(ScanFailure::SnapshotLost)
+                    if matches!(scan, Scan::Snapshot | Scan::Count | Scan::Survey) => {}
                 Err(ScanFailure::SnapshotLost) => return Err(Error::SnapshotLost),
             }
         }
@@ -255,12 +226,10 @@ impl Iterator for Snapshot {
 
     fn next(&mut self) -> Option<Result<Vec<Entry>>> {
         let scan = self.next.take()?;
-        if matches!((&scan, self.listing), (Scan::Snapshot, Listing::Values))
-            && let Err(error) = self.harbor.delete_expired()
-        {
-            return Some(Err(error));
-        }
-        let page = self.harbor.page(scan, SNAPSHOT_PAGE, self.listing);
+        let page = match (&scan, self.listing) {
+            (Scan::Snapshot, Listing::Values) => self.first_unexpired_page(),
+            _ => self.harbor.page(scan, SNAPSHOT_PAGE, self.listing),
+        };
         Some(page.and_then(|page| {
             self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
             self.listing.entries(&self.harbor.runtime().hasher, &page).inspect_err(|_| self.end())
@@ -271,6 +240,17 @@ impl Iterator for Snapshot {
 impl Snapshot {
     pub(crate) fn new(harbor: &Harbor, listing: Listing) -> Snapshot {
         Snapshot { harbor: harbor.clone(), next: Some(Scan::Snapshot), listing }
+    }
+
+    fn first_unexpired_page(&self) -> Result<scan::Page> {
+        loop {
+            let cursor = self.harbor.unexpired_page(&Scan::Survey)?.cursor.ok_or(Error::SnapshotLost)?;
+            match self.harbor.page(Scan::SnapshotFrom { cursor }, SNAPSHOT_PAGE, self.listing) {
+                // Nobody has seen any of it.
+                Err(Error::SnapshotLost) => {}
+                page => return page,
+            }
+        }
     }
 
     fn end(&mut self) {

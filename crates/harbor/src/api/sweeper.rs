@@ -89,7 +89,9 @@ impl Sweeper {
             if memory.is_full() && self.cursor != 0 {
                 pause = pause.min(MEMORY_LOOK);
             }
-            if memory.needs_sweeping() && self.harbor.delete_expired().is_err() || pause <= MEMORY_LOOK {
+            if memory.needs_sweeping() && self.harbor.delete_expired(unix_millis()).is_err()
+                || pause <= MEMORY_LOOK
+            {
                 break;
             }
             if !self.rest(MEMORY_LOOK) {

@@ -4,6 +4,7 @@ use super::local_node::LocalNode;
 use super::pending::Pending;
 use super::receipts::ReceiptList;
 use super::restore_check::{MARKER, read_marker};
+use crate::body::Losses;
 use crate::body::alert::Alert;
 use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
@@ -14,7 +15,6 @@ use harbor_core::ObjectId;
 use harbor_core::client::{
     Failure, MAX_KEYS, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants,
 };
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -103,6 +103,11 @@ impl<'a> Transaction<'a> {
     #[doc(hidden)]
     pub fn pinned(self) -> Self {
         Transaction { reads: Reads::Pinned, ..self }
+    }
+
+    /// For a body that only deletes expired keys.
+    pub(super) fn sweeping(self) -> Self {
+        Transaction { reads: Reads::Sweeping, ..self }
     }
 
     /// Declares keys that the body will only read.
@@ -269,7 +274,8 @@ impl<'a> Transaction<'a> {
         }
         let only_reads = self.node.guest.is_some_and(|terms| !terms.may_write);
         let most_objects = MAX_OBJECTS + self.hidden + self.excused;
-        let (waits_until, hidden, was_outdated) = (self.waits_until, self.hidden, AtomicBool::new(false));
+        let (waits_until, hidden, losses) = (self.waits_until, self.hidden, Losses::default());
+        let node = Arc::downgrade(self.node);
         let submission = Submission {
             restore_alert: self.call.as_ref().and_then(|_| alert.clone()),
             // A hub makes none of the checks below for this node, and does not know its timeout.
@@ -290,7 +296,12 @@ impl<'a> Transaction<'a> {
             shares_thread: self.shares_thread,
             body: Arc::new(move |tx| {
                 tx.only_reads = only_reads;
-                tx.at_one_moment(&was_outdated, |tx| {
+                if losses.call_for_lull(tx)
+                    && let Some(node) = node.upgrade()
+                {
+                    (node.begin_in_lull)(node, tx)?;
+                }
+                tx.at_one_moment(&losses, |tx| {
                     // It may have waited for long, and a restore may have begun since it was submitted.
                     let is_alerted = || alert.as_ref().is_some_and(Alert::is_raised);
                     let late = usize::from(!reads_marker && is_alerted());

@@ -1,11 +1,13 @@
 //! What a home is told of each bucket that it holds: how many of the user's keys it has, and when it is mere waste.
 
-use crate::encoding::envelope::{Kind, unix_millis};
-use crate::encoding::keys;
+use crate::encoding::envelope::{Envelope, Kind, unix_millis};
+use crate::encoding::keys::{self, Key};
+use crate::error::Result;
 use crate::tree::{garbage, is_large};
-use harbor_core::memory::{Appraisal, Appraiser};
+use harbor_core::Value;
+use harbor_core::memory::{Appraisal, Appraiser, LONG_PAST};
 
-pub(crate) const APPRAISER: Appraiser = Appraiser { appraise, date: unix_millis };
+pub const APPRAISER: Appraiser = Appraiser { appraise, date: unix_millis, expire };
 
 /// A home and its standby each call this twice for every write.
 fn appraise(bucket: &[u8]) -> Appraisal {
@@ -18,11 +20,35 @@ fn appraise(bucket: &[u8]) -> Appraisal {
             sum.lists_garbage |= key == garbage::LIST.key();
             continue;
         }
-        sum.count += u32::from(envelope.kind != Kind::Placeholder && key.is_users());
+        sum.count += u32::from(is_listed(key, envelope));
         if let Some(expires) = envelope.expires {
             sum.ends = Some(sum.ends.map_or(expires, |other| other.min(expires)));
             sum.has_parts |= is_large(envelope.kind, &bucket[place]);
         }
     }
     sum
+}
+
+/// Whether it is a key of the user's, with a value that nobody has found expired.
+pub(crate) fn is_listed(key: Key, envelope: Envelope) -> bool {
+    key.is_users() && envelope.kind != Kind::Placeholder && !envelope.has_expired(LONG_PAST + 1)
+}
+
+fn expire(bucket: &[u8], before: i64) -> Option<Value> {
+    let ended = keys::entries(bucket)
+        .flatten()
+        .filter(|(key, envelope, _)| !key.hidden && envelope.has_expired(before));
+    ended.fold(None, |rest: Option<Value>, (key, ..)| {
+        without_expired(rest.as_deref().unwrap_or(bucket), key).ok().flatten().or(rest)
+    })
+}
+
+/// The bucket in which this key is gone, whatever the clocks say. `None` if it is already.
+///
+/// A large collection keeps its root, with an expiry that is long past. To delete that takes a write to the garbage list.
+pub(super) fn without_expired(bucket: &[u8], key: Key) -> Result<Option<Value>> {
+    let Some((envelope, place)) = keys::find(bucket, key)? else { return Ok(None) };
+    let (value, long_past) = (&bucket[place], Envelope { expires: Some(LONG_PAST), ..envelope });
+    let root = is_large(envelope.kind, value).then_some((long_past, value));
+    if envelope == long_past { Ok(None) } else { keys::replace(bucket, key, root).map(Some) }
 }

@@ -26,6 +26,7 @@ pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
     bookkeeping: AtomicIsize,
     removes: AtomicBool,
     stands_until: AtomicI64,
+    expired_before: AtomicI64,
     on_wake: F,
 }
 
@@ -42,6 +43,7 @@ impl RunHandle {
             bookkeeping: AtomicIsize::new(0),
             removes: AtomicBool::new(false),
             stands_until: AtomicI64::new(i64::MAX),
+            expired_before: AtomicI64::new(i64::MAX),
             on_wake,
         })
     }
@@ -71,6 +73,15 @@ impl RunHandle {
 
     pub(super) fn was_handed(&self, handing: Handing) -> bool {
         self.handing.load(Ordering::Relaxed) == handing as u8
+    }
+
+    /// Passes on a [`Call::Expired`](harbor_core::client::Call::Expired).
+    pub fn set_expired_before(&self, date: i64) {
+        self.expired_before.store(date, Ordering::Relaxed);
+    }
+
+    pub(super) fn expired_before(&self) -> i64 {
+        self.expired_before.load(Ordering::Relaxed)
     }
 
     /// What the body's own code has used so far.

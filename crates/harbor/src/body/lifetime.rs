@@ -12,7 +12,8 @@ use std::time::Duration;
 impl Tx {
     /// Has an object or a whole collection deleted after `lifetime`. Returns whether it exists.
     ///
-    /// The time counts from this call, by this node's clock, and is rounded up to milliseconds.
+    /// The time counts from this call, by this node's clock, and is rounded up to milliseconds. However short it is, this
+    /// run still finds the key.
     ///
     /// ```
     /// # let dir = tempfile::tempdir().unwrap();
@@ -31,7 +32,7 @@ impl Tx {
     pub fn expire_after(&mut self, key: impl AsRef<[u8]>, lifetime: Duration) -> Result<bool> {
         let key = Key::plain(&key);
         let Some((old, value)) = self.live(key, Mode::Write)? else { return Ok(false) };
-        let expires = Some(self.end_of(lifetime));
+        let expires = Some(self.grant(key, lifetime));
         self.write(key, Some((Envelope { expires, ..Envelope::of(old.kind) }, &value))).map(|()| true)
     }
 
@@ -69,19 +70,21 @@ impl Tx {
         let (kind, bytes) = object.upgrades.encode(value).map_err(|problem| key.encoding_error(problem))?;
         // The lifetime does not pass while it waits for the key.
         self.prefetch([object], Mode::Write)?;
-        let expires = Some(self.end_of(lifetime));
+        let expires = Some(self.grant(key, lifetime));
         self.write(key, Some((Envelope { expires, ..Envelope::of(kind) }, &bytes)))
     }
 
-    fn end_of(&mut self, lifetime: Duration) -> i64 {
+    /// For a key that it has read. Returns the lifetime's end.
+    fn grant(&mut self, key: Key, lifetime: Duration) -> i64 {
         let millis = i64::try_from(lifetime.as_nanos().div_ceil(1_000_000)).unwrap_or(i64::MAX);
-        self.present().saturating_add(millis)
+        let expires = self.present().saturating_add(millis);
+        self.expiry.granted.insert((self.given(key).0, expires));
+        expires
     }
 
-    /// The clock, or the run's moment if that was set ahead. So no lifetime is over as it begins.
+    /// The clock, or the run's moment if the clock has been set back since.
     /// It leaves the moment free to move, or every body that went on to discover a key would run again.
-    fn present(&mut self) -> i64 {
-        let moment = self.new_moment();
-        self.expiry.moment.get_or_insert(moment).roughly(self.discovered_at).max(self.unix_millis())
+    fn present(&self) -> i64 {
+        self.time().max(self.unix_millis())
     }
 }

@@ -19,7 +19,9 @@ pub(crate) mod stack;
 mod stopwatch;
 mod tx;
 mod values;
+mod verdicts;
 mod waiting;
 
+pub(crate) use expiry::Losses;
 pub use object::Object;
 pub use tx::{Savepoint, Tx};

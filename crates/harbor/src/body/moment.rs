@@ -6,41 +6,43 @@
 
 use std::time::Duration;
 
-/// It may be behind by so many milliseconds, as the clocks of two nodes may be apart.
+/// A time that was [shown](Moment::exactly) may be behind by so many milliseconds, as the clocks of two nodes may be
+/// apart. A key that was found alive has no such grace.
 const SLACK: i64 = 10;
 
-/// A time in Unix milliseconds, and how far it may still move. Its methods are told when the run's last discovery ended.
+/// A time in Unix milliseconds, and how far it may still move. Its methods are told when the run last had news.
 #[derive(Clone, Copy)]
 pub struct Moment {
     now: i64,
-    /// All its answers so far would be the same at any time up to this one.
-    holds_until: i64,
+    is_fixed: bool,
+    /// The first expiry of a key that it has found alive.
+    alive_until: i64,
 }
 
 impl Moment {
     /// So far ahead of the wall clock. The run must not end before that time has come.
     pub fn new(clock: i64, lead: Duration) -> Moment {
-        Moment { now: clock.saturating_add(lead.as_millis() as i64), holds_until: i64::MAX }
+        Moment { now: clock.saturating_add(lead.as_millis() as i64), is_fixed: false, alive_until: i64::MAX }
     }
 
     /// For a time that no answer rests on.
     pub fn roughly(&self, discovered_at: i64) -> i64 {
-        self.now.max(discovered_at.min(self.holds_until))
+        if self.is_fixed { self.now } else { self.now.max(discovered_at.min(self.alive_until)) }
     }
 
     /// From now on it cannot move.
     pub fn exactly(&mut self, discovered_at: i64) -> i64 {
-        self.now = self.roughly(discovered_at);
-        self.holds_until = self.now;
+        self.advance(discovered_at);
+        self.is_fixed = true;
         self.now
     }
 
     /// Whether a key with this expiry is gone. If not, the moment cannot move past that.
     pub fn is_past(&mut self, discovered_at: i64, expires: Option<i64>) -> bool {
         let Some(expires) = expires else { return false };
-        self.now = self.roughly(discovered_at);
+        self.advance(discovered_at);
         if self.now <= expires {
-            self.holds_until = self.holds_until.min(expires);
+            self.alive_until = self.alive_until.min(expires);
         }
         expires < self.now
     }
@@ -52,6 +54,16 @@ impl Moment {
 
     /// The latest write that the run may come after. `i64::MAX` if no answer rests on the time.
     pub fn stands_until(&self) -> i64 {
-        self.holds_until.saturating_add(SLACK)
+        self.alive_until.min(if self.is_fixed { self.now.saturating_add(SLACK) } else { i64::MAX })
+    }
+
+    /// Moves towards `time`, as far as it may.
+    pub(super) fn advance(&mut self, time: i64) {
+        self.now = self.roughly(time);
+    }
+
+    /// Its clock has turned out to be fast by so many milliseconds.
+    pub(super) fn set_back(&mut self, millis: i64) {
+        self.now = self.now.saturating_sub(millis);
     }
 }

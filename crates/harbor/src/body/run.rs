@@ -7,10 +7,9 @@ use super::nesting;
 use super::stack::Stack;
 use super::tx::Tx;
 use crate::encoding::keys::Hasher;
-use crate::error::{Error, Result, panic_message};
+use crate::error::{Error, Result, catching};
 use corosensei::CoroutineResult;
 use harbor_core::client::{Objects, Step};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 /// Dropping a run abandons it: its body goes on to its end, and every call on its [`Tx`] fails.
@@ -42,8 +41,7 @@ impl<T> Run<T> {
             // SAFETY: `tx` is only lent to the body, and ends within this call.
             let mut tx = unsafe { Tx::new(yielder, hasher, for_tx.clone(), objects) };
             for_tx.stopwatch.start();
-            let result = catch_unwind(AssertUnwindSafe(|| body(&mut tx)));
-            let result = result.unwrap_or_else(|panic| Err(Error::Panicked(panic_message(&*panic))));
+            let result = catching(|| body(&mut tx));
             let end = conclude(tx, result);
             for_tx.stopwatch.stop();
             end
@@ -78,7 +76,7 @@ impl<T> Run<T> {
     }
 }
 
-/// The last step of a body that has returned.
+/// The last step of a body that has returned or panicked.
 fn conclude<T>(mut tx: Tx, result: Result<T>) -> (Step, Result<T>) {
     match result {
         Err(Error::Retry) => return (tx.wait(), result),
@@ -86,6 +84,7 @@ fn conclude<T>(mut tx: Tx, result: Result<T>) -> (Step, Result<T>) {
         Ok(_) => {}
     }
     let listed = tx.list_garbage().inspect_err(|_| tx.rollback());
+    tx.limit_standing();
     (tx.finish(), listed.and(result))
 }
 

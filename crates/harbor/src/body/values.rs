@@ -1,21 +1,17 @@
 //! Reading and writing values: typed, as bytes, or with their envelopes.
 //!
-//! A placeholder, and a key past its time, read as missing. The run that meets an expired key deletes it, so that
-//! once that is committed, no node with a slower clock shows the key again.
+//! A placeholder, and a key that [has expired](super::expiry), read as missing.
 
 use super::habits::Habit;
 use super::object::Object;
 use super::tx::{Intent, Tx};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::{Envelope, Kind};
-use crate::encoding::keys::{self, Key};
+use crate::encoding::keys::Key;
 use crate::encoding::typed::Storable;
 use crate::error::Result;
-use crate::tree::is_large;
 use harbor_core::client::Mode;
-use harbor_core::{ObjectId, Value};
 use serde::{Serialize, de::DeserializeOwned};
-use std::collections::BTreeMap;
 
 impl Tx {
     /// `None` if the object does not exist. Fails if writing the value back would [lose](Object#changing-the-type) any of it.
@@ -102,14 +98,6 @@ impl Tx {
         }
     }
 
-    /// Deletes a key or a placeholder that is past its time.
-    pub(crate) fn expire(&mut self, key: Key) -> Result<()> {
-        match self.read(key, Mode::Write)? {
-            Some((envelope, _)) if self.has_expired(envelope) => self.write(key, None),
-            _ => Ok(()),
-        }
-    }
-
     /// What any of the `get`s would find, not yet decoded.
     pub(crate) fn live_value(&mut self, key: Key) -> Result<Option<(Kind, Bytes)>> {
         self.value(key, Intent::Known(Mode::Read))
@@ -136,48 +124,8 @@ impl Tx {
 
     #[inline(always)]
     pub(super) fn value(&mut self, key: Key, intent: Intent) -> Result<Option<(Kind, Bytes)>> {
-        match self.read_for(key, intent)? {
-            Some((Envelope { kind: Kind::Placeholder, .. }, _)) | None => Ok(None),
-            Some((envelope, _)) if envelope.expires.is_some() && self.has_expired(envelope) => {
-                if self.only_reads {
-                    return Ok(None);
-                }
-                self.expiry.met.push(key.name.into());
-                self.write(key, None).map(|()| None)
-            }
-            Some((envelope, bytes)) => Ok(Some((envelope.kind, bytes))),
-        }
-    }
-
-    /// For after a rollback: a body that fails may still tell its caller that a key was gone.
-    pub(super) fn delete_expired_again(&mut self) {
-        let met = std::mem::take(&mut self.expiry.met);
-        for key in &met {
-            // It fails only if the run is abandoned.
-            let _ = self.value(Key::plain(key), Intent::Known(Mode::Write));
-        }
-        // Even one that has been written since: the next rollback may undo that.
-        self.expiry.met = met;
-    }
-
-    /// The writes that end the keys that it has found expired, whatever the clocks say, and change nothing else.
-    ///
-    /// A large collection keeps its root, with an expiry that is past by any clock. To delete that would take a write to the
-    /// garbage list, which the body may have written too.
-    pub(super) fn expiries_to_commit(&mut self) -> Result<Vec<(ObjectId, Value)>> {
-        let mut writes = BTreeMap::new();
-        for name in self.expiry.met.clone() {
-            let key = Key::plain(&name);
-            let (id, given) = self.given(key);
-            let bucket: &Value = writes.get(&id).unwrap_or(&given);
-            let Some((envelope, place)) = keys::find(bucket, key)? else { continue };
-            let (value, long_past) = (&bucket[place], Envelope { expires: Some(0), ..envelope });
-            if envelope != long_past && self.has_expired(envelope) {
-                let root = is_large(envelope.kind, value).then_some((long_past, value));
-                writes.insert(id, keys::replace(bucket, key, root)?);
-            }
-        }
-        Ok(writes.into_iter().collect())
+        let stored = self.unexpired(key, intent, None)?.map(|(envelope, bytes)| (envelope.kind, bytes));
+        Ok(stored.filter(|(kind, _)| *kind != Kind::Placeholder))
     }
 }
 
@@ -188,9 +136,11 @@ mod tests {
     use crate::body::run::{Progress, Run};
     use crate::body::stack::Stack;
     use crate::config::Secret;
-    use crate::encoding::keys::Hasher;
+    use crate::encoding::keys::{self, Hasher};
     use crate::tree::garbage;
+    use harbor_core::Value;
     use harbor_core::client::{Objects, Step};
+    use std::collections::BTreeMap;
 
     /// Runs a body that finds "lease" expired, writes "berth", confirms twice, and then fails. Returns, for each
     /// confirmation and for the end, what is stored as "lease", and whether any garbage is listed.

@@ -1,7 +1,7 @@
 //! Waiting for a change, as in Haskell's software transactional memory.
 
 use super::tx::{Patience, Tx};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, catching};
 use std::time::Duration;
 
 impl Tx {
@@ -84,7 +84,7 @@ impl Tx {
         body: impl FnOnce(&mut Tx) -> Result<T>,
     ) -> Result<T> {
         self.patience = Patience { is_over: left == Some(Duration::ZERO), at_most: left };
-        match body(self) {
+        match catching(|| body(self)) {
             Err(Error::Retry) if self.patience.is_over => Err(Error::TimedOut),
             Err(Error::Retry) if self.patience.at_most.is_none() && !self.has_read_more_than(own) => {
                 Err(Error::abort("the body retried before it had read anything, so nothing could wake it"))

@@ -54,6 +54,11 @@ impl Driver {
                 None => self.node_mut().hosted_run_ended(now, id, HostedRun::Refused),
             },
             Call::Abandon(run) if run.is_hosted() => self.drop_hosted(run),
+            Call::Expired(run, before) => self
+                .runs
+                .running(run)
+                .into_iter()
+                .for_each(|running| running.handle.set_expired_before(before)),
             Call::Returned(txn, result) => {
                 self.runs.open.get_mut(&txn).expect("only open transactions return").outcome =
                     Some(Ok(Box::new(result)));

@@ -12,6 +12,7 @@ mod guests;
 mod large_values;
 mod membership;
 mod memory;
+mod one_time;
 mod open_bugs;
 mod overload;
 mod procedures;

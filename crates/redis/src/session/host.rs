@@ -215,7 +215,7 @@ impl Host for Harbor {
         let transaction = cancel.iter().fold(transaction, harbor::Transaction::withdraw_with);
         match reads {
             Reads::Snapshot => transaction.submit(body, done),
-            Reads::Locked => transaction.lock_reads().submit(body, done),
+            Reads::Locked | Reads::Sweeping => transaction.lock_reads().submit(body, done),
             Reads::Revocable => transaction.revocable().submit(body, done),
             Reads::Pinned => transaction.pinned().submit(body, done),
         }

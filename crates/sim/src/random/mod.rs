@@ -27,6 +27,8 @@ mod arrivals;
 mod chaos;
 mod claims;
 pub(crate) mod dice;
+#[cfg(test)]
+mod expiry;
 mod guests;
 mod isolated;
 mod judge;

@@ -281,6 +281,12 @@ impl<B: Body> World<B> {
         self.poll_soon(node);
     }
 
+    pub fn hush(&mut self, node: NodeId, span: Duration) {
+        let clock = self.clock(node);
+        self.process_mut(node).expect("the node is up").node.client_mut().hush(clock, 0, span);
+        self.poll_soon(node);
+    }
+
     pub fn take_page(&mut self, node: NodeId, scan: ScanId) -> Option<Result<Page, ScanFailure>> {
         self.process_mut(node)?.pages.remove(&scan)
     }
@@ -552,7 +558,9 @@ impl<B: Body> World<B> {
                 threads.drop_claim(run.txn);
                 return threads.forget(run);
             }
-            Call::Run(run, ..) | Call::Resume(run, ..) | Call::Abandon(run) => run.txn,
+            Call::Run(run, ..) | Call::Resume(run, ..) | Call::Abandon(run) | Call::Expired(run, _) => {
+                run.txn
+            }
             Call::Returned(txn, _) | Call::Done(txn, ..) => txn,
         };
         let Entry::Occupied(mut open) = txns.entry(txn) else {
@@ -573,6 +581,7 @@ impl<B: Body> World<B> {
                 threads.forget(run);
                 open.get_mut().abandon(run);
             }
+            Call::Expired(_, before) => open.get().real.iter().for_each(|real| real.note_expired(before)),
             Call::Host(..) => unreachable!("it is not this node's transaction"),
             Call::Returned(_, result) => open.get_mut().take_result(&result),
             Call::Done(_, result, trace) => {

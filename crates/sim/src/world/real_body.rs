@@ -41,6 +41,10 @@ impl Real {
         self.run.as_ref().is_some_and(|(running, ..)| *running == id) && std::mem::take(&mut self.sleeps)
     }
 
+    pub(super) fn note_expired(&self, before: i64) {
+        self.run.iter().for_each(|(.., handle)| handle.set_expired_before(before));
+    }
+
     pub(super) fn abandon(&mut self, id: RunId) {
         self.run.take_if(|(running, ..)| *running == id);
     }

@@ -60,11 +60,12 @@ fn a_count_is_of_one_state_though_objects_move_between_homes() {
         story.scan(member, Scan::Count, 1)
     }));
     for id in counts {
-        assert_eq!(answer(&mut story, member, id), Ok(Page { count: 300, ..Page::default() }));
+        let Page { objects, cursor, summary } = answer(&mut story, member, id).unwrap();
+        assert_eq!((objects.len(), cursor, summary.count), (0, None, 300));
     }
     story.commit(hub, txn().set("ship0", 0));
     story.kill(hub);
-    assert_eq!(page(&mut story, member, Scan::Count).map(|page| page.count), Ok(299));
+    assert_eq!(page(&mut story, member, Scan::Count).map(|page| page.summary.count), Ok(299));
 }
 
 #[test]
@@ -132,4 +133,39 @@ fn few_objects_make_one_page_however_many_shards_hold_them() {
     fill(&mut story, member, 9);
     let page = page(&mut story, member, Scan::Live { cursor: 0 }).unwrap();
     assert_eq!((page.objects.into_iter().map(number).collect(), page.cursor), (expected(9), None));
+}
+
+#[test]
+fn a_hush_holds_every_writer_until_it_is_ended_and_no_reader() {
+    let mut story = Story::new(5);
+    let asker = story.plain_members()[0];
+    story.hush(asker, ms(2000));
+    story.run_for(ms(20));
+    let writers = Vec::from_iter((0..5).map(|node| story.submit(NodeId(node), txn().add("berth", 1))));
+    story.run_for(ms(500));
+    assert_eq!(story.read_snapshot_on(asker, "berth"), 0);
+    story.hush(asker, ms(0));
+    assert!(
+        story.happens_within(ms(200), |story| writers.iter().all(|&writer| story.outcome(writer).is_some()))
+    );
+    story.expect("berth", 5);
+}
+
+#[test]
+fn a_hush_ends_though_its_asker_dies_and_endless_ones_starve_nobody() {
+    let mut story = Story::new(5);
+    let (hub, asker) = story.hub_and_member();
+    story.hush(asker, ms(60_000));
+    story.run_for(ms(20));
+    let writer = story.submit(hub, txn().add("berth", 1));
+    for _ in 0..9 {
+        story.run_for(ms(500));
+        story.hush(asker, ms(1000));
+    }
+    assert!(story.outcome(writer).is_some());
+    story.run_for(ms(20));
+    story.kill(asker);
+    let writer = story.submit(hub, txn().add("berth", 1));
+    assert!(story.happens_within(ms(2000), |story| story.outcome(writer).is_some()));
+    story.expect("berth", 2);
 }

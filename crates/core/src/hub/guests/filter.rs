@@ -129,7 +129,7 @@ impl Hub {
                 seat.conduct.tokens.clear();
                 return Ok(LARGE_ANSWER_BYTES);
             }
-            Message::Hub(ToHub::ExpireCalls { .. }) => return Ok(LARGE_ANSWER_BYTES),
+            Message::Hub(ToHub::ExpireCalls { .. } | ToHub::Hush { .. }) => return Ok(LARGE_ANSWER_BYTES),
             Message::Log(LogMessage::Scan(Scanning::Ask(question))) => {
                 question.charge = seat.account.charge(MESSAGE_BYTES)
             }

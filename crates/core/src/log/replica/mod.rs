@@ -13,6 +13,7 @@ use crate::types::client::Objects;
 use crate::types::memory::Appraisal;
 use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, Write, WriteRef};
 use crate::types::recovery_point::{History, ViewSpan, ViewTag, before};
+use crate::types::scan::Summary;
 use crate::types::{Effect, Epoch, NodeId, ObjectId, Value};
 use old_values::OldValues;
 use serde::{Deserialize, Serialize};
@@ -70,8 +71,8 @@ struct Snapshot {
     epoch: Epoch,
     /// The values as of `epoch`, of objects that have been written since.
     before: ShardObjects,
-    /// The count as of `epoch`, once the table is past that.
-    count: Option<u64>,
+    /// As of `epoch`, once the table is past that.
+    summary: Option<Summary>,
 }
 
 impl Replicas {
@@ -131,6 +132,8 @@ impl Replicas {
     /// When the view of `span` goes live. It uses the numbers of the epochs from its first on afresh, so the updates
     /// that earlier views left under those are dead.
     pub fn go_live(&mut self, span: &ViewSpan) {
+        // A table that was copied or rebuilt has not seen every write.
+        self.0.values_mut().for_each(|replica| replica.objects.census.written = span.first);
         for replica in self.0.values_mut().filter(|replica| replica.source.0 != span.tag) {
             replica.apply(before(span.first));
             replica.pending.clear();
@@ -261,7 +264,7 @@ impl Replica {
         assert!(epoch > self.through, "{epoch:?} is applied to a table that is as of {:?}", self.through);
         self.through = epoch;
         for snapshot in self.snapshots.values_mut().filter(|snapshot| snapshot.epoch < epoch) {
-            snapshot.count.get_or_insert(self.objects.census.count());
+            snapshot.summary.get_or_insert_with(|| self.objects.census.summary(snapshot.epoch));
         }
         update.checkpoint.into_iter().for_each(|entry| self.replay_checkpoint(entry));
         let mut writes = update.writes.take_last().into_iter();
@@ -283,6 +286,7 @@ impl Replica {
                     self.objects.get(object).map_or(Value::ABSENT, |old| old.value.clone()),
                 );
             }
+            self.objects.announce(object, value.bytes(), epoch);
             self.objects.overwrite(object, value, epoch);
         }
     }
@@ -325,7 +329,7 @@ impl Replica {
     pub fn begin_snapshot(&mut self, id: SnapshotId, epoch: Epoch, shards: usize) {
         if self.through <= epoch {
             let before = ShardObjects::new(shards, |_| Appraisal::default());
-            self.snapshots.insert(id, Snapshot { epoch, before, count: None });
+            self.snapshots.insert(id, Snapshot { epoch, before, summary: None });
         }
     }
 
@@ -334,14 +338,15 @@ impl Replica {
     }
 
     /// `None` if there is no such snapshot.
-    pub fn count(&self, id: SnapshotId) -> Option<u64> {
-        Some(self.snapshots.get(&id)?.count.unwrap_or(self.objects.census.count()))
+    pub fn summary(&self, id: SnapshotId) -> Option<Summary> {
+        let snapshot = self.snapshots.get(&id)?;
+        Some(snapshot.summary.unwrap_or_else(|| self.objects.census.summary(snapshot.epoch)))
     }
 
-    /// A page of the objects that end before this date.
-    pub fn ended_before(&self, date: i64, size: PageSize) -> Objects {
+    /// A page of the objects that end between these dates.
+    pub fn ended(&self, dates: std::ops::Range<i64>, size: PageSize) -> Objects {
         let (mut page, mut bytes) = (Objects::new(), 0);
-        for object in self.objects.census.ended_before(date).take(size.objects.max(1)) {
+        for object in self.objects.census.ended(dates).take(size.objects.max(1)) {
             let value = self.read(object);
             bytes += value.len();
             page.push((object, value));

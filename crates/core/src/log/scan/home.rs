@@ -5,7 +5,7 @@ use crate::log::objects::{PageSize, range_of};
 use crate::log::replica::{Replica, Replicas};
 use crate::types::ObjectId;
 use crate::types::messages::{Read, Scanning, Sought};
-use crate::types::scan::Page;
+use crate::types::scan::{Page, Summary};
 use crate::types::view::View;
 
 const PAGE_BYTES: usize = 1 << 20;
@@ -36,11 +36,13 @@ fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
     let snapshot = read.snapshot_id.map(|snapshot_id| (read.hub, snapshot_id));
     let found = match read.sought {
         Sought::All => replica.page(read.from..=end, room(&read), snapshot),
-        Sought::EndedBefore(date) => Some((replica.ended_before(date, room(&read)), None)),
-        Sought::Count(earlier) => snapshot.and_then(|id| replica.count(id)).map(|count| {
-            read.sought = Sought::Count(earlier.saturating_add(count));
-            Default::default()
-        }),
+        Sought::Ended { from, before } => Some((replica.ended(from..before, room(&read)), None)),
+        Sought::Summary { earlier, keeps_snapshot } => {
+            snapshot.and_then(|id| replica.summary(id)).map(|own| {
+                read.sought = Sought::Summary { earlier: earlier.and(own), keeps_snapshot };
+                Default::default()
+            })
+        }
     };
     let Some((objects, next)) = found else {
         return cx.send_now(read.hub, Scanning::Found(Box::new(read), None));
@@ -50,12 +52,11 @@ fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
     if let (None, Some(from), 1.., 1..) = (next, next_shard, room.objects, room.bytes) {
         return cx.send_now(view.home_of(from), Scanning::Read(Box::new(Read { from, ..read })));
     }
-    let count = if let Sought::Count(count) = read.sought { count } else { 0 };
-    let page = Page {
-        objects: std::mem::take(&mut read.found),
-        cursor: next.or(next_shard).map(|next| next.0),
-        count,
+    let (summary, cursor) = match read.sought {
+        Sought::Summary { earlier, keeps_snapshot } => (earlier, keeps_snapshot.then_some(0)),
+        _ => (Summary::default(), next.or(next_shard).map(|next| next.0)),
     };
+    let page = Page { objects: std::mem::take(&mut read.found), cursor, summary };
     cx.send_now(read.hub, Scanning::Found(Box::new(read), Some(Box::new(page))));
 }
 

@@ -4,7 +4,7 @@
 use crate::context::Context;
 use crate::types::messages::{Answer, Question, Read, Scanning, Sought};
 use crate::types::planted::Bug;
-use crate::types::scan::{Page, Scan, snapshot_cursor, snapshot_of};
+use crate::types::scan::{Page, Scan, Summary, snapshot_cursor, snapshot_of};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, ObjectId, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -39,8 +39,8 @@ pub(in crate::log) struct OpenSnapshot {
 impl Walks {
     pub(super) fn enqueue(&mut self, asker: NodeId, question: Question, closed: Epoch) {
         let sought = match question.scan {
-            Scan::Snapshot | Scan::Count => return self.starts.push_back((asker, question)),
-            Scan::Ended { before } => Sought::EndedBefore(before),
+            Scan::Snapshot | Scan::Count | Scan::Survey => return self.starts.push_back((asker, question)),
+            Scan::Ended { from, before } => Sought::Ended { from, before },
             Scan::Live { .. } | Scan::SnapshotFrom { .. } => Sought::All,
         };
         self.pages.push_back((asker, question, closed.next(), sought));
@@ -53,7 +53,13 @@ impl Walks {
             && let Some((asker, question)) = self.starts.pop_front()
         {
             let cursor = self.begin(cx, view, asker, closed.next());
-            let sought = if question.scan == Scan::Count { Sought::Count(0) } else { Sought::All };
+            let sought = match question.scan {
+                Scan::Snapshot => Sought::All,
+                _ => Sought::Summary {
+                    earlier: Summary::default(),
+                    keeps_snapshot: question.scan == Scan::Survey,
+                },
+            };
             let question = Question { scan: Scan::SnapshotFrom { cursor }, ..question };
             self.pages.push_back((asker, question, closed.next(), sought));
         }
@@ -97,7 +103,9 @@ impl Walks {
                 .filter(|snapshot| cursor == snapshot_cursor(snapshot_of(cursor), snapshot.pages))
                 .map(|snapshot| (snapshot.next, snapshot.epoch, Some(snapshot_of(cursor)))),
             Scan::Ended { .. } => Some((ObjectId(0), open, None)),
-            Scan::Snapshot | Scan::Count => unreachable!("a snapshot is begun before it is read"),
+            Scan::Snapshot | Scan::Count | Scan::Survey => {
+                unreachable!("a snapshot is begun before it is read")
+            }
         };
         let Some((from, after, snapshot_id)) = place else {
             return cx.send_now(asker, Answer { id, snapshot_id: None, page: None });

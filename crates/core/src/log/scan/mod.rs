@@ -16,7 +16,7 @@ mod hub;
 
 use super::replica::Replicas;
 use crate::context::Context;
-use crate::types::messages::Scanning;
+use crate::types::messages::{Scanning, Sought};
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
 use home::PageReads;
@@ -44,7 +44,14 @@ impl Scans {
         let own_shards = (0..shards).filter(|&shard| view.shards[shard].home == me);
         match (message, closed) {
             (Scanning::Ask(question), Some(closed)) => self.hub.enqueue(from, question, closed),
-            (Scanning::Read(read), _) if view.home_of(read.from) == me => self.home.enqueue(*read),
+            (Scanning::Read(read), _) if view.home_of(read.from) == me => {
+                if let Sought::Ended { before, .. } = read.sought
+                    && let Some(replica) = replicas.get_mut(view.shard_of(read.from), shards)
+                {
+                    replica.objects.census.expect_sweep(before);
+                }
+                self.home.enqueue(*read)
+            }
             (Scanning::Found(read, page), _) => self.hub.answer(cx, view, &read, page),
             (Scanning::Release(snapshot_id), _) => self.hub.end(cx, view, |number, _| number == snapshot_id),
             (Scanning::BeginSnapshot(snapshot_id, epoch), _) => own_shards.for_each(|shard| {

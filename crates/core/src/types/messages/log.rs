@@ -6,7 +6,7 @@ use crate::types::disk::LoanId;
 use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, Value};
 use crate::types::memory::Memory;
 use crate::types::recovery_point::{LogPosition, Progress, Span, ViewTag};
-use crate::types::scan::{Page, Scan, ScanId};
+use crate::types::scan::{Page, Scan, ScanId, Summary};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use smallvec::SmallVec;
@@ -318,9 +318,15 @@ pub(crate) struct Read {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Sought {
     All,
-    EndedBefore(i64),
-    /// With that of the earlier shards.
-    Count(u64),
+    Ended {
+        from: i64,
+        before: i64,
+    },
+    /// `earlier` is that of the earlier shards.
+    Summary {
+        earlier: Summary,
+        keeps_snapshot: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

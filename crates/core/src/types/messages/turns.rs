@@ -95,6 +95,15 @@ pub(crate) enum ToHub {
         hunger_ms: u32,
     },
     WithdrawClaim(ObjectId),
+    /// Ask every member to begin no turn for so long. Zero ends that.
+    Hush {
+        millis: u32,
+    },
+    /// From any hub: one of its members has said that.
+    HushFor {
+        asker: NodeId,
+        millis: u32,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -156,6 +165,17 @@ pub(crate) enum ToMember {
     /// This packet is one of the cell's tick. Unless it is the last, the next follows after about so long.
     Tick {
         next_us: Option<u32>,
+    },
+    /// See [`ToHub::Hush`].
+    Hush {
+        asker: NodeId,
+        millis: u32,
+    },
+    /// What the hub has written for [`Report::expire_before`], and by which date.
+    Expired {
+        grant: GrantId,
+        before: i64,
+        writes: Box<[(ObjectId, Value)]>,
     },
 }
 
@@ -291,6 +311,8 @@ pub(crate) struct Report {
     pub body_us: u32,
     /// `None` if the turn is just handed back.
     pub record: Option<Record>,
+    /// With a confirmation: the hub is to delete what the turn holds for writing, and ends before this date and its own.
+    pub expire_before: Option<i64>,
 }
 
 impl Report {

@@ -113,11 +113,15 @@ impl Writes {
 }
 
 impl ValueRef<'_> {
-    pub fn is_empty(&self) -> bool {
+    pub fn bytes(&self) -> &[u8] {
         match self {
-            ValueRef::Packed(bytes) => bytes.is_empty(),
-            ValueRef::Shared(value) => value.is_empty(),
+            ValueRef::Packed(bytes) => bytes,
+            ValueRef::Shared(value) => value,
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes().is_empty()
     }
 
     pub fn into_value(self) -> Value {

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use futures_channel::oneshot;
 use futures_lite::FutureExt;
 use futures_lite::future::{or, poll_fn};
-use harbor::internal::simulation::{Hasher, collect_garbage};
+use harbor::internal::simulation::{Hasher, collect_garbage, with_expiry};
 use harbor::{Cancel, Config, Failure, Harbor, Mode, Trace};
 use harbor_core::client::{Reads, Want};
 use harbor_core::planted::Bug;
@@ -299,9 +299,9 @@ impl Shared {
         }
     }
 
-    /// The body, with the world's clock and dice.
+    /// The body, with the world's clock and dice, and the library's expiry.
     fn simulated(self: &Arc<Shared>, body: Body) -> Body {
-        let shared = self.clone();
+        let (shared, body) = (self.clone(), with_expiry(false, None, body));
         Box::new(move |tx| {
             let (dice, shared) = (shared.0.lock().dice.fork(), shared.clone());
             tx.simulate(move || shared.wall_clock(), dice);

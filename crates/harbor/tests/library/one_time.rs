@@ -1,0 +1,276 @@
+//! One state and one time explain all that a run or a listing sees of keys that expire.
+
+use crate::guests::{addresses, with_guest_ports};
+use crate::{Cluster, eventually};
+use harbor::config::{Role, User};
+use harbor::{Envelope, Harbor, Mode, Queue, Result, Tx};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, SystemTime};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn cluster() -> Cluster {
+    Cluster::start(3, |config, dir| {
+        with_guest_ports(config, dir);
+        config.users = vec![User::new("viewer", "look", Role::ReadOnly)];
+        config.settings.body_limit_ms = Some(60_000.0);
+    })
+}
+
+fn viewer(cluster: &Cluster) -> Harbor {
+    Harbor::connect(&format!("harbor://viewer:look@{}", addresses(&cluster.config).join(","))).unwrap()
+}
+
+fn now() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
+}
+
+fn store_until(tx: &mut Tx, key: &str, expires: i64) -> Result<()> {
+    tx.set_stored(key, Some((Envelope { expires: Some(expires), ..Envelope::default() }, b"mine")))
+}
+
+/// Gives `attempt` an expiry, and a later one for as long as it says that the machine was too slow.
+fn in_time(attempt: impl Fn(i64) -> bool) {
+    assert!((0..8).any(|doublings| attempt(now() + (300 << doublings))), "it was never in time");
+}
+
+/// Stops bodies until the test lets them go on.
+#[derive(Clone, Default)]
+struct Gate(Arc<[AtomicBool; 2]>);
+
+impl Gate {
+    fn pass(&self) {
+        self.0[0].store(true, SeqCst);
+        eventually(|| self.0[1].load(SeqCst));
+    }
+
+    fn while_a_body_waits<T>(&self, work: impl FnOnce() -> T) -> T {
+        eventually(|| self.0[0].load(SeqCst));
+        let result = work();
+        self.0[1].store(true, SeqCst);
+        result
+    }
+}
+
+#[test]
+fn no_run_sees_a_hold_without_details_that_last_a_millisecond_longer() {
+    let cluster = cluster();
+    let (node, orphans) = (&cluster.nodes[0], Arc::new(AtomicU32::new(0)));
+    for round in 0..20 {
+        let (expires, counted, details) = (now() + 50, orphans.clone(), format!("details {round}"));
+        let keys = ["hold".to_string(), details.clone()];
+        let store =
+            move |tx: &mut Tx| keys.iter().zip(expires..).try_for_each(|(key, at)| store_until(tx, key, at));
+        node.atomically(store).unwrap();
+        let wait_until = |time: i64| std::thread::sleep(Duration::from_millis((time - now()).max(0) as u64));
+        let key = details.clone();
+        let audit = node.transaction().writes(["hold"]).run_async(move |tx| {
+            let has_hold = tx.get_raw("hold")?.is_some();
+            wait_until(expires + 5);
+            counted.fetch_add((has_hold && tx.get_raw(&key)?.is_none()).into(), SeqCst);
+            Ok(())
+        });
+        wait_until(expires + 2);
+        node.transaction().writes([&details]).run(move |tx| tx.get_raw(&details)).unwrap();
+        audit.wait().unwrap();
+    }
+    assert_eq!(orphans.load(SeqCst), 0);
+}
+
+#[test]
+fn no_body_panics_over_a_state_that_never_was() {
+    let cluster = cluster();
+    let node = &cluster.nodes[0];
+    in_time(|expires| {
+        node.atomically(move |tx| store_until(tx, "hold", expires).and(store_until(tx, "details", expires)))
+            .unwrap();
+        let gate = Gate::default();
+        let in_body = gate.clone();
+        let audit = node.transaction().writes(["hold"]).run_async(move |tx| {
+            let has_hold = tx.get_raw("hold")?.is_some();
+            in_body.pass();
+            assert_eq!(tx.get_raw("details")?.is_some(), has_hold);
+            Ok(())
+        });
+        let was_in_time = gate.while_a_body_waits(|| {
+            let was_in_time = now() <= expires;
+            eventually(|| now() > expires + 20);
+            node.atomically(|tx| tx.get_raw("details")).unwrap();
+            was_in_time
+        });
+        audit.wait().unwrap();
+        was_in_time
+    });
+}
+
+#[test]
+fn a_run_with_an_old_value_does_not_find_a_renewed_lease_gone() {
+    let cluster = cluster();
+    let node = &cluster.nodes[0];
+    for reader in [&viewer(&cluster), &cluster.nodes[1]] {
+        reader.atomically(|tx| tx.get_raw("berth")).unwrap();
+        in_time(|expires| {
+            node.atomically(move |tx| store_until(tx, "lease", expires)).unwrap();
+            let (gate, (tell, told)) = (Gate::default(), mpsc::channel());
+            let in_body = gate.clone();
+            let look = reader.transaction().run_async(move |tx| {
+                tx.prefetch(["lease"], Mode::Read)?;
+                in_body.pass();
+                tx.get_raw("lease").map(|lease| _ = tell.send(lease.is_some()))
+            });
+            let was_renewed = gate.while_a_body_waits(|| {
+                let was_renewed = node.atomically(|tx| tx.expire_after("lease", HOUR)).unwrap();
+                eventually(|| now() > expires);
+                was_renewed
+            });
+            look.wait().unwrap();
+            assert!(!was_renewed || told.try_iter().all(|found| found), "a run found it gone");
+            was_renewed
+        });
+    }
+}
+
+#[test]
+fn a_viewer_that_discovers_a_lease_waits_for_its_renewal() {
+    let cluster = cluster();
+    let (node, viewer) = (&cluster.nodes[0], viewer(&cluster));
+    viewer.atomically(|tx| tx.get_raw("berth")).unwrap();
+    in_time(|expires| {
+        node.atomically(move |tx| store_until(tx, "lease", expires)).unwrap();
+        let (gate, has_answer) = (Gate::default(), Arc::new(AtomicBool::new(false)));
+        let (in_body, answered) = (gate.clone(), has_answer.clone());
+        let renewal = node.transaction().writes(["lease"]).run_async(move |tx| {
+            in_body.pass();
+            tx.expire_after("lease", HOUR)
+        });
+        let look = gate.while_a_body_waits(|| {
+            eventually(|| now() > expires);
+            let look = move |tx: &mut Tx| {
+                tx.prefetch(["lease"], Mode::Read)?;
+                tx.get_raw("lease").inspect(|_| answered.store(true, SeqCst))
+            };
+            let look = viewer.transaction().reads(["berth"]).run_async(look);
+            // One that does not wait gets time to answer.
+            eventually(|| has_answer.load(SeqCst) || now() > expires + 500);
+            look
+        });
+        let was_renewed = renewal.wait().unwrap();
+        assert_eq!(look.wait().unwrap().is_some(), was_renewed);
+        was_renewed
+    });
+}
+
+#[test]
+fn what_a_viewer_has_found_gone_is_gone_by_any_clock() {
+    let cluster = cluster();
+    let (node, viewer) = (&cluster.nodes[0], viewer(&cluster));
+    let store = |tx: &mut Tx| {
+        (0..2000).try_for_each(|_| Queue::new("large").push_back(tx, &"crane".repeat(20)).map(drop))?;
+        tx.expire_after("large", Duration::ZERO).and(store_until(tx, "small", 1000))
+    };
+    node.atomically(store).unwrap();
+    for key in ["large", "small"] {
+        eventually(|| viewer.atomically(move |tx| tx.time_to_live(key)).unwrap().is_none());
+        let left = node.atomically(move |tx| tx.get_stored(key)).unwrap();
+        assert!(left.is_none_or(|(envelope, _)| envelope.has_expired(1)), "a slow clock would find {key}");
+    }
+}
+
+#[test]
+fn a_lifetime_counts_from_the_call_under_the_priority_token() {
+    let cluster = cluster();
+    let (runs, lifetime) = (AtomicU32::new(0), Duration::from_millis(200));
+    let excess = cluster.nodes[0].transaction().pinned().writes(["hold", "lease"]).run(move |tx| {
+        if runs.fetch_add(1, SeqCst) < 2 {
+            // It loses a run to the clock.
+            let expires = tx.unix_millis() + 5;
+            store_until(tx, "hold", expires).and_then(|()| tx.get_raw("hold"))?;
+            eventually(|| now() > expires + 20);
+            tx.get_raw(format!("page {expires}"))?;
+        }
+        tx.set_raw("lease", "mine").and_then(|()| tx.expire_after("lease", lifetime))?;
+        assert!(tx.get_raw("lease")?.is_some());
+        Ok(tx.get_stored("lease")?.and_then(|(envelope, _)| envelope.expires).unwrap() - now() - 200)
+    });
+    assert!(*excess.as_ref().unwrap() <= 0, "{excess:?}");
+}
+
+#[test]
+fn a_viewers_snapshot_lists_no_expired_key() {
+    let cluster = cluster();
+    let (node, viewer) = (&cluster.nodes[0], viewer(&cluster));
+    let store = |tx: &mut Tx| {
+        (0..2000).try_for_each(|_| Queue::new("large").push_back(tx, &"crane".repeat(20)).map(drop))?;
+        tx.expire_after("large", Duration::ZERO).and(store_until(tx, "small", 1000))?;
+        tx.set_raw("berth", "Aurora").map(|()| now())
+    };
+    let stored = node.atomically(store).unwrap();
+    eventually(|| now() > stored);
+    assert_eq!(Vec::from_iter(viewer.snapshot().flat_map(Result::unwrap).map(|entry| entry.key)), [b"berth"]);
+}
+
+/// Each write makes a key that expires a millisecond later, so some have always just expired.
+#[test]
+fn listings_of_a_busy_cache_answer_with_the_state_of_one_time() {
+    let cluster = cluster();
+    let (viewer, is_over, writes) = (viewer(&cluster), &AtomicBool::new(false), &AtomicU32::new(0));
+    let expired = std::thread::scope(|scope| {
+        for node in cluster.nodes.iter().cycle().take(12) {
+            scope.spawn(move || {
+                while !is_over.load(SeqCst) {
+                    let key = format!("hold {}", writes.fetch_add(1, SeqCst));
+                    node.transaction()
+                        .writes([&key])
+                        .run(move |tx| store_until(tx, &key, now() + 1))
+                        .unwrap();
+                }
+            });
+        }
+        let expired = [&cluster.nodes[2], &viewer].into_iter().cycle().take(20).map(|lister| {
+            let before = writes.load(SeqCst);
+            eventually(|| writes.load(SeqCst) > before + 50);
+            let asked = now();
+            let entries = lister.snapshot().collect::<Result<Vec<_>>>()?.concat();
+            let ends = || entries.iter().filter_map(|entry| entry.envelope.expires);
+            let latest = ends().map(|end| end - 1).fold(asked, i64::max);
+            lister.internal().count_keys().map(|_| ends().filter(|&end| end < latest).count())
+        });
+        let expired: Result<Vec<_>> = expired.collect();
+        is_over.store(true, SeqCst);
+        expired
+    });
+    assert_eq!(
+        expired.unwrap(),
+        [0; 20],
+        "so many had expired before the call, or before another was written"
+    );
+}
+
+#[test]
+fn a_body_discovers_a_thousand_keys_of_a_busy_cache_within_its_retries() {
+    let cluster = cluster();
+    let (is_over, writes, (tell, told)) = (&AtomicBool::new(false), &AtomicU32::new(0), mpsc::channel());
+    let key = |number| format!("hold {number}");
+    let store = move |tx: &mut Tx, number| store_until(tx, &key(number), now() + fastrand::i64(1..10_000));
+    let fill = move |tx: &mut Tx| (0..1000).try_for_each(|number| store(tx, number));
+    cluster.nodes[0].transaction().writes((0..1000).map(key)).run(fill).unwrap();
+    let (alive, retries) = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(SeqCst) {
+                cluster.nodes[0].atomically(move |tx| store(tx, 1000)).unwrap();
+                writes.fetch_add(1, SeqCst);
+            }
+        });
+        eventually(|| writes.load(SeqCst) > 20);
+        let count =
+            move |tx: &mut Tx| (0..1000).map(|at| Ok(u32::from(tx.get_raw(key(at))?.is_some()))).sum();
+        cluster.nodes[1]
+            .transaction()
+            .submit(count, move |alive: Result<u32>, trace| _ = tell.send((alive, trace.retries)));
+        let outcome = told.recv().unwrap();
+        is_over.store(true, SeqCst);
+        outcome
+    });
+    assert!(alive.unwrap() > 0 && retries <= harbor::MAX_RETRIES, "{retries} retries");
+}
