@@ -20,6 +20,7 @@ pub use crate::encoding::typed::{AMBIGUOUS, Fit, TypeReading, keeps};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use crate::os::fill_standard_streams;
+pub use crate::runtime::Pulse;
 pub use harbor_core::ObjectId;
 pub use harbor_core::client::Reads;
 pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
@@ -200,7 +201,12 @@ impl Internal<'_> {
         self.0.runtime().driver.lock().node.is_in_touch()
     }
 
-    /// Whether it has been without a working majority for longer than a failover explains.
+    /// What tells of its pauses.
+    pub fn pulse(self) -> std::sync::Arc<Pulse> {
+        self.0.runtime().driver.lock().pulse.clone()
+    }
+
+    /// Whether it has yet to join, or has been without a working majority for longer than a failover explains.
     pub fn is_cut_off(self) -> bool {
         self.0.runtime().driver.lock().node.is_cut_off()
     }

@@ -102,6 +102,11 @@ impl LocalMember {
         self.lease.has_missed_test(cx.settings.timing.give_up_after)
     }
 
+    /// Whether it has caught up since its start, and a hub has taken it in.
+    pub fn has_joined(&self) -> bool {
+        self.places.is_open && self.session.has_served()
+    }
+
     pub fn has_given_up(&self) -> bool {
         self.lease.has_run_out()
     }

@@ -140,6 +140,10 @@ impl Session {
         self.recorded_as = Tenancy { seat: cx.me, incarnation: cx.incarnation };
     }
 
+    pub fn has_served(&self) -> bool {
+        self.recorded_in != ViewId::default()
+    }
+
     pub fn forget_tenancy(&mut self) {
         (self.recorded_in, self.recorded_as) = Default::default();
     }

@@ -65,9 +65,16 @@ impl Node {
             && !member.is_stalled(cx)
     }
 
-    /// Whether it has lacked a majority for longer than an election takes, or its lease has run out. A change of view is neither.
+    /// Whether it has yet to join, has lacked a majority for longer than an election takes, or its lease has run out.
+    /// A change of view is none of these.
     pub fn is_cut_off(&self) -> bool {
-        !self.views.has_working_majority() || self.client.member.has_given_up()
+        let member = &self.client.member;
+        !member.has_joined() || !self.views.has_working_majority() || member.has_given_up()
+    }
+
+    /// It rises whenever other nodes show that they have gone on while this one stood still.
+    pub fn absences(&self) -> u64 {
+        self.views.absences()
     }
 
     pub fn status(&self) -> Status {

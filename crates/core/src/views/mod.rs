@@ -21,6 +21,7 @@
 //!
 //! `journal/views.md` has the safety argument.
 
+mod absences;
 mod best_log;
 mod bootstrap;
 mod breaks;
@@ -309,6 +310,10 @@ impl Views {
     /// Whether a leader with a working majority was heard, no longer ago than an election takes.
     pub fn has_working_majority(&self) -> bool {
         self.control.has_working_majority
+    }
+
+    pub fn absences(&self) -> u64 {
+        self.control.absences.count
     }
 
     /// Whether it has lately heard a leader, or is one.

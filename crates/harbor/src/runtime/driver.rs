@@ -4,6 +4,7 @@ use super::alarm::Alarm;
 use super::dialling::Dialling;
 use super::inbox::{Inbox, Input};
 use super::procedures::Procedures;
+use super::pulse::{BEAT_EVERY, Pulse};
 use super::runs::Runs;
 use super::state_log::StateLog;
 use super::stats::TransactionStats;
@@ -46,6 +47,7 @@ pub(crate) struct Driver {
     /// What the data directory says of itself.
     disk_format: Format,
     pub(super) clock: Clock,
+    pub pulse: Arc<Pulse>,
     pub(super) alarm: Alarm,
     pub(super) turn_deadline: Duration,
     pub(super) inbox: Arc<Inbox>,
@@ -159,6 +161,7 @@ impl Driver {
             stats: TransactionStats::new(config.settings.slow_after()),
             scans: FxHashMap::default(),
             clock,
+            pulse: Pulse::new(clock).into(),
             alarm,
             turn_deadline: timing.turn_deadline,
             inbox: inbox.clone(),
@@ -296,13 +299,17 @@ impl Driver {
         }
         self.charge_running_bodies(now);
         self.poll_at = self.node.poll(now, &mut self.effects);
-        self.node.as_member().inspect(|node| self.state_log.note(node));
+        if let Some(node) = self.node.as_member() {
+            self.state_log.note(node);
+            self.poll_at = self.poll_at.min(now + BEAT_EVERY);
+        }
         self.carry_out_effects(now);
         self.workers.replace_stuck(now, |run| self.runs.is_wanted(run));
     }
 
     fn carry_out_effects(&mut self, now: Time) {
         let mut effects = std::mem::take(&mut self.effects);
+        self.pulse.beat(now, self.node.as_member().map_or(0, Node::absences));
         self.note_view();
         self.mark_directory(&effects);
         for effect in effects.drain(..) {

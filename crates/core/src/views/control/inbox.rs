@@ -5,7 +5,7 @@ use crate::types::messages::{
     ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog, RaftMessage,
     VoterId,
 };
-use crate::types::{Incarnation, NodeId};
+use crate::types::{Incarnation, NodeId, Time};
 use crate::views::consensus::RaftStore;
 use crate::views::context::ControlContext;
 use crate::views::lookout;
@@ -35,6 +35,7 @@ impl Control {
                 if heartbeat.leader.id == from && heartbeat.from.node() == from =>
             {
                 self.remember(&heartbeat.leader);
+                self.absences.hear_heartbeat(cx.node.now, sender, Time(heartbeat.sent_us));
                 let at = heartbeat.at;
                 self.joining.hear_heartbeat(cx, &mut self.follower, heartbeat);
                 if self.joining.has_joined() && self.joining.log().end() >= at {

@@ -3,6 +3,7 @@
 mod cold_start;
 mod inbox;
 
+use super::absences::Absences;
 use super::bootstrap::BootstrapCoordinator;
 use super::condition::SelfCheck;
 use super::consensus::RaftStore;
@@ -59,6 +60,7 @@ pub(super) struct Control {
     too_few_work_until: Time,
     pub loading: Loading,
     pub missed_by: Vec<NodeId>,
+    pub absences: Absences,
 }
 
 impl Control {
@@ -88,6 +90,7 @@ impl Control {
             too_few_work_until: Time(0),
             loading: Loading::default(),
             missed_by: Vec::new(),
+            absences: Absences::default(),
         }
     }
 
@@ -173,6 +176,7 @@ impl Control {
             }
             if let Some((_, leader)) = &self.leader {
                 self.times_stuck = leader.times_stuck;
+                self.absences.count += u64::from(!leader.has_asked_successor());
             }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));
             self.leader = group.map(|group| {
