@@ -40,10 +40,14 @@ pub fn time_reply(now: Duration) -> Outcome {
 }
 
 pub fn config_get(args: &[Arg]) -> Outcome {
-    let patterns: Vec<Arg> = args[2..].iter().map(|pattern| pattern.to_ascii_lowercase()).collect();
-    let globs = patterns.iter().map(|pattern| Glob::new(pattern)).collect::<Outcome<Vec<_>>>()?;
-    let wanted =
-        SETTINGS.into_iter().filter(|(name, _)| globs.iter().any(|glob| glob.matches(name.as_bytes())));
+    let mut settings = SETTINGS.map(|setting| (setting, false));
+    for pattern in &args[2..] {
+        let glob = Glob::new(&pattern.to_ascii_lowercase())?;
+        settings
+            .iter_mut()
+            .for_each(|((name, _), is_wanted)| *is_wanted = *is_wanted || glob.matches(name.as_bytes()));
+    }
+    let wanted = settings.into_iter().filter_map(|(setting, is_wanted)| is_wanted.then_some(setting));
     Ok(Reply::Map(wanted.flat_map(<[_; 2]>::from).map(Reply::bulk).collect()))
 }
 
