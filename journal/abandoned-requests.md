@@ -1,6 +1,7 @@
 # Requests whose client has hung up
 
 **Decision.** A Redis connection that is found closed while its node is out of service runs nothing more. On a node that serves, a close changes nothing.
+No write begins without proof that the node works, and nothing runs behind a refusal.
 
 ## The problem
 Stock clients time out, hang up and send the request again. A cut-off node [kept every try](bugs/313-abandoned-request-runs-later.md), and committed them all when the cut ended.
@@ -22,11 +23,11 @@ Only the last was built (`crates/redis/src/session/presence.rs`).
 - The task then asks the kernel every 20 ms which connections are closed (`POLLRDHUP`). That sees a close behind unread input, and under TLS. It cancels those connections' transactions, and their `WATCH` turns.
   The cancelling is for a run that has ended, whose record would be sent again in the next session.
 - Each run checks the connection as its last step. That is for a transaction that had no place yet, and for the rest of a pipeline. `FLUSHALL` checks before each page.
-- **A pause** shows as a gap of 500 ms between two looks. On waking, a run may end before that task has run, so the run's check reads the time of the last look, and asks the kernel itself if that is old.
+- **A write needs proof** ([835](bugs/835-abandoned-requests-commit-after-an-outage.md)): an answer of the cluster under 500 ms old, or else a read of its own. A closed connection always needs the read.
+- **A pause** shows as a gap of 500 ms in the driver's own loop (`runtime/pulse.rs`), or in what other nodes say (`views/absences.rs`). On waking, a run may end before anything else has run, so its check reads the driver's last beat, and asks the kernel itself if that is old.
   The node stays out of service for 500 ms more, since connections wait in the listener's queue.
 - **A close that came before the outage** [does not count](bugs/732-stall-drops-what-was-sent-before.md), if the node has answered a read in between.
-- **With no client, the task sleeps,** for its wake-ups were 4.6% of a plain member's processor time. It then cannot see a pause. So for 500 ms after it wakes, each new connection is asked how old its input is (`TCP_INFO`), and one that has waited for longer is given up if it is closed.
-  An outage that began during that sleep counts from the first client's coming.
+- **With no client, the task sleeps,** for its wake-ups were 4.6% of a plain member's processor time.
 
 On five processes, go-redis 9.24 at its defaults, with 12 callers and a cut of 12 s, had 12 of 1,060 calls applied twice before, and 0 of 1,069 after. None failed in either run.
 
@@ -53,6 +54,30 @@ A cut-off node [answered `PING`](bugs/572-cut-off-node-looks-sound.md), so no po
 | Make `PING` a read | It would hang for 8 s, and on a busy node wait behind others |
 | Also refuse commands at once | A node learns late that a cut is over, so it would refuse what was sent after that. Promise 4 gives each transaction the whole time |
 | **Fail when it has had no working majority for an election's time, or its lease has run out** | Chosen, and the only one built. It needs no traffic |
+
+## Where the proof is asked for
+| Option | Verdict |
+|---|---|
+| At the end of the run | It waits with its keys, and spends the body's time |
+| In the core, as each record leaves | It also covers a request that was queued when the fault began. But that is one of the outage's first moment too, and the core would need a new state for runs that wait without their turns. Not built |
+| **Before the batch is submitted** | Chosen. It holds nothing, and can always be withdrawn |
+
+A proof is dated by its answer, and not by its request. Otherwise a `WATCH` that had waited long for its turn would spend that turn on another read, and an overloaded node would double its own queue.
+
+## The end of a refused pipeline
+| Option | Verdict |
+|---|---|
+| Refuse for ever, and close | A client that has read `TRYAGAIN` is told to send again |
+| Refuse what has been read | A pipeline comes in several reads |
+| Refuse until the input pauses | A prompt retry falls within the pause, again and again |
+| **The same, and keep the last replies back until then** | Chosen. Each refusal is 50 ms later |
+
+A client that stalls for longer exactly between two requests of one pipeline, or sends one for over a second, can still have its rest run.
+
+## When the close came
+The kernel can tell whether a close followed the last byte at once, which might [spare those who only send](bugs/732-stall-drops-what-was-sent-before.md). It tells when they arrived, though, and not when they left.
+A request and a close that were seconds apart arrive together after a cut, from a proxy, at a paused machine, and from behind a full socket. Under TLS the closing alert is always the last byte.
+So that rule would apply retried requests twice, and was not built. Nothing else differs between the two clients, so around an outage one must lose, and it is the one that was promised nothing by a reply.
 
 ## What is left
 [The Redis page](../docs/redis.md#a-client-that-hangs-up) lists what can still be applied. A record that has been sent cannot be taken back. After a pause, a run that had passed its check races with the sweep.

@@ -137,7 +137,7 @@ That is to hold and wait, so the turn is pinned: a writer that waits for the tok
 
 ### An `EXEC` that is sent again
 `TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.
-So the connection keeps its marks until the client begins anew. A pooled connection may thereby fail one unrelated block after an error.
+So the connection keeps its marks until the client begins anew. They guard [only a block that is the same, or names a watched key](bugs/838-refused-watch-spoils-the-next-user.md).
 
 ## Marks
 Redis fails an `EXEC` if the key was *written*, not if it differs. Comparing values would be serializable, but

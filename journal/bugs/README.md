@@ -440,6 +440,15 @@ At e4d223f it was busy during the first two.
 | [827](827-listings-show-expired-keys.md) | `KEYS`, `DBSIZE` and `snapshot` show expired keys, in a state that never was | fixed |
 | [828](828-lifetime-is-a-second-too-long.md) | A lifetime that the library sets can be a second too long | fixed |
 | [829](829-fast-clock-restores-without-overwrite.md) | With a fast clock, `restore` needs no `--overwrite` | fixed |
+| [835](835-abandoned-requests-commit-after-an-outage.md) | Without a majority, requests of clients that hung up still commit | fixed |
+| [836](836-paused-node-runs-abandoned-requests.md) | A paused node runs abandoned requests, if it had no client or its clocks stood still | fixed |
+| [837](837-resent-pipeline-is-applied-twice.md) | Part of a pipeline is applied twice after `TRYAGAIN` | fixed |
+| [838](838-refused-watch-spoils-the-next-user.md) | A refused `WATCH` spoils the blocks of a pooled connection's next users | fixed |
+| [839](839-closed-client-loses-its-last-commands.md) | A sound node drops the last commands of a client that sends and closes | fixed |
+| [840](840-busy-loop-counts-as-a-pause.md) | Large replies, or one `CONFIG GET`, make a sound node drop requests | fixed |
+| [841](841-empty-key-fails-the-probe.md) | A hash under the empty key ends the sparing of closed clients | fixed |
+| [842](842-half-closed-watch-is-refused.md) | A sound node refuses a half-closed client's watched block | fixed |
+| [843](843-node-that-never-joined-passes-ping.md) | A node that has yet to join passes every Redis health check | fixed |
 | [844](844-other-fields-hide-an-upgrade.md) | `OtherFields` hides a declared upgrade | fixed |
 | [845](845-python-upgrade-runs-on-a-present-value.md) | In Python an upgrade runs on a value of the present type | fixed |
 | [846](846-omitted-default-hides-an-upgrade.md) | `omit_defaults=True` hides an upgrade | fixed |
@@ -507,6 +516,8 @@ At e4d223f it was busy during the first two.
 | [1001](1001-wide-reader-waits-behind-wide-writers.md) | A reader of over 64 keys waits behind its process's writers of other keys | open |
 | [1002](1002-hub-ignores-a-timeout.md) | At a hub, a call does not know that its timeout is up | fixed |
 | [1003](1003-reader-of-large-values-cannot-read-on.md) | A reader of large values can never read on in a snapshot | open |
+| [1010](1010-blocking-pop-deadlocks-full-buffers.md) | A blocking pop in a pipeline deadlocks a node's full buffers | fixed |
+| [1011](1011-quit-cuts-off-unread-replies.md) | After `QUIT`, replies that are not read in 10 s are thrown away | fixed |
 | [1012](1012-two-members-are-too-large-to-draw.md) | After a long range is removed, two members are too large for `ZRANDMEMBER` | open |
 | [1013](1013-scripts-garbage-counts-as-memory.md) | A script's garbage counts against its 64 MiB | open |
 | [1014](1014-scripts-lower-the-argument-limit.md) | Other scripts lower the number of arguments that `redis.call` takes | open |

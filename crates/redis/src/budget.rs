@@ -52,8 +52,8 @@ impl Budget {
     }
 
     /// Lets it go beyond the bound, as only one may at a time.
-    pub fn exempt(&self) {
-        self.is_exempt.store(true, Relaxed);
+    pub fn exempt(&self, is_exempt: bool) {
+        self.is_exempt.store(is_exempt, Relaxed);
     }
 
     /// Waits its turn, holding nothing, until it has room for any body.

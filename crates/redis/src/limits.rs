@@ -44,6 +44,10 @@ pub const OWN_BUFFER_BYTES: usize = 128 << 10;
 pub const SHARED_BUFFER_BYTES: usize = 1024 * MIB;
 /// ...which makes way for the next after this long, if it can.
 pub const PASS_TIME: Duration = Duration::from_secs(1);
+/// After a refusal, a connection's requests are refused until it has sent nothing for this long...
+pub const PIPELINE_PAUSE: Duration = Duration::from_millis(50);
+/// ...and after this long, until all that has come is answered.
+pub const REFUSING_TIME: Duration = Duration::from_secs(1);
 /// A `MATCH` or `KEYS` pattern.
 pub const GLOB_BYTES: usize = 1024;
 

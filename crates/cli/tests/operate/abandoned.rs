@@ -70,3 +70,17 @@ fn a_node_that_was_paused_runs_nothing_for_a_client_that_has_hung_up_meanwhile()
         assert_eq!(cluster.redis::<i64>(node, "GET fees").unwrap(), 2);
     }
 }
+
+#[test]
+fn a_node_that_had_no_client_runs_nothing_that_was_abandoned_at_the_end_of_its_pause() {
+    let cluster = Cluster::up("--nodes 1");
+    let (pid, address) = (cluster.nodes()[0]["pid"].as_u64().unwrap(), cluster.resp_address(0));
+    pause(pid);
+    std::thread::sleep(Duration::from_secs(1));
+    let mut client = TcpStream::connect(address).unwrap();
+    client.write_all(b"INCR fees\r\n").unwrap();
+    client.shutdown(std::net::Shutdown::Write).unwrap();
+    signal(pid, Signal::CONT);
+    let reply = BufReader::new(client).lines().next().unwrap().unwrap();
+    assert!(reply.starts_with("-TRYAGAIN "), "{reply}");
+}

@@ -6,10 +6,11 @@ use crate::mangle::mangle;
 use fastrand::Rng;
 use futures_lite::future::block_on;
 use harbor::Harbor;
-use harbor_redis::host::{Clock, Output};
+use harbor_redis::host::{Clock, Host, Output};
 use harbor_redis::{Service, Session};
 use std::io::{self, Write};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 const INPUTS: usize = 5000;
 /// One request a line. A word's spaces are written `·`.
@@ -18,7 +19,7 @@ const EXTREMES: &str = "0 1 -1 2 255 256 70000 2147483648 -2147483649 9223372036
                         18446744073709551615 4611686018427387904 1e4900 -1e-4940 0x1p3 inf nan -0 ";
 
 /// Hangs up on a command that makes it wait, as a blocking pop may for ever.
-struct Impatient(Vec<u8>);
+struct Impatient(Vec<u8>, Arc<dyn Clock>);
 
 impl Write for Impatient {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -32,13 +33,14 @@ impl Write for Impatient {
 
 impl Output for Impatient {
     async fn has_hung_up(&mut self) {
-        Instant::now().sleep(Duration::from_millis(2)).await;
+        self.1.sleep(Duration::from_millis(2)).await;
     }
 }
 
 pub fn episode(rng: &mut Rng, counts: &mut Counts) {
     let dir = scratch();
-    let service = Service::new(&Harbor::open(dir.path()).expect("the node starts"));
+    let harbor = Harbor::open(dir.path()).expect("the node starts");
+    let (service, clock) = (Service::new(&harbor), Host::clock(&harbor));
     let word = |word: &str| word.replace('·', " ").into_bytes();
     let samples: Vec<Vec<Vec<u8>>> =
         REQUESTS.lines().map(|line| line.split(' ').map(word).collect()).collect();
@@ -50,7 +52,8 @@ pub fn episode(rng: &mut Rng, counts: &mut Counts) {
             let other = request(rng, &samples);
             mangle(rng, &mut input, &other);
         }
-        let (mut output, (early, late)) = (Impatient(Vec::new()), input.split_at(rng.usize(..=input.len())));
+        let (mut output, (early, late)) =
+            (Impatient(Vec::new(), clock.clone()), input.split_at(rng.usize(..=input.len())));
         let mut goes_on = |bytes| {
             block_on(session.receive(bytes, &mut output)).expect("a vector takes any write").is_continue()
         };

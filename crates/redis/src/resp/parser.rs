@@ -44,6 +44,11 @@ impl Parser {
         Ok(request)
     }
 
+    /// Whether it has no part of a request.
+    pub fn is_empty(&self) -> bool {
+        self.at == self.input.len() && self.missing == 0
+    }
+
     pub fn buffered(&self) -> usize {
         self.input.len() + self.weight
     }

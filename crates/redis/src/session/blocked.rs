@@ -41,12 +41,18 @@ impl Session {
         let until = timeout.map(|timeout| began + timeout);
         let answer = loop {
             let sleeps_in_turn = !only_looks && self.watch.keeps_list(&batch.jobs[0], until);
-            let wait = Arc::new(Wait::new(until, only_looks, hung_up.clone()));
+            let wait = Arc::new(Wait::new(until, only_looks, out.keep_pass(), hung_up.clone()));
+            batch.budget.exempt(wait.had_pass);
             // The transaction is awaited even so. It may have taken an item already, and a client may close only its own half.
             let listen = async {
+                // Like any command, it keeps the pass for its reply. But not while it sleeps.
+                if wait.had_pass {
+                    or(out.has_hung_up(), wait.until_asleep()).await;
+                    batch.budget.exempt(false);
+                }
                 // It may take an item that is there, but not wait.
                 if out.read_ahead(held, &wait.is_behind).await == Ahead::Full {
-                    or(out.has_hung_up(), wait.began.notified()).await;
+                    or(out.has_hung_up(), wait.until_asleep()).await;
                 }
                 hung_up.cancel();
                 std::future::pending().await

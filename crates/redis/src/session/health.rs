@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 const SOUND_FOR_MS: u64 = 50;
 
 impl Service {
-    fn is_cut_off(&self) -> bool {
+    pub(super) fn is_cut_off(&self) -> bool {
         let now = self.clock.now().as_millis() as u64;
         if now < self.sound_until.load(Relaxed) {
             return false;

@@ -4,19 +4,19 @@
 
 use crate::error::Outcome;
 pub use crate::keyspace::Declared;
-use crate::keyspace::{KeySet, holds_script, is_reserved};
+use crate::keyspace::{KeySet, holds_script, is_reserved, reserved_key};
 use async_lock::Semaphore;
 use futures_channel::oneshot;
 use futures_lite::future::or;
-use harbor::internal::Reads;
 use harbor::internal::planted::Bug;
+use harbor::internal::{Pulse, Reads};
 use harbor::{Cancel, Config, Failure, Harbor, Mode, NodeId, Trace, Tx};
 use std::any::Any;
 use std::io::{self, Write};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// How many commands over all keys run at once in a process. Each takes a thread.
 const WALKS: usize = 8;
@@ -67,6 +67,11 @@ pub trait Clock: Send + Sync {
 
     fn sleep(&self, span: Duration) -> Sleep;
 
+    /// Whether the node has just been paused, and may have yet to meet the connections that were closed meanwhile.
+    fn was_paused(&self) -> bool {
+        false
+    }
+
     /// If so, jobs read none of the machine's clocks.
     fn is_simulated(&self) -> bool {
         false
@@ -88,6 +93,16 @@ pub trait Output: Write {
     /// Waits until the client has closed its end, and sends the buffered replies meanwhile.
     fn has_hung_up(&mut self) -> impl Future<Output = ()> {
         std::future::pending()
+    }
+
+    /// Whether the client has sent anything that the session has yet to be given.
+    fn has_input(&self) -> bool {
+        false
+    }
+
+    /// Finds out, before it sends the buffered replies, whether the client has sent all that it will without them.
+    fn has_paused(&mut self) -> impl Future<Output = bool> {
+        async { true }
     }
 
     /// Whether it may go beyond the node's bounds, for others wait until it is done. If so, it may until it next reads.
@@ -173,8 +188,9 @@ impl dyn Host {
 
     /// A read, which only a node that is in touch with its cluster can answer.
     pub(super) async fn probe(&self, cancel: Option<Cancel>) -> harbor::Result<()> {
-        let keys = KeySet::from_iter([(&b""[..], Mode::Read)]);
-        self.commit(&keys, Reads::Snapshot, cancel, |tx| tx.get_raw("").map(drop)).await.0
+        let key = reserved_key("probe", b"");
+        let keys = KeySet::from_iter([(&key[..], Mode::Read)]);
+        self.commit(&keys, Reads::Snapshot, cancel, move |tx| tx.get_stored(&key).map(drop)).await.0
     }
 
     /// Runs `walk`, which blocks, on a thread that serves no connection.
@@ -234,7 +250,7 @@ impl Host for Harbor {
     }
 
     fn clock(&self) -> Arc<dyn Clock> {
-        Arc::new(Instant::now())
+        self.internal().pulse()
     }
 
     fn library(&self) -> Option<&Harbor> {
@@ -242,10 +258,13 @@ impl Host for Harbor {
     }
 }
 
-/// The machine's clock, from this moment on.
-impl Clock for Instant {
+impl Clock for Pulse {
     fn now(&self) -> Duration {
-        self.elapsed()
+        self.uptime()
+    }
+
+    fn was_paused(&self) -> bool {
+        self.has_just_stopped()
     }
 
     fn sleep(&self, span: Duration) -> Sleep {

@@ -39,6 +39,10 @@ fn a_pause_drops_only_the_clients_that_may_have_closed_because_of_it() {
             Duration::from_secs(self.0.load(Relaxed))
         }
 
+        fn was_paused(&self) -> bool {
+            self.0.load(Relaxed) > 0
+        }
+
         fn sleep(&self, _: Duration) -> host::Sleep {
             Box::pin(std::future::pending())
         }
@@ -176,8 +180,10 @@ fn the_holder_of_the_pass_does_not_wait_for_room_for_its_reply() {
     let service = Service::new(&harbor);
     let mut session = Session::new(&service);
     say(&mut session, &format!("SET key {}", "x".repeat(500_000)));
+    say(&mut session, &format!("RPUSH jobs {}", "x".repeat(500_000)));
     let _all = service.budget.try_acquire_many(limits::SHARED_BODY_BYTES as u32).unwrap();
-    let reader = thread::spawn(move || block_on(session.receive(b"GET key\r\n", &mut WithPass)));
+    let reader =
+        thread::spawn(move || block_on(session.receive(b"GET key\r\nBLPOP jobs 0\r\n", &mut WithPass)));
     assert!(eventually(|| reader.is_finished()));
 }
 
@@ -227,4 +233,40 @@ fn a_split_does_not_overwrite_a_part_that_has_its_new_name() {
     assert_eq!(say(&mut session, &zadd(1000..3000)), ":2000\r\n");
     assert!(say(&mut session, "ZRANGE z 0 -1").starts_with("*3000\r\n"));
     assert_eq!(stored().as_deref(), Some(&b"taken"[..]));
+}
+
+#[test]
+fn a_probe_does_not_depend_on_what_users_have_stored() {
+    let (harbor, _dir) = node();
+    let service = Service::new(&harbor);
+    assert_eq!(say(&mut Session::new(&service), "HSET  field 1"), ":1\r\n");
+    block_on(service.host.probe(None)).unwrap();
+}
+
+#[test]
+fn a_loop_that_is_kept_busy_is_no_outage() {
+    let (harbor, _dir) = node();
+    let service = Service::new(&harbor);
+    let mut closed = Session::over(&service, || true);
+    let mut watching = std::pin::pin!(service.watch_clients());
+    block_on(futures_lite::future::poll_once(&mut watching));
+    thread::sleep(Duration::from_millis(700));
+    block_on(futures_lite::future::poll_once(&mut watching));
+    assert_eq!(say(&mut closed, "INCR fees"), ":1\r\n");
+}
+
+#[test]
+fn a_star_does_not_multiply_the_work_of_config_get() {
+    let (harbor, _dir) = node();
+    let mut session = Session::new(&Service::new(&harbor));
+    let mut work = |start: &str| {
+        let line = format!("CONFIG GET{}", format!(" {start}[{}]", "~".repeat(1020)).repeat(2000));
+        let now =
+            || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
+        let began = now();
+        assert_eq!(say(&mut session, &line), "*0\r\n");
+        now() - began
+    };
+    let (plain, starred) = (work(""), work("*"));
+    assert!(starred < 4 * plain, "{starred:?} against {plain:?}");
 }

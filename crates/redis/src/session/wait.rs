@@ -11,9 +11,11 @@ pub struct Wait {
     pub until: Option<Duration>,
     /// Whether it is only a first look, after which the pop may wait.
     pub only_looks: bool,
+    /// Whether its connection had the pass to the node's buffers. If so, it must not wait for room.
+    pub had_pass: bool,
     pub hung_up: Cancel,
     /// Told when the pop has found nothing, and goes to sleep.
-    pub began: Notify,
+    began: Notify,
     has_slept: AtomicBool,
     /// Its connection has left input unread, behind which a close could hide.
     pub is_behind: AtomicBool,
@@ -24,10 +26,11 @@ pub struct Wait {
 pub struct Behind;
 
 impl Wait {
-    pub fn new(until: Option<Duration>, only_looks: bool, hung_up: Cancel) -> Wait {
+    pub fn new(until: Option<Duration>, only_looks: bool, had_pass: bool, hung_up: Cancel) -> Wait {
         Wait {
             until,
             only_looks,
+            had_pass,
             hung_up,
             began: Notify::new(),
             has_slept: false.into(),
@@ -38,6 +41,12 @@ impl Wait {
     pub fn fall_asleep(&self) {
         self.has_slept.store(true, SeqCst);
         self.began.notify_one();
+    }
+
+    pub async fn until_asleep(&self) {
+        if !self.has_slept() {
+            self.began.notified().await;
+        }
     }
 
     pub fn has_slept(&self) -> bool {

@@ -119,10 +119,10 @@ fn an_exec_does_not_run_unguarded_when_its_watch_was_refused() {
     let cluster = cluster();
     let mut client = cluster.client(4);
     isolate(&cluster, 4);
-    assert!(is_refusal(&client.ask("WATCH berth")));
+    assert!(is_refusal(&client.pipeline(&["WATCH berth", "MULTI"])[0]));
     cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
-    insist(&mut client, "GET berth");
-    assert!(client.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
+    insist(&mut cluster.client(4), "GET berth");
+    assert!(client.pipeline(&["SET berth mine", "EXEC"])[1].starts_with("-TRYAGAIN "));
     assert_eq!(insist(&mut client, "GET berth"), "$-1");
 }
 
@@ -132,10 +132,9 @@ fn an_exec_does_not_run_unguarded_when_it_is_sent_again_after_a_refusal() {
     let (mut watcher, mut refused, mut rival) = (cluster.client(4), cluster.client(4), cluster.client(0));
     assert_eq!(watcher.ask("WATCH berth"), "+OK");
     isolate(&cluster, 4);
-    assert!(is_refusal(&refused.ask("WATCH berth")));
-    for client in [&mut watcher, &mut refused] {
-        assert!(client.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
-    }
+    let replies = refused.pipeline(&["WATCH berth", "MULTI", "SET berth mine", "EXEC"]);
+    assert!(is_refusal(&replies[0]) && replies[3].starts_with("-TRYAGAIN "));
+    assert!(watcher.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
     insist(&mut rival, "SET berth taken");
     cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
     for client in [&mut watcher, &mut refused] {

@@ -2,7 +2,9 @@
 //! `scripts/test-tools.sh` installs them all.
 
 mod client;
+mod closing;
 mod cluster;
+mod refusals;
 mod requests;
 mod tools;
 

@@ -24,7 +24,7 @@ impl Socket<'_> {
     pub(super) async fn listen(&mut self, held: usize, is_behind: &AtomicBool) -> io::Result<Ahead> {
         self.room.keep_pass(false);
         loop {
-            self.send_some()?;
+            self.send_some();
             let bytes = held + self.given + self.ahead_bytes();
             let may_read = self.room.hold(Side::Input, bytes) && self.ahead_bytes() < limits::AHEAD_BYTES;
             if self.room.is_in_the_way() {
@@ -50,7 +50,7 @@ impl Socket<'_> {
         let enough = self.ahead_bytes() + self.arrived()? + limits::IN_FLIGHT_BYTES;
         let (mut quiet_from, mut traffic_then) = (Instant::now(), self.traffic);
         while self.ahead_bytes() <= enough {
-            self.send_some()?;
+            self.send_some();
             if self.ahead_bytes() > limits::MOST_AHEAD_BYTES {
                 return Ok(false);
             }

@@ -7,6 +7,8 @@
 //! Both ways, a connection that finds no room in the node's buffers [waits for it](super::room).
 
 mod ahead;
+mod ending;
+mod pauses;
 
 use super::room::{Buffers, Room, Side};
 use crate::host::{Ahead, Output};
@@ -24,7 +26,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 /// One read, at most.
 pub const CHUNK: usize = 16 << 10;
@@ -41,13 +43,17 @@ pub struct Socket<'a> {
     may_have_input: bool,
     tls: Option<Box<ServerConnection>>,
     unsent: VecDeque<u8>,
-    /// When some of that was last sent, while it had the pass.
+    /// A write has failed, so replies are thrown away. What the client has sent still runs.
+    is_deaf: bool,
+    /// When a reply was last sent, while it had the pass.
     sent_at: Option<Instant>,
     /// Read while a pop waited, in pieces of one `CHUNK`.
     ahead: VecDeque<Vec<u8>>,
     /// The bytes of input that the session holds, and those that were last handed out for it.
     held: usize,
     given: usize,
+    /// Since when a pause in the input has been looked for.
+    pause_wanted_at: Option<Instant>,
     room: Room,
     traffic: usize,
 }
@@ -73,10 +79,12 @@ impl<'a> Socket<'a> {
             may_have_input: false,
             tls,
             unsent: VecDeque::new(),
+            is_deaf: false,
             sent_at: None,
             ahead: VecDeque::new(),
             held: 0,
             given: 0,
+            pause_wanted_at: None,
             room: buffers.room(),
             traffic: 0,
         })
@@ -108,7 +116,7 @@ impl<'a> Socket<'a> {
         tokio::task::coop::consume_budget().await;
         self.room.keep_pass(false);
         loop {
-            self.send_some()?;
+            self.send_some();
             if !self.has_more() {
                 self.room.hold(Side::Input, self.held);
                 self.wait_for_client(self.interest()).await?;
@@ -128,12 +136,6 @@ impl<'a> Socket<'a> {
             && self.read_some(input)?
         {}
         Ok(())
-    }
-
-    pub async fn close(mut self) -> io::Result<()> {
-        self.send_all().await?;
-        self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
-        self.send_all().await
     }
 
     fn has_more(&self) -> bool {
@@ -166,7 +168,7 @@ impl<'a> Socket<'a> {
             if self.room.has_pass() {
                 break;
             }
-            self.send_some()?;
+            self.send_some();
             // A client that is held back may read nothing until it has sent all.
             if self.owes() && self.arrived()? == 0 {
                 self.note_wait(began)?;
@@ -236,6 +238,10 @@ impl<'a> Socket<'a> {
                 self.may_have_input = false;
                 Ok(true)
             }
+            // The kernel tells of it only after all that came before.
+            Err(error) if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe) => {
+                Ok(false)
+            }
             Err(error) => Err(error),
         }
     }
@@ -265,7 +271,7 @@ impl<'a> Socket<'a> {
     }
 
     fn owes(&self) -> bool {
-        !self.unsent.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+        !self.is_deaf && (!self.unsent.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.wants_write()))
     }
 
     /// Whether its commands must wait for the client to read. A pipeline that never ends would never give the pass back.
@@ -281,7 +287,7 @@ impl<'a> Socket<'a> {
     }
 
     /// Sends what the socket will take now.
-    fn send_some(&mut self) -> io::Result<()> {
+    fn send_some(&mut self) {
         while self.owes() {
             let sent = match &mut self.tls {
                 Some(tls) if tls.wants_write() => tls.write_tls(&mut self.stream).map(|_| 0),
@@ -295,27 +301,15 @@ impl<'a> Socket<'a> {
                     self.room.note_moved(count);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
+                Err(_) => self.is_deaf = true,
             }
+        }
+        if self.is_deaf {
+            self.unsent.clear();
         }
         trim(&mut self.unsent, CHUNK);
         // If there is no room, `has_room` waits for it.
         self.room.hold(Side::Output, self.unsent.capacity());
-        Ok(())
-    }
-
-    async fn send_all(&mut self) -> io::Result<()> {
-        let (mut deadline, mut owed) = (Instant::now() + limits::STALL_TIME, self.unsent.len());
-        loop {
-            self.send_some()?;
-            if !self.owes() {
-                return Ok(());
-            }
-            if self.unsent.len() + limits::STALL_BYTES <= owed {
-                (deadline, owed) = (Instant::now() + limits::STALL_TIME, self.unsent.len());
-            }
-            timeout_at(deadline, self.wait(Interest::WRITABLE)).await??;
-        }
     }
 
     /// Waits for a change, and returns whether the client has closed its end.
@@ -332,7 +326,7 @@ impl Output for Socket<'_> {
     async fn has_room(&mut self) -> io::Result<()> {
         tokio::task::coop::consume_budget().await;
         while self.owes_too_much() {
-            self.send_some()?;
+            self.send_some();
             if self.owes_too_much() {
                 self.wait_for_client(Interest::WRITABLE).await?;
             }
@@ -354,7 +348,18 @@ impl Output for Socket<'_> {
     }
 
     async fn has_hung_up(&mut self) {
-        while self.send_some().is_ok() && matches!(self.wait(self.interest()).await, Ok(false)) {}
+        self.send_some();
+        while let Ok(false) = self.wait(self.interest()).await {
+            self.send_some();
+        }
+    }
+
+    fn has_input(&self) -> bool {
+        !self.ahead.is_empty() || self.arrived().is_ok_and(|bytes| bytes > 0)
+    }
+
+    async fn has_paused(&mut self) -> bool {
+        self.look_for_pause().await
     }
 }
 
@@ -364,13 +369,14 @@ impl Write for Socket<'_> {
         self.unsent.extend(bytes);
         self.traffic += bytes.len();
         if self.unsent.len() / (4 * CHUNK) > before / (4 * CHUNK) {
-            self.send_some()?;
+            self.send_some();
         }
         Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.send_some()
+        self.send_some();
+        Ok(())
     }
 }
 

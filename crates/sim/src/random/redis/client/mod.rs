@@ -195,7 +195,7 @@ impl Client {
         }
     }
 
-    /// Returns whether to go on to the `EXEC`. A careless client does even after a refusal.
+    /// Returns whether to go on to the `EXEC`. A careless client does even after a read or a write was refused.
     async fn watch_and_read(&mut self, attempt: Number, keys: &[Key], may_dawdle: bool) -> bool {
         let watch = self.job(keys.iter().map(|&key| Command::Watch(key, attempt)).collect(), false, false);
         let mut reads = keys.to_vec();
@@ -233,6 +233,15 @@ impl Client {
     async fn send_within_attempt(&mut self, jobs: &[RedisJob]) -> bool {
         let replies = self.send(jobs).await;
         self.enter_all(jobs, &replies);
+        let watches = jobs.first().is_some_and(|job| matches!(job.commands[0], Command::Watch(..)));
+        if watches && replies[0].is_refusal() {
+            // Its pool lends the connection to others.
+            for _ in 0..2 {
+                let replies = self.ask(vec!["MULTI".into(), "EXEC".into()]).await;
+                assert!(replies.last() != Some(&Reply::Nil), "a block that watched nothing has failed");
+            }
+            return false;
+        }
         self.connection.is_some() && (!replies.iter().any(Reply::is_refusal) || self.rng.bool())
     }
 
@@ -273,7 +282,11 @@ impl Client {
     async fn send(&mut self, jobs: &[RedisJob]) -> Vec<Reply> {
         let lines: Vec<Vec<String>> = jobs.iter().map(RedisJob::lines).collect();
         let mut replies = self.ask(lines.concat()).await.into_iter();
-        lines.iter().map(|lines| replies.nth(lines.len() - 1).unwrap_or(Reply::Unknown)).collect()
+        let last =
+            Vec::from_iter(lines.iter().map(|lines| replies.nth(lines.len() - 1).unwrap_or(Reply::Unknown)));
+        let mut from_refusal = last.iter().skip_while(|reply| !reply.is_refusal());
+        assert!(from_refusal.all(Reply::is_refusal), "a request ran behind a refusal: {last:?}");
+        last
     }
 
     /// No replies, if the connection breaks.

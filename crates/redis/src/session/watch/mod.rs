@@ -3,6 +3,8 @@
 //! A first attempt is optimistic, and costs others nothing. Once it has failed, trying the same again
 //! could fail for ever, so the next attempt runs inside a [`WatchTransaction`] on all the keys that the last one used.
 
+mod refusals;
+
 use super::Service;
 use super::batch::{Answer, Batch, Job, Marks};
 use super::contention::Claim;
@@ -13,10 +15,9 @@ use crate::commands::{Handler, Request};
 use crate::error::Outcome;
 use crate::keyspace::KeySet;
 use crate::limits;
-use crate::resp::{Arg, Reply, weight};
+use crate::resp::{Arg, weight};
 use futures_lite::future::or;
 use harbor::Mode;
-use harbor::internal::planted::Bug;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +53,8 @@ pub struct Watch {
     missed: BTreeSet<Arg>,
     /// Its `EXEC` got `TRYAGAIN` or `UNKNOWN`. A block that is sent again must still be guarded.
     interrupted: bool,
+    /// A hash of the last block that ended an attempt.
+    last_block: u64,
     /// The keys that this attempt has used, and what they weighed when they were added.
     used: KeySet,
     weight: usize,
@@ -96,6 +99,7 @@ impl Watch {
             renewal: Arc::default(),
             missed: BTreeSet::new(),
             interrupted: false,
+            last_block: 0,
             used: KeySet::default(),
             weight: 0,
             read_only: false,
@@ -181,15 +185,6 @@ impl Watch {
         self.deferred = Some((whole, grip));
     }
 
-    /// Notes a `WATCH` that was refused before it could run.
-    pub fn refuse(&mut self) {
-        if self.interrupted {
-            self.clear();
-        }
-        // Nothing but the end of the attempt takes this one away.
-        self.missed.insert(crate::keyspace::reserved_key("refused", b""));
-    }
-
     /// Whether this job runs as a transaction of its own, while the turn goes on. A pop must, for a push to get in.
     ///
     /// That takes a pinned turn. Beside any other, two connections could each wait for the other's, and the library would not
@@ -220,15 +215,16 @@ impl Watch {
         self.turn.is_some()
     }
 
-    /// Has a batch run in this connection's turn, or else `alone`.
+    /// Has a batch run in this connection's turn, or else `alone`. `None` if it begins with a `WATCH` that has left its
+    /// place in line to others, since the conversation `has_ended` and no block can follow.
     pub async fn run(
         &mut self,
         batch: &Batch,
         keys: &KeySet,
         alone: impl Future<Output = harbor::Result<Vec<Answer>>>,
-        hung_up: impl Future<Output = ()>,
-    ) -> harbor::Result<Vec<Answer>> {
-        let mut hung_up = std::pin::pin!(hung_up);
+        has_ended: impl Future<Output = ()>,
+    ) -> harbor::Result<Option<Vec<Answer>>> {
+        let (mut has_ended, alone) = (std::pin::pin!(has_ended), async { alone.await.map(Some) });
         loop {
             if let Some((keys, grip)) = self.deferred.take() {
                 self.turn = Some(self.take_turn(keys, grip).await?);
@@ -249,22 +245,21 @@ impl Watch {
             // Only a `WATCH` and its reads can be taken back: they change nothing that a client could notice.
             let gives_up = async {
                 match batch.jobs() {
-                    [Job::Watch(..), ..] => hung_up.as_mut().await,
+                    [Job::Watch(..), ..] => has_ended.as_mut().await,
                     _ => std::future::pending().await,
                 }
                 None
             };
             let is_aside = is_elsewhere || self.writes_aside(batch);
             match or(async { Some(turn.run(&self.service, batch, is_aside).await) }, gives_up).await {
-                Some(Some(answers)) => return answers,
+                Some(Some(answers)) => return answers.map(Some),
                 Some(None) => match turn.successor() {
                     Some(successor) => self.deferred = Some(successor),
                     None => return alone.await,
                 },
                 None => {
                     self.turn.take().into_iter().for_each(|turn| self.service.contention.leave(turn));
-                    // Its keys stay missed, so an `EXEC` that has come with it does not run.
-                    return Ok(vec![Answer::Marks(Marks::new())]);
+                    return Ok(None);
                 }
             }
         }
@@ -340,16 +335,6 @@ impl Watch {
         }
     }
 
-    /// What an `EXEC` gets if a `WATCH` was refused.
-    pub fn refusal(&self) -> Option<Answer> {
-        let refused = "TRYAGAIN the transaction was not run, because a WATCH before it was refused";
-        (!self.missed.is_empty()).then(|| match self.interrupted {
-            false => Answer::Interrupted(Reply::Error(refused.into())),
-            // However often it is sent again, it cannot succeed. So fail it in the way that makes a loop start over.
-            true => Answer::Reply(Reply::NilArray),
-        })
-    }
-
     /// What the `EXEC` of this block must check.
     pub fn marks_for(&mut self, block: &[Request]) -> Marks {
         if self.is_active() {
@@ -406,14 +391,6 @@ impl Watch {
         }
         self.end_attempt();
         self.turn.take_if(|_| !keeps_turn);
-    }
-
-    /// Keeps the marks for a block that is sent again. A new `WATCH` begins a new attempt, as the client expects.
-    pub fn interrupted(&mut self) {
-        (self.interrupted, self.turn) = (true, None);
-        if Bug::ForgetRefusedWatch.is(self.service.host.planted()) {
-            self.clear();
-        }
     }
 
     /// Ends an attempt in any other way. Between attempts it does nothing: some clients say `UNWATCH` there.

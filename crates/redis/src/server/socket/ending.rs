@@ -1,0 +1,62 @@
+//! Ending a connection without losing the replies that it owes, which may hold popped items.
+//!
+//! The client has as long to read them as at any other time. What it still sends is read and thrown away: it may read
+//! nothing until it has sent all, and input that meets a closed socket makes the kernel drop what it has yet to send.
+
+use super::{Socket, TICK};
+use crate::server::room::Side;
+use rustix::net::{RecvFlags, recv};
+use std::io;
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::AsRawFd;
+use tokio::io::Interest;
+use tokio::time::sleep;
+
+impl Socket<'_> {
+    pub async fn close(mut self) -> io::Result<()> {
+        self.ahead.clear();
+        self.room.keep_pass(false);
+        self.room.hold(Side::Input, 0);
+        self.send_all().await?;
+        self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
+        self.send_all().await?;
+        let stream = self.stream;
+        drop(self);
+        stream.shutdown(Shutdown::Write)?;
+        while is_sending(stream) {
+            sleep(TICK).await;
+            discard_input(stream).await;
+        }
+        discard_input(stream).await;
+        Ok(())
+    }
+
+    async fn send_all(&mut self) -> io::Result<()> {
+        self.send_some();
+        while self.owes() {
+            let is_open = discard_input(self.stream).await;
+            self.wait_for_client(if is_open { self.interest() } else { Interest::WRITABLE }).await?;
+            self.send_some();
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether more may come.
+async fn discard_input(stream: &TcpStream) -> bool {
+    loop {
+        match recv(stream, &mut [0; super::CHUNK], RecvFlags::empty()) {
+            Ok((1.., _)) => {}
+            end => return end == Err(rustix::io::Errno::WOULDBLOCK),
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+}
+
+/// Whether the kernel still has bytes to send, and somebody to send them to.
+fn is_sending(stream: &TcpStream) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one integer.
+    unsafe { libc::ioctl(stream.as_raw_fd(), libc::SIOCOUTQNSD as _, &raw mut bytes) };
+    bytes > 0 && stream.peer_addr().is_ok()
+}

@@ -1,0 +1,53 @@
+//! A sound node, and clients that end their connections before they have their replies.
+
+use crate::client::Client;
+use crate::cluster::{Cluster, eventually};
+use std::net::Shutdown;
+use std::time::Duration;
+
+#[test]
+fn replies_that_are_owed_at_quit_wait_for_a_late_reader() {
+    let (cluster, item) = (Cluster::start(1), "x".repeat(1_000_000));
+    // The kernel takes all the replies of the second. Neither has its last request read.
+    let mut clients = [20, 1].map(|count| {
+        let (mut client, key) = (cluster.client(0), format!("jobs{count}"));
+        rustix::net::sockopt::set_socket_recv_buffer_size(client.0.get_ref(), 64 << 10).unwrap();
+        (0..count).for_each(|_| _ = client.call(&["RPUSH", &key, &item]));
+        client.send((format!("LPOP {key}\r\n").repeat(count) + "QUIT\r\n").as_bytes());
+        (client, count)
+    });
+    std::thread::sleep(Duration::from_secs(12));
+    for (client, count) in &mut clients {
+        client.send(b"PING\r\n");
+        (0..*count).for_each(|number| assert!(client.reply().len() > item.len(), "item {number} is lost"));
+        assert_eq!([client.reply(), client.reply()], ["+OK", "closed"]);
+    }
+}
+
+#[test]
+fn requests_run_though_their_replies_meet_a_closed_socket() {
+    let cluster = Cluster::start(1);
+    let mut witness = cluster.client(0);
+    witness.call(&["SET", "large", &"x".repeat(200_000)]);
+    let mut gone = cluster.client(0);
+    gone.ask("PING");
+    gone.send(("GET large\r\n".repeat(2) + &"INCR fees\r\n".repeat(2000)).as_bytes());
+    drop(gone);
+    eventually("it has gone", || witness.ask("INFO clients").contains(r"connected_clients:1\r"));
+    assert_eq!(witness.ask("INCRBY fees 0"), ":2000");
+}
+
+#[test]
+fn a_watched_block_gets_its_turn_after_a_half_close() {
+    let cluster = Cluster::start(3);
+    for _ in 0..20 {
+        let (mut loser, mut client): (Client, Client) = (cluster.client(0), cluster.client(0));
+        loser.pipeline(&["WATCH fees", "INCR fees"]);
+        assert_eq!(loser.exec(&["INCR fees"]), "*-1");
+        drop(loser);
+        client.send(b"WATCH fees\r\nMULTI\r\nINCR fees\r\nEXEC\r\n");
+        client.0.get_ref().shutdown(Shutdown::Write).unwrap();
+        let replies = [(); 4].map(|()| client.reply());
+        assert!(replies[3].starts_with("*[:"), "{replies:?}");
+    }
+}
