@@ -482,7 +482,7 @@ At e4d223f it was busy during the first two.
 | [874](874-guest-keeps-to-its-url.md) | A guest never tries a member that its URL lacks | open |
 | [875](875-slow-name-stops-guests.md) | One slow name makes guests fail beside a working cluster | open |
 | [876](876-dead-first-address.md) | A name whose first address is dead stops the operator's commands | open |
-| [877](877-signals-keep-connect-waiting.md) | `connect` hangs in a program that has an interval timer | open |
+| [877](877-signals-keep-connect-waiting.md) | `connect` hangs in a program that has an interval timer | fixed |
 | [878](878-watch-loop-loses-in-a-full-cluster.md) | In a full cluster a `WATCH` loop loses for ever | open |
 | [879](879-forked-child-freezes-on-a-map.md) | A forked child freezes on a `Map` that it inherited | open |
 | [880](880-forked-child-closes-the-wrong-files.md) | A forked child closes the wrong descriptors | open |
@@ -493,7 +493,7 @@ At e4d223f it was busy during the first two.
 | [885](885-health-hangs-in-a-restore.md) | `/health` hangs on a node that is cut off during a restore | open |
 | [886](886-backup-gives-up-while-views-change.md) | A backup gives up while nodes are restarted gracefully | open |
 | [887](887-restart-under-tls-looks-like-a-partition.md) | Under TLS, a clean restart of one rack of 300 nodes is taken for a partition | open |
-| [888](888-waiter-outlasts-its-deadline.md) | A waiter on a busy key outlasts its deadline many times over | open |
+| [888](888-waiter-outlasts-its-deadline.md) | A waiter on a busy key outlasts its deadline many times over | fixed |
 | [889](889-removal-excuses-the-wrong-writes.md) | The note of a removal does not follow the writes | open |
 | [890](890-full-cluster-refuses-a-new-score.md) | A full cluster refuses to change a score in a large sorted set | open |
 | [891](891-a-refused-node-rewrites-the-cluster-file.md) | A refused `harbor node` has already rewritten the running one's cluster file | fixed |
@@ -505,6 +505,7 @@ At e4d223f it was busy during the first two.
 | [897](897-multiprocessing-child-drops-transactions.md) | A `multiprocessing` child's exit drops its open transactions | open |
 | [898](898-gil-waits-count-after-setuid.md) | After `setuid`, waits for the GIL count against a body's time | open |
 | [899](899-python-refuses-values-that-fit.md) | Python refuses two kinds of value that fit their type | open |
+| [900](900-unlisted-breaks-of-the-rust-api.md) | The changelog lacks some breaks of the Rust API | fixed |
 | [901](901-discovery-lets-locked-reads-go.md) | `lock_reads` lets its keys go when the body discovers another | open |
 | [902](902-long-range-by-name-is-walked.md) | `ZREMRANGEBYLEX` fails on a long range if the scores differ | open |
 | [903](903-request-of-7-mb-is-over-32-mib.md) | A request of 7 MB is refused as over 32 MiB | open |

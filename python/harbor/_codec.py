@@ -164,6 +164,8 @@ class Codec(Generic[T]):
                 return value.decode()
             except UnicodeDecodeError:
                 return bytes(value)
+        if kind is bytes and isinstance(value, _BINARY):
+            return self._write(unchanged(value, bytes(memoryview(value))))
         if type(value) in SCALARS and (kind is Any or kind is type(value)):
             return value
         if kind is Any:

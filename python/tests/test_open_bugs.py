@@ -137,13 +137,3 @@ def test_a_wait_for_the_gil_is_not_a_bodys_time_after_a_change_of_user(script: S
 def test_a_whole_float_is_read_as_an_int(node: Harbor) -> None:
     node.atomically(lambda tx: tx.set("hours", 14.0))
     assert node.atomically(lambda tx: tx.get(Object("hours", int))) == 14
-
-
-@known_bug(899, EncodingError)
-def test_a_subclass_of_bytes_is_stored_as_bytes(node: Harbor) -> None:
-    class Seal(bytes):
-        pass
-
-    seal = Object("seal", bytes)
-    node.atomically(lambda tx: tx.set(seal, Seal(b"abc")))
-    assert node.atomically(lambda tx: tx.get(seal)) == b"abc"

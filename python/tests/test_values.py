@@ -333,3 +333,12 @@ def test_rust_reads_what_python_stores_and_python_what_rust_does(tmp_path: Path)
     subprocess.run([rust_example("rust_peer"), tmp_path], check=True)
     with Harbor.open(tmp_path) as node:
         node.atomically(compare)
+
+
+def test_a_subclass_of_bytes_is_stored_as_bytes(node: Harbor) -> None:
+    class Seal(bytes):
+        pass
+
+    seal = Object("seal", bytes)
+    node.atomically(lambda tx: tx.set(seal, Seal(b"abc")))
+    assert node.atomically(lambda tx: tx.get(seal)) == b"abc"

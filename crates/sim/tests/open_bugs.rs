@@ -1,6 +1,5 @@
-//! Promises about guests, deadlines, locks, sick links and backlogs that are not kept yet. Each test is expected to fail.
+//! Promises about guests, locks, sick links and backlogs that are not kept yet. Each test is expected to fail.
 
-use harbor_core::client::Failure;
 use harbor_core::line::{Frame, Rights};
 use harbor_core::{Batch, Lane, NodeId, Rare, Settings};
 use harbor_known_bugs::expect_failure;
@@ -188,19 +187,6 @@ fn a_guest_with_too_many_waiters_comes_to_rest() {
         story.reached(Rare::GuestExpelled)
     });
     expect_failure(870, "still being expelled", || assert_eq!(settled, later, "it is still being expelled"));
-}
-
-#[test]
-fn a_waiter_on_a_busy_key_ends_at_its_deadline() {
-    let mut story = story(|_| {});
-    let body = txn().add("tide", 0).work(ms(20)).await_value("tide", -1..=-1);
-    let waiter = story.submit(NodeId(1), body.deadline_in(ms(1000)));
-    for _ in 0..600 {
-        story.submit(NodeId(2), txn().add("tide", 1));
-        story.run_for(ms(2));
-    }
-    expect_failure(888, "still waits", || assert!(story.outcome(waiter).is_some(), "it still waits"));
-    assert_eq!(story.wait_for(waiter).outcome, Outcome::Failed(Failure::DeadlineMissed));
 }
 
 #[test]

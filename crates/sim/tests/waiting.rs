@@ -579,3 +579,15 @@ fn a_waiter_sleeps_on_if_only_its_hubs_answers_to_pings_are_held_up() {
     story.commit(ship, txn().add("jobs", 1));
     story.expect_commit(pop);
 }
+
+#[test]
+fn a_waiter_on_a_busy_key_ends_at_its_deadline() {
+    let mut story = Story::new(3);
+    let body = txn().add("tide", 0).work(ms(20)).await_value("tide", -1..=-1);
+    let waiter = story.submit(NodeId(1), body.deadline_in(ms(1000)));
+    for _ in 0..600 {
+        story.submit(NodeId(2), txn().add("tide", 1));
+        story.run_for(ms(2));
+    }
+    assert_eq!(story.outcome(waiter), Some(Outcome::Failed(Failure::DeadlineMissed)));
+}

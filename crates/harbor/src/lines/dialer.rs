@@ -17,7 +17,7 @@ use rustls::{ClientConfig, ClientConnection};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// For each step. It doubles with each round of the addresses in vain, so that a slow network will do in the end.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(750);
@@ -99,10 +99,9 @@ impl Dialer {
 
     fn open(&mut self, address: &str, name: String, wants: Option<NodeId>) -> io::Result<(Socket, Reply)> {
         let timeout = FIRST_TIMEOUT * (1 << (self.timeouts / self.round()).min(MOST_DOUBLINGS));
-        let (mut stream, reached) = self.connect(address, timeout)?;
+        let (stream, reached) = self.connect(address, timeout)?;
         stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(timeout))?;
-        stream.set_write_timeout(Some(timeout))?;
+        let mut timed = Timed { stream: &stream, timeout };
         let (user, password) = (self.url.user.clone(), self.url.password.clone());
         let hello = hello::encode(&GuestHello { user, password, wants, is_piped: false })?;
         let mut session = None;
@@ -111,9 +110,9 @@ impl Dialer {
                 let name = ServerName::try_from(name).map_err(io::Error::other)?;
                 let session =
                     session.insert(ClientConnection::new(tls.clone(), name).map_err(io::Error::other)?);
-                exchange(rustls::Stream::new(session, &mut stream), &hello)?
+                exchange(rustls::Stream::new(session, &mut timed), &hello)?
             }
-            None => exchange(&mut stream, &hello)?,
+            None => exchange(timed, &hello)?,
         };
         self.timeouts = 0;
         if let Ok(welcome) = &reply {
@@ -141,6 +140,48 @@ impl Dialer {
                 result.or_else(|_| TcpStream::connect_timeout(&next, timeout).map(|stream| (stream, next)));
         }
         result
+    }
+}
+
+/// Each read or write has this long. The socket's own timeout would begin anew at every signal.
+struct Timed<'a> {
+    stream: &'a TcpStream,
+    timeout: Duration,
+}
+
+impl Timed<'_> {
+    fn step(&self, mut call: impl FnMut(&TcpStream) -> io::Result<usize>) -> io::Result<usize> {
+        let began = Instant::now();
+        loop {
+            let left = self.timeout.saturating_sub(began.elapsed());
+            // A last look takes what came while this process was stopped.
+            let wait = Some(left.max(Duration::from_micros(1)));
+            self.stream.set_read_timeout(wait)?;
+            self.stream.set_write_timeout(wait)?;
+            match call(self.stream) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => return result,
+            }
+            if left.is_zero() {
+                return Err(ErrorKind::TimedOut.into());
+            }
+        }
+    }
+}
+
+impl Read for Timed<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.step(|mut stream| stream.read(bytes))
+    }
+}
+
+impl Write for Timed<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.step(|mut stream| stream.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -1,11 +1,14 @@
 //! Guests and hubs in processes of their own, which are killed, frozen, forked and cut off.
 
 use crate::guests::{Balancer, addresses, url, with_guest_ports};
-use crate::{Cluster, add, alone, describe, eventually, read};
+use crate::{Cluster, TIMEOUT, add, alone, describe, eventually, read};
 use harbor::{Config, Error, Harbor, NodeId};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use std::net::TcpListener;
+use std::os::unix::thread::JoinHandleExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 pub struct Helper(pub Child);
 
@@ -171,5 +174,24 @@ fn a_child_that_is_forked_from_a_busy_guest_is_told_to_connect_afresh_and_can() 
             progress();
         });
         assert_eq!(read(&parent[0], "children"), Some(400));
+    });
+}
+
+#[test]
+fn connect_gives_up_on_a_silent_member_though_signals_keep_coming() {
+    extern "C" fn ignore(_: libc::c_int) {}
+    alone(|| {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("harbor://{}", silent.local_addr().unwrap());
+        // SAFETY: the handler does nothing, and nothing else uses this signal.
+        unsafe { libc::signal(libc::SIGUSR2, ignore as *const () as libc::sighandler_t) };
+        let (caller, began) = (std::thread::spawn(move || Harbor::connect(&url)), Instant::now());
+        while !caller.is_finished() {
+            assert!(began.elapsed() < TIMEOUT, "it is still connecting");
+            // SAFETY: the thread has been neither joined nor detached.
+            unsafe { libc::pthread_kill(caller.as_pthread_t(), libc::SIGUSR2) };
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert!(caller.join().unwrap().is_err());
     });
 }

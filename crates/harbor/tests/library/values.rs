@@ -418,3 +418,10 @@ fn the_key_of_a_map_is_changed_neither_way() {
     assert_refused(node.atomically(|tx| Map::<Folded<false>, u8>::new("map").pop_first(tx)));
     assert!(node.atomically(|tx| Map::<Folded<false>, u8>::new("map").last(tx)).is_ok());
 }
+
+#[test]
+fn an_object_may_be_lent_or_given_to_catch_unwind() {
+    let tide = Object::<i64>::new("tide");
+    assert_eq!(std::panic::catch_unwind(|| tide.key().len()).unwrap(), 4);
+    assert_eq!(std::panic::catch_unwind(move || tide.key().len()).unwrap(), 4);
+}

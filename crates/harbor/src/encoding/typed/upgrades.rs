@@ -7,6 +7,7 @@ use super::{
 use crate::encoding::envelope::Kind;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
+use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::Arc;
 
 const CURE: &str = "If the type has changed, declare the old one with `upgrade_from`, or accept a loss with \
@@ -36,6 +37,10 @@ pub struct Upgrades<T> {
     older: Vec<Arc<Older<Upgrade<T>>>>,
     is_unchecked: bool,
 }
+
+// Reading changes nothing here, so a panic leaves nothing half done.
+impl<T> UnwindSafe for Upgrades<T> {}
+impl<T> RefUnwindSafe for Upgrades<T> {}
 
 /// An old type. An error of `read` says why it does not fit.
 struct Older<F: ?Sized> {

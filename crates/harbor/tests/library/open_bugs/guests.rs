@@ -7,11 +7,9 @@ use crate::{TIMEOUT, describe, eventually};
 use harbor::config::{Role, User};
 use harbor::{Harbor, Map, NodeConfig, NodeId, Tx};
 use rustix::process::{Pid, WaitOptions, waitpid};
-use std::net::TcpListener;
-use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tempfile::TempDir;
 
 fn guest_of_another_process() -> (Harbor, Helper, String, TempDir) {
@@ -101,25 +99,6 @@ fn a_guest_finds_a_member_that_its_url_lacks() {
         scopeguard::defer!(cluster.nodes.iter().for_each(Harbor::halt));
         cluster.nodes[0].halt();
         expect_service(&guest);
-    });
-}
-
-#[test]
-fn connect_gives_up_on_a_silent_member_though_signals_keep_coming() {
-    extern "C" fn ignore(_: libc::c_int) {}
-    expect_failure(877, "still connecting", || {
-        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-        let url = format!("harbor://{}", silent.local_addr().unwrap());
-        // SAFETY: the handler does nothing, and nothing else uses this signal.
-        unsafe { libc::signal(libc::SIGUSR2, ignore as *const () as libc::sighandler_t) };
-        let (caller, began) = (std::thread::spawn(move || Harbor::connect(&url)), Instant::now());
-        while !caller.is_finished() {
-            assert!(began.elapsed() < PATIENCE, "it is still connecting");
-            // SAFETY: the thread has been neither joined nor detached.
-            unsafe { libc::pthread_kill(caller.as_pthread_t(), libc::SIGUSR2) };
-            std::thread::sleep(Duration::from_millis(50));
-        }
-        assert!(caller.join().unwrap().is_err());
     });
 }
 
