@@ -4,6 +4,7 @@ use super::ports;
 use anyhow::{Context, Result, ensure};
 use harbor::{NodeConfig, NodeId};
 use std::collections::BTreeSet;
+use std::net::SocketAddrV6;
 use std::path::Path;
 
 pub const LOOPBACK: &str = "127.0.0.1";
@@ -27,15 +28,19 @@ pub fn check_addresses(nodes: &[NodeConfig]) -> Result<()> {
 
 /// A node on `host`, with its data in a directory beside `sibling`.
 pub fn node_on(host: &str, id: NodeId, sibling: &Path) -> Result<NodeConfig> {
+    let host = host.trim();
     let (name, ports) = match host.rsplit_once(':').filter(|_| !host.ends_with(']')) {
         Some((name, port)) => {
-            let first =
-                port.parse().ok().filter(|port| (1..u16::MAX - 1).contains(port) && !name.ends_with(':'));
+            let first = port.parse().ok().filter(|port| (1..u16::MAX - 1).contains(port));
             let first: u16 = first.with_context(|| format!("`{host}` is not HOST or HOST:PORT"))?;
             (name, [first, first + 1, first + 2])
         }
         None => (host, USUAL_PORTS),
     };
+    ensure!(
+        is_host(name),
+        "`{host}` is not HOST or HOST:PORT; put commas between hosts, and IPv6 in brackets"
+    );
     let [resp, peer, metrics] = ports.map(|port| Some(format!("{name}:{port}")));
     Ok(NodeConfig {
         resp,
@@ -45,6 +50,11 @@ pub fn node_on(host: &str, id: NodeId, sibling: &Path) -> Result<NodeConfig> {
         metrics,
         ..NodeConfig::new(id, sibling.with_file_name(format!("node-{id}")))
     })
+}
+
+fn is_host(name: &str) -> bool {
+    let is_name = !name.is_empty() && name.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+    is_name || format!("{name}:0").parse::<SocketAddrV6>().is_ok()
 }
 
 /// Nodes on this machine, for the cluster in `dir`, in the first rack of the first site.

@@ -28,6 +28,18 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }"#;
 
+/// And one that is an hour ahead while a file exists.
+const AHEAD: &str = r#"
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME && !access(getenv("AHEAD_IF"), F_OK)) time->tv_sec += 3600;
+    return result;
+}"#;
+
 fn compile(cluster: &Cluster, code: &str) -> String {
     let (source, library) = (cluster.scratch("clock.c"), cluster.scratch("clock.so"));
     std::fs::write(&source, code).unwrap();
@@ -35,6 +47,25 @@ fn compile(cluster: &Cluster, code: &str) -> String {
         Command::new("cc").args(["-shared", "-fPIC", "-o", &library, &source]).status().unwrap().success()
     );
     library
+}
+
+#[test]
+fn top_goes_on_after_the_clock_is_put_back() {
+    let cluster = Cluster::only_a_file(1);
+    let (library, switch) = (compile(&cluster, AHEAD), cluster.scratch("ahead"));
+    std::fs::write(&switch, "").unwrap();
+    let mut start = cluster.command("cluster start --node 0");
+    assert!(start.env("LD_PRELOAD", library).env("AHEAD_IF", &switch).output().unwrap().status.success());
+    cluster.wait_until_healthy();
+    let newest_sample_is_ahead = || {
+        let top = cluster.command("top --json").output().unwrap().stdout;
+        let at = serde_json::from_slice::<serde_json::Value>(&top).ok()?["history"].as_array()?.last()?["at"]
+            .as_f64()?;
+        Some(at > UNIX_EPOCH.elapsed().unwrap().as_secs_f64() + 1800.0)
+    };
+    eventually(|| newest_sample_is_ahead().filter(|&is| is).ok_or("the clock did not move"));
+    std::fs::remove_file(switch).unwrap();
+    eventually(|| newest_sample_is_ahead().filter(|&is| !is).ok_or("it shows an old sample"));
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod lending;
 mod membership;
 mod memory;
 mod observe;
+mod odd_input;
 mod old_directories;
 mod page;
 mod roles;

@@ -32,8 +32,8 @@ pub(crate) mod tables;
 
 pub use attempt::Obstacle;
 pub use draft::Draft;
-pub(crate) use file::read_backup;
 pub use file::{Contents, Reader, verify};
+pub(crate) use file::{check_rereadable, read_backup};
 pub use harbor_core::salvage::{Doubt, Findings, Gap, SourcePosition};
 pub use restore::Restore;
 pub use salvage::Salvage;

@@ -1,7 +1,7 @@
 //! Loading a backup through one node.
 
 use super::attempt::{self, Attempt, Obstacle, take_roots};
-use super::file::{Contents, read_backup, verify};
+use super::file::{Contents, check_rereadable, read_backup, verify};
 use super::order::RestoreOrder;
 use crate::api::{Entry, Harbor};
 use crate::error::{Error, Result};
@@ -35,6 +35,7 @@ pub struct Restore<'a> {
 }
 
 pub(crate) fn restore_file(harbor: &Harbor, file: &Path, overwrite: bool) -> Result<Contents> {
+    check_rereadable(file)?;
     // The whole file first: damage at its end must not leave half of it in the cluster.
     let contents = verify(file)?;
     let restore = Restore::new(harbor, contents.id);

@@ -4,7 +4,7 @@ use super::{RETRY_PAUSE, TIMEOUT};
 use crate::backup::attempt::{self, Attempt, take_roots};
 use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
-use crate::backup::{Contents, Obstacle, read_backup};
+use crate::backup::{Contents, Obstacle, check_rereadable, read_backup};
 use crate::http::Client;
 use crate::{Entry, Error, Harbor, NodeId};
 use anyhow::{Context, Result, bail};
@@ -58,6 +58,7 @@ pub async fn restore(
     overwrite: bool,
     progress: impl Fn(u64),
 ) -> Result<()> {
+    check_rereadable(file).context("nothing was written")?;
     let order = new_order(client).await.context("nothing was written")?;
     let begin = RestoreStep::BeginAttempt { overwrite, contents, order };
     let doubt = "no key was written, but `harbor status` says whether the cluster now refuses clients";

@@ -97,6 +97,8 @@ impl Sampler {
         let now = Instant::now();
         let mut history = past.last.as_ref().map(|(_, last)| last.history.clone()).unwrap_or_default();
         let second = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        // The clock may have been put back.
+        history.retain(|sample| sample.at as u64 <= second);
         let missed = second.saturating_sub(history.back().map_or(0, |sample| sample.at as u64));
         let poll = ClusterPoll::take_with_history(&client, missed.max(1)).await;
         past.glancing.take().inspect(JoinHandle::abort);

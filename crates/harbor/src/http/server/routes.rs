@@ -33,8 +33,8 @@ impl Endpoint {
     pub(super) async fn answer(&self, request: Request<Incoming>, auth: &Mutex<AuthState>) -> Response {
         let AuthState { access, challenged_at, .. } = *auth.lock();
         let answer = match (request.method(), request.uri().path(), access) {
-            (&Method::GET, "/health", _) => self.health().await,
-            (&Method::GET, "/ready", _) => self.readiness().await,
+            (&Method::GET | &Method::HEAD, "/health", _) => self.health().await,
+            (&Method::GET | &Method::HEAD, "/ready", _) => self.readiness().await,
             (_, _, Access::Stranger) => Ok(unauthorized()),
             (&Method::GET, CHALLENGE_PATH, _) => {
                 let mut auth = auth.lock();
