@@ -137,3 +137,26 @@ def test_a_wait_for_the_gil_is_not_a_bodys_time_after_a_change_of_user(script: S
 def test_a_whole_float_is_read_as_an_int(node: Harbor) -> None:
     node.atomically(lambda tx: tx.set("hours", 14.0))
     assert node.atomically(lambda tx: tx.get(Object("hours", int))) == 14
+
+
+@known_bug(1224)
+def test_a_finalizer_cannot_use_a_tx_though_the_program_has_emptied_gc_callbacks(script: Spawn) -> None:
+    source = """
+        import gc
+        class Pass:
+            def __del__(self):
+                try:
+                    print(self.tx.get("gate", "let through"))
+                except UsageError:
+                    print("refused")
+        def body(tx):
+            tx.get("gate")
+            cycle = Pass()
+            cycle.tx, cycle.itself = tx, cycle
+            del cycle
+            gc.callbacks.clear()
+            gc.collect()
+        gc.disable()
+        Harbor.open("data").atomically(body)
+    """
+    expect_line(script(source), "refused", symptom="let through")

@@ -172,4 +172,15 @@ mod tests {
         let blocks = blocks_outside(32_768..61_000);
         assert!(blocks.iter().all(|&block| block + BLOCK <= 32_768 || block >= 61_000));
     }
+
+    #[test]
+    fn a_link_in_the_folders_place_costs_no_file_behind_it() {
+        let [scratch, private] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (registry, blocks) = (scratch.path().join("ports"), Reserved::new(1));
+        let file = private.path().join(blocks.0[0].to_string());
+        fs::write(&file, "invoice").unwrap();
+        std::os::unix::fs::symlink(private.path(), &registry).unwrap();
+        let _ = claim_in(&registry, blocks.0.clone(), scratch.path(), 3);
+        harbor_known_bugs::expect_failure(858, "is gone", || assert!(file.is_file(), "the file is gone"));
+    }
 }

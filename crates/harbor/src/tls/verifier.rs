@@ -152,4 +152,16 @@ mod tests {
             assert_eq!([as_client.is_ok(), as_server.is_ok()], [is_valid; 2], "from {from}, in {clock}");
         }
     }
+
+    #[test]
+    fn a_certificate_that_is_dated_centuries_ahead_is_refused() {
+        let (issuer, mut roots) = (authority(), RootCertStore::empty());
+        roots.add(issuer.der().clone()).unwrap();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider());
+        let mut params = CertificateParams::new(["quay".into()]).unwrap();
+        params.not_before = date_time_ymd(3000, 1, 1);
+        let own = params.signed_by(&KeyPair::generate().unwrap(), &issuer).unwrap();
+        let verdict = Verifier(verifier.build().unwrap()).verify_client_cert(own.der(), &[], UnixTime::now());
+        harbor_known_bugs::expect_failure(1214, "accepted", || assert!(verdict.is_err(), "it is accepted"));
+    }
 }

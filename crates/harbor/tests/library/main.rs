@@ -23,6 +23,7 @@ mod threads;
 mod transactions;
 mod values;
 mod waiting;
+mod weak_spots;
 
 use harbor::{Config, Harbor, NodeConfig, NodeId, Object, Result, Tx};
 use std::process::Command;

@@ -27,4 +27,5 @@ mod sets;
 mod transactions;
 mod watch;
 mod watch_bound;
+mod weak_spots;
 mod wide;

@@ -1,5 +1,6 @@
 //! Readers, story by story. Where a trap has a planted bug, its story is also told with that.
 
+mod large;
 mod mixed;
 mod reading_on;
 mod roll_calls;

@@ -289,6 +289,18 @@ async fn set_ones(client: &mut Client) {
 }
 
 #[test]
+fn a_script_whose_keys_no_dry_run_finds_commits_though_a_trip_outlasts_a_tick() {
+    harbor_known_bugs::expect_failure(1223, "changed nothing", || {
+        simulate(far_apart(), ms(60_000), async |handle| {
+            let mut client = Client::log_in(&handle, "writer").await;
+            set_ones(&mut client).await;
+            let reply = catch_up(&mut client, UNGUESSABLE).await;
+            assert_ne!(client.ask("GET ran").await, Reply::Nil, "it got {reply:?}");
+        });
+    });
+}
+
+#[test]
 fn a_script_that_can_never_catch_up_is_refused_and_changes_nothing() {
     simulate(far_apart(), ms(60_000), async |handle| {
         let mut client = Client::log_in(&handle, "writer").await;

@@ -1,0 +1,45 @@
+//! A copy of a cluster, made to rehearse on, beside the original.
+
+use super::{attempt, edit_file, happens_within};
+use crate::support::Cluster;
+use harbor::Config;
+use harbor_known_bugs::expect_failure;
+use std::path::Path;
+use std::process::Command;
+
+fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn copied_disks_whose_file_has_other_addresses_leave_the_original_alone() {
+    let (original, copy) = (Cluster::up("--nodes 3"), Cluster::unfounded(3));
+    original.run("cluster down");
+    for disk in ["node-0", "node-1", "node-2"] {
+        copy_folder(&original.dir().join(disk), &copy.dir().join(disk));
+    }
+    edit_file(&copy, |config| {
+        let nodes = std::mem::replace::<Config>(config, original.config()).nodes;
+        config.nodes = nodes;
+    });
+    original.run("cluster up");
+    let pids = Vec::from_iter(original.nodes().iter().filter_map(|node| node["pid"].as_u64()));
+    let one_has_ended = || pids.iter().any(|pid| std::fs::read_link(format!("/proc/{pid}/exe")).is_err());
+
+    let has_stopped_one = (0..3).any(|node| {
+        // To refuse the start would be right too.
+        attempt(&copy, &format!("cluster start --node {node}"));
+        happens_within(5, one_has_ended)
+    });
+    expect_failure(863, "has stopped", || assert!(!has_stopped_one, "a node of the original has stopped"));
+}
+
+#[test]
+fn a_copied_folder_does_not_take_the_originals_nodes_for_its_own() {
+    let (original, copy) = (Cluster::up("--nodes 1"), Cluster::not_yet());
+    original.run("cluster down");
+    copy_folder(&original.dir(), &copy.dir());
+    original.run("cluster up");
+    let (is_up, said) = attempt(&copy, "cluster up");
+    expect_failure(864, "its ports are taken", || assert!(!is_up, "its ports are taken, yet: {said}"));
+}

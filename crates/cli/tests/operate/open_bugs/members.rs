@@ -1,0 +1,87 @@
+//! What the commands know of members, and changes of them.
+
+use super::{Process, attempt, edit_file, happens_within};
+use crate::support::{Cluster, eventually, expect};
+use harbor::NodeId;
+use harbor::config::Tls;
+use harbor_admin::cluster::addresses::on_free_ports;
+use harbor_known_bugs::expect_failure;
+use std::net::TcpStream;
+use std::process::Stdio;
+
+fn leader(cluster: &Cluster) -> u16 {
+    let leads = |node: &serde_json::Value| node["roles"].to_string().contains("leader");
+    eventually(|| cluster.nodes().iter().position(leads).ok_or("nobody leads")) as u16
+}
+
+/// To a command, these are then like embedded nodes that have no HTTP port.
+fn hide_ports(cluster: &Cluster, is_hidden: impl Fn(u16) -> bool) {
+    edit_file(cluster, |config| {
+        config.nodes.iter_mut().filter(|node| is_hidden(node.id.0)).for_each(|node| node.metrics = None);
+    });
+}
+
+#[test]
+fn status_sees_that_a_bare_majority_serves_under_a_leader_with_no_port() {
+    let cluster = Cluster::up("--nodes 3");
+    let leader = leader(&cluster);
+    cluster.run(&format!("cluster fault kill {}", (leader + 1) % 3));
+    eventually(|| cluster.redis::<()>(leader, "SET berth:1 Aurora"));
+    hide_ports(&cluster, |node| node == leader);
+    let is_seen = happens_within(3, || attempt(&cluster, "status").1.starts_with("Serving"));
+    expect_failure(881, "it commits", || assert!(is_seen, "it commits: {}", attempt(&cluster, "status").1));
+}
+
+#[test]
+fn status_calls_a_cut_off_node_down_though_most_members_have_no_port() {
+    let cluster = Cluster::up("--nodes 5");
+    let leader = leader(&cluster);
+    let cut_off = (leader + 1) % 5;
+    let is_down = || cluster.nodes()[usize::from(cut_off)]["state"] == "down";
+    cluster.run(&format!("cluster fault isolate {cut_off}"));
+    eventually(|| expect(is_down(), || cluster.states()));
+    hide_ports(&cluster, |node| ![leader, cut_off].contains(&node));
+    let is_down = happens_within(3, is_down);
+    expect_failure(882, "is cut off", || assert!(is_down, "node {cut_off} is cut off: {}", cluster.states()));
+}
+
+#[test]
+fn an_add_that_begins_just_after_a_cut_is_refused() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.run(&format!("cluster fault isolate {}", (leader(&cluster) + 1) % 3));
+    let mut add = cluster.command("cluster add --nodes 1");
+    let mut add = Process(add.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    // It gives a member ten seconds to come back.
+    let has_ended = add.ends_within(15);
+    expect_failure(883, "it still waits", || assert!(has_ended, "it still waits"));
+}
+
+#[test]
+fn an_add_of_two_hosts_can_be_repeated_once_the_first_has_joined() {
+    let cluster = Cluster::up("--nodes 3");
+    let spare = on_free_ports(&cluster.dir(), &[NodeId(3), NodeId(4)]).unwrap();
+    let [first, second] = [0, 1].map(|index| spare[index].peer.as_ref().unwrap());
+    // Another test's child may hold these ports, between its fork and its exec.
+    for address in [&spare[0].peer, &spare[0].resp, &spare[0].metrics].into_iter().flatten() {
+        eventually(|| expect(TcpStream::connect(address).is_err(), || format!("{address} is taken")));
+    }
+    // That leaves the cluster and its file as an interruption after the first step does.
+    cluster.run(&format!("cluster add --hosts {first}"));
+    let (is_done, said) = attempt(&cluster, &format!("cluster add --hosts {first},{second}"));
+    expect_failure(894, "two nodes would listen", || assert!(is_done, "{said}"));
+}
+
+#[test]
+fn a_joiner_that_has_its_certificate_needs_no_key_of_the_authority() {
+    let cluster = Cluster::only_a_file(1);
+    let (mut grown, folder) = (cluster.config(), cluster.dir().join("tls"));
+    grown.nodes.extend(on_free_ports(&cluster.dir(), &[NodeId(1)]).unwrap());
+    grown.nodes[1].joiner = true;
+    let tls = harbor::tls::generate(&grown, &folder).unwrap();
+    std::fs::remove_file(folder.join("ca.key")).unwrap();
+    edit_file(&cluster, |config| config.tls = Some(Tls { clients: false, ..tls }));
+    cluster.run("cluster up");
+    edit_file(&cluster, |config| config.nodes = grown.nodes);
+    let (is_done, said) = attempt(&cluster, "cluster add");
+    expect_failure(893, "it was not added", || assert!(is_done, "it was not added: {said}"));
+}

@@ -1,0 +1,53 @@
+//! Those who should have no power over a cluster.
+
+use super::attempt;
+use crate::support::{Cluster, TIMEOUT};
+use harbor_known_bugs::expect_failure;
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
+
+#[test]
+fn the_file_of_a_removed_node_takes_no_backup() {
+    let (cluster, removed) = (Cluster::up("--nodes 3"), Cluster::unfounded(1));
+    cluster.config().save(removed.dir().join("cluster.toml")).unwrap();
+    cluster.run("cluster remove --node 2");
+    let (is_saved, said) = attempt(&removed, &format!("backup {}", removed.scratch("backup")));
+    expect_failure(1208, "it is obeyed", || assert!(!is_saved, "it is obeyed: {said}"));
+}
+
+#[test]
+fn many_connections_from_one_address_do_not_push_out_a_caller_from_another() {
+    let cluster = Cluster::up("--nodes 1");
+    let address = cluster.http_address(0).parse().unwrap();
+    let connect = async {
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.bind(([127, 0, 0, 2], 0).into())?;
+        socket.connect(address).await?.into_std()
+    };
+    let mut caller = harbor::http::runtime().unwrap().block_on(connect).unwrap();
+    let _silent = [(); 300].map(|()| TcpStream::connect(address));
+    // Connections are accepted in their order, so the node has seen them all after this.
+    attempt(&cluster, "status");
+    let mut ask = || -> io::Result<()> {
+        caller.set_nonblocking(false)?;
+        caller.set_read_timeout(Some(TIMEOUT))?;
+        caller.write_all(b"GET /health HTTP/1.0\r\n\r\n")?;
+        caller.read_exact(&mut [0])
+    };
+    expect_failure(1210, "it was pushed out", || ask().expect("it was pushed out"));
+}
+
+/// The kernel loads a program at a multiple of the largest alignment in its ELF program headers.
+#[test]
+fn the_program_may_be_loaded_at_any_page() {
+    let program = std::fs::File::open(env!("CARGO_BIN_EXE_harbor")).unwrap();
+    let field = |at: u64, width: usize| {
+        let mut bytes = [0; 8];
+        program.read_exact_at(&mut bytes[..width], at).unwrap();
+        u64::from_le_bytes(bytes)
+    };
+    let (first, size, count) = (field(32, 8), field(54, 2), field(56, 2));
+    let alignment = (0..count).map(|header| field(first + header * size + 48, 8)).max().unwrap();
+    expect_failure(1212, "aligned", || assert!(alignment <= 64 << 10, "it is aligned to {alignment} bytes"));
+}

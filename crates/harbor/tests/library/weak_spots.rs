@@ -1,0 +1,128 @@
+//! Where the library still falls short. Each test is expected to fail.
+
+use crate::{Cluster, TIMEOUT, add, describe};
+use harbor::config::{Role, User};
+use harbor::{Config, Harbor, NodeId, Procedure};
+use harbor_known_bugs::expect_failure;
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+/// Runs one of this file's ignored tests, which works in `dir`.
+fn child(name: &str, dir: &Path) -> Command {
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    child.args(["--exact", "--ignored", &format!("weak_spots::{name}")]).env("IS_CHILD", "").current_dir(dir);
+    child.stdout(Stdio::null()).stderr(Stdio::null());
+    child
+}
+
+fn is_child() -> bool {
+    std::env::var_os("IS_CHILD").is_some()
+}
+
+#[test]
+fn a_password_is_not_taken_in_the_clear_on_an_open_address() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = describe(1, &dir);
+    config.users.push(User::new("app", "sesame", Role::Admin));
+    // The library checks this address, but does not listen on it.
+    config.nodes[0].resp = Some("0.0.0.0:6379".into());
+    let started = Harbor::start(config, NodeId(0));
+    expect_failure(1211, "it starts", || assert!(started.is_err(), "it starts with no TLS"));
+}
+
+#[test]
+fn an_argument_that_a_recursive_enum_cannot_read_back_is_refused_on_a_small_stack() {
+    let dir = tempfile::tempdir().unwrap();
+    let status = child("send_an_argument_on_a_small_stack", dir.path()).status().unwrap();
+    expect_failure(1216, "signal", || assert!(status.success(), "the process ended with {status}"));
+}
+
+#[test]
+#[ignore = "it is a process that another test starts"]
+fn send_an_argument_on_a_small_stack() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum Term {
+        Number(u32),
+        Bracketed(Box<Term>),
+        Name(String),
+    }
+    if is_child() {
+        let node = Harbor::open("data").unwrap();
+        let note = Procedure::<Term, u32>::new("note");
+        node.register(note, |_, _| Ok(0)).unwrap();
+        let call = move || node.transaction().call(note, &Term::Name("tide".into())).unwrap_err();
+        std::thread::Builder::new().stack_size(256 << 10).spawn(call).unwrap().join().unwrap();
+    }
+}
+
+const BOOK: Procedure<i64, i64> = Procedure::new("book");
+
+#[test]
+fn a_hub_outlives_a_call_that_ends_its_process() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = describe(5, &dir);
+    config.nodes[0].prefer_roles = true;
+    (0..5).for_each(|id| Harbor::found(&config, NodeId(id)).unwrap());
+    config.save(dir.path().join("cluster.toml")).unwrap();
+    let mut hub = child("be_a_hub_whose_procedure_exits", dir.path()).stdin(Stdio::piped()).spawn().unwrap();
+    let members = [1, 2, 3, 4].map(|id| Harbor::start(config.clone(), NodeId(id)).unwrap());
+    for member in &members {
+        member.register(BOOK, |tx, amount| add(tx, "berth", amount)).unwrap();
+        member.wait_until_serving(TIMEOUT).unwrap();
+    }
+    // Only calls that meet others move to the hub.
+    let book = |number: usize| members[number % 4].transaction().writes(["berth"]).call_async(BOOK, &1);
+    let end = Instant::now() + Duration::from_secs(10);
+    while hub.try_wait().unwrap().is_none() && Instant::now() < end {
+        Vec::from_iter((0..16).map(book)).into_iter().for_each(|call| _ = call.wait());
+    }
+    let status = hub.try_wait().unwrap();
+    members.iter().for_each(Harbor::halt);
+    _ = (hub.kill(), hub.wait());
+    expect_failure(1217, "the hub has ended", || assert_eq!(status, None, "the hub has ended"));
+}
+
+#[test]
+#[ignore = "it is a process that another test starts"]
+fn be_a_hub_whose_procedure_exits() {
+    if is_child() {
+        let hub = Harbor::start(Config::load("cluster.toml").unwrap(), NodeId(0)).unwrap();
+        hub.register(BOOK, |_, _| std::process::exit(70)).unwrap();
+        _ = std::io::stdin().read_line(&mut String::new());
+        hub.halt();
+    }
+}
+
+#[test]
+fn writes_that_are_under_way_together_stop_at_the_ceiling_of_memory() {
+    /// The limit, and its two reserves.
+    const CEILING_MIB: usize = 1 + 2 * 16;
+    let cluster = Cluster::start(5, |config, _| config.settings.memory_limit_mb = Some(1));
+    let write = |number: usize| {
+        let keys = Vec::from_iter((0..24).map(|part| format!("chart {number}/{part}")));
+        let transaction = cluster.nodes[number].transaction().writes(&keys);
+        transaction.run_async(move |tx| keys.iter().try_for_each(|key| tx.set_raw(key, vec![1; 1 << 19])))
+    };
+    let mib = 12 * Vec::from_iter((0..5).map(write)).into_iter().flat_map(|write| write.wait()).count();
+    expect_failure(1228, "it took", || assert!(mib <= CEILING_MIB, "it took {mib} MiB"));
+}
+
+#[test]
+fn four_times_the_undeclared_keys_take_four_times_the_work_after_a_confirmation() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let node = &cluster.nodes[0];
+    let [few, many] = [100, 400].map(|keys| {
+        let before = node.internal().counters().objects_handled;
+        node.atomically(move |tx| {
+            tx.get_raw("tide")?;
+            tx.confirm()?;
+            (0..keys).try_for_each(|number| tx.get_raw(format!("crate {number}")).map(drop))
+        })
+        .unwrap();
+        node.internal().counters().objects_handled - before
+    });
+    expect_failure(1229, "and then", || assert!(many <= 6 * few, "{few}, and then {many}"));
+}

@@ -1,0 +1,57 @@
+//! Where one client can still do more to others than it should. Each test is expected to fail.
+
+use crate::client::encode;
+use crate::cluster::Cluster;
+use harbor::config::{Role, User};
+use harbor_known_bugs::expect_failure;
+use std::time::{Duration, Instant};
+
+#[test]
+fn no_reader_sees_half_of_a_flushall() {
+    let cluster = Cluster::start(1);
+    let (mut admin, mut reader) = (cluster.client(0), cluster.client(0));
+    let keys = Vec::from_iter((0..8000).map(|number| format!("crate:{number}")));
+    assert_eq!(admin.ask(&format!("MSET {} full", keys.join(" full "))), "+OK");
+    let (some, end) = (format!("MGET {}", keys[..50].join(" ")), Instant::now() + Duration::from_secs(15));
+    admin.send(&encode(&["FLUSHALL"]));
+    let mut left = 50;
+    while left == 50 && Instant::now() < end {
+        left = reader.ask(&some).matches("\"full\"").count();
+    }
+    admin.reply();
+    expect_failure(1201, "were left", || assert_eq!(left, 0, "{left} of 50 were left"));
+}
+
+#[test]
+fn a_script_of_slow_instructions_is_stopped_soon_after_its_second() {
+    let cluster = Cluster::start(1);
+    // Lua compares such a string piece by piece, from one zero to the next.
+    let script = r"local zeros = string.rep(string.rep('\0', 4096), 4096) while zeros <= zeros do end";
+    let start = Instant::now();
+    let reply = cluster.client(0).call(&["EVAL_RO", script, "0"]);
+    let took = start.elapsed();
+    expect_failure(1209, "it took", || assert!(took < Duration::from_secs(2), "it took {took:?}: {reply}"));
+}
+
+#[test]
+fn the_watch_loop_of_a_read_only_user_delays_no_writer() {
+    let users = [("viewer", Role::ReadOnly), ("admin", Role::Admin)];
+    let cluster = Cluster::start_with(1, |config, _| {
+        config.users = users.map(|(name, role)| User::new(name, "sesame", role)).into();
+    });
+    let [mut viewer, mut writer] = users.map(|(name, _)| {
+        let mut client = cluster.client(0);
+        assert_eq!(client.call(&["AUTH", name, "sesame"]), "+OK");
+        client
+    });
+    let attempt = |_| {
+        viewer.ask("WATCH berth");
+        let start = Instant::now();
+        writer.ask("INCR berth");
+        let waited = start.elapsed();
+        viewer.exec(&["GET berth"]);
+        waited
+    };
+    let waited = (0..3).map(attempt).max().unwrap();
+    expect_failure(1215, "it waited", || assert!(waited < Duration::from_millis(80), "it waited {waited:?}"));
+}
