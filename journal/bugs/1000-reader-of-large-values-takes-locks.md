@@ -10,4 +10,4 @@
 
 **Proposed fix.** Keep the snapshot, and fetch the rest by follow-ups.
 
-**Test.** None yet.
+**Test.** `a_reader_of_large_values_waits_for_no_writer` in `crates/sim/tests/readers/large.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Give those readers a window and a queue of their own.
 
-**Test.** None yet.
+**Test.** `a_wide_reader_does_not_wait_behind_wide_writers_of_other_keys` in `crates/sim/tests/readers/large.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** As for that bug.
 
-**Test.** None yet.
+**Test.** `a_reader_of_large_values_reads_on_in_a_snapshot` in `crates/sim/tests/readers/large.rs` is expected to fail.

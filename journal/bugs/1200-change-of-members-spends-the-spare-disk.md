@@ -10,4 +10,4 @@
 
 **Proposed fix.** Compare with half the members. Such changes then rewrite the state, which pauses commits for 25 to 46 s at 12 million keys.
 
-**Test.** None yet.
+**Test.** `an_epoch_that_keeps_its_code_outlasts_all_that_an_even_cluster_may_start_without` in `crates/sim/tests/weak_spots.rs` is expected to fail. It checks the rule's arithmetic. One story in the simulator did start without the sixth member.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Hold clients back until it has ended, as a restore shuts them out, and finish it after a failure.
 
-**Test.** None yet.
+**Test.** `no_reader_sees_half_of_a_flushall` in `crates/redis/tests/redis/weak_spots.rs` is expected to fail.

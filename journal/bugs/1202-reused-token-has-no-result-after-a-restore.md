@@ -10,4 +10,4 @@
 
 **Proposed fix.** Record in the backup which cluster it is of. A receipt that this cluster holds is then never the earlier one.
 
-**Test.** None yet.
+**Test.** None that is expected to fail. `a_restore_gives_no_result_of_a_token_that_may_be_the_earlier_one`, beside the code, pins the error. Two nodes in one process did not show it.

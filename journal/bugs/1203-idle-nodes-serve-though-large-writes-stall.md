@@ -10,4 +10,4 @@
 
 **Proposed fix.** After such a stall, say so until a large packet has reached a majority.
 
-**Test.** None yet.
+**Test.** `a_node_whose_large_writes_failed_does_not_say_that_it_serves_once_it_is_idle` in `crates/sim/tests/weak_spots.rs` is expected to fail.

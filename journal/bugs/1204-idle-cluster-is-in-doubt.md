@@ -10,4 +10,4 @@
 
 **Proposed fix.** Report the two apart.
 
-**Test.** None yet.
+**Test.** `an_idle_hub_that_could_commit_with_a_node_whose_reads_hang_says_that_it_serves` in `crates/sim/tests/weak_spots.rs` is expected to fail.

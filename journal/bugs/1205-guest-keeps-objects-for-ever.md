@@ -10,4 +10,4 @@
 
 **Proposed fix.** Time recalls, the token and ages at the hub. Expel a guest that is overdue, and bar its user for doubling times.
 
-**Test.** None yet.
+**Test.** `a_read_only_guest_that_ignores_its_time_limit_does_not_keep_a_key` in `crates/sim/tests/weak_spots.rs` is expected to fail. It shows the token.

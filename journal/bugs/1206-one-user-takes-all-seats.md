@@ -10,4 +10,4 @@
 
 **Proposed fix.** Give each user a share, and lend a kept seat only to the same user.
 
-**Test.** None yet.
+**Test.** `the_guests_of_a_read_only_user_leave_a_seat_for_a_writer` in `crates/sim/tests/weak_spots.rs` is expected to fail. It shows the seats.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Allow a guest 256 records in doubt, and not 16,384. All seats then hold about 80 MB.
 
-**Test.** None yet.
+**Test.** None. It has been reckoned, and never run.

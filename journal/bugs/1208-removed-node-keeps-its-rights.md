@@ -10,4 +10,4 @@
 
 **Proposed fix.** Sign commands with a key of which nodes hold only the public half. Refuse links from removed ids. Read users again when the file changes.
 
-**Test.** None yet.
+**Test.** `the_file_of_a_removed_node_takes_no_backup` in `crates/cli/tests/operate/open_bugs/security.rs` is expected to fail.

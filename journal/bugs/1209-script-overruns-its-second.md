@@ -10,4 +10,4 @@
 
 **Proposed fix.** Have a timer set the hook to every instruction once the time is up.
 
-**Test.** None yet.
+**Test.** `a_script_of_slow_instructions_is_stopped_soon_after_its_second` in `crates/redis/tests/redis/weak_spots.rs` is expected to fail. The script ran for nearly 3 s on a busy machine.

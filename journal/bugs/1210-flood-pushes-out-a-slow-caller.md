@@ -10,4 +10,4 @@
 
 **Proposed fix.** Close a connection of the address that has most. A flood from many addresses would remain.
 
-**Test.** None yet.
+**Test.** `many_connections_from_one_address_do_not_push_out_a_caller_from_another` in `crates/cli/tests/operate/open_bugs/security.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Demand TLS there too, unless the file says `insecure`. Such files then need an upgrade step.
 
-**Test.** None yet.
+**Test.** `a_password_is_not_taken_in_the_clear_on_an_open_address` in `crates/harbor/tests/library/weak_spots.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Remove both. Members would be about 3% slower.
 
-**Test.** None yet.
+**Test.** `the_program_may_be_loaded_at_any_page` in `crates/cli/tests/operate/open_bugs/security.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Sign these two as well.
 
-**Test.** None yet.
+**Test.** `an_indirect_heartbeat_counts_only_with_its_senders_key` in `crates/sim/tests/weak_spots.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Excuse an early certificate only up to a time that is known to have passed, or only while the clock is before the program's own date.
 
-**Test.** None yet.
+**Test.** `a_certificate_that_is_dated_centuries_ahead_is_refused` in `crates/harbor/src/tls/verifier.rs` is expected to fail.

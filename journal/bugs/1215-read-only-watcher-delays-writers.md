@@ -10,4 +10,4 @@
 
 **Proposed fix.** Give a read-only loop a snapshot in place of a turn.
 
-**Test.** None yet.
+**Test.** `the_watch_loop_of_a_read_only_user_delays_no_writer` in `crates/redis/tests/redis/weak_spots.rs` is expected to fail.

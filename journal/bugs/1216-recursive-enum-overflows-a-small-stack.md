@@ -8,6 +8,6 @@
 
 **Cause.** The guard in `encoding/typed/misfit.rs` unwinds only once a reading has used 2 MiB of stack.
 
-**Proposed fix.** Read arguments and results on a body's stack. Nothing is known for `panic = "abort"`.
+**Proposed fix.** Check and read arguments and results on a body's stack. Nothing is known for `panic = "abort"`.
 
-**Test.** None yet.
+**Test.** `an_argument_that_a_recursive_enum_cannot_read_back_is_refused_on_a_small_stack` in `crates/harbor/tests/library/weak_spots.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Run them in a child process. No smaller fix is known.
 
-**Test.** None yet.
+**Test.** `a_hub_outlives_a_call_that_ends_its_process` in `crates/harbor/tests/library/weak_spots.rs` is expected to fail.

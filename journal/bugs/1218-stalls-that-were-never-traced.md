@@ -16,4 +16,4 @@
 
 **Proposed fix.** None. Keep the nodes' logs when one returns.
 
-**Test.** None yet.
+**Test.** None, since none can be repeated.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Keep enough homes for the data, and reach them by routes.
 
-**Test.** None yet.
+**Test.** `the_data_stays_spread_though_only_the_leader_reaches_everybody` in `crates/sim/tests/weak_spots.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Have the member say how far its read has come.
 
-**Test.** None yet.
+**Test.** None. Two stories in the simulator, in which one member's reads hung during a rebuild, did not show it.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** None is known for the refusal. Keeping the turn while it sleeps might spare others the token.
 
-**Test.** None yet.
+**Test.** `a_script_whose_keys_no_dry_run_finds_commits_though_a_trip_outlasts_a_tick` in `crates/sim/src/random/redis/expiry.rs` is expected to fail.

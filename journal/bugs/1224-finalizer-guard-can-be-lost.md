@@ -10,4 +10,4 @@
 
 **Proposed fix.** Check at each call that the entry is there, and refuse the call if it is not.
 
-**Test.** None yet.
+**Test.** `test_a_finalizer_cannot_use_a_tx_though_the_program_has_emptied_gc_callbacks` in `python/tests/test_open_bugs.py` is expected to fail.

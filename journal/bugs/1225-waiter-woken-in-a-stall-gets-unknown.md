@@ -10,4 +10,4 @@
 
 **Proposed fix.** Wake no waiter while the lease is overdue.
 
-**Test.** None yet.
+**Test.** `a_waiter_outlasts_a_stall_though_its_item_came_late_in_it` in `crates/sim/tests/weak_spots.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Charge the last run only for its own work. Its rivals then wait for as long as it is starved.
 
-**Test.** None yet.
+**Test.** None. The simulator starves no body, and a real one must be starved for nine runs.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Ask only for the new object, and keep the turn.
 
-**Test.** None yet.
+**Test.** `four_times_the_undeclared_keys_take_four_times_the_work_after_a_confirmation` in `crates/harbor/tests/library/weak_spots.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Make the folder private, follow no link, check its owner, and use a place that others cannot take.
 
-**Test.** None yet.
+**Test.** `a_link_in_the_folders_place_costs_no_file_behind_it` in `crates/admin/src/cluster/ports.rs` is expected to fail. It shows the link, and not the other user.

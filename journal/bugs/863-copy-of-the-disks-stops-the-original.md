@@ -10,4 +10,4 @@
 
 **Proposed fix.** If the file and the disk disagree on the addresses of this node and of most members, dial only the file's, or refuse to start.
 
-**Test.** None yet.
+**Test.** `copied_disks_whose_file_has_other_addresses_leave_the_original_alone` in `crates/cli/tests/operate/open_bugs/copies.rs` is expected to fail.

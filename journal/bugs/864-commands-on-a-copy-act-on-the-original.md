@@ -10,4 +10,4 @@
 
 **Proposed fix.** Count a process only if it runs on this folder.
 
-**Test.** None yet.
+**Test.** `a_copied_folder_does_not_take_the_originals_nodes_for_its_own` in `crates/cli/tests/operate/open_bugs/copies.rs` is expected to fail. `cluster down` has none.

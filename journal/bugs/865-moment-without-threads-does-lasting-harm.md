@@ -10,4 +10,4 @@
 
 **Proposed fix.** Use the runtime's timer, try again for the sweeper, and stop on the main thread. Fail `/health` if a port's thread has ended.
 
-**Test.** None yet.
+**Test.** `the_redis_port_outlasts_a_first_client_at_the_limit_of_threads` and `a_second_signal_stops_a_node_that_had_the_first_at_the_limit_of_threads` in `crates/cli/tests/operate/open_bugs/threads.rs` are expected to fail. The sweeper has none.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Have followers pass on the leader's word, and count a leader that serving nodes follow.
 
-**Test.** None yet.
+**Test.** `status_sees_that_a_bare_majority_serves_under_a_leader_with_no_port` in `crates/cli/tests/operate/open_bugs/members.rs` is expected to fail. It shows the status on which those commands wait.

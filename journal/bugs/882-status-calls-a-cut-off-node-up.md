@@ -10,4 +10,4 @@
 
 **Proposed fix.** Put the leader's word first, and count the members that it hears as running.
 
-**Test.** None yet.
+**Test.** `status_calls_a_cut_off_node_down_though_most_members_have_no_port` in `crates/cli/tests/operate/open_bugs/members.rs` is expected to fail.

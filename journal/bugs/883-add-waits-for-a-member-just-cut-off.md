@@ -10,4 +10,4 @@
 
 **Proposed fix.** Look again in each round of the wait.
 
-**Test.** None yet.
+**Test.** `an_add_that_begins_just_after_a_cut_is_refused` in `crates/cli/tests/operate/open_bugs/members.rs` is expected to fail.

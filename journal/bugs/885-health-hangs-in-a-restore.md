@@ -10,4 +10,4 @@
 
 **Proposed fix.** Let long calls take only some of those threads.
 
-**Test.** None yet.
+**Test.** `health_is_answered_while_sixteen_steps_of_a_restore_wait_for_a_majority` in `crates/cli/tests/operate/open_bugs/ports.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Have each home keep its table as of the snapshot's epoch across views. That costs memory.
 
-**Test.** None yet.
+**Test.** `the_snapshot_of_a_backup_outlasts_a_change_of_view_with_no_fault` in `crates/sim/tests/weak_spots.rs` is expected to fail. It shows one snapshot lost, as a member joins.

@@ -10,4 +10,4 @@
 
 **Proposed fix.** Pass no verdict on a link during its handshake, and end a live view only after a second probe agrees.
 
-**Test.** None yet.
+**Test.** None. The simulator has no handshakes, and holding back the links of plain members during a probe cost no hub its role there. Real nodes are needed by the hundred.

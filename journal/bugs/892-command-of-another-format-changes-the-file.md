@@ -10,4 +10,4 @@
 
 **Proposed fix.** Demand an answer before the edit, and pass the error on.
 
-**Test.** None yet.
+**Test.** `a_command_names_the_format_of_a_node_that_it_cannot_talk_to` in `crates/cli/tests/operate/open_bugs/ports.rs` is expected to fail. It shows the wrong cause. The edit of the file has none.

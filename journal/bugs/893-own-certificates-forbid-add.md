@@ -10,4 +10,4 @@
 
 **Proposed fix.** Read the key only if a certificate is missing, and then say whose. Ask the cluster which ids were used.
 
-**Test.** None yet.
+**Test.** `a_joiner_that_has_its_certificate_needs_no_key_of_the_authority` in `crates/cli/tests/operate/open_bugs/members.rs` is expected to fail.

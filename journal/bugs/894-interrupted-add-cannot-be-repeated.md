@@ -10,4 +10,4 @@
 
 **Proposed fix.** Remove the marks after the last step, and pass over a host that is a member already.
 
-**Test.** None yet.
+**Test.** `an_add_of_two_hosts_can_be_repeated_once_the_first_has_joined` in `crates/cli/tests/operate/open_bugs/members.rs` is expected to fail.

@@ -489,7 +489,7 @@ At e4d223f it was busy during the first two.
 | [881](881-leader-without-a-port-blocks-replace.md) | Under a leader with no HTTP port, a dead member can be neither replaced nor removed | open |
 | [882](882-status-calls-a-cut-off-node-up.md) | `status` calls a cut-off node up, and allows one failure too many | open |
 | [883](883-add-waits-for-a-member-just-cut-off.md) | An `add` that begins just after a member is cut off waits for minutes | open |
-| [884](884-restore-from-a-pipe-shuts-clients-out.md) | A restore from a pipe shuts all clients out | open |
+| [884](884-restore-from-a-pipe-shuts-clients-out.md) | A restore from a pipe shuts all clients out | fixed |
 | [885](885-health-hangs-in-a-restore.md) | `/health` hangs on a node that is cut off during a restore | open |
 | [886](886-backup-gives-up-while-views-change.md) | A backup gives up while nodes are restarted gracefully | open |
 | [887](887-restart-under-tls-looks-like-a-partition.md) | Under TLS, a clean restart of one rack of 300 nodes is taken for a partition | open |
@@ -510,9 +510,9 @@ At e4d223f it was busy during the first two.
 | [902](902-long-range-by-name-is-walked.md) | `ZREMRANGEBYLEX` fails on a long range if the scores differ | open |
 | [903](903-request-of-7-mb-is-over-32-mib.md) | A request of 7 MB is refused as over 32 MiB | open |
 | [904](904-salvage-calls-a-whole-state-lost.md) | A salvage calls a whole state lost, and reads a wrong file whole | fixed |
-| [905](905-init-keeps-spaces-in-host-names.md) | `init` keeps spaces in host names | open |
-| [906](906-head-of-health-asks-for-a-password.md) | `HEAD /health` and `HEAD /ready` ask for a password | open |
-| [907](907-top-stands-still-after-a-step-back.md) | After the clock is put back, `harbor top` shows an old rate | open |
+| [905](905-init-keeps-spaces-in-host-names.md) | `init` keeps spaces in host names | fixed |
+| [906](906-head-of-health-asks-for-a-password.md) | `HEAD /health` and `HEAD /ready` ask for a password | fixed |
+| [907](907-top-stands-still-after-a-step-back.md) | After the clock is put back, `harbor top` shows an old rate | fixed |
 | [1000](1000-reader-of-large-values-takes-locks.md) | A reader of large values takes locks | open |
 | [1001](1001-wide-reader-waits-behind-wide-writers.md) | A reader of over 64 keys waits behind its process's writers of other keys | open |
 | [1002](1002-hub-ignores-a-timeout.md) | At a hub, a call does not know that its timeout is up | fixed |
@@ -556,5 +556,5 @@ At e4d223f it was busy during the first two.
 | [1225](1225-waiter-woken-in-a-stall-gets-unknown.md) | A waiter that is woken late in a stall gets `Unknown` | open |
 | [1226](1226-starved-body-gets-the-time-limit.md) | A starved body gets the error of the time limit | open |
 | [1227](1227-full-cluster-refuses-a-guests-excused-writes.md) | A cluster that stays full comes to refuse a guest's excused writes | open |
-| [1228](1228-memory-limit-can-be-passed.md) | The memory limit can be passed | open |
+| [1228](1228-memory-limit-can-be-passed.md) | The memory limit's ceiling can be passed | open |
 | [1229](1229-undeclared-keys-take-quadratic-time.md) | Undeclared keys can still take quadratic time | open |
