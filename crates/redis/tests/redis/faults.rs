@@ -119,10 +119,10 @@ fn an_exec_does_not_run_unguarded_when_its_watch_was_refused() {
     let cluster = cluster();
     let mut client = cluster.client(4);
     isolate(&cluster, 4);
-    assert!(is_refusal(&client.pipeline(&["WATCH berth", "MULTI"])[0]));
+    assert!(is_refusal(&client.ask("WATCH berth")));
     cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
-    insist(&mut cluster.client(4), "GET berth");
-    assert!(client.pipeline(&["SET berth mine", "EXEC"])[1].starts_with("-TRYAGAIN "));
+    insist(&mut client, "GET berth");
+    assert!(client.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
     assert_eq!(insist(&mut client, "GET berth"), "$-1");
 }
 

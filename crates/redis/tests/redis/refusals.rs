@@ -77,7 +77,7 @@ fn nothing_that_was_sent_behind_a_refusal_runs() {
 fn a_refusal_spoils_no_block_of_the_next_user_of_the_connection() {
     let cluster = Cluster::start(1);
     let cases = [
-        ("PING", "WATCH orders"),
+        ("PING", "WATCH berth"),
         ("PING", "WATCH berth; MULTI; INCR berth; EXEC"),
         ("WATCH berth", "MULTI; INCR berth; EXEC"),
     ];
@@ -95,6 +95,19 @@ fn a_refusal_spoils_no_block_of_the_next_user_of_the_connection() {
                 "after {refused}"
             );
         }
+    }
+}
+
+/// It may be a careless watcher's, or a next user's. So it must neither run nor get nil.
+#[test]
+fn a_block_on_the_key_of_a_refused_watch_gets_an_error() {
+    let cluster = Cluster::start(1);
+    let (mut session, refuses) = fickle_session(&cluster);
+    refuses.store(true, SeqCst);
+    assert!(say(&mut session, "WATCH berth").contains("-TRYAGAIN "));
+    for reply in ["-TRYAGAIN ", "-EXECABORT ", "*1 :1 "] {
+        let said = say(&mut session, "MULTI; INCR berth; EXEC");
+        assert!(said.contains(reply), "{said}");
     }
 }
 

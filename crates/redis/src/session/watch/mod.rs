@@ -51,6 +51,8 @@ pub struct Watch {
     pub renewal: Arc<Renewal>,
     /// Keys whose `WATCH` was refused. A client that pipelines has sent its `EXEC` before it learns that.
     missed: BTreeSet<Arg>,
+    /// Those whose refusal the client could read before it began a block. It may have given up, or have paid no heed.
+    doubted: BTreeSet<Arg>,
     /// Its `EXEC` got `TRYAGAIN` or `UNKNOWN`. A block that is sent again must still be guarded.
     interrupted: bool,
     /// A hash of the last block that ended an attempt.
@@ -98,6 +100,7 @@ impl Watch {
             first_keys: BTreeSet::new(),
             renewal: Arc::default(),
             missed: BTreeSet::new(),
+            doubted: BTreeSet::new(),
             interrupted: false,
             last_block: 0,
             used: KeySet::default(),
@@ -294,6 +297,7 @@ impl Watch {
     pub fn watched(&mut self, marks: Marks) {
         for (key, mark) in marks {
             self.missed.remove(&key);
+            self.doubted.remove(&key);
             self.renewal.add(&key, self.read_only);
             self.marks.entry(key).or_insert(mark);
         }
@@ -447,7 +451,8 @@ impl Watch {
             let penalty = if was_beside_pop { &mut self.pop_penalty } else { &mut self.penalty };
             penalty.impose(self.service.clock.now());
         }
-        (self.marks, self.missed, self.interrupted, self.used, self.weight) = Default::default();
+        (self.marks, self.missed, self.doubted, self.interrupted, self.used, self.weight) =
+            Default::default();
         (self.has_written, self.has_script, self.waited, self.held, self.had_turn) = Default::default();
         self.first_keys.clear();
         self.renewal.clear();

@@ -6,10 +6,14 @@
 use super::Watch;
 use crate::commands::Request;
 use crate::keyspace::reserved_key;
-use crate::resp::{Arg, Reply};
+use crate::limits;
+use crate::resp::{Arg, Reply, weight};
 use crate::session::batch::Answer;
 use harbor::internal::planted::Bug;
 use std::hash::{DefaultHasher, Hash, Hasher};
+
+const ABORTED: &str =
+    "EXECABORT Transaction discarded because a WATCH of its keys was refused on this connection.";
 
 impl Watch {
     /// Notes a `WATCH` that was refused before it could run.
@@ -25,6 +29,8 @@ impl Watch {
         let refused = "TRYAGAIN the transaction was not run, because a WATCH before it was refused";
         (!self.missed.is_empty()).then(|| match self.interrupted {
             false => Answer::Interrupted(Reply::Error(refused.into())),
+            // Its sender may have watched nothing, and would take nil for no error.
+            true if !self.doubted.is_empty() => Answer::Reply(Reply::Error(ABORTED.into())),
             // However often it is sent again, it cannot succeed. So fail it in the way that makes a loop start over.
             true => Answer::Reply(Reply::NilArray),
         })
@@ -38,16 +44,30 @@ impl Watch {
         }
     }
 
-    /// The client will read `TRYAGAIN` before any later reply. If that was for its only `WATCH`, no attempt has begun.
+    /// The client will read `TRYAGAIN` before any later reply. If that was for its only `WATCH`, no attempt has begun,
+    /// unless the next block names one of those keys.
     pub fn refusal_is_known(&mut self, is_in_block: bool) {
         if !is_in_block && !self.interrupted && !self.is_active() && !self.missed.contains(&mistake()) {
-            self.clear();
-            self.deferred = None;
+            let mut doubted = std::mem::take(&mut self.doubted);
+            doubted.extend(self.missed.iter().cloned());
+            // Beyond the limit on watched keys, the attempt stands, and bars any block.
+            if doubted.iter().map(|key| weight(std::slice::from_ref(key))).sum::<usize>()
+                <= limits::WATCH_BYTES
+            {
+                self.clear();
+                self.deferred = None;
+            }
+            self.doubted = doubted;
         }
     }
 
     /// After an `EXEC` was refused, a different block that names none of the watched keys is somebody else's.
     pub fn meet_block(&mut self, block: &[Request]) {
+        if block.iter().flat_map(Request::keys).any(|key| self.doubted.contains(key)) {
+            self.missed.extend(self.doubted.iter().cloned());
+        } else {
+            self.doubted.clear();
+        }
         if !self.is_in_attempt() {
             return;
         }
