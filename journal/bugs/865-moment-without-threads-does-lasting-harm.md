@@ -10,5 +10,5 @@
 
 **Proposed fix.** Use the runtime's timer, try again for the sweeper, and stop on the main thread. Fail `/health` if a port's thread has ended.
 
-**Test.** In `crates/cli/tests/operate/open_bugs/threads.rs`, `a_second_signal_stops_a_node_that_had_the_first_at_the_limit_of_threads` is expected to fail. The sweeper has none.
-The Redis port's case went with the changes to how it watches its clients: `the_redis_port_outlasts_a_first_client_at_the_limit_of_threads` failed before them, and the tester's script no longer shows it. The other two scripts still do.
+**Test.** `the_redis_port_outlasts_a_first_client_at_the_limit_of_threads` and `a_second_signal_stops_a_node_that_had_the_first_at_the_limit_of_threads` in `crates/cli/tests/operate/open_bugs/threads.rs` are expected to fail. The sweeper has none.
+The Redis port's case is now mostly hidden: a port that opens before its node serves starts the timer's thread at once. By reading, one that opens later is as before.

@@ -1,4 +1,4 @@
-//! Promises to the operator that are still broken.
+//! Promises to the operator that are still broken. Each test is expected to fail.
 
 mod copies;
 mod members;

@@ -1,7 +1,7 @@
 //! A moment in which the system gives a node no new thread.
 
-use super::Process;
-use crate::support::{Cluster, eventually, signal};
+use super::{Process, happens_within};
+use crate::support::{Cluster, signal};
 use harbor_known_bugs::expect_failure;
 use rustix::process::Signal;
 use std::fs;
@@ -32,7 +32,7 @@ fn at_the_limit(cluster: &Cluster, event: impl FnOnce(&Process)) -> Process {
     node.args(["node", "--id", "0", "--config"]).arg(cluster.dir().join("cluster.toml"));
     node.env("LD_PRELOAD", library).env("NO_THREADS_IF", &switch).stdout(Stdio::null()).stderr(Stdio::null());
     let node = Process(node.spawn().unwrap());
-    eventually(|| TcpStream::connect(cluster.http_address(0)));
+    crate::support::eventually(|| TcpStream::connect(cluster.http_address(0)));
     cluster.wait_until_healthy();
 
     fs::write(&switch, "").unwrap();
@@ -49,7 +49,8 @@ fn the_redis_port_outlasts_a_first_client_at_the_limit_of_threads() {
         clients.extend(TcpStream::connect(cluster.resp_address(0)));
         clients.iter_mut().for_each(|client| _ = client.write_all(b"INCR visits\r\n"));
     });
-    eventually(|| cluster.redis::<()>(0, "INCR visits"));
+    let answers = happens_within(3, || cluster.redis::<()>(0, "INCR visits").is_ok());
+    expect_failure(865, "the port is dead", || assert!(answers, "the port is dead"));
 }
 
 #[test]
