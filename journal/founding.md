@@ -3,6 +3,8 @@
 **Decision.** An empty disk founds a cluster only if it was asked to, once. An id is never used again. And a cluster grows only so that no minority
 of its members can start an earlier membership, whatever their disks and files say. Past that bound the operator gives a word, since no rule can do without one.
 
+[Removed nodes](removed-nodes.md) later widened rule 4 to removals, and made rule 6 needless. What is said of them below, and the model's figures, are from before that.
+
 ## The problem
 A cluster grows from one node to three. Node 0 is then a minority, and the first promise lets its disk be emptied or put back. But on such a disk node 0 is
 the whole cluster, and needs nobody. Only its cluster file said otherwise, and that failed in three ways: [an old file](bugs/02-emptied-founder.md),
@@ -26,7 +28,7 @@ We mended those by heeding every member's file. That left [bug 101](bugs/101-old
 6. **Whoever is written off counts against f, even if it was removed,** and so does a removed node that is started on an empty disk. `write-off` refuses a node that its cluster file has dropped.
 
 Two more rules keep no promise. They catch an operator whose word was wrong.
-- The coordinator of a cold start waits for the members of its own file, and for its joiners as in rule 5.
+- The coordinator of a cold start waits for the members of every file of those who are there, and for their joiners as in rule 5.
 - A branch is refused when it shows. Every node that has the cluster's log was named in it first. So if the most advanced log has never heard of such a
   node, it is a branch. A cold start then refuses. A running node stops, if it hears such a node whose log is behind its own: as a leader, or asking for a cold start.
 
@@ -90,7 +92,8 @@ In each state it looks for a start from an earlier membership, with every file o
 | 5 | 4 | 27,715 | The word is broken, and the coordinator has the newest file |
 
 None has a second cluster. Twelve weakened rules each have one: among them no rule 3, no bound, a bound one higher, a figure that forgets the spared member or a shrinking, and a broken word.
-Since no file is heeded, the exchange of files between nodes was needless, and is gone.
+Since no file is heeded, we took out the exchange of files between nodes. That weakened the guard against a broken word, so it is back:
+a node's presence carries the ids of its file that its own log does not place. `old_disks_heed_the_file_of_any_one_of_them` fails without that.
 
 Our first model forgot that a *spared* member makes a start wait for every joiner, and it found a second cluster: 4 become 5, one has only the order, two are put back to it, and the fourth is spared.
 The code had that rule for another reason. It is now one of the twelve.
@@ -100,6 +103,5 @@ The model leaves out the branch that shows, and the moment between a change's re
 
 ## Limits
 - The word is not checked, and covers copies that are made until the joiners are members.
-- If it is broken, a file helps only if the node that coordinates the start has it. An embedded node has no file that it could read again.
+- If it is broken, only a newer file helps, on any node of the start. Disks that are put back with all their files [cannot be told](#what-cannot-be-told). An embedded node has no file that it could read again.
 - A branch that shows cannot undo what it has answered. One whose log is not the further on is left to the checks of logs and generations, which need a leader.
-- The disks of removed nodes are outside the promise. Erase them.

@@ -418,6 +418,8 @@ At e4d223f it was busy during the first two.
 | [803](803-neighbours-record-changes-values.md) | A neighbour's record passes every check, and changes values | fixed |
 | [804](804-removal-reported-before-it-holds.md) | The library reports a removal before it holds, and a program that believes it loses data | fixed |
 | [805](805-write-off-beside-known-damage.md) | `status` advises a write-off beside damage that it reports, and that loses a write | fixed |
+| [806](806-removed-node-on-an-empty-disk.md) | A removed node that starts on an empty disk loses a write for good | fixed |
+| [807](807-evicted-node-that-boots.md) | An evicted node that merely boots helps to start a second cluster | fixed |
 | [808](808-restart-trusts-a-failed-write.md) | After a failed write, a restart trusts the page cache | fixed |
 | [809](809-fast-commit-forgets-a-move.md) | With ext4's fast commits, a power cut after defragmenting still loses writes | fixed |
 | [810](810-external-journal-skips-the-flush.md) | With ext4's journal on another device, a write that grows a segment is never flushed | fixed |

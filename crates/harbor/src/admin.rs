@@ -6,7 +6,7 @@ use crate::backup::order::RestoreOrder;
 use crate::backup::{Contents, Restore, attempt, restore, save, tables};
 use crate::config::NodeConfig;
 use crate::error::{Error, Result};
-use crate::http::monitor::refusal_to_grow;
+use crate::http::monitor::{refusal_to_grow, refusal_to_remove};
 use harbor_core::NodeId;
 use harbor_core::inspect::ViewStatus;
 use harbor_core::views::Command;
@@ -32,8 +32,8 @@ impl<'a> Admin<'a> {
     /// that of a removed node is ignored. They join once every member has stored the order, so remove any that is dead.
     /// If several join at once, or soon after another change, commits may pause while all the data is written again.
     ///
-    /// It fails with [`Error::Config`], and orders nothing, if the cluster would grow past twice the fewest nodes that
-    /// could ever start it: see [`Admin::add_nodes_with_old_copies_destroyed`]. So it does if a node has no `peer` address,
+    /// It fails with [`Error::Config`], and orders nothing, if the cluster would grow past twice the fewest of its members that
+    /// could start an earlier membership: see [`Admin::add_nodes_with_old_copies_destroyed`]. So it does if a node has no `peer` address,
     /// as that of [`Harbor::open`] has none.
     pub fn add_nodes(self, nodes: &[NodeConfig]) -> Result<()> {
         self.order(Command::Add(nodes.iter().map(NodeConfig::member).collect()))
@@ -71,8 +71,17 @@ impl<'a> Admin<'a> {
 
     /// Asks for these members to be removed. As in [`Admin::add_nodes`], several at once may pause commits.
     /// Stop and erase them only once they are [`removed`](crate::inspect::Membership::removed).
-    pub fn remove_nodes(self, nodes: &[NodeId]) {
-        self.0.runtime().command(Command::Remove(nodes.to_vec()));
+    ///
+    /// It fails with [`Error::Config`], and orders nothing, if a minority of those who stay could then start an earlier
+    /// membership. See [`Admin::remove_nodes_with_old_copies_destroyed`].
+    pub fn remove_nodes(self, nodes: &[NodeId]) -> Result<()> {
+        self.order(Command::Remove(nodes.to_vec()))
+    }
+
+    /// As [`Admin::remove_nodes`], however few stay. **You give your word that no snapshot or copy of a data directory from
+    /// before these nodes are removed will ever be started.**
+    pub fn remove_nodes_with_old_copies_destroyed(self, nodes: &[NodeId]) -> Result<()> {
+        self.order(Command::RemoveVouched(nodes.to_vec()))
     }
 
     /// Lets a cluster that waits for these members start without them. Their disks count as lost, among the
@@ -149,9 +158,15 @@ impl<'a> Admin<'a> {
 }
 
 fn check_bound(views: &ViewStatus, command: &Command) -> Result<()> {
-    let Command::Add(joiners) = command else { return Ok(()) };
-    let joiners = Vec::from_iter(joiners.iter().map(|joiner| joiner.id));
-    refusal_to_grow(views, &views.membership.members, &joiners).map_or(Ok(()), |refusal| {
-        Err(Error::Config(format!("{refusal}. Then call `add_nodes_with_old_copies_destroyed`")))
+    let members = &views.membership.members;
+    let (refusal, call) = match command {
+        Command::Add(joiners) => {
+            (refusal_to_grow(views, members, &Vec::from_iter(joiners.iter().map(|joiner| joiner.id))), "add")
+        }
+        Command::Remove(leavers) => (refusal_to_remove(views, members, leavers), "remove"),
+        _ => return Ok(()),
+    };
+    refusal.map_or(Ok(()), |refusal| {
+        Err(Error::Config(format!("{refusal}. Then call `{call}_nodes_with_old_copies_destroyed`")))
     })
 }

@@ -25,6 +25,7 @@ pub use harbor_core::ObjectId;
 pub use harbor_core::client::Reads;
 pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
 pub use harbor_core::planted;
+pub use harbor_core::quorum::witnesses;
 pub use harbor_core::views::{Command, Member, View};
 
 /// Real bodies, for a driver other than ours.

@@ -7,7 +7,19 @@ use std::path::Path;
 
 /// What each crate hands to postcard on its way to a disk or a backup. Whatever these contain is stored too.
 const STORED: [(&str, &[&str]); 3] = [
-    ("core", &["ClusterEntry", "Head", "LogMarks", "OldClusterEntry", "OldRaftFile", "RaftFile", "RaftLog"]),
+    (
+        "core",
+        &[
+            "ClusterEntry",
+            "Head",
+            "LogMarks",
+            "OldClusterEntry",
+            "OldRaftFile",
+            "RaftFile",
+            "RaftLog",
+            "RaftLog29",
+        ],
+    ),
     ("harbor", &["Frame", "Header", "NodeHeader", "Receipt", "Sightings"]),
     ("redis", &["Reply"]),
 ];

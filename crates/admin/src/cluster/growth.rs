@@ -1,16 +1,14 @@
 //! Adding members, and replacing one.
 
-use super::membership::{has_joined, is_at_rest, is_joining, is_member, is_removed};
+use super::membership::{PATIENCE, has_joined, is_at_rest, is_joining, is_member, is_removed};
 use super::{CONFIG_FILE, Cluster};
-use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport, State, refusal_to_grow};
+use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport, State, refusal_to_grow, refusal_to_remove};
 use crate::words;
 use anyhow::{Result, bail, ensure};
 use harbor::NodeId;
 use harbor::internal::Command;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
-
-/// For a member that is down, and may only be restarting.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 /// More joiners than this come in one change, which pauses commits: each step would log all the data once more.
 const MOST_IN_STEPS: usize = 8;
@@ -64,10 +62,11 @@ impl Cluster {
             };
             let mut views = views.clone();
             views.membership.leaving.extend(how.replaces);
-            let refusal = refusal_to_grow(&views, &member_ids(&status), joiners);
+            let refusal = refusal_to_grow(&views, &member_ids(&status), joiners)
+                .or_else(|| refusal_once_joined(&poll, &status, joiners, how.replaces?));
             if let Some(refusal) = refusal.filter(|_| !how.old_copies_destroyed) {
                 bail!(
-                    "nothing was added: {refusal}. Then run `harbor cluster add` again, with --old-copies-destroyed"
+                    "nothing was added: {refusal}. Then run the command again, with --old-copies-destroyed"
                 );
             }
             let staying = status
@@ -120,7 +119,7 @@ impl Cluster {
                 is_done(poll, status) || is_in_the_way(poll, status, old, joiners)
             })?;
             if !is_done(&poll, &poll.status(self.config())) {
-                self.end_membership(&[old])?;
+                self.end_membership(&[old], how.old_copies_destroyed)?;
             }
         }
         let poll =
@@ -149,10 +148,29 @@ fn is_in_the_way(poll: &ClusterPoll, status: &ClusterStatus, old: NodeId, joiner
     let is_ready = |id: &NodeId| {
         is_joining(poll, *id) && poll.reports.get(id).is_some_and(|report| report.status.views.admitted)
     };
-    let is_down = status.nodes.iter().any(|node| node.id == old && node.state == State::Down);
     joiners.iter().all(is_ready)
         && views.growth.unaware.iter().all(|&id| id == old)
-        && (is_down || refusal_to_grow(views, &member_ids(status), joiners).is_some())
+        && (is_down(status, old) || refusal_to_grow(views, &member_ids(status), joiners).is_some())
+}
+
+/// Why `old` could not leave, if the joiners come first.
+fn refusal_once_joined(
+    poll: &ClusterPoll,
+    status: &ClusterStatus,
+    joiners: &[NodeId],
+    old: NodeId,
+) -> Option<String> {
+    let (mut views, members) = (poll.leaders_views()?.clone(), BTreeSet::from_iter(member_ids(status)));
+    let grown = members.iter().chain(joiners).copied().collect();
+    if is_down(status, old) || !views.growth.allows(&members, &grown) {
+        return None;
+    }
+    views.growth.veterans = views.growth.veterans.after(&members, &grown);
+    refusal_to_remove(&views, &Vec::from_iter(grown), &[old])
+}
+
+fn is_down(status: &ClusterStatus, id: NodeId) -> bool {
+    status.nodes.iter().any(|node| node.id == id && node.state == State::Down)
 }
 
 fn member_ids(status: &ClusterStatus) -> Vec<NodeId> {

@@ -346,8 +346,10 @@ impl FaultInjector<'_> {
         let count = self.rng.usize(1..=self.largest_minority());
         let leavers: Vec<_> = nodes[..count].iter().map(NodeId::to_string).collect();
         let command = match self.rng.u32(0..3) {
-            0 => format!("cluster replace --node {}", nodes[0]),
-            1 if nodes.len() - count >= 3 => format!("cluster remove --node {}", leavers.join(",")),
+            0 => format!("cluster replace --old-copies-destroyed --node {}", nodes[0]),
+            1 if nodes.len() - count >= 3 => {
+                format!("cluster remove --old-copies-destroyed --node {}", leavers.join(","))
+            }
             _ => format!("cluster add --nodes {} --old-copies-destroyed", count.min(4)),
         };
         if !command.contains("add") {

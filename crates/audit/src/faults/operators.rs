@@ -153,7 +153,10 @@ impl FaultInjector<'_> {
 
     fn removal(&mut self, nodes: &[NodeId]) -> String {
         self.struck.extend(nodes);
-        format!("cluster remove --node {}", Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(","))
+        format!(
+            "cluster remove --old-copies-destroyed --node {}",
+            Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(",")
+        )
     }
 
     fn expect_members(&self, count: usize) -> Result<()> {

@@ -23,8 +23,8 @@ impl LocalCluster {
     }
 
     /// As [`Cluster::remove`], and kills those that run here.
-    pub fn remove(&mut self, nodes: &[NodeId]) -> Result<()> {
-        self.end_membership(nodes)?;
+    pub fn remove(&mut self, nodes: &[NodeId], old_copies_destroyed: bool) -> Result<()> {
+        self.end_membership(nodes, old_copies_destroyed)?;
         self.kill(nodes)?;
         self.cluster.unlist(nodes)?;
         self.local = layout::local_nodes(self.config());

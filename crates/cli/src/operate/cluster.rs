@@ -26,6 +26,8 @@ enum Action {
         /// One id, or several with commas
         #[arg(long, required = true, value_delimiter = ',')]
         node: Vec<u16>,
+        #[command(flatten)]
+        word: Word,
     },
     /// Add a member in another's rack, and remove that other, running or not
     Replace {
@@ -36,6 +38,8 @@ enum Action {
         /// The new member's machine, as for `harbor init`; by default, this one
         #[arg(long, required = !cfg!(feature = "bench"))]
         host: Option<String>,
+        #[command(flatten)]
+        word: Word,
     },
     /// Start a cluster that waits for a minority of its members, by counting their disks as lost
     WriteOff {
@@ -63,9 +67,15 @@ struct Add {
     site: Option<u16>,
     #[arg(long, default_value_t = 0, requires = "site")]
     rack: u16,
+    #[command(flatten)]
+    word: Word,
+}
+
+#[derive(clap::Args)]
+struct Word {
     /// Your word that no snapshot or copy of a data directory from before this command ends will ever be started. It is
-    /// needed to grow past twice the fewest nodes that could ever start the cluster
-    // It gains growth of any size. It is off because a minority on such copies could start a second cluster, which no
+    /// needed if those that remain of some earlier members would be a minority
+    // It gains changes of any size. It is off because a minority on such copies could start a second cluster, which no
     // node can detect. Give it once they are destroyed. See journal/founding.md.
     #[arg(long)]
     old_copies_destroyed: bool,
@@ -77,26 +87,30 @@ pub fn run(args: ClusterArgs) -> Result<()> {
         Action::Launcher(command) => harbor_bench::launcher::run(command),
         Action::Add(args) => change_members(&args.dir, |cluster| {
             let place = args.site.map(|site| (site, args.rack));
-            let how = Addition { place, old_copies_destroyed: args.old_copies_destroyed, replaces: None };
+            let how =
+                Addition { place, old_copies_destroyed: args.word.old_copies_destroyed, replaces: None };
             #[cfg(feature = "bench")]
             if let Some(count) = args.nodes {
                 return cluster.add_local(count, how).map(announce_added);
             }
             cluster.add(&args.hosts, how).map(announce_added)
         }),
-        Action::Remove { dir, node } => {
-            change_members(&dir, |cluster| remove(cluster, &Vec::from_iter(node.into_iter().map(NodeId))))
-        }
-        Action::Replace { dir, node, host } => change_members(&dir, |cluster| {
+        Action::Remove { dir, node, word } => change_members(&dir, |cluster| {
+            remove(cluster, &Vec::from_iter(node.into_iter().map(NodeId)), &word)
+        }),
+        Action::Replace { dir, node, host, word } => change_members(&dir, |cluster| {
             let old = cluster.config().node(NodeId(node))?.clone();
-            let how =
-                Addition { place: Some((old.site, old.rack)), replaces: Some(old.id), ..Addition::default() };
+            let how = Addition {
+                place: Some((old.site, old.rack)),
+                replaces: Some(old.id),
+                old_copies_destroyed: word.old_copies_destroyed,
+            };
             announce_added(match host {
                 #[cfg(feature = "bench")]
                 None => cluster.add_local(1, how)?,
                 host => cluster.add(host.as_slice(), how)?,
             });
-            remove(cluster, &[old.id])
+            remove(cluster, &[old.id], &word)
         }),
         Action::WriteOff { dir, node } => {
             open(&dir)?.write_off(&Vec::from_iter(node.into_iter().map(NodeId))).map(announce_start)
@@ -125,8 +139,8 @@ fn announce_added(nodes: Vec<NodeId>) {
     println!("Added {}.", words::nodes(nodes));
 }
 
-fn remove(cluster: &mut Cluster, nodes: &[NodeId]) -> Result<()> {
-    cluster.remove(nodes)?;
+fn remove(cluster: &mut Cluster, nodes: &[NodeId], word: &Word) -> Result<()> {
+    cluster.remove(nodes, word.old_copies_destroyed)?;
     println!(
         "Removed {}. Stop a removed node for good, and then erase its data and its cluster file.",
         words::nodes(nodes.to_vec())

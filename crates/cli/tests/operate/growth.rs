@@ -19,8 +19,11 @@ fn growth_past_twice_the_smallest_size_takes_the_operators_word() {
     cluster.run("cluster add --nodes 3");
     cluster.refuses("cluster add --nodes 1", "may grow to 6 nodes, and not to 7");
 
-    // A cluster that is as large as it may be can still replace a member.
-    cluster.run("cluster replace --node 1");
+    // A cluster that is as large as it may be can still replace a member. For one of the earlier three, that takes the word.
+    cluster.run("cluster replace --node 4");
+    cluster.refuses("cluster remove --node 1", WORD);
+    cluster.refuses("cluster replace --node 1", WORD);
+    cluster.run(&format!("cluster replace --node 1 {WORD}"));
     cluster.wait_for_states("up up up up up up");
     bank.close_and_audit(&cluster, 6);
 }
@@ -48,8 +51,9 @@ fn nobody_is_added_beside_a_dead_member_but_it_can_be_replaced() {
     cluster.refuses("cluster add --nodes 2", "First bring back or remove node 2");
     assert_eq!(cluster.config().nodes.len(), 3);
     cluster.run("cluster replace --node 2");
-    // It has never been smaller than three.
-    cluster.run("cluster add --nodes 3");
+    // Node 2 could still boot, and nodes 0 and 1 would be a minority.
+    cluster.refuses("cluster add --nodes 3", "may grow to 4 nodes");
+    cluster.run(&format!("cluster add --nodes 3 {WORD}"));
     cluster.wait_for_states("up up up up up up");
 }
 

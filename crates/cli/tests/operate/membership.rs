@@ -96,7 +96,7 @@ fn a_cold_start_goes_on_without_a_minority_that_is_written_off() {
 fn evicted_nodes_are_not_counted_in_a_cold_start() {
     let cluster = Cluster::up("--nodes 5");
     let admin = harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap();
-    admin.end_membership(&[NodeId(3), NodeId(4)]).unwrap();
+    admin.end_membership(&[NodeId(3), NodeId(4)], false).unwrap();
     eventually(|| cluster.redis::<()>(0, "SET berth:1 Aurora"));
     cluster.run("cluster fault kill nodes:0-5");
     (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
@@ -113,7 +113,10 @@ fn an_order_to_start_is_not_left_with_a_node_that_is_no_member() {
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
     // Its disk and the file still call it a member.
     cluster.run("cluster fault kill nodes:3-4");
-    harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap().end_membership(&[NodeId(3)]).unwrap();
+    harbor_admin::cluster::Cluster::open(&cluster.dir())
+        .unwrap()
+        .end_membership(&[NodeId(3)], false)
+        .unwrap();
     cluster.run("cluster down");
     (1..4).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
 
@@ -136,7 +139,7 @@ fn a_node_is_a_member_until_its_removal_has_ended() {
         (status.nodes.iter().filter(|node| node.member).count(), status.diagnosis.to_string())
     };
     let before = poll();
-    admin.end_membership(&[NodeId(1)]).unwrap();
+    admin.end_membership(&[NodeId(1)], false).unwrap();
     let mut after = poll();
     let (members, said) = describe(&after);
     assert!(members == 2 && said.contains("evicted or removed: node 1"), "{said}");
@@ -164,7 +167,10 @@ fn a_node_is_a_member_until_its_removal_has_ended() {
 #[test]
 fn up_does_not_wait_for_a_removed_node_that_is_still_in_the_file() {
     let cluster = Cluster::up("--nodes 3");
-    harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap().end_membership(&[NodeId(0)]).unwrap();
+    harbor_admin::cluster::Cluster::open(&cluster.dir())
+        .unwrap()
+        .end_membership(&[NodeId(0)], false)
+        .unwrap();
     for _ in ["while it runs", "once it is down"] {
         let said = cluster.run("cluster up");
         assert!(said.contains("Serving: 2 nodes") && said.contains("has removed node 0"), "{said}");
@@ -183,7 +189,7 @@ fn up_does_not_count_a_node_that_has_not_heard_of_its_removal() {
         expect(serde_json::from_str::<NodeReport>(&report).unwrap().is_ready(), || report.clone())?;
         Ok::<_, String>(report)
     });
-    local.end_membership(&[NodeId(0)]).unwrap();
+    local.end_membership(&[NodeId(0)], false).unwrap();
     local.kill(&[NodeId(0)]).unwrap();
     let port = TcpListener::bind(cluster.http_address(0)).unwrap();
     std::thread::spawn(move || {
@@ -297,7 +303,10 @@ fn a_node_that_was_removed_while_it_was_cut_off_has_no_say_in_a_start() {
     let cluster = Cluster::up("--nodes 4");
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
     cluster.run("cluster fault isolate nodes:3-4");
-    harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap().end_membership(&[NodeId(3)]).unwrap();
+    harbor_admin::cluster::Cluster::open(&cluster.dir())
+        .unwrap()
+        .end_membership(&[NodeId(3)], false)
+        .unwrap();
     cluster.run("cluster fault kill nodes:0-3");
     (1..3).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
     wait_until_leaderless(&cluster, &[1, 2, 3]);

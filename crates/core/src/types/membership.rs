@@ -2,6 +2,7 @@
 
 use super::ids::NodeId;
 use super::quorum::most_members;
+use super::veterans::Veterans;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -13,8 +14,10 @@ pub struct Generation(pub(crate) u64);
 /// if it has none. It is dropped if it would undo a command that its node had not yet seen carried out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// They join once every member that stays has stored this, and only within [`Growth::most_members`].
+    /// They join once every member that stays has stored this, and only if the [`Growth`] allows it.
     Add(Vec<Member>),
+    /// They leave once [enough](super::quorum::witnesses) of the others have stored this. It is dropped unless the
+    /// [`Growth`] allows it.
     Remove(Vec<NodeId>),
     /// Count these members' disks as lost, so that a cluster that waits for them can start. Each then is one of
     /// the minority that may fail, exactly as if it had been started on an empty disk.
@@ -24,6 +27,8 @@ pub enum Command {
     /// [`Command::Add`] with no bound, on the operator's word that no copy of a disk from before they have joined will
     /// ever be started.
     AddVouched(Vec<Member>),
+    /// [`Command::Remove`] with no bound, on the same word.
+    RemoveVouched(Vec<NodeId>),
 }
 
 /// Who is in the cluster, as far as one node has heard. It may lag, but it never tells of a change that could still
@@ -45,18 +50,23 @@ pub struct Membership {
 /// What keeps the members of an earlier time from becoming a minority, which could start a second cluster on old disks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Growth {
-    /// The fewest nodes that could start any membership of which a copy may still exist.
-    pub fewest: usize,
-    /// Those that are not yet known to have stored the newest order to add.
+    pub veterans: Veterans,
+    /// Those that are not yet known to have stored the newest order to add or remove.
     pub unaware: BTreeSet<NodeId>,
-    /// The joiners of an [`Command::AddVouched`].
+    /// The joiners and leavers for whose change the operator has given the word.
     pub vouched_for: BTreeSet<NodeId>,
 }
 
 impl Growth {
-    /// How large a cluster of so many `members` may become. One that an older format let grow further can keep its size.
-    pub fn most_members(&self, members: usize) -> usize {
-        most_members(self.fewest).max(members)
+    /// Whether the `members` may change to the `next`.
+    pub fn allows(&self, members: &BTreeSet<NodeId>, next: &BTreeSet<NodeId>) -> bool {
+        members == next
+            || self.has_word_for(members, next)
+            || next.len() <= most_members(self.veterans.after(members, next).fewest())
+    }
+
+    pub(crate) fn has_word_for(&self, members: &BTreeSet<NodeId>, next: &BTreeSet<NodeId>) -> bool {
+        members.symmetric_difference(next).any(|node| self.vouched_for.contains(node))
     }
 }
 

@@ -24,6 +24,7 @@ pub(crate) mod seats;
 pub mod settings;
 pub(crate) mod signer;
 pub mod trouble;
+pub(crate) mod veterans;
 pub(crate) mod view;
 pub mod wire;
 

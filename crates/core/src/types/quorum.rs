@@ -54,6 +54,12 @@ pub fn most_members(fewest: usize) -> usize {
     fewest.saturating_mul(2)
 }
 
+/// How many of the `members` that a removal leaves must first have stored its order. A start from before that may spare
+/// one of them, and a minority may have forgotten.
+pub fn witnesses(members: usize) -> usize {
+    members.min(largest_minority(members.max(1)) + 2)
+}
+
 /// Whether an empty disk on which a node first saves Raft's log is the first that can have stored an epoch for it: the
 /// process is of its first `generation`, or the node is not yet placed in any view.
 pub fn is_first_disk(generation: u64, is_placed: bool) -> bool {

@@ -37,7 +37,7 @@ impl Best {
     }
 
     /// The nodes that may be members by now, whatever the log says. Joiners are left out if they are too few for that,
-    /// but only if every member's disk is here.
+    /// but only if every member's disk is here, and none may have left.
     pub fn may_have_joined<'a>(
         &self,
         cx: &ControlContext,
@@ -48,12 +48,24 @@ impl Best {
         if !cx.node.settings.has_network {
             return BTreeSet::new();
         }
-        let [members, mut all] = cluster_file::unplaced(cx, state);
-        all.extend(state.joining.iter().map(|joiner| joiner.id).filter(|&node| !state.is_member(node)));
+        let here = self.logged.iter().filter_map(|&node| presence_of(node));
+        let [members, mut all] = cluster_file::unplaced(cx, state, here);
+        all.extend(
+            state
+                .joining
+                .iter()
+                .chain(state.view_members())
+                .map(|joiner| joiner.id)
+                .filter(|&node| !state.is_member(node)),
+        );
         all.extend(&members);
         let is_gone = |member: &Member| presence_of(member.id).is_none_or(|presence| presence.blank);
         let lacks_a_disk = state.lineage.cluster_id.is_some() && state.members().iter().any(is_gone);
-        if lacks_a_disk || may_hide_growth(state.members().len(), all.len()) { all } else { members }
+        if lacks_a_disk || state.has_leavers() || may_hide_growth(state.members().len(), all.len()) {
+            all
+        } else {
+            members
+        }
     }
 
     /// Whether that node has a log of this cluster, and this log has never heard of it. They have then forked.
@@ -78,7 +90,8 @@ impl Best {
     /// be the only one whose disk tells of it.
     fn is_settled(&self, here: &BTreeMap<NodeId, Presence>) -> bool {
         let expected = checksum(self.needed.iter().copied());
-        self.electorates.iter().all(|nodes| *nodes == self.needed)
+        !self.log.state.has_leavers()
+            && self.electorates.iter().all(|nodes| *nodes == self.needed)
             && here.values().all(|presence| presence.file == expected)
     }
 }

@@ -229,7 +229,17 @@ impl BootstrapCoordinator {
             // A slow node stays present only if it is asked before its last answer is old.
             let is_recent = |(_, heard): &(Presence, Time)| cx.now - *heard < 2 * cx.timeouts.timeout;
             let fresh = |node: &NodeId| *node == cx.node.me || self.present.get(node).is_some_and(is_recent);
-            let (me, unheard) = (cx.me(), best.needed.iter().filter(|node| !fresh(node)).collect::<Vec<_>>());
+            // One that only another's file names has no address here, and must speak first.
+            let listed = || cx.node.settings.members.iter().chain(&cx.node.settings.joiners);
+            let has_address = |node: &NodeId| {
+                state.address(*node).is_some()
+                    || self.present.contains_key(node)
+                    || listed().any(|it| it.id == *node)
+            };
+            let (me, unheard) = (
+                cx.me(),
+                Vec::from_iter(best.needed.iter().filter(|node| !fresh(node) && has_address(node))),
+            );
             unheard.into_iter().for_each(|&node| send(cx, node, ColdMessage::Census(me.clone())));
         }
         let stranger = self.present.values().find(|(presence, _)| best.is_unaware_of(presence));

@@ -46,6 +46,7 @@ mod stranded;
 mod tests;
 
 pub use crate::types::membership::{Command, Generation, Growth, Member, Membership};
+pub use crate::types::veterans::Veterans;
 pub use crate::types::view::{Cell, Reason, Shard, View};
 pub(crate) use condition::LogCondition;
 
@@ -346,7 +347,9 @@ impl Views {
     pub fn forecast(&self) -> ViewStatus {
         let mut state = self.control.state().clone();
         for command in self.control.requests.commands() {
-            state.apply(ClusterEntry::Command(state.allowed_of(command.clone())));
+            if !state.heeds(command) {
+                state.apply(ClusterEntry::Command(state.allowed_of(command.clone())));
+            }
         }
         let ids = |members: &[Member]| members.iter().map(|member| member.id).collect();
         let membership = Membership {

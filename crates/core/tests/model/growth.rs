@@ -1,11 +1,15 @@
 //! A second model: a cluster is founded, grows and shrinks, and then a minority is emptied, put back or written off.
 //!
 //! It asks one thing: can some nodes start by themselves, though none of their disks shows the present membership?
-//! An `add` takes several steps: the order, and a change for each part of its joiners. A change may also drop members, as
-//! in a `replace`. Each step reaches as few disks as the rules allow, since a disk that knows more only hinders a start.
+//! Removed nodes count for nothing: any of them may be written off, or run on an empty disk, its own, or any copy.
+//! An `add` takes several steps: the order, and a change for each part of its joiners. A change may also drop the members
+//! that are to leave. Each step reaches as few disks as the rules allow, since a disk that knows more only hinders a start.
 
+use harbor_core::NodeId;
 use harbor_core::quorum::{has_heard_enough, largest_minority};
+use harbor_core::views::Veterans;
 use stateright::{Model, Property};
+use std::collections::BTreeSet;
 
 pub const ONE_CLUSTER: &str = "every start knows of every change of membership";
 const GROWS_UNASKED: &str = "a cluster doubles without the operator's word";
@@ -16,24 +20,31 @@ const STARTS_WITHOUT_JOINER: &str = "a cluster starts though a joiner never came
 pub struct Growth {
     pub nodes: usize,
     pub steps: usize,
-    /// Joiners become members only once every member that stays has stored the newest order to add.
+    /// Joiners become members only once every member that stays has stored the newest order.
     pub stored_by_all: bool,
-    pub fewest_to_start: fn(usize) -> usize,
+    /// How many of the members that stay must have stored it, if nobody joins.
+    pub witnesses: fn(usize) -> usize,
     pub most_members: fn(usize) -> usize,
-    /// The bound goes by the smallest membership, and not by the first.
-    pub follows_shrinking: bool,
+    /// The bound reckons with the member that a start may spare.
+    pub counts_spared: bool,
+    /// The bound goes by every earlier membership, and not only by the first.
+    pub follows_changes: bool,
+    /// It holds for a removal too.
+    pub bounds_removals: bool,
     /// From the numbers of members and joiners: whether a cold start waits for the joiners.
     pub awaits_joiners: fn(usize, usize) -> bool,
     /// It waits for them anyhow if a member's disk is empty or missing.
     pub doubts_gaps: bool,
+    /// Or if a member is to leave.
+    pub doubts_leavers: bool,
+    /// It spares nobody then.
+    pub awaits_all: bool,
     /// An empty disk founds a cluster only if it was asked to.
     pub founds_once: bool,
     pub fresh_ids: bool,
-    /// A node that is written off, or started on an empty disk, counts against the minority even if it was removed.
-    pub counts_removed: bool,
     /// Copies that the operator has said to be destroyed are never put back.
     pub keeps_word: bool,
-    /// The coordinator of the start has the newest cluster file. Otherwise every file is as old as the disks.
+    /// A node of the start has the newest cluster file. Otherwise every file is as old as the disks.
     pub heeds_newest_file: bool,
 }
 
@@ -45,6 +56,7 @@ pub type Set = u8;
 struct Stage {
     members: Set,
     joining: Set,
+    leaving: Set,
 }
 
 #[derive(Clone, Debug, Hash, PartialEq)]
@@ -52,10 +64,10 @@ pub struct State {
     history: Vec<Stage>,
     /// How much of the history each node's disk has. 0 is empty.
     disks: Vec<usize>,
-    /// How much of it a disk needs to have the newest order to add.
+    /// How much of it a disk needs to have the newest order.
     ordered: usize,
-    fewest: usize,
-    /// The joiners for whom the operator has said that the old copies are destroyed.
+    veterans: Veterans,
+    /// The joiners and leavers for whom the operator has said that the old copies are destroyed.
     vouched_for: Set,
     /// The first stage that a copy of a disk may show.
     oldest_copy: usize,
@@ -64,9 +76,27 @@ pub struct State {
 /// Each is stored `on` these disks.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
-    Order { joiners: Set, with_word: bool, on: Set },
-    Withdraw { joiner: Set, on: Set },
-    Change { to: Set, on: Set },
+    Order {
+        joiners: Set,
+        with_word: bool,
+        on: Set,
+    },
+    Remove {
+        leavers: Set,
+        with_word: bool,
+        on: Set,
+    },
+    /// Takes back the order about a joiner or a leaver.
+    Withdraw {
+        node: Set,
+        on: Set,
+    },
+    /// The `witnesses` have stored the newest order.
+    Change {
+        to: Set,
+        on: Set,
+        witnesses: Set,
+    },
 }
 
 /// A cold start from an earlier `stage`. The other nodes that it needs are there, on disks that know nothing newer.
@@ -84,10 +114,10 @@ impl Model for Growth {
 
     fn init_states(&self) -> Vec<State> {
         let founded = |founders: usize| State {
-            history: vec![Stage { members: first(founders, Set::MAX), joining: 0 }],
+            history: vec![Stage { members: first(founders, Set::MAX), joining: 0, leaving: 0 }],
             disks: (0..self.nodes).map(|node| usize::from(node < founders)).collect(),
             ordered: 0,
-            fewest: (self.fewest_to_start)(founders),
+            veterans: Veterans::default(),
             vouched_for: 0,
             oldest_copy: 0,
         };
@@ -98,62 +128,83 @@ impl Model for Growth {
         if state.history.len() > self.steps {
             return;
         }
-        let Stage { members, joining } = state.now();
+        let Stage { members, joining, leaving } = state.now();
         let used = if self.fresh_ids { state.ever(state.history.len()) } else { members | joining };
         let unused = first(self.nodes, Set::MAX) & !used;
         for on in bare_majorities(members, members) {
             for joiners in (1..=size(unused)).map(|count| first(count, unused)) {
                 steps.extend([false, true].map(|with_word| Step::Order { joiners, with_word, on }));
             }
-            steps.extend(ids(joining).map(|node| Step::Withdraw { joiner: 1 << node, on }));
+            for leavers in subsets(members & !leaving).skip(1).filter(|&leavers| leavers != 0) {
+                steps.extend([false, true].map(|with_word| Step::Remove { leavers, with_word, on }));
+            }
+            steps.extend(ids(joining | leaving).map(|node| Step::Withdraw { node: 1 << node, on }));
         }
-        for to in subsets(members | joining).filter(|&to| to & members != 0 && to != members) {
-            let most = (self.most_members)(state.fewest).max(size(members));
-            if size(to) <= most || to & state.vouched_for != 0 {
-                steps.extend(bare_majorities(members, to).map(|on| Step::Change { to, on }));
+        let choices = subsets(joining).flat_map(|joiners| [members | joiners, members & !leaving | joiners]);
+        for to in choices.filter(|&to| to != members) {
+            let most = (self.most_members)(self.veterans(state, to).fewest());
+            let is_free = !self.bounds_removals && to & joining == 0;
+            if size(to) <= most || is_free || (to ^ members) & state.vouched_for != 0 {
+                let wanted = match to & joining {
+                    0 => (self.witnesses)(size(to)),
+                    _ => size(to & members) * usize::from(self.stored_by_all),
+                };
+                for on in bare_majorities(members, to) {
+                    let lacking = wanted.saturating_sub(size(on & to & members));
+                    let sets = subsets(to & members & !on).filter(|&set| size(set) == lacking);
+                    steps.extend(sets.map(|witnesses| Step::Change { to, on, witnesses }));
+                }
             }
         }
         // Of two nodes that nothing tells apart, it is enough to try the first for the greater part.
         let twins = state.twins();
         steps.retain(|step| {
             let (Step::Order { joiners: set, on, .. }
-            | Step::Withdraw { joiner: set, on }
-            | Step::Change { to: set, on }) = step;
+            | Step::Remove { leavers: set, on, .. }
+            | Step::Withdraw { node: set, on }
+            | Step::Change { to: set, on, .. }) = step;
             let part = |node: usize| (set >> node & 1, on >> node & 1);
             twins.iter().all(|&(first, second)| part(first) >= part(second))
         });
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
-        let (mut next, Stage { members, joining }) = (state.clone(), state.now());
+        let (mut next, now @ Stage { members, joining, leaving }) = (state.clone(), state.now());
         let (stage, on) = match step {
             Step::Order { joiners, with_word, on } => {
                 next.ordered = state.history.len() + 1;
                 next.vouched_for |= if with_word { joiners } else { 0 };
-                (Stage { members, joining: joining | joiners }, on)
+                (Stage { joining: joining | joiners, ..now }, on)
             }
-            Step::Withdraw { joiner, on } => (Stage { members, joining: joining & !joiner }, on),
-            Step::Change { to, on } => {
+            Step::Remove { leavers, with_word, on } => {
+                next.ordered = state.history.len() + 1;
+                next.vouched_for |= if with_word { leavers } else { 0 };
+                (Stage { leaving: leaving | leavers, ..now }, on)
+            }
+            Step::Withdraw { node, on } => {
+                next.ordered = state.history.len() + 1;
+                (Stage { members, joining: joining & !node, leaving: leaving & !node }, on)
+            }
+            Step::Change { to, on, witnesses } => {
                 // A joiner was admitted by a log that names it.
                 for node in ids(to & joining) {
                     let named = state.history.iter().rposition(|stage| stage.joining >> node & 1 == 0)?;
                     next.disks[node] = next.disks[node].max(named + 2);
                 }
-                for node in ids(to & members).filter(|_| self.stored_by_all && to & joining != 0) {
+                for node in ids(witnesses) {
                     next.disks[node] = next.disks[node].max(state.ordered);
                 }
-                let fewest = (self.fewest_to_start)(size(to));
-                if to & state.vouched_for != 0 {
-                    next.fewest = fewest;
+                if (to ^ members) & state.vouched_for != 0 {
+                    next.veterans = Veterans::default();
                     next.oldest_copy = if self.keeps_word { state.history.len() } else { 0 };
-                } else if self.follows_shrinking {
-                    next.fewest = next.fewest.min(fewest);
+                } else if self.follows_changes || state.veterans == Veterans::default() {
+                    next.veterans = self.veterans(state, to);
                 }
-                (Stage { members: to, joining: joining & !to }, on)
+                (Stage { members: to, joining: joining & !to, leaving: leaving & to }, on)
             }
         };
         next.history.push(stage);
-        next.vouched_for &= stage.joining;
+        next.vouched_for &= stage.joining | stage.leaving;
         ids(on).for_each(|node| next.disks[node] = next.history.len());
         Some(next)
     }
@@ -162,13 +213,15 @@ impl Model for Growth {
         vec![
             Property::always(ONE_CLUSTER, |growth: &Growth, state| growth.second_cluster(state).is_none()),
             Property::sometimes(GROWS_UNASKED, |_, state: &State| {
-                state.fewest == 2 && size(state.history[0].members) == 2 && size(state.now().members) == 4
+                state.veterans.fewest() == 2
+                    && size(state.history[0].members) == 2
+                    && size(state.now().members) == 4
             }),
             Property::sometimes(REPLACES_THE_DEAD, |_, state: &State| {
-                state.history.len() == 3 && state.now().members == 0b1011 && state.disks[2] == 1
+                state.history.len() == 4 && state.now().members == 0b1011 && state.disks[2] == 1
             }),
             Property::sometimes(STARTS_WITHOUT_JOINER, |growth: &Growth, state: &State| {
-                let Stage { members, joining } = state.now();
+                let Stage { members, joining, .. } = state.now();
                 joining != 0 && growth.needed(state, state.history.len() - 1, 0) == members
             }),
         ]
@@ -180,9 +233,7 @@ impl Growth {
     pub fn second_cluster(&self, state: &State) -> Option<Start> {
         let (now, founders) = (state.now().members, state.history[0].members);
         let changed = state.history.windows(2).rposition(|pair| pair[0].members != pair[1].members)?;
-        let may_fail = |nodes: Set| {
-            size(if self.counts_removed { nodes } else { nodes & now }) <= largest_minority(size(now))
-        };
+        let may_fail = |nodes: Set| size(nodes & now) <= largest_minority(size(now));
         if !self.founds_once && may_fail(founders) {
             return Some(Start { stage: 0, gone: founders, spared: 0 });
         }
@@ -197,12 +248,21 @@ impl Growth {
         starts.find(|&start| self.failures(state, start).is_some_and(may_fail))
     }
 
+    fn veterans(&self, state: &State, to: Set) -> Veterans {
+        let mut members = nodes(state.now().members);
+        if !self.counts_spared && members.len().is_multiple_of(2) {
+            members.insert(NodeId(u16::MAX));
+        }
+        state.veterans.after(&members, &nodes(to))
+    }
+
     /// Whom a start from that stage waits for, as `views/bootstrap.rs` has it.
     fn needed(&self, state: &State, stage: usize, lacking: Set) -> Set {
-        let Stage { members, joining } = state.history[stage];
+        let Stage { members, joining, leaving } = state.history[stage];
         let seen_off = state.ever(stage + 1) & !members & !joining;
         let listed = if self.heeds_newest_file { state.now().members & !seen_off & !members } else { 0 };
         let awaits_joiners = self.doubts_gaps && lacking & members != 0
+            || self.doubts_leavers && leaving != 0
             || (self.awaits_joiners)(size(members), size(joining | listed));
         members | listed | if awaits_joiners { joining } else { 0 }
     }
@@ -211,6 +271,8 @@ impl Growth {
     fn failures(&self, state: &State, Start { stage, gone, spared }: Start) -> Option<Set> {
         let (members, needed) = (state.history[stage].members, self.needed(state, stage, gone | spared));
         let may_spare = needed == members
+            && !(self.heeds_newest_file && members != state.now().members)
+            && !(self.awaits_all && state.history[stage].leaving != 0)
             && largest_minority(size(members)) > 0
             && has_heard_enough(size(members), 1, size(members));
         if spared != 0 && !may_spare || 2 * size(gone & members) >= size(members) {
@@ -219,9 +281,8 @@ impl Growth {
         let here = needed & !gone & !spared;
         let put_back =
             ids(here).filter(|&node| state.disks[node] > stage + 1).fold(0, |all, node| all | 1 << node);
-        // The disk of a removed node is erased. A copy of any other may show this stage or an earlier one.
-        let removed = !(state.now().members | state.now().joining);
-        (here & removed == 0 && (put_back == 0 || stage >= state.oldest_copy)).then_some(gone | put_back)
+        // A copy may show this stage or an earlier one.
+        (put_back == 0 || stage >= state.oldest_copy).then_some(gone | put_back)
     }
 }
 
@@ -252,6 +313,10 @@ pub fn size(set: Set) -> usize {
 
 pub fn ids(set: Set) -> impl Iterator<Item = usize> {
     (0..8).filter(move |id| set >> id & 1 == 1)
+}
+
+fn nodes(set: Set) -> BTreeSet<NodeId> {
+    ids(set).map(|id| NodeId(id as u16)).collect()
 }
 
 pub fn first(count: usize, of: Set) -> Set {

@@ -12,8 +12,8 @@ use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WI
 use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
 use growth::{Growth, ONE_CLUSTER};
 use harbor_core::quorum::{
-    early_votes, fewest_to_start, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority,
-    may_be_durable, may_hide_growth, may_keep_code, most_members, write_quorum,
+    early_votes, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority, may_be_durable,
+    may_hide_growth, may_keep_code, most_members, witnesses, write_quorum,
 };
 use loans::HubStep::{Flush, Receipt, Write};
 use loans::{LENT_WRITE_SURVIVES, Loans};
@@ -151,20 +151,26 @@ fn each_rule_of_recovery_is_needed() {
 }
 
 const GROWTH: Growth = Growth {
-    nodes: 7,
+    nodes: 6,
     steps: 4,
     stored_by_all: true,
-    fewest_to_start,
+    witnesses,
     most_members,
-    follows_shrinking: true,
+    counts_spared: true,
+    follows_changes: true,
+    bounds_removals: true,
     awaits_joiners: may_hide_growth,
     doubts_gaps: true,
+    doubts_leavers: true,
+    awaits_all: true,
     founds_once: true,
     fresh_ids: true,
-    counts_removed: true,
     keeps_word: true,
     heeds_newest_file: false,
 };
+
+const LONG: Growth = Growth { nodes: 4, steps: 6, ..GROWTH };
+const WIDE: Growth = Growth { nodes: 7, steps: 3, ..GROWTH };
 
 /// The second line of defence: the operator has kept old copies after all, but the file is the newest.
 const BROKEN_WORD: Growth = Growth { nodes: 5, keeps_word: false, heeds_newest_file: true, ..GROWTH };
@@ -177,13 +183,17 @@ fn stays_one_cluster(growth: Growth) {
 
 #[test]
 fn one_cluster_never_becomes_two_as_it_grows_and_shrinks() {
-    [GROWTH, Growth { nodes: 5, steps: 6, ..GROWTH }, BROKEN_WORD].into_iter().for_each(stays_one_cluster);
+    [GROWTH, LONG, WIDE, Growth { nodes: 5, steps: 5, ..GROWTH }, BROKEN_WORD]
+        .into_iter()
+        .for_each(stays_one_cluster);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn one_cluster_never_becomes_two_in_longer_histories() {
-    [Growth { nodes: 8, ..GROWTH }, Growth { steps: 5, ..GROWTH }].into_iter().for_each(stays_one_cluster);
+    for (nodes, steps) in [(8, 3), (7, 4), (6, 5), (5, 6)] {
+        stays_one_cluster(Growth { nodes, steps, ..GROWTH });
+    }
 }
 
 #[test]
@@ -193,16 +203,17 @@ fn each_rule_of_founding_is_needed() {
         Growth { stored_by_all: false, ..GROWTH },
         Growth { most_members: |_| usize::MAX, ..GROWTH },
         Growth { most_members: |fewest| most_members(fewest) + 1, ..GROWTH },
-        Growth { fewest_to_start: |members| members, ..GROWTH },
-        Growth { follows_shrinking: false, ..GROWTH },
+        Growth { counts_spared: false, ..GROWTH },
+        Growth { follows_changes: false, ..LONG },
         Growth { awaits_joiners: spares_one_more, ..GROWTH },
         Growth { doubts_gaps: false, ..GROWTH },
         Growth { founds_once: false, ..GROWTH },
         Growth { keeps_word: false, ..GROWTH },
         Growth { fresh_ids: false, ..BROKEN_WORD },
-        Growth { counts_removed: false, ..GROWTH },
-        // No rule on growth can make up for that one: a single removal is enough.
-        Growth { counts_removed: false, steps: 1, ..GROWTH },
+        Growth { witnesses: |members| witnesses(members) - 1, ..GROWTH },
+        Growth { bounds_removals: false, ..GROWTH },
+        Growth { doubts_leavers: false, ..GROWTH },
+        Growth { awaits_all: false, ..GROWTH },
     ] {
         let checker =
             growth.checker().finish_when(HasDiscoveries::AnyOf([ONE_CLUSTER].into())).spawn_bfs().join();

@@ -12,7 +12,7 @@ fn removed_nodes_may_be_erased_once_any_node_leaves_them_out_of_its_members() {
         }
         let watcher = &cluster.nodes[watcher];
         eventually(|| {
-            watcher.admin().remove_nodes(&[NodeId(1), NodeId(2)]);
+            watcher.admin().remove_nodes(&[NodeId(1), NodeId(2)]).unwrap();
             watcher.inspect().members() == [NodeId(0)]
         });
         cluster.nodes.iter().for_each(Harbor::halt);

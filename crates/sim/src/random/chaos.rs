@@ -222,7 +222,7 @@ impl Chaos {
             }
             Kind::Shrink => {
                 let failing = if self.keeps_majority() { self.impaired(world) } else { self.emptied.clone() };
-                self.membership.shrink(world, &mut self.rng, &failing);
+                self.membership.shrink(world, &mut self.rng, &failing, &self.gone);
             }
 
             Kind::BrokenLink => self.break_links(world),
@@ -536,7 +536,7 @@ impl Chaos {
             assert!(!self.evicts || self.gone.contains(&id), "node {id} was evicted, though it never failed");
             // A removed node that is left running must do no harm.
             if self.rng.bool() {
-                world.kill(id);
+                world.wipe(id);
             }
         }
         if members != self.membership.members && self.skew == Skew::Resizing {
@@ -544,6 +544,9 @@ impl Chaos {
         }
         if self.rng.one_in(20) {
             self.membership.insist(world, &mut self.rng);
+            if self.evicts {
+                self.membership.remove_what_cannot_be_evicted(world, &self.gone);
+            }
         }
         self.written_off.retain(|&id| world.node(id).is_none());
         if !self.written_off.is_empty() && self.rng.one_in(20) {

@@ -3,6 +3,7 @@
 use super::dice::Dice;
 use crate::{Body, World};
 use fastrand::Rng;
+use harbor_core::quorum::witnesses;
 use harbor_core::views::Command;
 use harbor_core::{NodeId, ViewId};
 use std::collections::BTreeSet;
@@ -81,15 +82,20 @@ impl Membership {
     }
 
     /// Does nothing if that would leave `failing` more than a minority.
-    pub fn shrink(&mut self, world: &mut World<impl Body>, rng: &mut Rng, failing: &Nodes) {
+    pub fn shrink(&mut self, world: &mut World<impl Body>, rng: &mut Rng, failing: &Nodes, gone: &Nodes) {
         let candidates = match failing.is_empty() || rng.bool() {
             true => self.everyone(),
             false => failing.intersection(&self.members).copied().collect(),
         };
         let count = rng.scale(1..=candidates.len() as u64);
-        let leaving = rng.some(&candidates, count as usize);
-        let members: Nodes = self.members.iter().filter(|id| !leaving.contains(id)).copied().collect();
+        let mut leaving = rng.some(&candidates, count as usize);
+        let mut members: Nodes = self.members.iter().filter(|id| !leaving.contains(id)).copied().collect();
         if !leaving.is_empty() && is_minority(failing, &members) {
+            // Those that are dead for good will never witness it, so they go too.
+            if members.difference(gone).count() < witnesses(members.len()) {
+                leaving.extend(&members & gone);
+                members = &members - gone;
+            }
             self.change = Some(Change { command: Command::Remove(leaving), replaced: Vec::new(), members });
             self.insist(world, rng);
         }
@@ -99,19 +105,31 @@ impl Membership {
     pub fn insist(&self, world: &mut World<impl Body>, rng: &mut Rng) {
         if let Some(change) = &self.change {
             let node = *rng.choice(&self.members).expect("there is always a member");
-            let most =
-                world.node(node).map(|node| node.status().views.growth.most_members(self.members.len()));
+            let growth = world.node(node).map(|node| node.status().views.growth);
+            let needs_word = |next: &Nodes| growth.as_ref().is_some_and(|it| !it.allows(&self.members, next));
+            let removal = |leavers: Vec<NodeId>| match needs_word(&(&self.members & &change.members)) {
+                true => Command::RemoveVouched(leavers),
+                false => Command::Remove(leavers),
+            };
             // Old copies are kept in breach of that word, so the newest cluster file must stop them.
             let command = match change.command.clone() {
-                Command::Add(joiners) if most.is_some_and(|most| change.members.len() > most) => {
-                    Command::AddVouched(joiners)
-                }
+                Command::Add(joiners) if needs_word(&change.members) => Command::AddVouched(joiners),
+                Command::Remove(leavers) => removal(leavers),
                 command => command,
             };
             world.command(node, command);
             if !change.replaced.is_empty() && rng.bool() {
-                world.command(node, Command::Remove(change.replaced.clone()));
+                world.command(node, removal(change.replaced.clone()));
             }
+        }
+    }
+
+    /// The cluster evicts nobody past the bound. That takes the operator's word.
+    pub fn remove_what_cannot_be_evicted(&self, world: &mut World<impl Body>, gone: &Nodes) {
+        let Some(leader) = world.leader().filter(|_| !self.is_changing()) else { return };
+        let growth = world.node(leader).map(|node| node.status().views.growth);
+        if growth.is_some_and(|growth| !growth.allows(&self.members, &(&self.members - gone))) {
+            world.command(leader, Command::RemoveVouched(Vec::from_iter(&self.members & gone)));
         }
     }
 

@@ -349,8 +349,11 @@ fn a_copy_is_given_up_though_its_restarted_source_keeps_the_link_busy_with_repor
     let view = story.view().id;
     story.restart(home);
     story.run_until("another home is chosen", |story| story.view().id > view);
-    story.run_for(ms(100));
+    let new_home = story.view().shards[0].home;
+    story.hold_from(new_home, source, harbor_core::MessageKind::CopyRequest);
+    story.run_until("the copy is under way", |story| story.is_holding(new_home, source));
     story.restart(source);
+    story.release(new_home, source);
     assert!(story.happens_within(ms(20_000), |story| story.reached(Rare::TableSourceFellSilent) > 0));
     expect_filled(&mut story, 2000);
 }

@@ -247,6 +247,8 @@ pub(crate) struct Presence {
     pub lineage: Lineage,
     /// A checksum of the ids that it takes for members or joiners.
     pub file: u32,
+    /// The members and the joiners of its cluster file, but for those whose place its own log shows.
+    pub listed: [Vec<NodeId>; 2],
     /// Its disk held no log.
     pub blank: bool,
     /// It has found fragments damaged, and has not caught up since.

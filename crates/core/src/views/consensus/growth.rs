@@ -1,22 +1,36 @@
-//! When joiners may become members.
+//! When joiners may become members, and members may leave.
 //!
-//! Invariant: no minority of the members can start an earlier membership, whatever copies their disks are put back to,
-//! unless the operator has said that those copies are destroyed. `journal/founding.md` has the argument, and
-//! `tests/model/growth.rs` checks it.
+//! Invariant: no minority of the members can start an earlier membership, whatever copies their disks are put back to and
+//! whatever removed nodes do, unless the operator has said that those copies are destroyed. `journal/founding.md` and
+//! `journal/removed-nodes.md` have the argument, and `tests/model/growth.rs` checks it.
 
 use crate::types::NodeId;
-use crate::types::membership::{Growth, Member};
+use crate::types::membership::Member;
 use crate::types::messages::ClusterState;
-use crate::types::quorum::fewest_to_start;
+use crate::types::quorum::{fewest_to_start, witnesses};
+use crate::types::veterans::Veterans;
+use std::collections::BTreeSet;
 
 impl ClusterState {
-    /// Whether the membership may change to `next`. It always may if nobody joins.
+    /// Whether the membership may change to `next`.
     pub fn may_become(&self, next: &[Member]) -> bool {
-        let joiners = || next.iter().filter(|member| !self.is_member(member.id));
-        let is_known_to_all = next.iter().all(|member| !self.growth.unaware.contains(&member.id));
-        let is_allowed = next.len() <= self.growth.most_members(self.members().len())
-            || joiners().any(|joiner| self.growth.vouched_for.contains(&joiner.id));
-        joiners().next().is_none() || is_known_to_all && is_allowed
+        let (members, next) = (ids(self.members()), ids(next));
+        let needed = if next.is_subset(&members) { witnesses(next.len()) } else { next.len() };
+        members == next
+            || next.difference(&self.growth.unaware).count() >= needed && self.growth.allows(&members, &next)
+    }
+
+    /// Whether these could leave too. An order that waited for the operator's word would hold up every cold start.
+    pub fn may_remove(&self, nodes: &[NodeId]) -> bool {
+        let members = ids(self.members());
+        let mut next = &members - &self.leaving;
+        nodes.iter().for_each(|node| _ = next.remove(node));
+        nodes.iter().all(|node| !members.contains(node)) || self.growth.allows(&members, &next)
+    }
+
+    /// Whether members may have left by now, if this is an old log. An order can be taken back too late.
+    pub fn has_leavers(&self) -> bool {
+        !self.leaving.is_empty() || !ids(self.members()).is_subset(&ids(self.view_members()))
     }
 
     /// Comes before the order's own joiners are listed: they get no log without it.
@@ -27,22 +41,39 @@ impl ClusterState {
 
     /// The newest view's membership has just become the cluster's.
     pub(super) fn note_membership(&mut self) {
-        let fewest = fewest_to_start(self.members().len());
-        let is_vouched_for = self.growth.vouched_for.iter().any(|&joiner| self.is_member(joiner));
-        self.growth.fewest = if is_vouched_for { fewest } else { fewest.min(self.growth.fewest) };
-        self.forget_settled_joiners();
+        let (before, members) = (ids(&self.members_before), ids(self.members()));
+        if self.growth.has_word_for(&before, &members) {
+            self.growth.veterans = Veterans::default();
+        } else if before != members {
+            self.growth.veterans = self.growth.veterans.after(&before, &members);
+        }
+        self.forget_settled_orders();
     }
 
-    pub(super) fn forget_settled_joiners(&mut self) {
-        let is_joining = |node: &NodeId| Member::find(&self.joining, *node).is_some();
-        self.growth.vouched_for.retain(is_joining);
-        let is_awaited = |node: &NodeId| !self.joining.is_empty() && self.expects(*node);
+    pub(super) fn forget_settled_orders(&mut self) {
+        let is_moving =
+            |node: &NodeId| Member::find(&self.joining, *node).is_some() || self.leaving.contains(node);
+        self.growth.vouched_for.retain(is_moving);
+        let is_changing = !self.joining.is_empty() || !self.leaving.is_empty();
+        let is_awaited = |node: &NodeId| is_changing && self.expects(*node);
         self.growth.unaware = self.growth.unaware.iter().copied().filter(is_awaited).collect();
+    }
+
+    /// Older formats kept no earlier memberships. But each needed the `fewest`, of whom at worst all the removed have gone.
+    /// And a member that no order has ever named was in them all. Both are safe, so this takes the better.
+    pub(super) fn reckon_veterans(&mut self, fewest: usize) {
+        let members = ids(self.members());
+        let unnamed = members.iter().copied().filter(|node| !self.orders.contains_key(node)).collect();
+        let removed = self.seen_off().count();
+        let spare = members.len().saturating_sub(fewest.saturating_sub(removed));
+        let may_spare_one = (1..=members.len() + removed).any(|size| fewest_to_start(size) < size);
+        let both = (Veterans::at_least(members, spare), Veterans::at_least(unnamed, may_spare_one.into()));
+        self.growth.veterans = std::cmp::max_by_key(both.0, both.1, Veterans::fewest);
+        self.await_witnesses();
+        self.forget_settled_orders();
     }
 }
 
-impl Growth {
-    pub(crate) fn of_founders(founders: usize) -> Growth {
-        Growth { fewest: fewest_to_start(founders.max(1)), ..Growth::default() }
-    }
+fn ids(members: &[Member]) -> BTreeSet<NodeId> {
+    members.iter().map(|member| member.id).collect()
 }

@@ -3,6 +3,7 @@
 //! The library elects, replicates and commits. It is never ticked: when to campaign and whom to send
 //! heartbeats is decided outside, so its one random number, the election timeout, is never used.
 
+mod format_29;
 mod generations;
 mod growth;
 mod lineage;

@@ -1,7 +1,7 @@
 //! What the nodes agree on, and the entries that change it. An entry that makes no sense changes nothing.
 
 use super::voters::VoterChange;
-use crate::types::membership::{Command, Growth, Member};
+use crate::types::membership::{Command, Member};
 use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::quorum::is_first_disk;
 use crate::types::recovery_point::RecoveryPoint;
@@ -39,7 +39,7 @@ impl ClusterState {
     pub fn genesis(members: &[Member]) -> ClusterState {
         let mut members_before = members.to_vec();
         members_before.sort_by_key(|member| member.id);
-        ClusterState { members_before, growth: Growth::of_founders(members.len()), ..ClusterState::default() }
+        ClusterState { members_before, ..ClusterState::default() }
     }
 
     /// The membership of the last recovery point.
@@ -170,12 +170,14 @@ impl ClusterState {
             Command::Add(members) | Command::AddVouched(members) => {
                 members.iter().map(|member| &member.id).any(is_newer)
             }
-            Command::Remove(nodes) | Command::WriteOff(nodes) => nodes.iter().any(is_newer),
+            Command::Remove(nodes) | Command::RemoveVouched(nodes) | Command::WriteOff(nodes) => {
+                nodes.iter().any(is_newer)
+            }
             Command::StepDown => false,
         }
     }
 
-    /// Whether `command` has been taken on, or asks for nothing.
+    /// Whether `command` has been taken on, or asks for nothing that may be done.
     pub fn heeds(&self, command: &Command) -> bool {
         let is_added = |member: &Member| self.has_heard_of(member.id) && !self.leaving.contains(&member.id);
         match command {
@@ -186,7 +188,12 @@ impl ClusterState {
             }),
             Command::Remove(nodes) => {
                 nodes.iter().all(|node| self.has_seen_off(*node) || self.leaving.contains(node))
+                    || !self.may_remove(nodes)
             }
+            Command::RemoveVouched(nodes) => nodes.iter().all(|node| {
+                self.has_seen_off(*node)
+                    || self.leaving.contains(node) && self.growth.vouched_for.contains(node)
+            }),
             Command::WriteOff(nodes) => {
                 self.is_live() || self.members_among(nodes).all(|node| self.written_off.contains(&node))
             }
@@ -219,12 +226,10 @@ impl ClusterState {
             ClusterEntry::Informed(nodes) => {
                 nodes.iter().for_each(|node| _ = self.growth.unaware.remove(node))
             }
-            ClusterEntry::Command(Command::Add(members)) => self.add_all(members),
-            ClusterEntry::Command(Command::AddVouched(members)) => {
-                self.growth.vouched_for.extend(members.iter().map(|member| member.id));
-                self.add_all(members);
-            }
-            ClusterEntry::Command(Command::Remove(nodes)) => self.remove(&nodes),
+            ClusterEntry::Command(Command::Add(members)) => self.add_all(members, false),
+            ClusterEntry::Command(Command::AddVouched(members)) => self.add_all(members, true),
+            ClusterEntry::Command(Command::Remove(nodes)) => self.remove(&nodes, false),
+            ClusterEntry::Command(Command::RemoveVouched(nodes)) => self.remove(&nodes, true),
             ClusterEntry::Command(Command::WriteOff(nodes)) => self.write_off(&nodes),
             ClusterEntry::Command(Command::StepDown) => {}
         }
@@ -271,32 +276,38 @@ impl ClusterState {
         self.orders.extend(nodes.into_iter().map(|node| (node, number)));
     }
 
-    fn add_all(&mut self, members: Vec<Member>) {
+    fn add_all(&mut self, members: Vec<Member>, is_vouched_for: bool) {
         self.note_order(members.iter().map(|member| member.id));
         self.await_witnesses();
-        members.into_iter().for_each(|member| self.add(member));
-        self.forget_settled_joiners();
+        members.into_iter().for_each(|member| self.add(member, is_vouched_for));
+        self.forget_settled_orders();
     }
 
-    fn add(&mut self, member: Member) {
-        self.leaving.remove(&member.id);
+    fn add(&mut self, member: Member, is_vouched_for: bool) {
+        if self.leaving.remove(&member.id) {
+            self.growth.vouched_for.remove(&member.id);
+        }
+        self.growth.vouched_for.extend(is_vouched_for.then_some(member.id));
         let stays = self.is_member(member.id) && Member::find(self.view_members(), member.id).is_some();
         if let (false, Err(at)) = (stays, self.joining.binary_search_by_key(&member.id, |m| m.id)) {
             self.joining.insert(at, member);
         }
     }
 
-    fn remove(&mut self, nodes: &[NodeId]) {
+    fn remove(&mut self, nodes: &[NodeId], is_vouched_for: bool) {
         let nodes: BTreeSet<NodeId> = nodes.iter().copied().collect();
         if self.members().iter().all(|member| nodes.contains(&member.id) || self.leaving.contains(&member.id))
         {
             return;
         }
         self.note_order(nodes.iter().copied());
+        self.await_witnesses();
+        self.growth.vouched_for.retain(|node| !nodes.contains(node) || self.leaving.contains(node));
         self.joining.retain(|member| !nodes.contains(&member.id));
         let known: Vec<NodeId> = nodes.into_iter().filter(|&node| self.expects(node)).collect();
+        self.growth.vouched_for.extend(known.iter().filter(|_| is_vouched_for));
         self.leaving.extend(known);
-        self.forget_settled_joiners();
+        self.forget_settled_orders();
     }
 
     fn members_among(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {

@@ -367,8 +367,13 @@ impl Leader {
         let overdue = |(node, peer): &(&NodeId, &Peer)| {
             peer.down_since.is_some_and(|since| cx.now - since >= limit) && !state.leaving.contains(node)
         };
-        let nodes: Vec<NodeId> = self.detector.peers.iter().filter(overdue).map(|(&node, _)| node).collect();
-        let nodes: Vec<NodeId> = nodes.into_iter().filter(|&node| state.is_member(node)).collect();
+        let mut nodes = Vec::new();
+        for (&node, _) in self.detector.peers.iter().filter(overdue) {
+            nodes.push(node);
+            if !state.is_member(node) || !state.may_remove(&nodes) {
+                nodes.pop();
+            }
+        }
         let stays = !state.leaving.contains(&cx.node.me) && state.is_member(cx.node.me);
         (!nodes.is_empty() && stays).then(|| {
             cx.node.reached(Rare::Evicted);

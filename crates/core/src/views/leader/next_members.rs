@@ -30,7 +30,10 @@ pub(super) fn wanted_members(
     if !state.leaving.contains(&me) {
         next.retain(|member| !state.leaving.contains(&member.id));
     }
-    if !state.may_become(&next) {
+    // A node that is replaced does not leave before its joiner, just because a witness is a moment late.
+    let is_late =
+        |member: &Member| state.growth.unaware.contains(&member.id) && is_admitted(detector, member.id);
+    if !state.may_become(&next) && !next.iter().any(is_late) {
         next.retain(|member| state.is_member(member.id));
     }
     next.sort_by_key(|member| member.id);
@@ -40,5 +43,9 @@ pub(super) fn wanted_members(
     };
     let works = |node| is_admitted(detector, node) && !sick.contains(&node) && !catches_up(node);
     let up = next.iter().filter(|member| works(member.id)).count();
-    if 2 * up > next.len() && state.voters_are_the_members() { next } else { state.members().to_vec() }
+    if 2 * up > next.len() && state.voters_are_the_members() && state.may_become(&next) {
+        next
+    } else {
+        state.members().to_vec()
+    }
 }

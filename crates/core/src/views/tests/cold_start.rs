@@ -180,19 +180,20 @@ fn members_that_are_written_off_count_as_empty_disks() {
     assert!(cluster.view().previous.is_some());
 }
 
-/// The cluster shrinks from six to three while nodes 2 and 5 are down. Node 0 is put back, the two that saw their
+/// The cluster shrinks from six to three while node 5 is down. Nodes 0 and 2 are put back, the two that saw their
 /// removal are erased, and node 1, which alone knows of the change, is missing.
 #[test]
 fn a_cold_start_waits_for_all_if_a_cluster_file_lists_other_members_than_the_log() {
     let mut cluster = Cluster::serving(6, 1, 1);
-    let old = cluster.machines[0].disk.clone();
-    [2, 5].into_iter().for_each(|node| cluster.kill(node));
+    let [old, unaware] = [0, 2].map(|node| cluster.machines[node].disk.clone());
+    cluster.kill(5);
     cluster.settle(ms(3000));
     cluster.command(0, Command::Remove([3, 4, 5].map(NodeId).into()));
     cluster.run_until(ms(5000), |cluster| cluster.view().members.len() == 3 && cluster.is_settled(&[]));
     let views = cluster.views.len();
     (0..6).for_each(|node| cluster.kill(node));
     cluster.machines[2].settings.members.truncate(3);
+    cluster.machines[2].disk = unaware;
     cluster.restart(0, Some(old));
     [3, 4].into_iter().for_each(|node| cluster.restart(node, Some(Disk::new())));
     [2, 5].into_iter().for_each(|node| cluster.start(node));

@@ -49,6 +49,13 @@ fn an_old_disk_waits_for_the_joiners_of_its_log_whatever_its_file() {
 }
 
 #[test]
+fn old_disks_heed_the_file_of_any_one_of_them() {
+    let mut cluster = grown_and_put_back(3, 7, false);
+    cluster.machines[2].settings.members = members(7, 1, 1);
+    waits_for_the_rest(cluster, 3);
+}
+
+#[test]
 fn old_disks_wait_for_the_members_of_the_newest_file() {
     let mut cluster = grown_and_put_back(3, 7, false);
     cluster.machines[..3].iter_mut().for_each(|machine| machine.settings.members = members(7, 1, 1));

@@ -92,31 +92,31 @@ fn a_word_for_joiners_that_are_withdrawn_lifts_no_bound() {
 }
 
 #[test]
-fn a_dead_member_is_replaced_in_one_change_that_keeps_the_bound() {
+fn a_dead_member_is_replaced_in_one_change_and_counts_no_more_toward_the_bound() {
     let mut cluster = founded(3, 7);
     cluster.kill(2);
     cluster.run(ms(2000));
     assert_eq!(order(&mut cluster, add(3..4)), [0, 1, 2]);
     assert_eq!(order(&mut cluster, Command::Remove(vec![NodeId(2)])), [0, 1, 3]);
-    assert_eq!(order(&mut cluster, add(4..7)).len(), 6);
+    assert_eq!(order(&mut cluster, add(4..5)).len(), 4);
+    assert_eq!(order(&mut cluster, add(5..7)).len(), 4);
+    assert!(cluster.views.values().all(|view| view.members.len() >= 3));
 }
 
-/// Node 3 replaces node 0. Node 2 has stored the order and is then down, and only node 1's disk is put back.
+/// Node 3 replaces node 0. The disks of nodes 1 and 2 are put back to when they had only the order to add.
 #[test]
 fn a_lone_joiner_is_waited_for_if_it_may_have_replaced_a_member_whose_disk_is_gone() {
     for is_written_off in [false, true] {
         let mut cluster = founded(3, 4);
         cluster.kill(3);
         order(&mut cluster, add(3..4));
-        let old = disks(&cluster).remove(1);
-        cluster.kill(2);
+        let old = disks(&cluster);
         cluster.start(3);
         cluster.run(ms(4000));
         assert_eq!(order(&mut cluster, Command::Remove(vec![NodeId(0)])), [1, 2, 3]);
         (0..4).for_each(|node| cluster.kill(node));
         let views = cluster.views.len();
-        cluster.restart(1, Some(old));
-        cluster.start(2);
+        (1..3).for_each(|node| cluster.restart(node, Some(old[node].clone())));
         match is_written_off {
             true => cluster.command(1, Command::WriteOff(vec![NodeId(0)])),
             false => cluster.restart(0, Some(Disk::new())),
@@ -157,4 +157,64 @@ fn a_member_that_is_removed_is_no_longer_awaited_by_joiners() {
     order(&mut cluster, add(5..6));
     assert_eq!(order(&mut cluster, Command::Remove(vec![NodeId(4)])), [0, 1, 2, 3]);
     assert_eq!(cluster.status(cluster.leader()).growth.unaware, [NodeId(3)].into());
+}
+
+/// After a power cut these nodes start, on these disks or their own. They must wait until the rest have come.
+fn starts_only_with_the_rest(cluster: &mut Cluster, first: Vec<(usize, Option<Disk>)>) {
+    let (views, members) = (cluster.views.len(), cluster.view().members.clone());
+    (0..cluster.machines.len()).for_each(|node| cluster.kill(node));
+    first.into_iter().for_each(|(node, disk)| cluster.restart(node, disk));
+    cluster.run(ms(30_000));
+    assert_eq!(cluster.views.len(), views);
+    members.iter().for_each(|member| cluster.restart(member.id.0.into(), None));
+    cluster.run_until(ms(30_000), |cluster| cluster.views.len() > views && cluster.is_settled(&[]));
+    assert_eq!(cluster.view().members, members);
+}
+
+#[test]
+fn a_removed_node_does_not_help_a_member_that_missed_its_removal_to_start() {
+    for is_emptied in [true, false] {
+        let mut cluster = founded(4, 4);
+        let old = disks(&cluster);
+        cluster.kill(1);
+        cluster.run(ms(2000));
+        if order(&mut cluster, Command::Remove(vec![NodeId(3)])).len() == 4 {
+            cluster.start(1);
+            cluster.run(ms(4000));
+        }
+        assert_eq!(cluster.view().members.len(), 3);
+        let removed = if is_emptied { Disk::new() } else { old[3].clone() };
+        starts_only_with_the_rest(
+            &mut cluster,
+            vec![(0, Some(old[0].clone())), (1, None), (3, Some(removed))],
+        );
+    }
+}
+
+#[test]
+fn an_evicted_node_that_boots_does_not_help_old_disks_to_start() {
+    let mut cluster = Cluster::new(1, &members(6, 1, 1), 4, |settings| settings.evict_after = Some(ms(3000)));
+    cluster.run(ms(2000));
+    let old = disks(&cluster);
+    cluster.kill(3);
+    cluster.run(ms(8000));
+    let sizes = [4, 5].map(|joiner| {
+        cluster.start(joiner);
+        order(&mut cluster, add(joiner..joiner + 1)).len()
+    });
+    let put_back = |node: usize| (node, (node < largest_minority(sizes[1])).then(|| old[node].clone()));
+    starts_only_with_the_rest(&mut cluster, vec![put_back(0), put_back(1), (3, None)]);
+    assert_eq!(sizes, [4, 4]);
+}
+
+#[test]
+fn removed_nodes_on_old_copies_do_not_start_without_the_last_member() {
+    let mut cluster = founded(4, 4);
+    let old = disks(&cluster);
+    let left = [3, 2, 1].map(|leaver| order(&mut cluster, Command::Remove(vec![NodeId(leaver)])).len());
+    let removed = (left[2]..4).map(|node| (node, Some(old[node].clone())));
+    starts_only_with_the_rest(&mut cluster, removed.collect());
+    assert_eq!(left, [3, 2, 2]);
+    assert_eq!(order(&mut cluster, Command::RemoveVouched(vec![NodeId(1)])), [0]);
+    starts_only_with_the_rest(&mut cluster, vec![(1, None), (2, Some(Disk::new())), (3, None)]);
 }

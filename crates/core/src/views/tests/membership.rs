@@ -20,7 +20,7 @@ fn a_cluster_grows_from_one_to_three_to_fifty_and_shrinks_to_the_last() {
         cluster.run_until(ms(500), has_members(joiners.end));
     }
     assert_eq!(cluster.views.len(), 3);
-    cluster.command(7, Command::Remove((0..49).map(NodeId).collect()));
+    cluster.command(7, Command::RemoveVouched((0..49).map(NodeId).collect()));
     cluster.run_until(ms(1000), has_members(1));
     cluster.run(ms(10_000));
     (0..49).for_each(|node| assert!(!cluster.status(node).admitted, "node {node}"));

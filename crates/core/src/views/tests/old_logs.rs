@@ -110,8 +110,9 @@ fn records_that_an_old_log_has_yet_to_apply_count() {
 
 #[test]
 fn an_old_cluster_may_grow_by_the_members_that_it_has_always_had() {
-    let fewest = |story: &str| decode(NodeId(0), &file(story, 0)).unwrap().unwrap().log.state.growth.fewest;
-    assert_eq!(["27-unforced", "28-unforced", "28-alone", "growing-2"].map(fewest), [3, 3, 1, 3]);
+    let fewest =
+        |story: &str| decode(NodeId(0), &file(story, 0)).unwrap().unwrap().log.state.growth.veterans.fewest();
+    assert_eq!(["27-unforced", "28-unforced", "28-alone", "growing-2"].map(fewest), [3, 3, 0, 3]);
 }
 
 #[test]

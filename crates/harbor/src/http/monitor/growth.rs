@@ -4,22 +4,58 @@ use super::{ClusterPoll, NodeStatus, Problem, State};
 use crate::NodeId;
 use crate::http::words::{self, count};
 use harbor_core::inspect::ViewStatus;
+use harbor_core::quorum::most_members;
 use std::collections::BTreeSet;
+
+const DESTROY: &str = "Destroy every snapshot or copy of a data directory, and make none until the members have changed. \
+                       Files from `harbor backup` may stay";
 
 /// Why a cluster of these `members` may not take the `joiners` without the operator's word, as one node's `views` has it.
 pub fn refusal_to_grow(views: &ViewStatus, members: &[NodeId], joiners: &[NodeId]) -> Option<String> {
     let is_new = |id: &&NodeId| !members.contains(id) && !views.membership.removed.contains(id);
     let new = BTreeSet::from_iter(joiners.iter().chain(&views.membership.joining).filter(is_new).copied());
-    let size = members.iter().filter(|id| !views.membership.leaving.contains(id)).count() + new.len();
-    let (most, fewest) = (views.growth.most_members(members.len()), views.growth.fewest);
-    (size > most && !new.is_subset(&views.growth.vouched_for)).then(|| {
-        format!(
-            "the cluster may grow to {most} nodes, and not to {size}. It may once have been able to start on {}, \
-             and old copies of so few disks could start a second cluster. Destroy every snapshot or copy of a data \
-             directory, and make none until the new nodes have joined. Files from `harbor backup` may stay",
-            count(fewest, "node")
-        )
+    let (members, mut next) = staying(views, members, &[]);
+    next.extend(&new);
+    // Joiners may come one by one, so each needs the word.
+    let mut growth = views.growth.clone();
+    growth.vouched_for.retain(|_| new.is_subset(&views.growth.vouched_for));
+    (!growth.allows(&members, &next)).then(|| {
+        let fewest = growth.veterans.after(&members, &next).fewest();
+        match members.is_subset(&next) {
+            true => format!(
+                "the cluster may grow to {} nodes, and not to {}. Old copies of the disks of {} could then start a \
+                 second cluster. {DESTROY}",
+                most_members(fewest).max(members.len()),
+                next.len(),
+                count(fewest, "member")
+            ),
+            false => too_few_stay(),
+        }
     })
+}
+
+/// The same for removing the `leavers`.
+pub fn refusal_to_remove(views: &ViewStatus, members: &[NodeId], leavers: &[NodeId]) -> Option<String> {
+    let (members, next) = staying(views, members, leavers);
+    (leavers.iter().any(|id| members.contains(id)) && !views.growth.allows(&members, &next))
+        .then(too_few_stay)
+}
+
+/// The members, and those of them that stay.
+fn staying(
+    views: &ViewStatus,
+    members: &[NodeId],
+    leavers: &[NodeId],
+) -> (BTreeSet<NodeId>, BTreeSet<NodeId>) {
+    let stays = |id: &NodeId| !views.membership.leaving.contains(id) && !leavers.contains(id);
+    (members.iter().copied().collect(), members.iter().copied().filter(stays).collect())
+}
+
+fn too_few_stay() -> String {
+    format!(
+        "so few of the earlier members would stay that old copies of their disks, and of those of removed nodes, could \
+         start a second cluster. {DESTROY}"
+    )
 }
 
 impl ClusterPoll {
@@ -48,9 +84,12 @@ pub(super) fn obstacle(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Option<Probl
 
 /// The order outlasts the command that gave it.
 pub(super) fn stored_removal(poll: &ClusterPoll) -> Option<Problem> {
-    let leaving = Some(poll.leaders_views()?.membership.leaving.clone()).filter(|nodes| !nodes.is_empty())?;
-    Some(Problem {
-        what: format!("To be removed, and still needed: {}.", words::nodes(leaving)),
-        advice: Some("That happens by itself, once enough of the others are up.".into()),
-    })
+    let views = poll.leaders_views().filter(|views| !views.membership.leaving.is_empty())?;
+    let leaving = &views.membership.leaving;
+    let advice = match refusal_to_remove(views, &views.membership.members, leaving) {
+        Some(refusal) => format!("But {refusal}. Then give the command again, with --old-copies-destroyed."),
+        None => "That happens by itself, once enough of the others are up.".into(),
+    };
+    let what = format!("To be removed, and still needed: {}.", words::nodes(leaving.clone()));
+    Some(Problem { what, advice: Some(advice) })
 }

@@ -17,7 +17,7 @@ mod why;
 
 pub use crate::troubles::Problem;
 pub use diagnosis::{Diagnosis, Health};
-pub use growth::refusal_to_grow;
+pub use growth::{refusal_to_grow, refusal_to_remove};
 pub use hot::Hot;
 pub use poll::{ClusterPoll, NodeRole, NodeStatus, State};
 pub use report::{NodeReport, Slow};

@@ -4,6 +4,7 @@ use super::types::*;
 use crate::types::ids::LARGEST_COUNT;
 use crate::types::membership::{Command, Generation, Growth, Member};
 use crate::types::messages::{ClusterState, Generations, Lineage, Newest, VoterConfig, VoterId};
+use crate::types::quorum::fewest_to_start;
 use crate::types::recovery_point::{History, RecoveryPoint, ViewSpan, ViewTag};
 use crate::types::view::{Cell, Placement, Reason, Shard};
 use crate::types::{Epoch, Format, Incarnation, NodeId, ViewId};
@@ -50,9 +51,7 @@ impl Convert<ClusterState> for OldClusterState {
         };
         // These formats kept no smallest size. But a member that no order has ever named was in every membership.
         let founders = state.members().iter().filter(|member| !state.orders.contains_key(&member.id));
-        state.growth = Growth::of_founders(founders.count());
-        state.await_witnesses();
-        state.forget_settled_joiners();
+        state.reckon_veterans(fewest_to_start(founders.count().max(1)));
         Some(state)
     }
 }
