@@ -16,4 +16,6 @@
 
 **Proposed fix.** None. Keep the nodes' logs when one returns.
 
+**Seen since.** Once, at a load of over 100, the last wait of `a_caller_that_only_leaves_callbacks_is_held_back` ran out after 60 s.
+
 **Test.** None, since none can be repeated.

@@ -24,6 +24,8 @@ The fix of [bug 164](164-script-that-names-keys-by-the-time.md) does not carry o
 
 Since [bug 821](821-panic-from-a-state-that-never-was.md) a run that is behind stops at once, and its time is never ahead: it waits for those keys, and moves on. A body that discovers many keys is first given [a snapshot with no expired key](../one-time.md#long-bodies). One that has come to the token by other conflicts is not.
 
+**Since [the rule of one time](../one-time.md)** it is worse, by reading, for a body that reaches the token through other conflicts and still has many expiring keys to discover.
+
 **Test.** `a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_are_counted` in `crates/harbor/tests/library/expiry.rs`. Without the fix it has 10 runs, and a trace with no retry.
 `a_body_whose_keys_keep_expiring_has_8_retries_at_most_though_each_run_takes_a_second` is expected to fail.
 

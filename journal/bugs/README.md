@@ -442,6 +442,11 @@ At e4d223f it was busy during the first two.
 | [827](827-listings-show-expired-keys.md) | `KEYS`, `DBSIZE` and `snapshot` show expired keys, in a state that never was | fixed |
 | [828](828-lifetime-is-a-second-too-long.md) | A lifetime that the library sets can be a second too long | fixed |
 | [829](829-fast-clock-restores-without-overwrite.md) | With a fast clock, `restore` needs no `--overwrite` | fixed |
+| [830](830-guest-paused-in-connect-loses-tokens.md) | A guest that was paused as it connected has its tokens applied twice | open |
+| [831](831-paused-member-makes-guests-lose-tokens.md) | After a member's machine was paused, guests have their tokens applied twice | open |
+| [832](832-machine-put-back-forgets-new-tokens.md) | A machine that is put back to a snapshot has new tokens forgotten | open |
+| [833](833-token-is-forgotten-as-it-commits.md) | After a long pause, a token is forgotten as it commits | open |
+| [834](834-wrong-clock-ends-watches-and-scripts.md) | One wrong wall clock fails others' `EXEC`s, forgets scripts, and leaves placeholders | open |
 | [835](835-abandoned-requests-commit-after-an-outage.md) | Without a majority, requests of clients that hung up still commit | fixed |
 | [836](836-paused-node-runs-abandoned-requests.md) | A paused node runs abandoned requests, if it had no client or its clocks stood still | fixed |
 | [837](837-resent-pipeline-is-applied-twice.md) | Part of a pipeline is applied twice after `TRYAGAIN` | fixed |
@@ -560,3 +565,22 @@ At e4d223f it was busy during the first two.
 | [1227](1227-full-cluster-refuses-a-guests-excused-writes.md) | A cluster that stays full comes to refuse a guest's excused writes | open |
 | [1228](1228-memory-limit-can-be-passed.md) | The memory limit's ceiling can be passed | open |
 | [1229](1229-undeclared-keys-take-quadratic-time.md) | Undeclared keys can still take quadratic time | open |
+| [1300](1300-damage-to-the-logs-end-passes-for-torn.md) | Some damage to the log's end still passes for a torn write | open |
+| [1301](1301-old-logs-have-no-addresses.md) | In a log of formats 26 to 29, a neighbour's record still passes every check | open |
+| [1302](1302-pair-refuses-for-an-unacknowledged-write.md) | A pair refuses to serve for a damaged write that was never acknowledged | open |
+| [1303](1303-checkpoint-fills-the-smaller-disks.md) | The checkpoint after a change of members fills disks that have less room than its home's | open |
+| [1304](1304-no-room-is-kept-on-the-disks.md) | No room is kept on the disks, so writes can stop every node | open |
+| [1305](1305-upgrade-misjudges-a-nodes-room.md) | An upgrade misjudges the room that a node needs | open |
+| [1306](1306-salvage-misses-a-trimmed-branch.md) | A salvage misses a branch that the history no longer records | open |
+| [1307](1307-salvage-does-not-name-a-lost-collection.md) | A salvage does not name a collection whose own key is lost | open |
+| [1308](1308-dbsize-counts-bad-objects.md) | `DBSIZE` counts the entries of bad objects | open |
+| [1309](1309-aborted-restore-leaves-tokens-without-writes.md) | An aborted restore leaves tokens without their writes | open |
+| [1311](1311-suspended-backup-does-not-start-over.md) | A backup that is suspended for a minute fails, and does not start over | open |
+| [1312](1312-request-at-an-outages-start-counts-twice.md) | A Redis request at the start of an outage can count twice | open |
+| [1313](1313-rest-of-a-slow-pipeline-runs.md) | The rest of a refused pipeline runs if it comes slowly | open |
+| [1314](1314-refusal-fails-the-next-users-block.md) | A refusal can still fail the block of a pooled connection's next user | open |
+| [1315](1315-lone-node-misses-a-pause.md) | A lone node does not notice a pause in which its clock stood still | open |
+| [1316](1316-outage-drops-a-client-that-only-sends.md) | An outage drops the requests of a client that has just sent them and closed | open |
+| [1317](1317-time-to-live-on-a-snapshot-is-short.md) | After a pause, a reader can be told too short a time to live | open |
+| [1319](1319-read-only-guest-can-hush-all-writers.md) | A read-only guest can hold up all writers by asking for a hush | open |
+| [1320](1320-too-large-weighs-later-objects.md) | `TooLarge` may rest on objects that came after the run's time | open |

@@ -1,0 +1,13 @@
+# 1302. A pair refuses to serve for a damaged write that was never acknowledged
+
+**Status:** open
+
+**Found by.** The author of [the marks](../marks.md), by reading.
+
+**How it shows.** One member of two has synced a write, and the other has not. The power fails, and that copy is damaged. The pair reports a gap, though it has all that it acknowledged.
+
+**Cause.** One member's mark counts as proof that the write may have been acknowledged.
+
+**Proposed fix,** not tried. Let a member mark what it knows the other to hold as well. The other's lower mark is not enough, since its disk may have been put back.
+
+**Test.** None. It was only read, and has not been seen.

@@ -1,0 +1,13 @@
+# 1304. No room is kept on the disks, so writes can stop every node
+
+**Status:** open
+
+**Found by.** The author of [the checks of room](../room.md), by reading.
+
+**How it shows.** Ordinary writes and restores are taken until the disks are full. Equal disks fill together, and all their nodes stop. A rewrite can end so too, if another program takes the space after the check, or if nodes in separate containers each counted the same space.
+
+**Cause.** Room is measured only before a rewrite or a checkpoint, and never reserved.
+
+**Proposed fix,** not tried. Refuse writes that add data while room is short, as at the memory limit. Allocate a rewrite's segments before it begins.
+
+**Test.** None. It was only read, and has not been seen.

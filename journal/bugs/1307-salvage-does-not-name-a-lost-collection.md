@@ -1,0 +1,13 @@
+# 1307. A salvage does not name a collection whose own key is lost
+
+**Status:** open
+
+**Found by.** It is a recorded limit of [the salvage](../salvage.md), which [1131](1131-salvage-misses-a-short-branch.md) left.
+
+**How it shows.** The verdict says that writes are lost. But a large collection whose root was in the gap is not among those that it names, though its parts were found.
+
+**Cause.** Parts hold only their collection's id. The name is in the root alone.
+
+**Proposed fix,** not tried. Report such parts by their id and count. To give the name, parts would have to store it.
+
+**Test.** None. It was only read, and has not been seen.

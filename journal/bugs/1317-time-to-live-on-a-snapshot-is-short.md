@@ -1,0 +1,13 @@
+# 1317. After a pause, a reader can be told too short a time to live
+
+**Status:** open
+
+**Found by.** The author of [the rule of one time](../one-time.md), by reading.
+
+**How it shows.** A reader is paused on its snapshot while another renews a lease. `time_to_live` or `PTTL` then says less than the lease ever had left. It never says more.
+
+**Cause.** It subtracts the present from an expiry that is as old as the snapshot.
+
+**Proposed fix,** not tried. Take the key's turn if the snapshot is old. Such a reader would wait for writers.
+
+**Test.** None. It was only read, and has not been seen.

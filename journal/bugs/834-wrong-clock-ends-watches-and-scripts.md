@@ -1,0 +1,13 @@
+# 834. One wrong wall clock fails others' `EXEC`s, forgets scripts, and leaves placeholders
+
+**Status:** open
+
+**Found by.** A tester of clocks, at 370d2925.
+
+**How it shows.** With one node three days ahead, another's client got nil from an `EXEC` that had no rival, and `NOSCRIPT` seconds after its `EVAL`. A node that was a year ahead left 60,000 placeholders of `WATCH`. They kept an empty cluster of 4 MB full after its clock was put right.
+
+**Cause.** `Keyspace::watch` and `script::remember` give these internal keys an expiry by the writer's wall clock, and every node judges it by its own.
+
+**Proposed fix,** not tried. The counter of [830](830-guest-paused-in-connect-loses-tokens.md), for these keys too.
+
+**Test.** None.
