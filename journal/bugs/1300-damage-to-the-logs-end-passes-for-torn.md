@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Write both slots before the acknowledgement, at every size. That costs further syncs for each commit.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `three_nodes_refuse_to_serve_if_their_last_write_is_damaged_on_every_disk` and `a_lone_node_refuses_to_serve_without_its_last_write_and_either_slot_of_its_marks` in `crates/sim/tests/log/damage.rs` are expected to fail. It was seen only in the simulator.

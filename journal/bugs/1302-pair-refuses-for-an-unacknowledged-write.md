@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Let a member mark what it knows the other to hold as well. The other's lower mark is not enough, since its disk may have been put back.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_pair_serves_though_a_write_that_only_one_had_synced_is_damaged` in `crates/sim/tests/log/damage.rs` is expected to fail. It was seen only in the simulator.

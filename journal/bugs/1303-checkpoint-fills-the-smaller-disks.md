@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Pass the members' least room along with the hubs' counts.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_checkpoint_fills_no_disk_that_has_less_room_than_its_homes` in `crates/sim/tests/log/room.rs` is expected to fail. It was seen only in the simulator.

@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Refuse writes that add data while room is short, as at the memory limit. Allocate a rewrite's segments before it begins.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `writes_that_do_not_fit_on_the_disks_stop_no_node` in `crates/sim/tests/log/room.rs` is expected to fail. Restores and rewrites have no test, and were only read.

@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Keep the openings of trimmed views. Where there is none, report a doubt about any disk that cannot be placed.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_disk_of_a_short_branch_is_apart_though_the_history_has_been_trimmed` in `crates/sim/tests/log/salvage.rs` is expected to fail. It was seen only in the simulator. The older formats were only read.

@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Report such parts by their id and count. To give the name, parts would have to store it.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_collection_of_which_only_parts_are_left_is_reported` in `crates/harbor/src/backup/salvage.rs` is expected to fail. It was seen only there.

@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Give the appraiser the id and the hasher, or mend as part of the upgrade.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `bad_objects_are_not_counted_as_keys` in `crates/harbor/src/api/bad_objects/tests.rs` is expected to fail. It was seen only there.

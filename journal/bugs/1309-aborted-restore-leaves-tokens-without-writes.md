@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Mark the receipts of an unfinished restore, and answer their tokens with an error. Deleting them would apply some writes twice.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_token_that_is_acknowledged_after_an_aborted_restore_has_its_write` in `crates/harbor/tests/library/backups.rs` is expected to fail.

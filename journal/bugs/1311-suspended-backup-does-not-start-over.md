@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Abort the body with an error.
 
-**Test.** None.
+**Test.** `the_stream_of_a_node_that_has_given_up_on_its_reader_ends_with_an_error` in `crates/harbor/src/http/backup/save.rs` is expected to fail. It has only the node's end, and does not wait the minute.

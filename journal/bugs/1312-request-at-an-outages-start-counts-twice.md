@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Make a read before every write, or [ask for the proof in the core](../abandoned-requests.md#where-the-proof-is-asked-for). Nothing but a token can help a request whose record left before the fault.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_write_that_is_sent_just_after_an_outage_has_begun_and_then_again_counts_once` in `crates/redis/tests/redis/refusals.rs` is expected to fail. It was seen only there, with a staged outage.

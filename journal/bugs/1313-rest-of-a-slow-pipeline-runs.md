@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Close the connection after a refusal. Every client would then have to connect again.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_refusal_covers_the_rest_of_a_pipeline_whose_client_stalls_between_two_requests` in `crates/redis/tests/redis/refusals.rs` is expected to fail. It was seen only there.

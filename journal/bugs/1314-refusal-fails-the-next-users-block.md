@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Close the connection after such a refusal, so that no pool hands it on.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `no_guard_that_a_refusal_has_left_fails_the_next_user_of_the_connection` in `crates/redis/tests/redis/refusals.rs` is expected to fail. It was seen only there. The wrong `WATCH` was only read.

@@ -10,4 +10,4 @@
 
 **Fix.** None that is safe is known. [Going by when the close came](../abandoned-requests.md#when-the-close-came) would apply retries twice.
 
-**Test.** None.
+**Test.** `a_client_that_has_sent_and_closed_just_before_a_pause_is_served` in `crates/redis/src/session/tests.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Take the key's turn if the snapshot is old. Such a reader would wait for writers.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_paused_reader_is_told_a_time_to_live_that_the_key_has_had` in `crates/harbor/tests/library/weak_spots.rs` is expected to fail. It was seen only there. `PTTL` was only read.

@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Ration each user's hushes at the hub.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_read_only_guest_does_not_hush_the_writers_for_seconds` in `crates/sim/tests/weak_spots.rs` is expected to fail. It was seen only in the simulator.

@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Let writers record no time. The sweeper keeps one stored counter, advances it by short spans that it has measured, and dates a receipt when it first sees it. That takes a new format, and one more write for each receipt. Timing the welcome would mend this case alone.
 
-**Test.** None.
+**Test.** `a_guest_that_has_read_its_welcome_late_keeps_its_tokens` in `crates/harbor/src/api/retention.rs` is expected to fail. It gives the sweeper's rule such stamps, with no cluster.

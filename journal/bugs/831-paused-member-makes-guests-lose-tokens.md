@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. The counter of [830](830-guest-paused-in-connect-loses-tokens.md).
 
-**Test.** None.
+**Test.** `a_guest_keeps_its_tokens_though_its_members_clock_once_stood_still` in `crates/harbor/src/api/retention.rs` is expected to fail. It gives the sweeper's rule such stamps, with no cluster.

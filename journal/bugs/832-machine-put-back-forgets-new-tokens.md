@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. The counter of [830](830-guest-paused-in-connect-loses-tokens.md). Or name the clock afresh whenever its node is admitted.
 
-**Test.** None.
+**Test.** `a_member_whose_uptime_was_put_back_keeps_its_tokens` in `crates/harbor/src/api/retention.rs` is expected to fail. It gives the sweeper's rule such stamps, with no cluster.

@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. The counter of [830](830-guest-paused-in-connect-loses-tokens.md). Or time a node's own receipts by sightings too.
 
-**Test.** None.
+**Test.** `a_token_is_remembered_for_its_retention_from_its_commit` in `crates/redis/tests/redis/clocks.rs` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. The counter of [830](830-guest-paused-in-connect-loses-tokens.md), for these keys too.
 
-**Test.** None.
+**Test.** `anothers_wrong_clock_fails_no_exec` and `a_wrong_clock_leaves_no_lasting_placeholder` in `crates/redis/tests/redis/clocks.rs` are expected to fail. The forgotten scripts have no test.

@@ -575,6 +575,7 @@ At e4d223f it was busy during the first two.
 | [1307](1307-salvage-does-not-name-a-lost-collection.md) | A salvage does not name a collection whose own key is lost | open |
 | [1308](1308-dbsize-counts-bad-objects.md) | `DBSIZE` counts the entries of bad objects | open |
 | [1309](1309-aborted-restore-leaves-tokens-without-writes.md) | An aborted restore leaves tokens without their writes | open |
+| [1310](1310-two-salvages-replace-each-other.md) | Of two salvages to one name, the later replaces the earlier | fixed |
 | [1311](1311-suspended-backup-does-not-start-over.md) | A backup that is suspended for a minute fails, and does not start over | open |
 | [1312](1312-request-at-an-outages-start-counts-twice.md) | A Redis request at the start of an outage can count twice | open |
 | [1313](1313-rest-of-a-slow-pipeline-runs.md) | The rest of a refused pipeline runs if it comes slowly | open |
@@ -582,5 +583,6 @@ At e4d223f it was busy during the first two.
 | [1315](1315-lone-node-misses-a-pause.md) | A lone node does not notice a pause in which its clock stood still | open |
 | [1316](1316-outage-drops-a-client-that-only-sends.md) | An outage drops the requests of a client that has just sent them and closed | open |
 | [1317](1317-time-to-live-on-a-snapshot-is-short.md) | After a pause, a reader can be told too short a time to live | open |
+| [1318](1318-flushall-goes-on-after-a-pause.md) | After a pause, an abandoned `FLUSHALL` deletes a further page | fixed |
 | [1319](1319-read-only-guest-can-hush-all-writers.md) | A read-only guest can hold up all writers by asking for a hush | open |
 | [1320](1320-too-large-weighs-later-objects.md) | `TooLarge` may rest on objects that came after the run's time | open |

@@ -199,3 +199,14 @@ fn an_indirect_heartbeat_counts_only_with_its_senders_key() {
         );
     });
 }
+
+#[test]
+fn a_read_only_guest_does_not_hush_the_writers_for_seconds() {
+    let mut story = Story::new(3);
+    let viewer = seated_guest(&mut story, Rights::Read);
+    story.hush(viewer, HOUR);
+    story.run_for(ms(50));
+    let ended = story.commit(NodeId(0), txn().add("berth", 1));
+    let wait = ended.ended_at - ended.submitted_at;
+    expect_failure(1319, "held up", || assert!(wait < ms(1000), "held up for {wait:?}"));
+}

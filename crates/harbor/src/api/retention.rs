@@ -209,6 +209,7 @@ impl Sightings {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use harbor_known_bugs::expect_failure;
 
     const RETENTION: Retention = Retention { clock: 1, millis: 800, borrowed: None };
 
@@ -251,5 +252,45 @@ mod tests {
         }
         sightings.end_pass(sightings.now, RETENTION);
         assert!(sightings.is_empty());
+    }
+
+    const PAUSE: i64 = 3 * RETENTION.millis;
+
+    fn member_at(millis: i64) -> Stamp {
+        Stamp { clock: u64::MAX, millis }
+    }
+
+    /// The stamp of a guest, so long after it has read this welcome.
+    fn guest_at(welcome: Stamp, later: i64) -> Stamp {
+        let clock = Retention::of_guest(&Config::new(Vec::new()), welcome).borrowed.unwrap();
+        clock.read(clock.since_boot + later, clock.unix + later, RETENTION.millis / 4).unwrap()
+    }
+
+    /// The sweeper sees the `old` stamp, and so much later meets one that has just been written.
+    #[track_caller]
+    fn expect_kept(old: Stamp, later: i64, fresh: Stamp) {
+        let mut sightings = Sightings::default();
+        for (millis, stamp) in [(0, old), (later, fresh)] {
+            sightings.advance(Stamp { clock: RETENTION.clock, millis });
+            sightings.note(stamp, RETENTION);
+        }
+        assert!(!sightings.horizon(RETENTION).has_passed(fresh), "a new token is forgotten");
+    }
+
+    #[test]
+    fn a_guest_that_has_read_its_welcome_late_keeps_its_tokens() {
+        let (prompt, late) = (guest_at(member_at(PAUSE), 0), guest_at(member_at(0), 2000));
+        expect_failure(830, "is forgotten", || expect_kept(prompt, 2000, late));
+    }
+
+    #[test]
+    fn a_guest_keeps_its_tokens_though_its_members_clock_once_stood_still() {
+        let (earlier, newcomer) = (guest_at(member_at(0), PAUSE), guest_at(member_at(0), 2000));
+        expect_failure(831, "is forgotten", || expect_kept(earlier, 2000, newcomer));
+    }
+
+    #[test]
+    fn a_member_whose_uptime_was_put_back_keeps_its_tokens() {
+        expect_failure(832, "is forgotten", || expect_kept(member_at(PAUSE), 1000, member_at(1000)));
     }
 }

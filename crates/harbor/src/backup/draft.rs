@@ -17,6 +17,7 @@ pub struct Draft {
     rank: Rank,
     path: PathBuf,
     target: PathBuf,
+    may_replace: bool,
 }
 
 /// A draft's place, and a random number.
@@ -46,18 +47,15 @@ impl Draft {
         let file = file.map_err(cannot_write(&path))?;
         // Where there are no locks, nobody takes it for dead either.
         _ = file.lock();
-        Ok(Draft { file, rank, path, target })
+        Ok(Draft { file, rank, path, target, may_replace: true })
     }
 
     /// For what must not take the place of an older file, which may hold more.
     pub(crate) fn create_new(target: &Path) -> Result<Draft> {
-        if target.symlink_metadata().is_ok() {
-            return Err(Error::Backup(format!(
-                "{} exists, and is not replaced; choose another name",
-                target.display()
-            )));
-        }
-        Draft::create(target)
+        check_absent(target)?;
+        let mut draft = Draft::create(target)?;
+        draft.may_replace = false;
+        Ok(draft)
     }
 
     /// Adds the next bytes of the backup.
@@ -74,9 +72,13 @@ impl Draft {
     pub(crate) fn commit_if<T>(self, verify: impl FnOnce(&Path) -> Result<T>) -> Result<T> {
         crate::os::sync_all(&self.file).map_err(cannot_write(&self.path))?;
         let contents = verify(&self.path).map_err(|error| self.explain(error))?;
-        self.delete_earlier_drafts()
-            .and_then(|()| fs::rename(&self.path, &self.target))
-            .map_err(|error| self.explain(cannot_write(&self.target)(error)))?;
+        let failure = |error| self.explain(cannot_write(&self.target)(error));
+        self.delete_earlier_drafts().map_err(failure)?;
+        // By now an earlier draft has taken the name, or never will.
+        if !self.may_replace {
+            check_absent(&self.target)?;
+        }
+        fs::rename(&self.path, &self.target).map_err(failure)?;
         File::open(folder_of(&self.target))
             .and_then(|it| crate::os::sync_all(&it))
             .map_err(cannot_write(&self.target))?;
@@ -104,6 +106,13 @@ impl Drop for Draft {
     fn drop(&mut self) {
         _ = fs::remove_file(&self.path);
     }
+}
+
+fn check_absent(target: &Path) -> Result<()> {
+    if target.symlink_metadata().is_err() {
+        return Ok(());
+    }
+    Err(Error::Backup(format!("{} exists, and is not replaced; choose another name", target.display())))
 }
 
 /// A rename replaces the name itself, even that of a link, a pipe or a device.
@@ -137,4 +146,21 @@ fn folder_of(target: &Path) -> &Path {
 
 fn cannot_write(path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |cause| Error::Io { action: format!("cannot write {}", path.display()), cause }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_two_drafts_for_one_new_file_the_second_to_end_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let target = dir.path().join("salvaged");
+        let drafts = ["first", "second"].map(|text| {
+            let mut draft = Draft::create_new(&target).unwrap();
+            draft.append(text.as_bytes()).map(|()| draft).unwrap()
+        });
+        assert_eq!(drafts.map(|draft| draft.commit_if(|_| Ok(())).is_ok()), [true, false]);
+        assert_eq!(fs::read_to_string(target).unwrap(), "first");
+    }
 }

@@ -258,4 +258,20 @@ mod tests {
             assert_eq!(salvage(&config, [dir.path()]).unwrap().is_complete(), phase == Phase::Closing);
         }
     }
+
+    #[test]
+    fn a_collection_of_which_only_parts_are_left_is_reported() {
+        let (mut parts, envelope) = (MemoryParts::default(), Envelope::default());
+        parts.forge_map(b"cargo");
+        let mut entries = Vec::from_iter(parts.parts.iter().map(|(id, part)| Entry {
+            key: id.as_ref().into(),
+            value: part.to_vec(),
+            envelope,
+            hidden: true,
+        }));
+        let damaged = mend_collections(&mut entries);
+        harbor_known_bugs::expect_failure(1307, "in silence", || {
+            assert!(!damaged.is_empty(), "it is dropped in silence")
+        });
+    }
 }

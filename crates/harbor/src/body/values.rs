@@ -185,4 +185,26 @@ mod tests {
         let seen = confirm_expired(Kind::List, &crate::tree::large_root(7));
         assert_eq!(seen, [(long_past, false), (long_past, false), (None, true)]);
     }
+
+    /// A hub expels a guest for any other.
+    #[test]
+    fn a_confirmed_expiry_writes_a_sound_bucket_though_it_had_a_stray_entry() {
+        let (hasher, lease) = (Hasher::new(&Secret::random()), Key::plain("lease"));
+        let expired = Envelope { expires: Some(1000), ..Envelope::default() };
+        let bucket = keys::replace(&[], lease, Some((expired, b"mine"))).unwrap();
+        let bucket =
+            keys::replace(&bucket, Key::plain("stowaway"), Some((Envelope::default(), b"x"))).unwrap();
+        let mut run = Run::new(Stack::new().unwrap(), hasher, RunHandle::new(|| {}), |tx| {
+            tx.get_raw("lease").and_then(|_| tx.confirm())
+        });
+        loop {
+            match run.resume(Objects::from_iter([(hasher.id(lease), bucket.clone())])) {
+                Progress::Paused(Pause::Step(Step::Confirm { writes, .. }, _)) if !writes.is_empty() => {
+                    return assert_eq!(writes[..], [(hasher.id(lease), Value::default())]);
+                }
+                Progress::Paused(_) => {}
+                Progress::Finished(_, result) => panic!("it confirmed no expiry: {result:?}"),
+            }
+        }
+    }
 }

@@ -362,3 +362,17 @@ fn backups_whose_values_carry_their_own_checksums_have_different_ids() {
     });
     assert_ne!(monday, tuesday);
 }
+
+#[test]
+fn a_token_that_is_acknowledged_after_an_aborted_restore_has_its_write() {
+    let (old, new) = (one_node(), one_node());
+    let (old, new) = (&old.nodes[0], &new.nodes[0]);
+    let pay = |node: &Harbor| node.transaction().token("invoice").run(|tx| add(tx, "balance", 10));
+    pay(old).unwrap();
+    let (restore, mut receipts) = (new.admin().restore(1), entries(old));
+    receipts.retain(|entry| entry.hidden);
+    restore.begin().and_then(|()| restore.write(receipts)).unwrap();
+    new.admin().abort_restore().unwrap();
+    let is_lost = pay(new).is_ok() && read(new, "balance").is_none();
+    harbor_known_bugs::expect_failure(1309, "is lost", || assert!(!is_lost, "the payment is lost"));
+}

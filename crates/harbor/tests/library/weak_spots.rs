@@ -2,11 +2,13 @@
 
 use crate::{Cluster, TIMEOUT, add, describe};
 use harbor::config::{Role, User};
-use harbor::{Config, Harbor, NodeId, Procedure};
+use harbor::{Config, Harbor, NodeId, Procedure, Tx};
 use harbor_known_bugs::expect_failure;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 /// Runs one of this file's ignored tests, which works in `dir`.
@@ -125,4 +127,40 @@ fn four_times_the_undeclared_keys_take_four_times_the_work_after_a_confirmation(
         node.internal().counters().objects_handled - before
     });
     expect_failure(1229, "and then", || assert!(many <= 6 * few, "{few}, and then {many}"));
+}
+
+/// The lease is renewed at once, and the reader's clock then jumps as if it had been paused.
+#[test]
+fn a_paused_reader_is_told_a_time_to_live_that_the_key_has_had() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let cluster = crate::one_node();
+    let node = &cluster.nodes[0];
+    let lease_for = |hours: u32| {
+        let lease = move |tx: &mut Tx| {
+            tx.set_raw("lease", "mine").and_then(|()| tx.expire_after("lease", hours * HOUR))
+        };
+        node.atomically(lease).unwrap();
+    };
+    lease_for(10);
+    let (pause, (tell, has_read)) = (Arc::new(AtomicI64::new(0)), mpsc::channel());
+    let paused = pause.clone();
+    let reader = node.transaction().reads(["lease"]).run_async(move |tx| {
+        let (start, clock) = (tx.unix_millis(), paused.clone());
+        tx.simulate(move || start + clock.load(SeqCst), fastrand::Rng::new());
+        tx.get_raw("lease")?;
+        _ = tell.send(());
+        let end = Instant::now() + Duration::from_secs(2);
+        while paused.load(SeqCst) == 0 && Instant::now() < end {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        tx.time_to_live("lease")
+    });
+    has_read.recv_timeout(TIMEOUT).unwrap();
+    lease_for(100);
+    pause.store((9 * HOUR).as_millis() as i64, SeqCst);
+    // A busy machine may take the reader past its time limit.
+    let left = reader.wait().ok().flatten();
+    expect_failure(1317, "it was told", || {
+        assert!(left.is_none_or(|left| left > 9 * HOUR), "it was told {left:?}")
+    });
 }

@@ -8,13 +8,22 @@ use crate::keyspace::{Keyspace, is_reserved, type_name};
 use crate::limits;
 use crate::resp::{Arg, Reply};
 use harbor::{Cancel, Failure, Harbor};
+use std::sync::Arc;
 
 /// One `SCAN` looks at this many keys at most, whatever its `COUNT`...
 const LARGEST_PAGE: usize = 10_000;
 /// ...and asks this many times at most.
 const PAGES_PER_SCAN: usize = 32;
 
-pub fn scan(harbor: &Harbor, _: &Cancel, args: &[Arg]) -> Outcome {
+/// The client that a walk is for.
+pub struct Asker {
+    /// It is cancelled once the client is known to be gone.
+    pub gone: Cancel,
+    /// Finds that out, and fails if so. Each run that writes must call it last.
+    pub check: Arc<dyn Fn() -> harbor::Result<()> + Send + Sync>,
+}
+
+pub fn scan(harbor: &Harbor, _: &Asker, args: &[Arg]) -> Outcome {
     let (mut cursor, filter) = (Some(parse_cursor(&args[1])?), Filter::parse(&args[2..])?);
     let (mut keys, mut left) = (Vec::new(), filter.count.min(LARGEST_PAGE));
     for _ in 0..PAGES_PER_SCAN {
@@ -33,7 +42,7 @@ pub fn scan(harbor: &Harbor, _: &Cancel, args: &[Arg]) -> Outcome {
     Ok(page(cursor.unwrap_or(0), keys))
 }
 
-pub fn keys(harbor: &Harbor, _: &Cancel, args: &[Arg]) -> Outcome {
+pub fn keys(harbor: &Harbor, _: &Asker, args: &[Arg]) -> Outcome {
     let pattern = Glob::new(&args[1])?;
     let (keys, _) = fold_all_keys(harbor, (Vec::new(), limits::REPLY_BYTES), |(keys, room), key| {
         if pattern.matches(&key) {
@@ -45,7 +54,7 @@ pub fn keys(harbor: &Harbor, _: &Cancel, args: &[Arg]) -> Outcome {
     Ok(Reply::Array(keys.into_iter().map(Reply::Bulk).collect()))
 }
 
-pub fn dbsize(harbor: &Harbor, _: &Cancel, _: &[Arg]) -> Outcome {
+pub fn dbsize(harbor: &Harbor, _: &Asker, _: &[Arg]) -> Outcome {
     Ok(Reply::count(harbor.internal().count_keys()? as usize))
 }
 
@@ -66,17 +75,17 @@ fn fold_all_keys<T: Clone>(
     }
 }
 
-pub fn flushall(harbor: &Harbor, gone: &Cancel, args: &[Arg]) -> Outcome {
+pub fn flushall(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[1..]).then_some(()).ok_or(SYNTAX)?;
-    delete_all(harbor, gone, |key| !is_reserved(key))
+    delete_all(harbor, asker, |key| !is_reserved(key))
 }
 
-pub fn flush_scripts(harbor: &Harbor, gone: &Cancel, args: &[Arg]) -> Outcome {
+pub fn flush_scripts(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[2..])
         .then_some(())
         .ok_or("ERR SCRIPT FLUSH only support SYNC|ASYNC option")?;
     let folder = script::key(b"");
-    delete_all(harbor, gone, |key| key.starts_with(&folder))
+    delete_all(harbor, asker, |key| key.starts_with(&folder))
 }
 
 fn has_only_a_flush_mode(options: &[Arg]) -> bool {
@@ -84,14 +93,14 @@ fn has_only_a_flush_mode(options: &[Arg]) -> bool {
 }
 
 /// A page at a time, each in a transaction of its own.
-fn delete_all(harbor: &Harbor, gone: &Cancel, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
+fn delete_all(harbor: &Harbor, asker: &Asker, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
     // From the first deletion on, `TRYAGAIN` would be a lie.
     let partly = |error| format!("UNKNOWN some keys may have been deleted and some not: {error}");
     let mut page = harbor.internal().scan_stored(0, limits::BATCH_SIZE)?;
-    (!gone.is_cancelled()).then_some(()).ok_or(GONE)?;
+    (asker.check)().map_err(|_| GONE)?;
     loop {
         let keys = page.entries.into_iter().map(|entry| entry.key).filter(|key| doomed(key));
-        for_each_key(harbor, gone, &Vec::from_iter(keys), |keyspace, key| keyspace.delete(key))
+        for_each_key(harbor, asker, &Vec::from_iter(keys), |keyspace, key| keyspace.delete(key))
             .map_err(partly)?;
         let Some(from) = page.cursor else { return Ok(Reply::OK) };
         page = harbor.internal().scan_stored(from, limits::BATCH_SIZE).map_err(partly)?;
@@ -101,22 +110,18 @@ fn delete_all(harbor: &Harbor, gone: &Cancel, doomed: impl Fn(&[u8]) -> bool) ->
 /// Acts in as many transactions as it takes. The values may have grown since they were listed.
 fn for_each_key<T: Send + 'static>(
     harbor: &Harbor,
-    cancel: &Cancel,
+    asker: &Asker,
     keys: &[Arg],
     act: fn(&mut Keyspace, &[u8]) -> Outcome<T>,
 ) -> harbor::Result<Vec<T>> {
     let (mut results, mut size) = (Vec::new(), limits::BATCH_SIZE);
     while results.len() < keys.len() {
         let batch = Vec::from_iter(keys[results.len()..].iter().take(size).cloned());
-        let (tried, gone) = (batch.len(), cancel.clone());
-        let done = harbor.transaction().writes(&batch).withdraw_with(cancel).run(move |tx| {
-            // It may have been cancelled before it had a place.
-            if gone.is_cancelled() {
-                return Err(harbor::Error::Cancelled);
-            }
+        let (tried, check) = (batch.len(), asker.check.clone());
+        let done = harbor.transaction().writes(&batch).withdraw_with(&asker.gone).run(move |tx| {
             let mut keyspace = Keyspace::new(tx);
             match batch.iter().map(|key| act(&mut keyspace, key)).collect::<Outcome<Vec<T>>>() {
-                Ok(results) => keyspace.finish().map(|_| results),
+                Ok(results) => keyspace.finish().and_then(|_| check()).map(|()| results),
                 Err(Error::Harbor(error)) => Err(error),
                 Err(Error::Refused(text)) => Err(harbor::Error::abort(text)),
             }
@@ -183,8 +188,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (harbor, keys) = (Harbor::open(dir.path()).unwrap(), names(70));
         keys.chunks(10).for_each(|keys| store(&harbor, keys, None, 1_000_000));
+        let asker = Asker { gone: Cancel::new(), check: Arc::new(|| Ok(())) };
         assert_eq!(
-            for_each_key(&harbor, &Cancel::new(), &keys, |keyspace, key| keyspace.delete(key)).unwrap(),
+            for_each_key(&harbor, &asker, &keys, |keyspace, key| keyspace.delete(key)).unwrap(),
             [true; 70]
         );
         assert_eq!(page_of_all(&harbor), []);

@@ -270,3 +270,47 @@ fn a_star_does_not_multiply_the_work_of_config_get() {
     let (plain, starred) = (work(""), work("*"));
     assert!(starred < 4 * plain, "{starred:?} against {plain:?}");
 }
+
+/// Its node finds at its `nth` look that it was paused. The client has closed by the look `closes_at`.
+fn paused_at(nth: u64, harbor: &Harbor, closes_at: u64) -> Session {
+    struct Looks(AtomicU64, u64);
+    impl Clock for Looks {
+        fn now(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn was_paused(&self) -> bool {
+            self.0.fetch_add(1, Relaxed) + 1 >= self.1
+        }
+
+        fn sleep(&self, _: Duration) -> host::Sleep {
+            Box::pin(std::future::pending())
+        }
+    }
+    let (mut service, clock) = (Service::new(harbor), Arc::new(Looks(0.into(), nth)));
+    Arc::get_mut(&mut service).unwrap().clock = clock.clone();
+    Session::over(&service, move || clock.0.load(Relaxed) >= closes_at)
+}
+
+#[test]
+fn a_flushall_whose_client_has_left_in_a_pause_deletes_no_further_page() {
+    let (harbor, _dir) = node();
+    let mut witness = Session::new(&Service::new(&harbor));
+    let fill =
+        format!("MSET{}", String::from_iter((0..4 * limits::BATCH_SIZE).map(|key| format!(" {key} 1"))));
+    say(&mut witness, &fill);
+    let all = say(&mut witness, "DBSIZE");
+    // The pause comes ever later, until a page is gone.
+    let left = (1..100).find_map(|nth| {
+        say(&mut paused_at(nth, &harbor, nth), "FLUSHALL");
+        Some(say(&mut witness, "DBSIZE")).filter(|left| *left != all)
+    });
+    assert_ne!(left.unwrap(), ":0\r\n");
+}
+
+#[test]
+fn a_client_that_has_sent_and_closed_just_before_a_pause_is_served() {
+    let (harbor, _dir) = node();
+    let reply = say(&mut paused_at(2, &harbor, 0), "INCR fees");
+    harbor_known_bugs::expect_failure(1316, "-TRYAGAIN", || assert_eq!(reply, ":1\r\n"));
+}

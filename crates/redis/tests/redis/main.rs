@@ -6,11 +6,13 @@ mod closing;
 mod cluster;
 mod refusals;
 mod requests;
+mod tampered;
 mod tools;
 
 mod abandoned;
 mod against_redis;
 mod blocking;
+mod clocks;
 mod faults;
 mod hostile;
 mod large;

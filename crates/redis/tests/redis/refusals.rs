@@ -3,63 +3,27 @@
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
 use crate::faults::{is_refusal, isolate};
-use futures_lite::future::block_on;
-use harbor::internal::{Fault, Reads};
-use harbor::{Cancel, Config, Failure, Harbor, Mode, NodeId, Trace};
-use harbor_redis::host::{Body, Clock, Declared, Done, Host};
-use harbor_redis::{Service, Session};
+use crate::tampered::{self, say};
+use harbor::internal::Fault;
+use harbor::{Failure, Harbor, NodeId, Trace};
+use harbor_known_bugs::expect_failure;
+use harbor_redis::Session;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-/// It refuses one transaction each time that the flag is set.
-struct Fickle(Harbor, Arc<AtomicBool>);
-
-impl Host for Fickle {
-    fn submit(
-        &self,
-        keys: &mut dyn Iterator<Item = (Declared, Mode)>,
-        reads: Reads,
-        cancel: Option<Cancel>,
-        body: Body,
-        done: Done,
-    ) {
-        match self.1.swap(false, SeqCst) {
-            true => done(Err(Failure::Unavailable.into()), Trace::default()),
-            false => Host::submit(&self.0, keys, reads, cancel, body, done),
-        }
-    }
-
-    fn id(&self) -> NodeId {
-        self.0.id()
-    }
-
-    fn is_serving(&self) -> bool {
-        true
-    }
-
-    fn config(&self) -> &Config {
-        self.0.config()
-    }
-
-    fn clock(&self) -> Arc<dyn Clock> {
-        Host::clock(&self.0)
-    }
-
-    fn library(&self) -> Option<&Harbor> {
-        Some(&self.0)
-    }
-}
-
+/// Its node refuses one transaction each time that the flag is set.
 fn fickle_session(cluster: &Cluster) -> (Session, Arc<AtomicBool>) {
     let refuses = Arc::<AtomicBool>::default();
-    (Session::new(&Service::on(Fickle(cluster.nodes[0].clone(), refuses.clone()))), refuses)
-}
-
-fn say(session: &mut Session, commands: &str) -> String {
-    let (bytes, mut replies) = (commands.replace("; ", "\r\n") + "\r\n", Vec::new());
-    _ = block_on(session.receive(bytes.as_bytes(), &mut replies)).unwrap();
-    String::from_utf8(replies).unwrap().replace("\r\n", " ")
+    let flag = refuses.clone();
+    let session = tampered::session(cluster, move |body, done| {
+        if !refuses.swap(false, SeqCst) {
+            return Some((body, done));
+        }
+        done(Err(Failure::Unavailable.into()), Trace::default());
+        None
+    });
+    (session, flag)
 }
 
 #[test]
@@ -179,4 +143,53 @@ fn a_node_that_has_yet_to_join_fails_its_health_checks() {
         std::thread::sleep(Duration::from_millis(100));
     }
     node.halt();
+}
+
+/// What is submitted in this outage commits, but its client never hears so.
+#[test]
+fn a_write_that_is_sent_just_after_an_outage_has_begun_and_then_again_counts_once() {
+    let (cluster, is_out) = (Cluster::start(1), Arc::<AtomicBool>::default());
+    let flag = is_out.clone();
+    let mut session = tampered::session(&cluster, move |body, done| match flag.load(SeqCst) {
+        true => Some((body, Box::new(|_, trace| done(Err(Failure::Unknown.into()), trace)))),
+        false => Some((body, done)),
+    });
+    say(&mut session, "SET fees 0");
+    is_out.store(true, SeqCst);
+    say(&mut session, "INCR fees");
+    let retry = cluster.client(0).ask("INCR fees");
+    expect_failure(1312, "twice", || assert_ne!(retry, ":2", "it counts twice"));
+}
+
+#[test]
+fn a_refusal_covers_the_rest_of_a_pipeline_whose_client_stalls_between_two_requests() {
+    let (config, _dir) = Cluster::configure(3);
+    let first = Harbor::start(config.clone(), NodeId(0)).unwrap();
+    let server = harbor_redis::serve(&first).unwrap();
+    let mut client = Client::connect(server.address());
+    client.send(b"PING\r\n");
+    // The refusal stays unread.
+    client.0.get_ref().peek(&mut [0]).unwrap();
+    let others = [1, 2].map(|id| Harbor::start(config.clone(), NodeId(id)).unwrap());
+    eventually("it serves", || Client::connect(server.address()).ask("SET fees 0") == "+OK");
+    client.send(b"INCR fees\r\n");
+    let replies = [client.reply(), client.reply()];
+    others.iter().chain([&first]).for_each(Harbor::halt);
+    expect_failure(1313, "the rest ran", || {
+        assert!(!is_refusal(&replies[0]) || is_refusal(&replies[1]), "the rest ran: {replies:?}")
+    });
+}
+
+#[test]
+fn no_guard_that_a_refusal_has_left_fails_the_next_user_of_the_connection() {
+    let cluster = Cluster::start(1);
+    for (before, refused) in [("WATCH berth", "MULTI; SET copy 1; EXEC"), ("PING", "WATCH berth")] {
+        let (mut session, refuses) = fickle_session(&cluster);
+        say(&mut session, before);
+        refuses.store(true, SeqCst);
+        say(&mut session, refused);
+        cluster.client(0).ask("SET berth 0");
+        let said = say(&mut session, "MULTI; INCR berth; EXEC");
+        expect_failure(1314, "it got", || assert!(said.ends_with("*1 :1 "), "it got {said}"));
+    }
 }

@@ -3,6 +3,7 @@
 use crate::*;
 use harbor_core::trouble::Trouble;
 use harbor_core::{MessageKind, Rare};
+use harbor_known_bugs::expect_failure;
 use harbor_sim::{DiskTrouble, ms};
 
 #[test]
@@ -190,4 +191,54 @@ fn a_hole_before_the_last_record_of_every_disk_is_no_torn_write() {
         }
         expect_gap(&mut story);
     }
+}
+
+/// The power fails at the very moment of the acknowledgement.
+fn without_its_last_write(nodes: usize) -> Story {
+    const LAST: i64 = 0x1122_3344_5566_7788;
+    // The thorough checks would complain of the loss first.
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(nodes) });
+    [1, LAST].into_iter().for_each(|value| _ = story.commit(NodeId(0), txn().set("berth", value)));
+    cut_all_power(&mut story);
+    for id in story.nodes() {
+        if story.save_disk(id).contains(&LAST.to_le_bytes()) {
+            story.rot_copies_of(id, &LAST.to_le_bytes());
+        }
+    }
+    story
+}
+
+#[test]
+fn three_nodes_refuse_to_serve_if_their_last_write_is_damaged_on_every_disk() {
+    let mut story = without_its_last_write(3);
+    expect_failure(1300, "an old value", || expect_gap(&mut story));
+}
+
+#[test]
+fn a_lone_node_refuses_to_serve_without_its_last_write_and_either_slot_of_its_marks() {
+    expect_failure(1300, "an old value", || {
+        for slot in [0, ALIGN as u64] {
+            let mut story = without_its_last_write(1);
+            story.misdirect_write(NodeId(0), harbor_core::disk::File::Marks, slot, vec![0; ALIGN]);
+            expect_gap(&mut story);
+        }
+    });
+}
+
+#[test]
+fn a_pair_serves_though_a_write_that_only_one_had_synced_is_damaged() {
+    const UNACKNOWLEDGED: i64 = 0x1122_3344_5566_7788;
+    let mut story = Story::new(2);
+    let (hub, others) = hub_and_others(&story);
+    story.commit(hub, txn().set("berth", 1));
+    story.run_for(ms(100));
+    story.cut_power(others[0]);
+    let last = story.submit(hub, txn().set("berth", UNACKNOWLEDGED));
+    story.run_for(ms(20));
+    assert_eq!(story.outcome(last), None);
+    story.cut_power(hub);
+    story.rot_copies_of(hub, &UNACKNOWLEDGED.to_le_bytes());
+    start_all(&mut story);
+    let serves = story.happens_within(ms(10_000), |story| story.is_serving(hub));
+    expect_failure(1302, "it refuses", || assert!(serves, "it refuses: {:?}", status(&story, hub).trouble));
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use harbor_core::trouble::Trouble;
+use harbor_known_bugs::expect_failure;
 use harbor_sim::ms;
 
 const OBJECTS: i64 = 100;
@@ -81,4 +82,30 @@ fn bug_1120_the_data_is_coded_for_new_members_with_no_room_for_a_whole_copy() {
     await_members(&mut story, 4);
     power_cycle(&mut story);
     (0..OBJECTS).for_each(|n| story.expect(&format!("stack{n}"), n + 1));
+}
+
+#[track_caller]
+fn expect_no_disk_to_fill(story: &mut Story, span: std::time::Duration) {
+    let has_filled = story.happens_within(span, |story| STAYERS.iter().any(|&node| !story.is_up(node)));
+    assert!(!has_filled, "a disk has filled");
+}
+
+#[test]
+fn a_checkpoint_fills_no_disk_that_has_less_room_than_its_homes() {
+    let (mut story, _) = shrinking(4, [COPY / 3; 3]);
+    let home = story.view().shards[0].home;
+    story.set_disk_capacity(home, None);
+    expect_failure(1303, "has filled", || expect_no_disk_to_fill(&mut story, ms(60_000)));
+}
+
+#[test]
+fn writes_that_do_not_fit_on_the_disks_stop_no_node() {
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = SEGMENT));
+    STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(COPY / 2)));
+    expect_failure(1304, "has filled", || {
+        for n in 0..OBJECTS {
+            story.submit(NodeId(0), txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
+            expect_no_disk_to_fill(&mut story, ms(50));
+        }
+    });
 }

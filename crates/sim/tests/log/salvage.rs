@@ -457,6 +457,19 @@ fn a_disk_of_a_short_branch_is_apart_though_later_views_have_followed() {
     assert!(!findings.is_complete());
 }
 
+#[test]
+fn a_disk_of_a_short_branch_is_apart_though_the_history_has_been_trimmed() {
+    let (mut story, _) = forked([3, 600], [false, true]);
+    // The next view's history leaves out what has been trimmed.
+    [NodeId(0), NodeId(1)].into_iter().for_each(|node| story.restart(node));
+    story.run_for(ms(5_000));
+    story.command(NodeId(0), Command::WriteOff(vec![NodeId(2)]));
+    story.run_until("it serves", |story| story.is_serving(NodeId(0)));
+    let findings = from_all_disks(&story).findings;
+    let is_apart = findings.disks[2].is_apart;
+    harbor_known_bugs::expect_failure(1306, "is missed", || assert!(is_apart, "it is missed: {findings:?}"));
+}
+
 /// The next view logs those again, so in its history the copies' fragments of them are dead.
 #[test]
 fn the_last_writes_of_old_copies_are_salvaged_beside_a_newer_disk() {

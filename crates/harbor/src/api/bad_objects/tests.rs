@@ -163,3 +163,10 @@ fn bad_objects_are_reported_until_they_are_mended() {
     assert_eq!(node.count_keys().unwrap(), 3);
     eventually(|| !node.knows_of_bad_objects());
 }
+
+#[test]
+fn bad_objects_are_not_counted_as_keys() {
+    let dir = tempfile::tempdir().unwrap();
+    let count = spoiled(&describe(&dir)).count_keys().unwrap();
+    harbor_known_bugs::expect_failure(1308, "it counts", || assert!(count <= 3, "it counts {count} keys"));
+}

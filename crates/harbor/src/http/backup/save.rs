@@ -105,3 +105,22 @@ fn stream_from(write: impl FnOnce(Sink) -> crate::Result<()> + Send + 'static) -
     });
     body
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only then does the command start over.
+    #[test]
+    fn the_stream_of_a_node_that_has_given_up_on_its_reader_ends_with_an_error() {
+        let give_up = |sink: Sink| {
+            sink(b"the first frame".to_vec())?;
+            Err(Error::BackupInterrupted("the reader has left".into()))
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let body = runtime.block_on(async { stream_from(give_up).collect().await });
+        harbor_known_bugs::expect_failure(1311, "as if whole", || {
+            assert!(body.is_err(), "it ends as if whole")
+        });
+    }
+}
