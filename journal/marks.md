@@ -15,7 +15,7 @@ Damage to the end of a log looks like a torn write. From three nodes on, other d
 | **A file with two slots** | A second sync for each commit. A lone node paid that already |
 | Count a damaged disk as an emptied one | A lone node or a pair would never start again, though nothing is missing |
 
-Marks only rise, so a start takes the highest of all intact slots, and needs no sequence numbers. A node whose [directory is replaced](bugs/812-replaced-directory-loses-writes.md) uses that: it puts its slots behind those of the copy.
+Marks only rise, so a start takes the highest of all intact slots, and needs no sequence numbers. A node whose [directory is replaced](bugs/812-replaced-directory-loses-writes.md) uses that: it [leaves its slots in a file](bugs/1040-copy-put-back-file-by-file.md), and the next start puts them behind those of the copy.
 
 ## What is left
 A disk that is put back whole, while its node is stopped, has old marks too. Damage that takes both the end of the log and the newest slot still passes for a torn write.

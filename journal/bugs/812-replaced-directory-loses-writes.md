@@ -15,7 +15,7 @@ A node that finds a copy of its directory there adds [its marks](../marks.md) to
 |---|---|
 | A member whose hub writes for it | It may be counted for up to a second after the swap. Its next start treats the copy as an old disk, one of the f |
 | A node that is killed before it has looked | It has acknowledged nothing since the swap. The copy is then a disk that was put back while its node was stopped |
-| A running `rsync --delete` | It can erase the marks that were added |
+| A running `rsync --delete` | See [bug 1040](1040-copy-put-back-file-by-file.md) |
 
 **Test.** `a_lone_node_whose_directory_is_replaced_by_an_older_copy_neither_goes_on_nor_serves_that` in `crates/cli/tests/operate/disks.rs`, and `a_file_whose_whole_directory_was_replaced_is_not_written`, which no longer makes the check itself.
 

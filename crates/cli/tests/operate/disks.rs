@@ -6,6 +6,7 @@ use crate::support::{
 };
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
+use std::path::Path;
 
 fn cluster_on(disks: &VolatileDisks, nodes: usize) -> Cluster {
     let cluster = Cluster::not_yet();
@@ -177,6 +178,69 @@ fn a_lone_node_whose_directory_is_replaced_by_an_older_copy_neither_goes_on_nor_
     swap(&copy, &aside);
     cluster.run("cluster up");
     assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Borealis");
+}
+
+/// `put_back` gets the node's directory and an older copy, and stops the node.
+fn a_lone_node_refuses_a_copy(put_back: impl Fn(&Cluster, &Path, &Path)) {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy] = ["node-0", "copy"].map(|name| cluster.dir().join(name));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    copy_files(&path, &copy);
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    put_back(&cluster, &path, &copy);
+    cluster.run("cluster start --node 0");
+    eventually(|| {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        expect(status.contains("cannot be rebuilt"), || status.clone())
+    });
+}
+
+fn stop_by_a_write(cluster: &Cluster) {
+    assert!(cluster.redis::<()>(0, "SET berth:2 Corona").is_err());
+    cluster.run("cluster down");
+}
+
+fn stop_while_idle(cluster: &Cluster) {
+    cluster.run("cluster fault stop nodes:0-1");
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn an_older_copy_that_is_renamed_in_file_by_file_is_not_served() {
+    for stop in [stop_by_a_write, stop_while_idle] {
+        a_lone_node_refuses_a_copy(|cluster, path, copy| {
+            for entry in fs::read_dir(copy).unwrap().map(Result::unwrap) {
+                fs::rename(entry.path(), path.join(entry.file_name())).unwrap();
+            }
+            stop(cluster);
+        });
+    }
+}
+
+#[test]
+fn an_older_copy_that_follows_the_removal_of_a_running_nodes_directory_is_not_served() {
+    a_lone_node_refuses_a_copy(|cluster, path, copy| {
+        eventually(|| expect(fs::remove_dir_all(path).is_ok(), || "the node still makes files".to_owned()));
+        stop_by_a_write(cluster);
+        copy_files(copy, path);
+    });
+}
+
+#[test]
+fn an_older_copy_that_was_still_arriving_when_the_node_stopped_is_not_served() {
+    a_lone_node_refuses_a_copy(|cluster, path, copy| {
+        fs::rename(path, path.with_extension("aside")).unwrap();
+        fs::create_dir(path).unwrap();
+        fs::copy(copy.join("identity.toml"), path.join("identity.toml")).unwrap();
+        stop_by_a_write(cluster);
+        copy_files(copy, path);
+    });
 }
 
 #[test]

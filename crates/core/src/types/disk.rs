@@ -19,7 +19,7 @@ pub enum File {
     /// Belongs to `log`.
     Segment(u32),
     /// Belongs to `log`, which writes only its first [`OWN_MARKS_BYTES`]. A driver that finds its disk replaced by a
-    /// copy puts those behind the copy's own.
+    /// copy has its pages put behind the copy's own.
     Marks,
     /// No file, but the loans that this node has made. Its only operation is [`Op::Collect`], which waits for no disk.
     Lent,

@@ -1,7 +1,7 @@
 //! Operations on one file, done the plain and blocking way.
 
 use super::byte_locks::is_borrowed;
-use super::directory::SyncedLayout;
+use super::directory::{LOST, SyncedLayout};
 use super::extents::Extents;
 use super::loans::{self, Terms};
 use super::{Device, Directory};
@@ -48,7 +48,13 @@ pub(super) fn perform(
     hub: Option<&Socket>,
 ) -> io::Result<Vec<u8>> {
     let inode = directory.inode_of(file)?;
-    let deleted = || io::Error::other("it was deleted or replaced while the node ran");
+    let deleted = || {
+        // The whole directory may have made way for a copy.
+        directory.check_path();
+        directory.note_lost(file, inode.is_some());
+        directory.check_path();
+        io::Error::other(LOST)
+    };
     // It could still be read and written, but would be gone at the next start.
     if handle.as_ref().is_some_and(|handle| inode != Some(handle.inode)) {
         return Err(deleted());

@@ -7,6 +7,7 @@ mod device;
 mod directory;
 mod extents;
 mod file;
+mod handed_marks;
 mod loans;
 mod remnant;
 mod space;

@@ -26,7 +26,11 @@ impl Remnant {
     pub fn read(&self, file: File) -> Result<Vec<u8>, String> {
         let mut bytes = Vec::new();
         let read = self.directory.open(file, OFlags::RDONLY).and_then(|mut it| it.read_to_end(&mut bytes));
-        read.map(|_| bytes).map_err(|error| {
+        let read = read.and_then(|_| match file {
+            File::Marks => super::handed_marks::add_to(&mut bytes, &self.directory.path),
+            _ => Ok(()),
+        });
+        read.map(|()| bytes).map_err(|error| {
             format!(
                 "{}: {error}; copy what can be read, or leave it out",
                 self.directory.path_of(file).display()

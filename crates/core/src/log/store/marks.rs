@@ -58,8 +58,10 @@ impl LogMarks {
 }
 
 impl MarkFile {
-    pub fn new(cx: &mut Context, exists: bool) -> MarkFile {
-        let reading = exists.then(|| cx.disk(File::Marks, Op::Read { offset: 0, len: 2 * OWN_MARKS_BYTES }));
+    /// `len` is that of the file, if it exists.
+    pub fn new(cx: &mut Context, len: Option<u64>) -> MarkFile {
+        let len = len.map(|len| (len as usize).next_multiple_of(ALIGN).max(2 * OWN_MARKS_BYTES));
+        let reading = len.map(|len| cx.disk(File::Marks, Op::Read { offset: 0, len }));
         MarkFile { reading, ..MarkFile::default() }
     }
 
