@@ -15,10 +15,10 @@ A list of flawed kernels and options is only as good as our knowledge of them.
 | A file's length or blocks, or nobody can tell | `fsync`, `syncfs` twice, and `fdatasync` (`os/syncs.rs::sync_all`) |
 
 `syncfs` commits the whole journal, or without one writes every inode, and it may flush before those have landed. The last two calls flush, each in one of those cases.
-It also reports any file's failed write, however old. So if the first fails, the inode is touched and synced again, and the second decides. Our first attempt lacked that, and a node did not start again after a failed write.
+It also reports any file's failed write, however old. So if either fails, the inode is touched and synced again, and [that decides wherever it can](bugs/1043-strangers-bad-sector-stops-a-node.md). Our first attempt lacked that, and a node did not start again after a failed write.
 File systems that are neither ext4 nor an overlay are trusted to honour `fdatasync` and `fsync`.
 
-The table of mended kernels is gone, with the mode for kernels that skip inodes.
+The mode for kernels that skip inodes is gone. The table of mended kernels matters only after a failed `syncfs`.
 
 ## What it costs
 `syncfs` waits for every other program's writes to that file system. One process overwrote one page 73 times each way, on a virtual disk with ext4 without a journal, beside nine builds:

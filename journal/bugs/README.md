@@ -532,6 +532,8 @@ At e4d223f it was busy during the first two.
 | [1020](1020-finished-restore-is-called-unfinished.md) | A restore that has ended is called unfinished | fixed |
 | [1021](1021-tokens-of-an-aborted-restore.md) | Tokens of an aborted restore outlive `FLUSHALL`, and swallow writes | fixed |
 | [1022](1022-two-backups-pass-for-one.md) | Two backups pass for one, if their values carry their own CRC-32 | fixed |
+| [1040](1040-copy-put-back-file-by-file.md) | A lone node serves an older copy that was put back under it file by file | fixed |
+| [1043](1043-strangers-bad-sector-stops-a-node.md) | Another program's bad sector stops a sound node | fixed |
 | [1120](1120-a-checkpoint-for-new-members-fills-the-disks.md) | The checkpoint after a change of members fills the disks | fixed |
 | [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |

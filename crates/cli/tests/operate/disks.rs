@@ -1,8 +1,8 @@
 //! Disks that lose power, rot, or were written by another release.
 
 use crate::support::{
-    Bank, Cluster, Flushes, VolatileDisks, eventually, expect, feign_an_old_kernel, feign_calls, move_blocks,
-    refuse_fiemap, say_skipped,
+    Bank, Cluster, Flushes, VolatileDisks, eventually, expect, fail_syncfs, feign_an_old_kernel, feign_calls,
+    move_blocks, refuse_fiemap, say_skipped,
 };
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
@@ -52,6 +52,18 @@ fn bug_521_every_acknowledged_write_was_flushed_by_an_old_kernel_without_a_journ
         }
         bank.close_and_audit(&cluster, 0);
     }
+}
+
+#[test]
+fn another_programs_failed_writes_stop_no_node() {
+    let Some(mut disks) = VolatileDisks::new(1) else { return };
+    let cluster = cluster_on(&disks, 1);
+    cluster.run("cluster down");
+    fail_syncfs();
+    cluster.run("cluster up");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    power_cycle(&mut disks, &cluster);
+    assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Aurora");
 }
 
 #[test]

@@ -9,6 +9,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+/// The first release of each older series whose `fsync` never skips the inode, as with Linux's commit 1308255bbf84.
+const WRITES_INODES: [[u32; 3]; 4] = [[6, 6, 131], [6, 12, 80], [6, 18, 21], [6, 19, 11]];
+
 /// How to flush the device of one file system.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Syncs {
@@ -19,16 +22,14 @@ pub(crate) enum Syncs {
 
 impl Syncs {
     pub fn of(file: &File) -> Syncs {
-        match Syncs::without_journal(&rustix::system::uname().release().to_string_lossy()) {
+        match Syncs::without_journal(&kernel_release()) {
             Syncs::SkipFlushes if may_lack_journal(file) => Syncs::SkipFlushes,
             _ => Syncs::Sound,
         }
     }
 
     fn without_journal(release: &str) -> Syncs {
-        let mut numbers = release.split(|c: char| !c.is_ascii_digit()).map_while(|it| it.parse().ok());
-        let version: [u32; 2] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
-        if version >= [6, 5] { Syncs::Sound } else { Syncs::SkipFlushes }
+        if version(release) >= [6, 5, 0] { Syncs::Sound } else { Syncs::SkipFlushes }
     }
 
     /// Makes durable what was written over a file's durable bytes.
@@ -56,16 +57,39 @@ pub(crate) fn sync_all(file: &File) -> io::Result<()> {
     file.sync_all()?;
     if may_be_on_ext4(file) {
         // The first commits the whole journal, or without one writes the inode, but may flush before that has landed.
-        if syncfs(file).is_err() {
-            // The failed write may be any file's, and long past. If it was this inode's, it must fail again to count.
-            touch(file)?;
-            file.sync_all()?;
-        }
+        sync_file_system(file)?;
         // Without a journal the second always flushes. With one, `fdatasync` now has no commit to leave the flush to.
-        syncfs(file)?;
+        sync_file_system(file)?;
         file.sync_data()?;
     }
     Ok(())
+}
+
+/// `syncfs` reports any file's failed write, however old. If it was this inode's or the journal's, it fails again.
+fn sync_file_system(file: &File) -> io::Result<()> {
+    if syncfs(file).is_err() {
+        touch(file)?;
+        file.sync_all()?;
+        // Here `fsync` may have skipped the inode, so its success proves nothing.
+        if !always_writes_inodes(&kernel_release()) && may_lack_journal(file) {
+            syncfs(file)?;
+        }
+    }
+    Ok(())
+}
+
+fn kernel_release() -> String {
+    rustix::system::uname().release().to_string_lossy().into_owned()
+}
+
+fn version(release: &str) -> [u32; 3] {
+    let mut numbers = release.split(|c: char| !c.is_ascii_digit()).map_while(|it| it.parse().ok());
+    std::array::from_fn(|_| numbers.next().unwrap_or(0))
+}
+
+fn always_writes_inodes(release: &str) -> bool {
+    let version = version(release);
+    version >= [7, 0, 0] || WRITES_INODES.iter().any(|&first| version[..2] == first[..2] && version >= first)
 }
 
 /// Changes the file's inode, so that the next sync must write it.
@@ -107,7 +131,7 @@ mod tests {
     use rustix::fs::makedev;
 
     #[test]
-    fn only_a_kernel_that_is_known_to_be_mended_is_trusted() {
+    fn without_a_journal_only_linux_6_5_or_later_is_trusted_to_flush() {
         for (syncs, releases) in [
             (Syncs::Sound, ["7.0.0", "10.1.2-arch1", "6.18.21", "6.12.80+deb13-amd64"]),
             (Syncs::Sound, ["6.5.0", "6.18.20", "6.8.0-131-generic", "6.12.0-124.el10"]),
@@ -115,6 +139,18 @@ mod tests {
         ] {
             assert_eq!(releases.map(Syncs::without_journal), [syncs; 4]);
         }
+    }
+
+    #[test]
+    fn only_a_kernel_that_is_known_to_be_mended_is_trusted_to_write_inodes() {
+        assert_eq!(
+            ["7.0.0", "10.1.2-arch1", "6.18.21", "6.12.80+deb13-amd64"].map(always_writes_inodes),
+            [true; 4]
+        );
+        assert_eq!(
+            ["6.18.20", "6.8.0-131-generic", "6.1.170", "unheard-of-7"].map(always_writes_inodes),
+            [false; 4]
+        );
     }
 
     #[test]
