@@ -26,9 +26,10 @@ A rewrite frees nothing until it is over. Bugs [860](bugs/860-an-interrupted-rew
 ## What is left
 - A node whose disk is empty or far behind asks for too little at its start, and so do all if k falls because members are written off. The root then makes the upgrade wait for room, but the way back is shut.
 - An upgrade goes on if a write quorum has room. Any other member then fills its disk, and stops.
-- A checkpoint goes [in slices](bugs/1120-a-checkpoint-for-new-members-fills-the-disks.md) by the room on its home's own disk. Members with far less can still fill theirs.
+- A checkpoint goes [in slices](bugs/1120-a-checkpoint-for-new-members-fills-the-disks.md) by the room on its home's own disk, and [the least](bugs/1031-an-emptied-home-fills-the-other-disks.md) that was reported to the view's recovery. A member with far less that did not report it can still fill its disk.
 - Another program can take the space after the check. Nodes in separate containers on one file system do not see that they share it.
 
 ## What we got wrong
+- We assumed that the view after a refusal [keeps the old shards](bugs/1030-one-short-disk-stops-the-cluster-after-a-setting.md), and that a cold start [waits for a node that refuses](bugs/1036-even-upgrade-has-no-way-on-or-back.md). We had tested only removals, and an odd cluster.
 - We first allowed two pages for each epoch's padding. With the simulator's small segments that refused rewrites which fitted.
 - We meant to show the waste in a simulated cluster. Over 32 sizes of value, its records never fell as badly as on real disks. So the store is tested by itself.

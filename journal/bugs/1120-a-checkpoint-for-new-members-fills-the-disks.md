@@ -12,7 +12,7 @@
 
 To slice always would need no measurement. But each slice walks the whole table, which would slow every catching up.
 
-**Elsewhere.** The checkpoint for a member that catches up has the same target, and is sliced too. A home does not know the other members' room. If it has far more than they, as a joiner may, they can still fill their disks. That needs the least room passed along with the hubs' counts, which was not built.
+**Elsewhere.** The checkpoint for a member that catches up has the same target, and is sliced too. A home did not know the other members' room: [1031](1031-an-emptied-home-fills-the-other-disks.md).
 
 **Test.** `bug_1120_the_data_is_coded_for_new_members_with_no_room_for_a_whole_copy`.
 

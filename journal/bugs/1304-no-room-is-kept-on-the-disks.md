@@ -4,7 +4,7 @@
 
 **Found by.** The author of [the checks of room](../room.md), by reading.
 
-**How it shows.** Ordinary writes and restores are taken until the disks are full. Equal disks fill together, and all their nodes stop. A rewrite can end so too, if another program takes the space after the check, or if nodes in separate containers each counted the same space.
+**How it shows.** Ordinary writes and restores are taken until the disks are full. Equal disks fill together, and all their nodes stop. A rewrite can end so too, if another program takes the space after the check, or if nodes in separate containers each counted the same space. So can a checkpoint, on a disk with far less room than its home's, unless the view began with that member's restart or with a change of members. And a rewrite does not wait for every report, so a short member that reports late fills its disk.
 
 **Cause.** Room is measured only before a rewrite or a checkpoint, and never reserved.
 

@@ -532,6 +532,9 @@ At e4d223f it was busy during the first two.
 | [1020](1020-finished-restore-is-called-unfinished.md) | A restore that has ended is called unfinished | fixed |
 | [1021](1021-tokens-of-an-aborted-restore.md) | Tokens of an aborted restore outlive `FLUSHALL`, and swallow writes | fixed |
 | [1022](1022-two-backups-pass-for-one.md) | Two backups pass for one, if their values carry their own CRC-32 | fixed |
+| [1030](1030-one-short-disk-stops-the-cluster-after-a-setting.md) | One short disk stops the cluster, after a setting changes the number of shards | fixed |
+| [1031](1031-an-emptied-home-fills-the-other-disks.md) | An emptied node that becomes the home fills all other disks | fixed |
+| [1036](1036-even-upgrade-has-no-way-on-or-back.md) | One short disk leaves an even cluster's upgrade with no service and no way back | fixed |
 | [1040](1040-copy-put-back-file-by-file.md) | A lone node serves an older copy that was put back under it file by file | fixed |
 | [1043](1043-strangers-bad-sector-stops-a-node.md) | Another program's bad sector stops a sound node | fixed |
 | [1120](1120-a-checkpoint-for-new-members-fills-the-disks.md) | The checkpoint after a change of members fills the disks | fixed |
@@ -570,7 +573,7 @@ At e4d223f it was busy during the first two.
 | [1300](1300-damage-to-the-logs-end-passes-for-torn.md) | Some damage to the log's end still passes for a torn write | open |
 | [1301](1301-old-logs-have-no-addresses.md) | In a log of formats 26 to 29, a neighbour's record still passes every check | open |
 | [1302](1302-pair-refuses-for-an-unacknowledged-write.md) | A pair refuses to serve for a damaged write that was never acknowledged | open |
-| [1303](1303-checkpoint-fills-the-smaller-disks.md) | The checkpoint after a change of members fills disks that have less room than its home's | open |
+| [1303](1303-checkpoint-fills-the-smaller-disks.md) | The checkpoint after a change of members fills disks that have less room than its home's | fixed |
 | [1304](1304-no-room-is-kept-on-the-disks.md) | No room is kept on the disks, so writes can stop every node | open |
 | [1305](1305-upgrade-misjudges-a-nodes-room.md) | An upgrade misjudges the room that a node needs | open |
 | [1306](1306-salvage-misses-a-trimmed-branch.md) | A salvage misses a branch that the history no longer records | open |

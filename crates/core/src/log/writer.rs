@@ -122,6 +122,12 @@ impl LogWriter {
         from: NodeId,
         message: LogMessage,
     ) {
+        // A report that is too late for the root's plan is in time for a checkpoint.
+        if let LogMessage::Hub(ToFanout::Report(report)) = &message
+            && let Some(room) = report.room
+        {
+            self.fanout.note_room(cx, room);
+        }
         match (message, &mut self.phase) {
             (LogMessage::Closed { epoch, writes }, phase) if view.is_hub(from) => {
                 if from == cx.me {

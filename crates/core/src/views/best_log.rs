@@ -120,8 +120,10 @@ pub(super) fn objection(
     let awaited = missing.iter().filter(|node| !written_off.contains(node)).count();
     let members = best.needed.len();
     let is_minority = best.log.group_number > 0 && missing.len() <= largest_minority(members);
+    // A member that has refused an upgrade needs the old release, which cannot open the others' disks once they have started.
+    let may_leave_out = best.is_settled(here) && !best.log.state.awaits_upgrade();
     let can_spare =
-        is_minority && (awaited == 0 || best.is_settled(here) && has_heard_enough(members, awaited, members));
+        is_minority && (awaited == 0 || may_leave_out && has_heard_enough(members, awaited, members));
     if !missing.is_empty() && !can_spare {
         let restarted =
             here.values().filter(|presence| !best.log.state.voter_config.contains(presence.voter_id)).count();

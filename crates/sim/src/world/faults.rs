@@ -46,6 +46,11 @@ impl<B: Body> World<B> {
         self.setup.prefer_roles.insert(id);
     }
 
+    /// Each node has this setting from its next start on.
+    pub fn set_widest_rtt(&mut self, span: Duration) {
+        self.setup.settings.timing.widest_rtt = span;
+    }
+
     /// Starts a node on whatever its disk holds, unless it is up.
     pub fn start(&mut self, id: NodeId) {
         if self.is_up(id) {

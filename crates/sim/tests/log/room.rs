@@ -11,17 +11,24 @@ const COPY: u64 = OBJECTS as u64 * VALUE_BYTES;
 const SEGMENT: u64 = 128 << 10;
 const STAYERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
-/// Five members are told to become fewer. Three take a rewrite, and four a checkpoint. Returns what the first disk held.
-fn shrinking(members: u16, free_bytes: [u64; 3]) -> (Story, u64) {
-    let mut story = Story::with(Setup::new(5).with(|settings| settings.limits.segment_bytes = SEGMENT));
+fn filled(setup: Setup) -> Story {
+    let mut story = Story::with(setup.with(|settings| settings.limits.segment_bytes = SEGMENT));
     for n in 0..OBJECTS {
         story.commit(NodeId(0), txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
     }
     story.run_for(ms(1000));
-    for (node, free) in STAYERS.into_iter().zip(free_bytes) {
-        let capacity = story.disk_bytes(node) + free;
-        story.set_disk_capacity(node, Some(capacity));
-    }
+    story
+}
+
+fn leave_free(story: &mut Story, node: NodeId, bytes: u64) {
+    let capacity = story.disk_bytes(node) + bytes;
+    story.set_disk_capacity(node, Some(capacity));
+}
+
+/// Five members are told to become fewer. Three take a rewrite, and four a checkpoint. Returns what the first disk held.
+fn shrinking(members: u16, free_bytes: [u64; 3]) -> (Story, u64) {
+    let mut story = filled(Setup::new(5));
+    STAYERS.into_iter().zip(free_bytes).for_each(|(node, free)| leave_free(&mut story, node, free));
     let (leader, held) = (story.leader().expect("there is a leader"), story.disk_bytes(STAYERS[0]));
     story.command(leader, Command::Remove((members..5).map(NodeId).collect()));
     (story, held)
@@ -73,14 +80,18 @@ fn bug_861_a_rewrite_that_cannot_fit_waits_for_room_while_the_old_members_serve(
 #[test]
 fn bug_1120_the_data_is_coded_for_new_members_with_no_room_for_a_whole_copy() {
     let (mut story, _) = shrinking(4, [COPY / 3; 3]);
+    ends_coded_for_four(&mut story);
+}
+
+fn ends_coded_for_four(story: &mut Story) {
     story.run_until("the whole log is coded for four", |story| {
         assert!(STAYERS.iter().all(|&node| story.is_up(node)), "a disk has filled");
         let is_done =
             |&node: &NodeId| story.serves_newest(node) && status(story, node).earlier_members.is_empty();
         story.view().members.len() == 4 && STAYERS.iter().all(is_done)
     });
-    await_members(&mut story, 4);
-    power_cycle(&mut story);
+    await_members(story, 4);
+    power_cycle(story);
     (0..OBJECTS).for_each(|n| story.expect(&format!("stack{n}"), n + 1));
 }
 
@@ -91,11 +102,12 @@ fn expect_no_disk_to_fill(story: &mut Story, span: std::time::Duration) {
 }
 
 #[test]
-fn a_checkpoint_fills_no_disk_that_has_less_room_than_its_homes() {
+fn bug_1303_a_checkpoint_fills_no_disk_that_has_less_room_than_its_homes() {
     let (mut story, _) = shrinking(4, [COPY / 3; 3]);
     let home = story.view().shards[0].home;
     story.set_disk_capacity(home, None);
-    expect_failure(1303, "has filled", || expect_no_disk_to_fill(&mut story, ms(60_000)));
+    expect_no_disk_to_fill(&mut story, ms(60_000));
+    ends_coded_for_four(&mut story);
 }
 
 #[test]
@@ -108,4 +120,39 @@ fn writes_that_do_not_fit_on_the_disks_stop_no_node() {
             expect_no_disk_to_fill(&mut story, ms(50));
         }
     });
+}
+
+#[test]
+fn bug_1030_the_old_shards_serve_if_one_member_has_no_room_for_those_of_a_new_setting() {
+    let mut story = filled(Setup::new(5).spread(3, 1));
+    leave_free(&mut story, NodeId(4), COPY / 2);
+    story.set_widest_rtt(ms(10));
+    for shards in [1, 3] {
+        power_cycle(&mut story);
+        story.commit(NodeId(0), txn().add("tugs", 1));
+        story.run_for(ms(60_000));
+        let view = story.view().id;
+        story.run_for(ms(60_000));
+        assert_eq!((story.view().id, story.view().shards.len()), (view, shards));
+        (0..OBJECTS).for_each(|n| story.expect(&format!("stack{n}"), n + 1));
+        story.set_disk_capacity(NodeId(4), None);
+    }
+}
+
+#[test]
+fn bug_1031_a_home_on_an_empty_disk_does_not_fill_the_others() {
+    let mut story = filled(Setup::new(3));
+    power_cycle(&mut story);
+    let home = story.view().shards[0].home;
+    STAYERS.into_iter().filter(|&node| node != home).for_each(|node| leave_free(&mut story, node, COPY / 2));
+    cut_all_power(&mut story);
+    story.wipe(home);
+    start_all(&mut story);
+    story.run_until("all have caught up", |story| {
+        assert!(STAYERS.iter().all(|&node| story.is_up(node)), "a disk has filled");
+        STAYERS.iter().all(|&node| story.serves_newest(node) && status(story, node).caught_up)
+    });
+    assert_eq!(story.view().shards[0].home, home);
+    power_cycle(&mut story);
+    ends_with_three_sound_members(&mut story);
 }

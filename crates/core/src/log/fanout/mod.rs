@@ -157,6 +157,13 @@ impl Fanout {
         }
     }
 
+    pub fn note_room(&mut self, cx: &Context, bytes: u64) {
+        let room_log2 = bytes.max(1).ilog2() as u8;
+        if self.state.room_log2.is_none_or(|least| room_log2 < least) {
+            (self.state.room_log2, self.tell_at) = (Some(room_log2), self.tell_at.min(cx.now + linger(cx)));
+        }
+    }
+
     /// How many members answer and how many must, if too few do.
     pub fn shortfall(&self) -> Option<(usize, usize)> {
         let answering = usize::from(self.quorum.cluster.answering);

@@ -76,6 +76,7 @@ impl Quorum {
                 lending: all.lending.saturating_add(cell.lending),
                 needy: all.needy.saturating_add(cell.needy),
                 needs: all.needs.max(cell.needs),
+                room_log2: all.room_log2.into_iter().chain(cell.room_log2).min(),
                 memory: all.memory.and(cell.memory),
             });
         }

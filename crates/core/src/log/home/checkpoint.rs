@@ -7,6 +7,7 @@
 //! The table lags the log: other hubs may have written or deleted an object in epochs that this home has not
 //! applied yet. So an entry from a table as of epoch s belongs to the start of s + 1, wherever it is stored.
 
+use super::slice::Slice;
 use crate::context::Context;
 use crate::log::batch_bytes;
 use crate::log::block::weight;
@@ -63,7 +64,9 @@ pub(in crate::log) struct TrimTarget {
     /// Once the log is trimmed to this epoch, all members are caught up, and all of it is coded for them.
     needed: Epoch,
     /// A log start, and how far toward `needed` the next checkpoint may go from there, if disk space is short.
-    slice: Option<(Epoch, Option<Epoch>)>,
+    slice: Option<(Epoch, Option<Slice>)>,
+    /// The size of the home's log as the view began, when the members reported their room.
+    first_log_bytes: Option<u64>,
     /// Whether so many are not caught up that a few more failures would stop the cluster.
     urgent: bool,
 }
@@ -91,8 +94,10 @@ impl Checkpointer {
         if !replica.is_complete() {
             return Vec::new();
         }
+        let slice = trim.slice.and_then(|(_, slice)| slice).filter(|_| self.checkpoint.is_none());
+        let end = slice.and_then(|slice| slice.end(replica, self.log_start));
+        let needed = end.map_or(trim.needed, |end| end.min(trim.needed));
         // An entry that belongs to an epoch before the target would be trimmed with it.
-        let needed = trim.slice.and_then(|(_, end)| end).map_or(trim.needed, |end| end.min(trim.needed));
         let targets = [trim.target, needed].into_iter().filter(|&target| target <= replica.through.next());
         if let Some(target) = targets.max().filter(|&target| target > self.log_start) {
             self.checkpoint.get_or_insert_with(|| Checkpoint::to(target));
@@ -169,10 +174,14 @@ impl TrimTarget {
         self.needed = cluster.needs.unwrap_or_default().max(self.members_since);
         self.urgent = 4 * usize::from(cluster.needy) >= view.f();
         let log_start = store.synced_progress().log_start;
+        let grown = store.log_bytes().saturating_sub(*self.first_log_bytes.get_or_insert(store.log_bytes()));
         if self.needed <= log_start {
             self.slice = None;
         } else if self.slice.is_none_or(|(from, _)| from != log_start) {
-            self.slice = Some((log_start, store.furthest_trim(cx, table_bytes / view.k as u64)));
+            let share = table_bytes / view.k as u64;
+            let reported = cluster.room_log2.and_then(|log2| 1u64.checked_shl(log2.into()));
+            let least_room = reported.map(|room| room.saturating_sub(grown));
+            self.slice = Some((log_start, Slice::measure(cx, store, least_room, share)));
         }
         if self.excess > 0.0 && self.chosen_at != Some(log_start) {
             self.chosen_at = Some(log_start);

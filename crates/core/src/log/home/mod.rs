@@ -6,6 +6,7 @@
 //! Invariant: no epoch is durable that is [`LONGEST_LEAD`] or more ahead of the next that some home must merge.
 
 pub(crate) mod checkpoint;
+mod slice;
 
 use super::fanout::Fanout;
 use super::replica::{Replica, Replicas};

@@ -5,7 +5,6 @@
 use super::FragmentStore;
 use super::record::Key;
 use crate::context::Context;
-use crate::types::Epoch;
 use crate::types::recovery_point::{History, Progress, ViewTag};
 use std::collections::BTreeSet;
 
@@ -21,11 +20,9 @@ impl FragmentStore {
         self.room_beside(cx, |key| !is_dead(key, history, current, self.progress()))
     }
 
-    /// The furthest that one checkpoint should move the log's start, if there is no room for a whole copy of `share` bytes. It
-    /// may take a third of the room: in a live view as much again may go unused in segments, and transactions write too.
-    pub fn furthest_trim(&self, cx: &Context, share: u64) -> Option<Epoch> {
-        let slice = self.room_beside(cx, |_| true) / 3;
-        (slice < share.min(self.log_bytes)).then(|| self.log_start_to_free(slice.max(1)))
+    /// How many more bytes it can store.
+    pub fn room_left(&self, cx: &Context) -> u64 {
+        self.room_beside(cx, |_| true)
     }
 
     fn room_beside(&self, cx: &Context, is_kept: impl Fn(Key) -> bool) -> u64 {
@@ -46,7 +43,7 @@ fn is_dead((tag, epoch): Key, history: &History, current: ViewTag, on_disk: Prog
 mod tests {
     use super::*;
     use crate::types::settings::Settings;
-    use crate::types::{Incarnation, NodeId, Time, ViewId};
+    use crate::types::{Epoch, Incarnation, NodeId, Time, ViewId};
     use std::sync::Arc;
 
     const SEGMENT: u64 = 256 << 10;

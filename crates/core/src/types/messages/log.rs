@@ -110,6 +110,8 @@ pub(crate) struct CellState {
     /// How many of those wait to be caught up, and the log start that would make them all so.
     pub needy: u16,
     pub needs: Option<Epoch>,
+    /// The binary logarithm of the least disk space that any has reported in this view. Every count carries it, so it is short.
+    pub room_log2: Option<u8>,
     /// The hub's, as a home.
     pub memory: Memory,
 }
@@ -216,7 +218,7 @@ pub(crate) struct RecoveryReport {
     pub runs: Vec<Span>,
     /// The shards of which it has a table, each as of some epoch.
     pub tables: Vec<(usize, Epoch)>,
-    /// How many bytes of this view it can store. It says so only if the view may log the state afresh.
+    /// How many bytes of this view it can store. It says so only if the view may log the state afresh, or it is not caught up.
     pub room: Option<u64>,
 }
 

@@ -6,7 +6,7 @@ use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::quorum::is_first_disk;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Placement, View};
-use crate::types::{Incarnation, NodeId, Value, ViewId};
+use crate::types::{Format, Incarnation, NodeId, Value, ViewId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -116,10 +116,24 @@ impl ClusterState {
         self.newest.as_ref().map(|newest| &newest.placement)
     }
 
+    fn last_recovery_point(&self) -> Option<&RecoveryPoint> {
+        let newest = self.newest.as_ref().and_then(|newest| newest.recovery_point.as_ref());
+        newest.or(self.recovery_point_before.as_ref())
+    }
+
     /// How many the last recovery point has.
     pub fn shards(&self) -> Option<usize> {
-        let newest = self.newest.as_ref().and_then(|newest| newest.recovery_point.as_ref());
-        Some(newest.or(self.recovery_point_before.as_ref())?.history.shards)
+        Some(self.last_recovery_point()?.history.shards)
+    }
+
+    /// Whether the newest view has yet to log the state in its own number of shards.
+    pub fn changes_shards(&self) -> bool {
+        self.placement().zip(self.shards()).is_some_and(|(view, shards)| view.shards.len() != shards)
+    }
+
+    /// Whether the state has yet to be logged in the newest format.
+    pub fn awaits_upgrade(&self) -> bool {
+        self.last_recovery_point().is_some_and(|point| point.history.format != Format::NEWEST)
     }
 
     /// How many views have tried to recover from the same recovery point, the newest included.

@@ -58,6 +58,8 @@ pub(super) struct ViewChanger {
     joiners_since: Option<Time>,
     /// Until then the membership stays as it is.
     change_paused_until: Time,
+    /// Whether a view has found no room to log the state in another number of shards.
+    keeps_shards: bool,
 }
 
 impl ViewChanger {
@@ -274,7 +276,7 @@ impl ViewChanger {
             Some(Reason::DeadLinks)
         } else if self.lacks_room() && members != state.members() {
             Some(Reason::Membership)
-        } else if self.lacks_room() && had_its_chance {
+        } else if self.lacks_room() && (had_its_chance || state.changes_shards()) {
             // Nobody is to blame, and a fallback's smaller k would need more room still. The next view keeps the old shards.
             Some(Reason::Improvement)
         } else if self.complaints.values().flatten().any(ends_view) {
@@ -408,6 +410,7 @@ impl ViewChanger {
         if self.change_fails(reason, state, detector) {
             self.change_paused_until = cx.now + CHANGE_PAUSE * cx.timeouts.calm;
         }
+        self.keeps_shards |= self.lacks_room() && state.changes_shards();
         let members = self.next_members(cx, state, detector);
         let placement = self.draft(cx, state, &members, detector, reason)?;
         assert!(placement.fits(&members), "assigned an unsound view: {placement:?}");
@@ -472,6 +475,9 @@ impl ViewChanger {
             leader: cx.node.me,
             last: state.last_placement(),
             shards: state.shards().filter(|_| reason != Reason::ColdStart),
+            fixed_shards: state
+                .shards()
+                .filter(|_| self.keeps_shards && members.len() == state.members().len()),
             cell_size: settings.cell_size,
             widest_rtt: settings.timing.widest_rtt,
             max_k: [settings.max_k, self.fallback.max_k(storing)].into_iter().flatten().min(),

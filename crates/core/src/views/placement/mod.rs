@@ -33,6 +33,8 @@ pub(super) struct PlacementInput<'a> {
     pub last: Option<&'a Placement>,
     /// How many shards the log has, if keeping them would spare a pause.
     pub shards: Option<usize>,
+    /// The same, if there is no room for any other number.
+    pub fixed_shards: Option<usize>,
     pub cell_size: Option<usize>,
     pub widest_rtt: Duration,
     pub max_k: Option<usize>,
@@ -191,7 +193,7 @@ impl<'a> Assigner<'a> {
 
     /// Each shard's home and standby, as far as they survive. A standby whose home is gone takes its place.
     fn inherit_shards(&mut self) -> (Vec<Option<NodeId>>, Vec<Option<NodeId>>) {
-        let count = shard_count(self.group_roles.len(), self.table.shards);
+        let count = self.table.fixed_shards.unwrap_or(shard_count(self.group_roles.len(), self.table.shards));
         let Some(last) = self.table.last.filter(|last| last.shards.len() == count) else {
             return (vec![None; count], vec![None; count]);
         };

@@ -15,7 +15,7 @@ use crate::types::recovery_point::{History, RecoveryPoint, ViewTag};
 use crate::types::settings::Settings;
 use crate::types::trouble::{Halt, Trouble};
 use crate::types::view::View;
-use crate::types::{Effect, Epoch, Incarnation, NodeId, Time, ViewId};
+use crate::types::{Effect, Epoch, Format, Incarnation, NodeId, Time, ViewId};
 use crate::views::{LogCondition, ViewEvent, Views};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -50,6 +50,8 @@ pub struct Machine {
     pub paused_until: Time,
     /// Real time spent in the control plane.
     pub busy: Duration,
+    /// Of the recovery points that its next process proposes.
+    pub format: Format,
     process: Option<Process>,
 }
 
@@ -61,6 +63,7 @@ struct Process {
     writing: Option<(File, Vec<u8>)>,
     /// The newest view that anybody had entered when this process started.
     floor: ViewId,
+    format: Format,
 }
 
 enum Happening {
@@ -97,6 +100,7 @@ impl Cluster {
                 disk: Disk::new(),
                 paused_until: Time(0),
                 busy: Duration::ZERO,
+                format: Format::NEWEST,
                 process: None,
             }
         };
@@ -139,8 +143,15 @@ impl Cluster {
         let files: Vec<_> = machine.disk.iter().map(|(&file, data)| (file, data.len() as u64)).collect();
         let mut node_cx = Context::new(self.now, machine.settings.clone(), incarnation, seed);
         let views = Views::new(&mut node_cx, &files);
-        machine.process =
-            Some(Process { node_cx, views, wake: Time::NEVER, view: None, writing: None, floor });
+        machine.process = Some(Process {
+            node_cx,
+            views,
+            wake: Time::NEVER,
+            view: None,
+            writing: None,
+            floor,
+            format: machine.format,
+        });
         machine.paused_until = self.now;
         self.poll(node);
     }
@@ -435,7 +446,10 @@ impl Process {
             let recovery_point = RecoveryPoint {
                 members: view.members.clone(),
                 first_epoch: Epoch(view.id.0),
-                history: History::begun_by(ViewTag::of(&view), view.shards.len(), view.k),
+                history: History {
+                    format: self.format,
+                    ..History::begun_by(ViewTag::of(&view), view.shards.len(), view.k)
+                },
             };
             self.views.propose_recovery_point(&mut self.node_cx, view.id, recovery_point);
         }

@@ -176,3 +176,23 @@ fn a_node_that_was_forced_to_start_alone_lends_the_rest_no_vote() {
         assert!(disks(&cluster)[1..] == before[1..]);
     }
 }
+
+#[test]
+fn bug_1036_an_even_cluster_upgrades_without_a_member_only_if_that_is_written_off() {
+    let mut cluster = Cluster::serving(6, 1, 1);
+    let start_in = |cluster: &mut Cluster, format, nodes| {
+        (0..6).for_each(|node| cluster.kill(node));
+        cluster.machines.iter_mut().for_each(|machine| machine.format = format);
+        (0..nodes).for_each(|node| cluster.start(node));
+    };
+    start_in(&mut cluster, Format(29), 6);
+    cluster.settle(ms(3000));
+    cluster.run(ms(1000));
+    start_in(&mut cluster, Format::NEWEST, 5);
+    let before = disks(&cluster);
+    cluster.run(ms(60_000));
+    assert!(disks(&cluster) == before, "the way back is shut");
+    assert_eq!(cluster.awaited(2), [5]);
+    cluster.command(0, Command::WriteOff(vec![NodeId(5)]));
+    cluster.settle(ms(9000));
+}

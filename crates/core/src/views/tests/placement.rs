@@ -30,6 +30,7 @@ fn assign_apart(
     let eligible: std::collections::BTreeMap<_, _> = up.map(|member| (member.id, Incarnation(1))).collect();
     let assigned = assign(&PlacementInput {
         shards: None,
+        fixed_shards: None,
         id: ViewId(1),
         members,
         eligible: &eligible,

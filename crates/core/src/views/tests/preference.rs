@@ -25,6 +25,7 @@ impl Cluster {
         let eligible = BTreeMap::from_iter(up.map(|member| (member.id, Incarnation(1))));
         let assigned = assign(&PlacementInput {
             shards: None,
+            fixed_shards: None,
             id: ViewId(1),
             members: &self.members,
             eligible: &eligible,
