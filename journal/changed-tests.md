@@ -393,3 +393,7 @@ It finished each handshake with a `PING`, one of them on the cut-off node, which
 ## With the choice among declared types
 - `a_string_of_another_kind_does_not_hide_an_upgrade` and `test_an_exact_fit_comes_before_added_fields_and_those_before_an_unchecked_read` each asserted once that the present type wins a tie, which is [bug 846](bugs/846-omitted-default-hides-an-upgrade.md). Each now asserts the value where the types agree, and the refusal where they do not.
 - The test of a time in a repeated hour asserted [bug 848](bugs/848-time-in-a-repeated-hour.md). It now asserts the refusal, and that both offsets are stored if they are fixed ones.
+
+## With a leader's twin
+Seed 281 of `--stand-ins` failed once records had new sizes. A frozen leader woke in view 7, and for a quarter of a second still called a node sound that followed its stand-in, in view 13. The judge told whom a node follows by the id alone, as in seed 26002995.
+A leader whose twin is alive is now not held to followers that are in a later view than its own. All others count as before.

@@ -208,7 +208,7 @@ Each of the seven kinds of random run had an equal share. Of 31,575 seeds at 328
 | 23026518, `--waiting` | An `add` from 3 nodes to 4, through a window of 2,848 bytes. The copy of a table and the new log made steady progress. At 0122f20 the check gives up after 12 s, when the view is live but no client has its answer yet | It looks like the same mistake. We did not run it on past the check, and it still fails |
 | 26010793, `--stand-ins` | No request was lost. The one open transaction had a body that works for twice the time limit of 4.98 s. Half way through it asked for a second object, and began again, since the first had changed. It got `TimeLimit` 0.34 s after the check gave up. With 5 s more for that check, the run passes to its end | The judge's mistake: the time limit is for each run, and the check counts the time in which a body works as a standstill. The judge is unchanged, so this seed still fails |
 | 26026728, `--waiting` | The same, under `naive`, on a node with one thread. A body began again three times, each after 17 s of its 21, and two others waited for the thread. It got `TimeLimit` 4.2 s after the check gave up. With a longer wait, the run passes to its end | The same, and it still fails |
-| 26002995, `--stand-ins` | A leader was frozen. Its stand-in led a cold start with both other nodes, which had restarted. The old process woke, got no answer to its heartbeats, and still listed as sound the two processes that it had known. It committed nothing, and stopped itself as replaced 0.77 s after it first woke. With that process excused from this claim, the run passes to its end | The judge's mistake, like 22015816. It holds a leader to what its followers are, but tells whom they follow by the node's id, and these followed the other twin. The judge is unchanged, so this seed still fails |
+| 26002995, `--stand-ins` | A leader was frozen. Its stand-in led a cold start with both other nodes, which had restarted. The old process woke, got no answer to its heartbeats, and still listed as sound the two processes that it had known. It committed nothing, and stopped itself as replaced 0.77 s after it first woke. With that process excused from this claim, the run passes to its end | The judge's mistake, like 22015816. It holds a leader to what its followers are, but tells whom they follow by the node's id, and these followed the other twin. The judge has since [been changed](changed-tests.md#with-a-leaders-twin) |
 | 26019984, `--hung-disks` | Nothing committed for 60 s, and the check gave up after 47. One page of a scan, of over 840 kB, was crossing the link between the two hubs at 18 kB a second, through a window of 2,163 bytes. Commits waited behind it. With a longer wait, the run passes to its end | The judge's mistake: it allows time for [a large record](bugs/254-large-record-is-called-a-standstill.md), but not for a page, which may hold 1 MiB whatever the window. A real node's window is 16 MiB. The judge is unchanged, so this seed still fails |
 | 26024065, `--waiting` | All three nodes lost power, and one came back with an old disk. Through a window of 3,276 bytes the rebuild took over 300 s, and tables of megabytes were still being copied when the check gave up, after 534 s. The cluster settled after 994 s, and the run passes to its end | The judge's mistake, like 24008142: `settle` sees progress only in answers to clients, and not in a recovery. The judge is unchanged, so this seed still fails |
 | 26046857, `--waiting` | Nothing committed for 12.2 s, and the check gave up after 11.3. In a run that adds and removes nodes, a new view had its tables, of 550 kB, after 1.1 s. Its first fragments then crossed the links to one hub at a steady 100 kB a second, through a window of 2,935 bytes. With a longer wait, the run passes to its end | The judge's mistake, like 24008142: it allows for 120 windows, and one link carried 367. The judge is unchanged, so this seed still fails |

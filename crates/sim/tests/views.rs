@@ -293,3 +293,21 @@ fn after_a_view_change_the_oldest_transactions_go_first_and_a_slow_one_holds_nob
     }));
     assert!(ends.is_sorted() && ends[19] - ends[0] > ms(20), "they went all at once: {ends:?}");
 }
+
+#[test]
+fn a_follower_learns_that_its_clock_stood_still_however_often_the_leader_has_stalled() {
+    let mut story = Story::new(5);
+    let (leader, follower) = (story.leader().unwrap(), story.plain_members()[0]);
+    for _ in 0..40 {
+        story.pause(leader);
+        story.run_for(ms(200));
+        story.resume(leader);
+        story.run_for(ms(200));
+    }
+    assert_eq!((story.leader(), story.node(follower).unwrap().absences()), (Some(leader), 0));
+    story.pause(follower);
+    story.run_for(ms(2000));
+    story.jump_clock(follower, -2_000_000);
+    story.resume(follower);
+    story.run_until("it knows that it was away", |story| story.node(follower).unwrap().absences() > 0);
+}

@@ -81,7 +81,7 @@ impl Harbor {
         let (from, mut last) = (if may_write { i64::MIN } else { LONG_PAST + 1 }, Vec::new());
         loop {
             let page = self.page(Scan::Ended { from, before: time }, SNAPSHOT_PAGE, Listing::Stored)?;
-            // Those that are spoiled may come again.
+            // Only a page with nothing new shows the end: those that are spoiled may come again.
             if page.objects == last {
                 return Ok(time);
             }
@@ -99,9 +99,6 @@ impl Harbor {
                     .run(move |tx| Ok(vec![tx.expire_all(&batch)?; batch.len()]))
             })?;
             time = times.into_iter().fold(time, i64::min);
-            if page.cursor.is_none() {
-                return Ok(time);
-            }
             last = page.objects;
         }
     }

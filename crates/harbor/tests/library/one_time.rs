@@ -210,6 +210,22 @@ fn a_viewers_snapshot_lists_no_expired_key() {
     assert_eq!(Vec::from_iter(viewer.snapshot().flat_map(Result::unwrap).map(|entry| entry.key)), [b"berth"]);
 }
 
+#[test]
+fn keys_that_expire_together_are_in_no_listing_though_they_fill_many_pages() {
+    let cluster = cluster();
+    let node = &cluster.nodes[0];
+    let envelope = Envelope { expires: Some(1000), ..Envelope::default() };
+    for (keys, bytes) in [(9000, 1), (50, 100_000)] {
+        let value = vec![0; bytes];
+        let keys = Vec::from_iter((0..keys).map(|key: u32| key.to_string()));
+        let transaction = node.transaction().writes(&keys);
+        transaction
+            .run(move |tx| keys.iter().try_for_each(|key| tx.set_stored(key, Some((envelope, &value)))))
+            .unwrap();
+        assert_eq!(node.snapshot().flat_map(Result::unwrap).count(), 0);
+    }
+}
+
 /// Each write makes a key that expires a millisecond later, so some have always just expired.
 #[test]
 fn listings_of_a_busy_cache_answer_with_the_state_of_one_time() {

@@ -88,6 +88,19 @@ fn a_refused_block_stays_guarded_if_it_is_sent_again_or_worked_out_anew() {
     }
 }
 
+#[test]
+fn nothing_that_was_sent_behind_a_refused_block_takes_its_guard_away() {
+    let cluster = Cluster::start(1);
+    for behind in ["MULTI; INCR audit; EXEC", "WATCH crane", "UNWATCH", "MULTI; DISCARD"] {
+        let (mut session, refuses) = fickle_session(&cluster);
+        say(&mut session, "WATCH berth");
+        refuses.store(true, SeqCst);
+        assert!(say(&mut session, &format!("MULTI; SET berth 9; EXEC; {behind}")).contains("-TRYAGAIN "));
+        cluster.client(0).ask("INCR berth");
+        assert_eq!(say(&mut session, "MULTI; SET berth 9; EXEC"), "+OK +QUEUED *-1 ", "after {behind}");
+    }
+}
+
 /// The outage ends in the middle of a request.
 #[test]
 fn a_refusal_covers_the_rest_of_a_pipeline_that_is_still_on_its_way() {

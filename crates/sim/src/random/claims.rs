@@ -63,7 +63,12 @@ impl Claims {
                 check_answers(node, status);
                 let lacks_majority = is_cut_off && node.view().is_some_and(|view| is_minority(view));
                 let is_behind = |other: &&NodeId| {
-                    let follows = |other: &Status| other.views.admitted && other.views.leader == Some(id);
+                    // One that is in a view of which this process knows nothing follows its twin.
+                    let follows_twin =
+                        |other: &Status| world.twin_is_alive(id) && other.views.view > status.views.view;
+                    let follows = |other: &Status| {
+                        other.views.admitted && other.views.leader == Some(id) && !follows_twin(other)
+                    };
                     // A frozen twin that wakes still follows its old leader, which cannot know if it is cut off.
                     let has_woken = world.started_at(**other) < world.last_started_at(**other);
                     let is_out_of_sight = has_woken && lacks_majority && !side.contains(other);

@@ -137,6 +137,8 @@ pub(crate) struct Heartbeat {
     pub rank: SuccessionRank,
     /// On the leader's clock. It comes back in the answer.
     pub sent_us: u64,
+    /// The same by its driver's clock, which goes on while it is stalled.
+    pub outside_us: u64,
 }
 
 /// "I am still here", for when the link between the two is stalled. The follower sends it back the same way.

@@ -35,7 +35,7 @@ impl Control {
                 if heartbeat.leader.id == from && heartbeat.from.node() == from =>
             {
                 self.remember(&heartbeat.leader);
-                self.absences.hear_heartbeat(cx.node.now, sender, Time(heartbeat.sent_us));
+                self.absences.hear_heartbeat(cx.node.now, sender, Time(heartbeat.outside_us));
                 let at = heartbeat.at;
                 self.joining.hear_heartbeat(cx, &mut self.follower, heartbeat);
                 if self.joining.has_joined() && self.joining.log().end() >= at {

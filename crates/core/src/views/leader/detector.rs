@@ -482,6 +482,7 @@ fn send_heartbeat(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &m
         commit: to.map_or(0, |voter_id| group.commit_for(voter_id)),
         rank: peer.rank,
         sent_us: cx.now.0,
+        outside_us: cx.node.now.0,
     };
     cx.send(node, ControlMessage::Heartbeat(heartbeat));
 }

@@ -12,7 +12,7 @@ use super::renewal::Renewal;
 use super::turn_receipt::Receipt;
 use super::watch_transaction::{Grip, WatchTransaction};
 use crate::commands::{Handler, Request};
-use crate::error::Outcome;
+use crate::error::{BEHIND_REFUSAL, Outcome};
 use crate::keyspace::KeySet;
 use crate::limits;
 use crate::resp::{Arg, weight};
@@ -55,6 +55,8 @@ pub struct Watch {
     doubted: BTreeSet<Arg>,
     /// Its `EXEC` got `TRYAGAIN` or `UNKNOWN`. A block that is sent again must still be guarded.
     interrupted: bool,
+    /// And the client cannot know that yet, so nothing that it has sent since ends the attempt.
+    is_held: bool,
     /// A hash of the last block that ended an attempt.
     last_block: u64,
     /// The keys that this attempt has used, and what they weighed when they were added.
@@ -102,6 +104,7 @@ impl Watch {
             missed: BTreeSet::new(),
             doubted: BTreeSet::new(),
             interrupted: false,
+            is_held: false,
             last_block: 0,
             used: KeySet::default(),
             weight: 0,
@@ -126,6 +129,9 @@ impl Watch {
 
     /// Called before the job for a `WATCH` runs.
     pub fn begin(&mut self, keys: &[Arg], read_only: bool) -> Outcome<()> {
+        if self.is_held {
+            return Err(BEHIND_REFUSAL.into());
+        }
         if self.interrupted {
             self.clear();
         }
@@ -399,7 +405,7 @@ impl Watch {
 
     /// Ends an attempt in any other way. Between attempts it does nothing: some clients say `UNWATCH` there.
     pub fn clear(&mut self) {
-        if self.is_in_attempt() {
+        if self.is_in_attempt() && !self.is_held {
             let is_same_loop = self.failed_keys.iter().any(|key| self.marks.contains_key(key));
             if is_same_loop || self.began >= self.barred_until(true) {
                 self.barred_failures = 0;

@@ -27,7 +27,7 @@ impl Watch {
     /// What an `EXEC` gets if a `WATCH` was refused.
     pub fn refusal(&self) -> Option<Answer> {
         let refused = "TRYAGAIN the transaction was not run, because a WATCH before it was refused";
-        (!self.missed.is_empty()).then(|| match self.interrupted {
+        (!self.missed.is_empty()).then(|| match self.interrupted && !self.is_held {
             false => Answer::Interrupted(Reply::Error(refused.into())),
             // Its sender may have watched nothing, and would take nil for no error.
             true if !self.doubted.is_empty() => Answer::Reply(Reply::Error(ABORTED.into())),
@@ -37,16 +37,18 @@ impl Watch {
     }
 
     /// Keeps the marks for a block that is sent again. A new `WATCH` begins a new attempt, as the client expects.
-    pub fn interrupted(&mut self) {
+    pub fn interrupted(&mut self, is_refusing: bool) {
         (self.interrupted, self.turn, self.deferred) = (true, None, None);
         if Bug::ForgetRefusedWatch.is(self.service.host.planted()) {
             self.clear();
         }
+        self.is_held = is_refusing;
     }
 
     /// The client will read `TRYAGAIN` before any later reply. If that was for its only `WATCH`, no attempt has begun,
     /// unless the next block names one of those keys.
     pub fn refusal_is_known(&mut self, is_in_block: bool) {
+        self.is_held = false;
         if !is_in_block && !self.interrupted && !self.is_active() && !self.missed.contains(&mistake()) {
             let mut doubted = std::mem::take(&mut self.doubted);
             doubted.extend(self.missed.iter().cloned());
@@ -63,6 +65,9 @@ impl Watch {
 
     /// After an `EXEC` was refused, a different block that names none of the watched keys is somebody else's.
     pub fn meet_block(&mut self, block: &[Request]) {
+        if self.is_held {
+            return;
+        }
         if block.iter().flat_map(Request::keys).any(|key| self.doubted.contains(key)) {
             self.missed.extend(self.doubted.iter().cloned());
         } else {
