@@ -8,7 +8,7 @@
 
 **Cause.** The first type with the best fit won, and a field that a type only carried counted as one that it knew.
 
-**Fix.** No order of declaration decides any more (`encoding/typed/choice.rs`, for both languages). A reading gives way only to one that is better in its fit or in the fields that it knows by name, and worse in neither. Those that are left must agree, or the read fails. `set` makes the same read.
+**Fix.** No order of declaration decides any more (`encoding/typed/choice.rs`, for both languages). A reading gives way only to one that is better in its fit or in the fields that it knows by name, and worse in neither. Those that are left must agree, or the read fails. `set` makes the same read. Bugs [1050](1050-struct-wins-a-value-from-a-map.md) to 1054 corrected that rule.
 
 We first meant to upgrade every reading that keeps the data, and refuse any difference. That refuses the manual's own recipes: with `OtherFields`, each type keeps the other's values, and an `f64` keeps every `u32`.
 To rank a carried field last mends this case alone: with `skip_serializing_if`, the wrong type fits exactly.

@@ -10,8 +10,8 @@
 
 **Fix.** A default counts as unstored only if it lies on the class. Reads and writes both use [the one rule](844-other-fields-hide-an-upgrade.md).
 
-**Elsewhere.** The shortcuts for scalars and batches never asked the older types. They are now taken only where none is declared.
+**Elsewhere.** The shortcuts for scalars and batches never asked the older types. They are now taken only where none takes the data.
 
 **Test.** `test_a_record_with_slots_is_not_taken_for_the_dict_before_it`.
 
-**Cost.** A range with declared upgrades reads its values one by one.
+**Cost.** A range reads its values one by one if an older type takes any.

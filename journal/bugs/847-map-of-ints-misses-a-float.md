@@ -8,7 +8,7 @@
 
 **Cause.** A handle looked for the other kind of number only if its own type allowed that kind. It is the rest of [bug 323](323-python-map-misses-the-other-kind.md).
 
-**Fix.** Every handle looks, and the walk over the key's type is gone. `extend` inserts all its entries at once and then joins any twins, so it still takes a few trips.
+**Fix.** Every handle looks, and the walk over the key's type is gone. `extend` inserts all its entries at once and then looks for twins, so it still takes a few trips.
 
 One stored form for whole numbers, or a mark in the root, would not be in the maps that exist.
 

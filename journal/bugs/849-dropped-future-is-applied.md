@@ -14,4 +14,4 @@ To withdraw whatever has no place yet would be simpler. But a transaction also w
 
 **Test.** `a_future_that_is_dropped_while_all_places_are_taken_is_not_applied`.
 
-**Cost.** Two allocations for each future; `submit` has none. A program that dropped over 8,192 futures at once, and counted on them, must now keep them or use `submit`.
+**Cost.** Two allocations for each future; `submit` has none. A program that dropped over 8,192 futures at once, and counted on them, must now keep them or use Rust's `submit`.

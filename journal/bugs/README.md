@@ -537,6 +537,17 @@ At e4d223f it was busy during the first two.
 | [1036](1036-even-upgrade-has-no-way-on-or-back.md) | One short disk leaves an even cluster's upgrade with no service and no way back | fixed |
 | [1040](1040-copy-put-back-file-by-file.md) | A lone node serves an older copy that was put back under it file by file | fixed |
 | [1043](1043-strangers-bad-sector-stops-a-node.md) | Another program's bad sector stops a sound node | fixed |
+| [1050](1050-struct-wins-a-value-from-a-map.md) | A struct that could not have stored a value wins it from a map | fixed |
+| [1051](1051-dropping-a-field-is-refused.md) | The recipe to drop a field is refused beside `OtherFields` | fixed |
+| [1052](1052-hub-carries-an-argument.md) | A hub commits a call with an argument that it only carried | fixed |
+| [1053](1053-lists-in-two-orders-agree.md) | Readings whose lists are in different orders count as agreeing | fixed |
+| [1054](1054-older-check-fails-present-values.md) | In Python, an older type's own check fails present values | fixed |
+| [1055](1055-misleading-upgrade-steps.md) | Three upgrade steps mislead | fixed |
+| [1056](1056-extend-deletes-a-twin.md) | `Map.extend` deletes one of two stored spellings | fixed |
+| [1057](1057-python-bodies-take-longer.md) | Large Python bodies take longer, and may pass their time limit | open |
+| [1060](1060-refused-block-loses-its-guard.md) | What is sent behind a refused `EXEC` takes its guard away | fixed |
+| [1061](1061-stalled-leader-hides-a-pause.md) | A leader's stalls hide a follower's pause from it | fixed |
+| [1070](1070-listing-keeps-keys-that-expired-together.md) | A listing shows most of the keys that expired together | fixed |
 | [1120](1120-a-checkpoint-for-new-members-fills-the-disks.md) | The checkpoint after a change of members fills the disks | fixed |
 | [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |

@@ -8,6 +8,7 @@ The native half knows only plain data. `msgspec` turns dataclasses, enums and th
 """
 
 import dataclasses
+import functools
 import itertools
 import operator
 import re
@@ -76,9 +77,7 @@ class Codec(Generic[T]):
 
     def decode_all(self, plains: list[Any]) -> list[T]:
         """`decode` of each. If that would change none, it returns the same list."""
-        if self._upgrades:
-            return [*map(self.decode, plains)]
-        if self._type is Any or self._are_as_stored(plains):
+        if self._type is Any or (not self._upgrades and self._are_as_stored(plains)):
             return plains
         values: list[T] = []
         for first in range(0, len(plains), _BATCH):
@@ -98,10 +97,18 @@ class Codec(Generic[T]):
         # Whatever is raised here is raised again below, for the first value that deserves it.
         with suppress(Exception):
             values: list[T] = convert(plains, GenericAlias(list, self._type))
-            if Stored(to_plain(values)) == stored:
+            if Stored(to_plain(values)) == stored and not self._may_be_older(stored, values):
                 return values
         # A class's own code may have changed the data that it was given.
         return [self.decode(plain) for plain in stored.plain()]
+
+    def _may_be_older(self, stored: Stored, values: list[T]) -> bool:
+        if not self._upgrades:
+            return False
+        # `_read` takes text for bytes, as `msgspec` does not.
+        if bytes in self._upgrades or _own_defaults(values):
+            return True
+        return any(_takes(plain, old) for old in self._upgrades for plain in stored.plain())
 
     def _read_any_version(self, plain: Any) -> Any:
         """By every type that may have stored it."""
@@ -117,6 +124,10 @@ class Codec(Generic[T]):
                 fitting.append((version, *self._read(stored, data, version)))
             except Misfit as problem:
                 problems.append(problem)
+            except Exception:
+                # A class whose own check refuses the data has not stored it.
+                if not any(fit == _EXACT for _, _, fit in fitting):
+                    raise
         if len(fitting) > 1:
             readings = [(kind is self._type, fit, _unnamed_keys(value, kind)) for kind, value, fit in fitting]
             fitting = [*itertools.compress(fitting, may_have_stored(readings))]
@@ -231,13 +242,22 @@ def _own_defaults(value: Any) -> bool:
     return found
 
 
-def _unnamed_keys(value: Any, kind: Any) -> set[bytes]:
-    """The keys of its dicts, but for those that its type names as fields, as a `TypedDict` does."""
-    keys = {key for part in _compounds(value) if isinstance(part, dict) for key in part}
-    if keys:
-        described = _compounds(msgspec.inspect.type_info(kind))
-        keys -= {part.encode_name for part in described if isinstance(part, msgspec.inspect.Field)}
-    return {ascii(key).encode() for key in keys}
+def _unnamed_keys(value: Any, kind: Any) -> int:
+    """How many keys its dicts have, but for those that its type names as fields, as a `TypedDict` does."""
+    return sum(len(part.keys() - _field_names(kind)) for part in _compounds(value) if isinstance(part, dict))
+
+
+@functools.lru_cache
+def _field_names(kind: Any) -> set[str]:
+    described = _compounds(msgspec.inspect.type_info(kind))
+    return {part.encode_name for part in described if isinstance(part, msgspec.inspect.Field)}
+
+
+def _takes(plain: Any, kind: Any) -> bool:
+    with suppress(msgspec.ValidationError):
+        msgspec.convert(plain, kind, builtin_types=_BINARY)
+        return True
+    return False
 
 
 def _sets_in_keys(value: Any) -> set[Any]:

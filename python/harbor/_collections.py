@@ -198,9 +198,17 @@ class Map(_Collection, Generic[K, T]):
         for plain, item in encoded:
             merged.setdefault(order(plain), [plain, item])[1] = item
         pairs = [(plain, item) for plain, item in merged.values()]
-        return tx._all_or_nothing(
-            lambda: int(self._ask(tx, "extend", pairs)) - sum(self._join_twin(tx, *pair) for pair in pairs)
-        )
+
+        def all_at_once() -> int:
+            added = int(self._ask(tx, "extend", pairs))
+            if any(self._stored_twin(tx, plain) is not None for plain, _ in pairs):
+                raise _HasTwin
+            return added
+
+        try:
+            return tx._all_or_nothing(all_at_once)
+        except _HasTwin:
+            return tx._all_or_nothing(lambda: sum(self._insert(tx, *pair) for pair in pairs))
 
     def remove(self, tx: Tx, key: K) -> T | None:
         """Returns the value that it had."""
@@ -294,6 +302,10 @@ class Map(_Collection, Generic[K, T]):
             (key,) = other.args
             entries = tx._all_or_nothing(lambda: self._entries([(key, *self._ask(tx, "remove", key))]))
         return next(iter(entries), None)
+
+
+class _HasTwin(Exception):
+    """Undoes an extension, one of whose keys is stored in another spelling."""
 
 
 class _NotAtTheEnd(Exception):

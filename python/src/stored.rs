@@ -2,11 +2,10 @@
 
 use crate::values::{EncodingError, from_python, to_python};
 use ciborium::Value;
-use harbor::internal::{Fit, TypeReading, keeps};
+use harbor::internal::{Fit, MapKeys, TypeReading, keeps};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PySet, PyTuple};
 use serde::ser::{Error, Serialize, SerializeTuple, Serializer};
-use std::collections::BTreeSet;
 
 /// A copy of some plain data, which no class's code can change. Two are equal if they would be stored alike.
 #[pyclass(frozen, eq, module = "harbor._native")]
@@ -35,14 +34,14 @@ impl Stored {
 }
 
 /// For each type that keeps a value, whether it may have stored it. It is given as whether it is the present one, its
-/// [fit](Stored::fit), and the keys that it has no name for.
+/// [fit](Stored::fit), and how many keys it has no name for.
 #[pyfunction]
-pub fn may_have_stored(readings: Vec<(bool, usize, BTreeSet<Vec<u8>>)>) -> Vec<bool> {
+pub fn may_have_stored(readings: Vec<(bool, usize, usize)>) -> Vec<bool> {
     let fits = [Fit::Exact, Fit::AddsFields, Fit::ChangesKind];
-    let reading = |(is_of_present_type, fit, unnamed): (_, usize, _)| TypeReading {
+    let reading = |(is_of_present_type, fit, count): (_, usize, _)| TypeReading {
         is_of_present_type,
         fit: fits[fit],
-        unnamed,
+        keys: MapKeys { count, ..MapKeys::default() },
     };
     let readings = Vec::from_iter(readings.into_iter().map(reading));
     readings.iter().map(|reading| reading.is_left_among(&readings)).collect()

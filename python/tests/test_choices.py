@@ -85,3 +85,32 @@ def test_equal_keys_are_one_whichever_kind_of_number_each_handle_names(node: Har
         assert [ship for _, ship in floats.range(tx)] == ["Calypso", "Delphi", "Electra"]
 
     node.atomically(body)
+
+
+def test_an_older_types_own_check_fails_no_present_value(node: Harbor) -> None:
+    @dataclass
+    class Old:
+        hours: int = 0
+
+        def __post_init__(self) -> None:
+            assert self.hours > 0
+
+    @dataclass
+    class New:
+        minutes: int
+
+    stays = Queue("stays", New, upgrade_from={Old: lambda old: New(old.hours * 60)})
+    node.atomically(lambda tx: stays.push_back(tx, New(90)))
+    assert node.atomically(stays.range) == [New(90)]
+
+
+def test_an_extension_deletes_neither_of_two_stored_spellings(node: Harbor) -> None:
+    slots: Map[float, str] = Map("slots")
+
+    def body(tx: Tx) -> None:
+        for key, ship in (14, "Aurora"), (14.0, "Borealis"):
+            slots._ask(tx, "insert", key, ship)
+        assert slots.extend(tx, [(14, "Calypso")]) == 0
+        assert [ship for _, ship in slots.range(tx)] == ["Calypso", "Borealis"]
+
+    node.atomically(body)

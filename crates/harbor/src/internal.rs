@@ -16,7 +16,7 @@ pub use crate::body::handle::RunHandle;
 pub use crate::body::interpreter_lock::{keep_interpreter_lock, locate_interpreter_lock};
 pub use crate::body::moment::Moment;
 pub use crate::encoding::keys::{REDIS_RECEIPTS, REDIS_RESERVED};
-pub use crate::encoding::typed::{AMBIGUOUS, Fit, TypeReading, keeps};
+pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use crate::os::fill_standard_streams;

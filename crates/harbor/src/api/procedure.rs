@@ -88,7 +88,7 @@ impl Arguments<'_> {
     /// Fails unless `A` reads them just as the caller's type does. A hub of another version so sends the call home.
     fn read<A: Portable>(&self) -> std::result::Result<A, String> {
         let (args, fit) = typed::decode_with_fit(self.kind, self.bytes)?;
-        let is_alike = fit == typed::Fit::Exact && typed::unnamed_keys(&args)?.len() == self.unnamed;
+        let is_alike = fit == typed::Fit::Exact && typed::map_keys(&args)?.count == self.unnamed;
         if is_alike { Ok(args) } else { Err("they are of another type".into()) }
     }
 }
@@ -232,7 +232,7 @@ impl Transaction<'_> {
         }
         let unfit = |problem| procedure.error(format!("its arguments cannot be sent: {problem}"));
         let (kind, bytes) = typed::encode(args).map_err(unfit)?;
-        let unnamed = typed::unnamed_keys(args).map_err(unfit)?.len();
+        let unnamed = typed::map_keys(args).map_err(unfit)?.count;
         let args = pack(&Arguments { token, kind, bytes: &bytes, unnamed });
         self.call = Some(ProcedureCall { procedure: id, args: args.clone() });
         Ok(move |tx: &mut Tx| (registered.code)(tx, &args))

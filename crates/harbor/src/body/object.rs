@@ -53,9 +53,10 @@ impl<T> Object<T> {
     /// gives way to another that is better in one of these ways, and worse in neither:
     /// - To fit exactly is better than to add fields, and that is better than to take one kind for another: an integer for a
     ///   float or for its digits, text for a `Vec<u8>`, or the reverse. What Redis's `SET` wrote is text, and what `INCR` wrote is an integer.
-    /// - To have a field is better than to carry it in a map, such as [`OtherFields`](crate::OtherFields).
+    /// - To have a field is better than to carry it in a flattened map, such as [`OtherFields`](crate::OtherFields).
     ///
-    /// `T` never gives way where it fits exactly. The types that are left must give the same `T`, or the `get` fails, and so
+    /// Where `T` fits exactly, it gives way only over its `OtherFields`, and an older map gives way to it.
+    /// The types that are left must give the same `T`, or the `get` fails, and so
     /// does a `set` of such a value.
     ///
     /// ```

@@ -21,7 +21,6 @@ use crate::os::{BlockingPool, Clock, CpuLoad, Epoll, Events};
 use crate::troubles::describe_halt;
 use futures_channel::oneshot;
 use harbor_core::client::Failure;
-use harbor_core::disk::Op;
 use harbor_core::pacer::Pacer;
 use harbor_core::scan::{Page, ScanFailure, ScanId};
 use harbor_core::{
@@ -43,9 +42,9 @@ pub(crate) struct Driver {
     pub stats: TransactionStats,
     /// Who waits for each page of a scan.
     pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
-    config: Arc<Config>,
+    pub(super) config: Arc<Config>,
     /// What the data directory says of itself.
-    disk_format: Format,
+    pub(super) disk_format: Format,
     pub(super) clock: Clock,
     pub pulse: Arc<Pulse>,
     pub(super) alarm: Alarm,
@@ -335,21 +334,6 @@ impl Driver {
         }
     }
 
-    /// Shuts older releases out of the data directory, before anything in it is changed. Until then they may have it back.
-    fn mark_directory(&mut self, effects: &[Effect]) {
-        let is_change =
-            |effect: &Effect| matches!(effect, Effect::Disk(.., op) if !matches!(op, Op::Read { .. }));
-        if self.disk_format < Format::NEWEST
-            && effects.iter().any(is_change)
-            && let Ok(Resources { disk: Some(disk), .. }) = &self.resources
-        {
-            match disk.directory.set_format(&self.config, self.node.status().id) {
-                Ok(()) => self.disk_format = Format::NEWEST,
-                Err(error) => self.stop(Err(error.to_string())),
-            }
-        }
-    }
-
     /// A restore may have begun. Whatever commits from now on must have looked for its marker.
     fn raise_restore_alert(&mut self) {
         self.restore_alerts.fetch_add(1, Ordering::SeqCst);
@@ -381,16 +365,6 @@ impl Driver {
         self.watchers.view_changed(&self.node, &mut self.workers);
         if last == 0 {
             self.end_founding();
-        }
-    }
-
-    /// The cluster's log is on the disk now. If that is ever lost, the node must not found another.
-    fn end_founding(&mut self) {
-        if let Ok(Resources { disk: Some(disk), .. }) = &self.resources
-            && disk.directory.is_founder()
-            && let Err(error) = disk.directory.set_founder(false)
-        {
-            self.stop(Err(error.to_string()));
         }
     }
 

@@ -14,6 +14,7 @@ mod dialling;
 mod driver;
 mod errands;
 mod guests;
+mod identity;
 mod inbox;
 mod procedures;
 mod pulse;

@@ -1,13 +1,12 @@
 //! Which of several declared types may have stored a value. The bytes name none, and any that keeps them can read them.
 //!
 //! A type that stored a value fits it exactly, since `set` checks that. So a reading is set aside only on evidence:
-//! another is better in one of two ways, and worse in neither. It has a better [`Fit`], or it has a field's name where
-//! the first has only a key of some map, as in [`OtherFields`](super::OtherFields).
+//! another has a better [`Fit`], or knows a field that the first only carries, and is worse in neither way.
 //!
 //! Nothing decides among the readings that are left. They must agree once they are upgraded, or the read fails.
 
 use super::Fit;
-use std::collections::BTreeSet;
+use super::writer::MapKeys;
 
 /// What to tell the user if they do not.
 pub const AMBIGUOUS: &str = "it could be of more than one of the declared types, and they give different values. Give \
@@ -17,18 +16,25 @@ pub const AMBIGUOUS: &str = "it could be of more than one of the declared types,
 pub struct TypeReading {
     pub is_of_present_type: bool,
     pub fit: Fit,
-    /// The keys of its maps, in any one encoding.
-    pub unnamed: BTreeSet<Vec<u8>>,
+    pub keys: MapKeys,
 }
 
 impl TypeReading {
-    /// What the present type may have stored is never taken for an older value unasked.
+    /// What the present type may have stored, and all of which it understands, is never taken for an older value.
     pub fn is_left_among<'a>(&self, all: impl IntoIterator<Item = &'a TypeReading>) -> bool {
-        let is_better = |other: &TypeReading| {
-            other.fit <= self.fit
-                && other.unnamed.is_subset(&self.unnamed)
-                && (other.fit, &other.unnamed) != (self.fit, &self.unnamed)
-        };
-        self.is_of_present_type && self.fit == Fit::Exact || !all.into_iter().any(is_better)
+        self.is_as_set() && !self.keys.has_other_fields || !all.into_iter().any(|other| other.beats(self))
+    }
+
+    fn is_as_set(&self) -> bool {
+        self.is_of_present_type && self.fit == Fit::Exact
+    }
+
+    /// A map keeps any struct exactly, so an older one must give way, or no present value could be read.
+    fn beats(&self, other: &TypeReading) -> bool {
+        let (ours, theirs) = (&self.keys, &other.keys);
+        let knows_more = ours.count < theirs.count && (ours.carried != theirs.carried || self.is_as_set());
+        self.fit <= other.fit
+            && ours.carried.is_subset(&theirs.carried)
+            && (self.fit < other.fit || knows_more)
     }
 }

@@ -26,7 +26,8 @@ use std::fmt::Debug;
 pub use choice::{AMBIGUOUS, TypeReading};
 pub use keeping::Fit;
 pub use upgrades::{OtherFields, Upgraded, Upgrades};
-pub(crate) use writer::unnamed_keys;
+pub use writer::MapKeys;
+pub(crate) use writer::map_keys;
 
 /// What an [`Object`](crate::Object) can hold: any type that derives `Serialize`, `Deserialize`, `PartialEq` and `Debug`.
 ///
@@ -64,6 +65,11 @@ pub fn keeps(stored: &impl Serialize, again: &impl Serialize) -> Checked<Fit> {
     let stored = writer::write(stored).map_err(write_failed)?;
     keeping::keeps(&stored.cbor, &writer::write(again).map_err(write_failed)?)
         .map_err(|loss| loss.to_string())
+}
+
+/// Whether two values would be stored alike, but for the order within maps and sets.
+fn are_alike<T: Serialize>(one: &T, other: &T) -> Checked<bool> {
+    Ok(matches!(keeping::keeps(&writer::write(one)?.cbor, &writer::write_closely(other)?), Ok(Fit::Exact)))
 }
 
 pub(crate) fn decode_with_fit<T: Serialize + DeserializeOwned>(

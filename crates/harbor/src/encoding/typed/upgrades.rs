@@ -1,8 +1,8 @@
 //! The changes of type that a user declares.
 
 use super::{
-    AMBIGUOUS, Checked, Fit, Storable, TypeReading, decode, decode_unchecked, decode_with_fit, encode, keeps,
-    unnamed_keys,
+    AMBIGUOUS, Checked, Storable, TypeReading, are_alike, decode, decode_unchecked, decode_with_fit, encode,
+    map_keys,
 };
 use crate::encoding::envelope::Kind;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -59,7 +59,7 @@ impl<T> Upgrades<T> {
     ) {
         let read = |kind, bytes: &[u8]| {
             let (old, fit) = decode_with_fit::<Old>(kind, bytes)?;
-            Ok(TypeReading { is_of_present_type: false, fit, unnamed: unnamed_keys(&old)? })
+            Ok(TypeReading { is_of_present_type: false, fit, keys: map_keys(&old)? })
         };
         let upgrade = move |kind, bytes: &[u8]| {
             let failed =
@@ -81,10 +81,8 @@ impl<T: Serialize + DeserializeOwned> Upgrades<T> {
         match decode_with_fit(kind, bytes) {
             Ok((value, _)) if self.older.is_empty() => return Ok(value),
             Ok((value, fit)) => {
-                present = Some((
-                    TypeReading { is_of_present_type: true, fit, unnamed: unnamed_keys(&value)? },
-                    value,
-                ))
+                present =
+                    Some((TypeReading { is_of_present_type: true, fit, keys: map_keys(&value)? }, value))
             }
             Err(problem) => problems.push(problem),
         }
@@ -100,7 +98,9 @@ impl<T: Serialize + DeserializeOwned> Upgrades<T> {
         let mut agreed = value.filter(|_| present.as_ref().is_some_and(is_left));
         for (_, upgrade) in olders.iter().filter(|(reading, _)| is_left(reading)) {
             let upgraded = upgrade(kind, bytes)?;
-            if agreed.as_ref().is_some_and(|agreed| keeps(agreed, &upgraded) != Ok(Fit::Exact)) {
+            if let Some(agreed) = &agreed
+                && !are_alike(agreed, &upgraded)?
+            {
                 return Err(AMBIGUOUS.into());
             }
             agreed.get_or_insert(upgraded);
@@ -122,7 +122,10 @@ impl<T: Storable> Upgrades<T> {
     pub(crate) fn encode(&self, value: &T) -> Checked<(Kind, Vec<u8>)> {
         let (kind, bytes) = encode(value)?;
         if !self.older.is_empty() {
-            self.decode(kind, &bytes).map_err(|problem| format!("it could not be read back: {problem}"))?;
+            let back = self
+                .decode(kind, &bytes)
+                .map_err(|problem| format!("it could not be read back: {problem}"))?;
+            super::equality::check(value, &back)?;
         }
         Ok((kind, bytes))
     }

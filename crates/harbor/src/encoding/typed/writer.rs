@@ -9,15 +9,14 @@ use ciborium_ll::{Encoder, Header, simple, tag};
 use serde::de::value::Error;
 use serde::ser::{self, Error as _, Serialize, SerializeSeq};
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 #[derive(Default)]
 pub struct Written {
     pub cbor: Vec<u8>,
     /// Where each tuple begins, in order.
     tuples: Vec<usize>,
-    /// Where each key of a map is, unless it is a field's name. `None` if nobody has asked.
-    unnamed: Option<Vec<Range<usize>>>,
+    /// Only from [`write_closely`].
+    keys: Option<Box<MapKeys>>,
     /// Whether the whole is a `Vec<u8>` or a `[u8]`, which serde passes on as any other list.
     pub is_list_of_bytes: bool,
     depth: usize,
@@ -39,11 +38,25 @@ pub fn write(value: &impl Serialize) -> Checked<Written> {
     Ok(written)
 }
 
-/// The keys of all the value's maps, as CBOR.
-pub fn unnamed_keys(value: &impl Serialize) -> Checked<BTreeSet<Vec<u8>>> {
-    let mut written = Written { unnamed: Some(Vec::new()), ..Written::default() };
+/// The keys in a value that are not the names of fields.
+#[derive(Default)]
+pub struct MapKeys {
+    pub count: usize,
+    /// Those that are flattened into a struct, as CBOR.
+    pub carried: BTreeSet<Vec<u8>>,
+    /// Whether any is in [`OtherFields`](crate::OtherFields).
+    pub has_other_fields: bool,
+}
+
+pub fn map_keys(value: &impl Serialize) -> Checked<MapKeys> {
+    write_closely(value).map(|written| *written.keys.expect("they were asked for"))
+}
+
+/// Also notes the keys of maps, and takes every list but a set for a tuple.
+pub fn write_closely(value: &impl Serialize) -> Checked<Written> {
+    let mut written = Written { keys: Some(Box::default()), ..Written::default() };
     value.serialize(&mut written).map_err(|error| error.to_string())?;
-    Ok(written.unnamed.into_iter().flatten().map(|key| written.cbor[key].to_vec()).collect())
+    Ok(written)
 }
 
 impl Written {
@@ -159,6 +172,11 @@ impl<'a> ser::Serializer for &'a mut Written {
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Done {
         let of_bytes = [typeid::of::<&Vec<u8>>(), typeid::of::<&[u8]>()].contains(&typeid::of::<I>());
         self.is_list_of_bytes |= of_bytes && self.cbor.is_empty();
+        let is_set =
+            || std::any::type_name::<I>().split('<').next().is_some_and(|name| name.ends_with("Set"));
+        if self.keys.is_some() && !is_set() {
+            self.tuples.push(self.cbor.len());
+        }
         let mut items = items.into_iter();
         let (least, most) = items.size_hint();
         let mut list = self.serialize_seq(most.filter(|&most| most == least))?;
@@ -236,21 +254,24 @@ impl ser::SerializeMap for Compound<'_> {
     type Ok = ();
     type Error = Error;
 
-    /// A struct with a flattened field is written as a map too. It gives its names as bare `str`s, which no map can hold.
+    /// A struct with a flattened field is written as a map of no stated length. It gives its names as bare `str`s, which no map can hold.
     #[inline]
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Done {
         let start = self.written.cbor.len();
         self.written.inner(key)?;
-        if let Some(unnamed) =
-            self.written.unnamed.as_mut().filter(|_| typeid::of::<T>() != typeid::of::<str>())
-        {
-            unnamed.push(start..self.written.cbor.len());
+        if let Some(keys) = self.written.keys.as_mut().filter(|_| typeid::of::<T>() != typeid::of::<str>()) {
+            keys.count += 1;
+            keys.carried.extend(self.needs_break.then(|| self.written.cbor[start..].to_vec()));
         }
         Ok(())
     }
 
     #[inline]
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
+        if let Some(keys) = &mut self.written.keys {
+            keys.has_other_fields |=
+                self.needs_break && typeid::of::<T>() == typeid::of::<&ciborium::Value>();
+        }
         self.written.inner(value)
     }
 

@@ -109,3 +109,42 @@ fn a_struct_that_follows_a_map_reads_both() {
         assert_eq!(upgrades.decode(kind, &bytes), Ok(SEAT));
     }
 }
+
+#[test]
+fn a_struct_and_a_map_that_each_add_another_field_do_not_give_way() {
+    stored! {
+        struct Needs { cranes: u32, #[serde(default)] tugs: u32 }
+        struct Piloted { field: BTreeMap<String, u32>, pilot: Option<String> }
+    }
+    let mut upgrades = Upgrades::NONE;
+    upgrades.add(|Field { field: Needs { cranes, tugs } }| {
+        Ok(Piloted { field: [("cranes".into(), cranes), ("tugs".into(), tugs)].into(), pilot: None })
+    });
+    assert_eq!(read_by(&upgrades, json!({"field": {"cranes": 3}})), Err(AMBIGUOUS.into()));
+}
+
+#[test]
+fn a_declared_upgrade_drops_a_field_that_the_new_type_could_carry() {
+    let mut upgrades = Upgrades::NONE;
+    upgrades.add(|old: Flattened<Seat>| Ok(Flattened { id: old.id, rest: OtherFields::default() }));
+    let read = read_by(&upgrades, Flattened { id: 1, rest: SEAT });
+    assert_eq!(read, Ok(Flattened { id: 1, rest: OtherFields::default() }));
+}
+
+#[test]
+fn readings_must_agree_in_the_order_of_a_list_but_not_of_a_set() {
+    let mut route = Upgrades::NONE;
+    route.add(|(to, from): (u32, u32)| Ok(vec![from, to]));
+    assert_eq!(read_by(&route, (1, 2)), Err(AMBIGUOUS.into()));
+    let mut berths = Upgrades::NONE;
+    berths.add(|old: HashSet<u16>| Ok(HashSet::<u32>::from_iter(old.into_iter().map(u32::from))));
+    assert_eq!(read_by(&berths, HashSet::<u16>::from_iter(0..50)), Ok((0..50).collect()));
+}
+
+/// A hub compares this count with its caller's.
+#[test]
+fn a_carried_field_counts_though_a_map_has_a_key_of_its_name() {
+    let (kind, bytes) = encode(&json!([{"tugs": 1}, {"id": 1, "tugs": 3}])).unwrap();
+    let read: (BTreeMap<String, u32>, Flattened<OtherFields>) = decode(kind, &bytes).unwrap();
+    assert_eq!(map_keys(&read).unwrap().count, 2);
+}
