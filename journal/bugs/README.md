@@ -537,6 +537,7 @@ At e4d223f it was busy during the first two.
 | [1036](1036-even-upgrade-has-no-way-on-or-back.md) | One short disk leaves an even cluster's upgrade with no service and no way back | fixed |
 | [1040](1040-copy-put-back-file-by-file.md) | A lone node serves an older copy that was put back under it file by file | fixed |
 | [1043](1043-strangers-bad-sector-stops-a-node.md) | Another program's bad sector stops a sound node | fixed |
+| [1044](1044-scrub-of-a-growing-log.md) | The scrub of a growing log takes two periods | fixed |
 | [1050](1050-struct-wins-a-value-from-a-map.md) | A struct that could not have stored a value wins it from a map | fixed |
 | [1051](1051-dropping-a-field-is-refused.md) | The recipe to drop a field is refused beside `OtherFields` | fixed |
 | [1052](1052-hub-carries-an-argument.md) | A hub commits a call with an argument that it only carried | fixed |

@@ -90,6 +90,22 @@ fn damage_soon_after_a_start_is_found_within_one_period() {
     assert!(story.happens_within(ms(30_000), |story| status(story, member).damaged_batches > 0));
 }
 
+#[test]
+fn damage_to_a_log_that_keeps_growing_is_found_within_one_period() {
+    const EARLY: i64 = 0x1122_3344_5566_7788;
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.scrub_every = ms(20_000)));
+    let (hub, member) = story.hub_and_member();
+    story.commit(hub, txn().set("berth", EARLY));
+    for step in 0..120 {
+        if step == 20 {
+            story.rot_copies_of(member, &EARLY.to_le_bytes());
+        }
+        story.commit(hub, txn().set(&format!("stack{step}"), step));
+        story.run_for(ms(200));
+    }
+    assert!(status(&story, member).damaged_batches > 0);
+}
+
 /// A start cannot tell damage to the last record from a torn write.
 #[test]
 fn found_damage_is_remembered_through_a_restart_until_it_is_mended() {

@@ -86,6 +86,10 @@ impl Reading {
         record::read_all(cx.settings.disk_salt, self.start, &self.pages)
     }
 
+    pub(super) fn weight(&self) -> u64 {
+        self.expected.iter().map(|(_, place)| u64::from(place.weight)).sum()
+    }
+
     pub(super) fn last_key(&self) -> Option<Key> {
         self.expected.last().map(|&(key, _)| key)
     }

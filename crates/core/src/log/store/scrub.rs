@@ -2,8 +2,8 @@
 //! data.
 //!
 //! It walks the index from the oldest fragment batch to the newest, one short read at a time. The pause after
-//! each read is that read's share of `Settings::scrub_every`, so a walk takes that long whatever the size of
-//! the log.
+//! each read is that read's share of the time that the walk has left, so a walk takes `Settings::scrub_every`
+//! however the log grows.
 
 use super::record::Key;
 use super::{FragmentStore, Reading};
@@ -19,8 +19,22 @@ pub(super) struct Scrub {
     cursor: Option<Key>,
     /// When the last read began, and its length. A start counts as the shortest, so the first walk too ends in time.
     last: Option<(Time, u64)>,
+    /// When the walk began.
+    began: Option<Time>,
+    /// The weight of the batches up to the cursor.
+    behind: u64,
+    /// The newest batch when the walk's time was up. It ends there, or it might never catch up with the writes.
+    end: Option<Key>,
     reading: Option<Reading>,
     pub bytes_read: u64,
+}
+
+impl Scrub {
+    pub fn forget(&mut self, key: Key, weight: u32) {
+        if Some(key) <= self.cursor {
+            self.behind = self.behind.saturating_sub(weight.into());
+        }
+    }
 }
 
 impl FragmentStore {
@@ -31,19 +45,27 @@ impl FragmentStore {
             return Time::NEVER;
         }
         let (began, len) = *scrub.last.get_or_insert((cx.now, ALIGN as u64));
-        let due = began + period.mul_f64(len as f64 / self.log_bytes.max(len).max(1) as f64);
+        let deadline = *scrub.began.get_or_insert(cx.now) + period;
+        let ahead = self.log_bytes.saturating_sub(scrub.behind);
+        let due = began + (deadline - began).mul_f64(len as f64 / (ahead + len).max(1) as f64);
         if cx.now < due {
             return due;
         }
-        let mut read_after = |cursor: Option<Key>| {
-            let rest = self.index.range((cursor.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-            Reading::of_stretch(cx, rest, batch_bytes(cx) as u64)
-        };
-        let Some(reading) = read_after(scrub.cursor).or_else(|| read_after(None)) else {
+        let newest = self.index.keys().next_back().copied();
+        if cx.now >= deadline {
+            scrub.end = scrub.end.or(newest);
+        }
+        if scrub.cursor >= scrub.end.or(newest).min(newest) {
+            (scrub.cursor, scrub.began, scrub.behind, scrub.end) = (None, Some(cx.now), 0, None);
+        }
+        let rest =
+            self.index.range((scrub.cursor.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let Some(reading) = Reading::of_stretch(cx, rest, batch_bytes(cx) as u64) else {
             return Time::NEVER;
         };
         scrub.last = Some((cx.now, reading.len));
         scrub.cursor = reading.last_key();
+        scrub.behind += reading.weight();
         scrub.reading = Some(reading);
         Time::NEVER
     }
