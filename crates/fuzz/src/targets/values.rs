@@ -4,9 +4,9 @@
 use super::Counts;
 use crate::mangle::mangle;
 use fastrand::Rng;
-use harbor::internal::simulation::{Hasher, Progress, Run, RunHandle, Stack};
+use harbor::internal::simulation::{Hasher, Pause, Progress, Run, RunHandle, Stack};
 use harbor::{Envelope, Error, Kind, Object, Result, Storable, Tx};
-use harbor_core::client::Step;
+use harbor_core::client::{Handing, Step};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -124,10 +124,16 @@ fn store(tx: &mut Tx, kind: Kind, bytes: &[u8]) -> Result<()> {
 
 /// Runs a body on the key's bucket. Returns the bucket that it wrote, and its result.
 fn run<T: 'static>(bucket: &[u8], body: fn(&mut Tx) -> Result<T>) -> (Vec<u8>, T) {
-    let hasher = Hasher::seeded(0);
-    let objects = [(hasher.id_of(KEY.as_bytes()), bucket.into())].into_iter().collect();
-    let mut run = Run::new(Stack::new().expect("there is memory"), hasher, RunHandle::new(|| {}), body);
-    match run.resume(objects) {
+    let (hasher, handle) = (Hasher::seeded(0), RunHandle::new(|| {}));
+    let objects = || [(hasher.id_of(KEY.as_bytes()), bucket.into())].into_iter().collect();
+    let mut run = Run::new(Stack::new().expect("there is memory"), hasher, handle.clone(), body);
+    let mut progress = run.resume(objects());
+    // A key that seems to have expired is verified, and only once. Nobody has renewed it.
+    if let Progress::Paused(Pause::Step(Step::Verify { .. }, _)) = progress {
+        handle.set_handing(Handing::Held);
+        progress = run.resume(objects());
+    }
+    match progress {
         Progress::Finished(Step::Finished { writes, .. }, Ok(result)) => {
             (writes.first().map_or(Vec::new(), |(_, bucket)| bucket.to_vec()), result)
         }
