@@ -1,6 +1,6 @@
 # One state and one time explain all that a run sees
 
-**Decision.** Only a run judges expiry (`body/expiry.rs`), for Rust, Python and Redis alike, and its verdict is checked before the body hears it.
+**Decision.** Only a run judges expiry (`body/expiry.rs`), for Rust, Python and Redis alike, and its verdict is checked before anyone can hear it.
 Nothing is ever called gone and left stored. A listing filters nothing: it takes a state that has no expired key.
 
 ## The problem
@@ -12,6 +12,8 @@ Testers then found nine more, 820 to 828. In each, a fresh clock met a value of 
   The node says what is news, since objects that were held throughout are none. So a declared body may still outlast its lease, confirm, and renew it.
 - **Gone.** The run holds the key for writing, and an empty record is acknowledged after the expiry. One covers all the expired keys at hand. It is not counted among the body's confirmations.
   The key does not count as read until then, so a renewal, or another's deletion, costs no run.
+  A Redis job shows nothing before it commits, so the commit of the deletion is its proof. We first made it pause too, which was [1071](bugs/1071-reading-script-stops-a-caches-writers.md); the costs below were measured so.
+  No key is deleted before the clock has passed its expiry, though a job's time may be ahead ([1072](bugs/1072-refused-script-deletes-live-keys.md)).
 
 | Option | |
 |---|---|

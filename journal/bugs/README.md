@@ -549,6 +549,9 @@ At e4d223f it was busy during the first two.
 | [1060](1060-refused-block-loses-its-guard.md) | What is sent behind a refused `EXEC` takes its guard away | fixed |
 | [1061](1061-stalled-leader-hides-a-pause.md) | A leader's stalls hide a follower's pause from it | fixed |
 | [1070](1070-listing-keeps-keys-that-expired-together.md) | A listing shows most of the keys that expired together | fixed |
+| [1071](1071-reading-script-stops-a-caches-writers.md) | One reading script on a cache stops the writers of its keys | fixed |
+| [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |
+| [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | open |
 | [1120](1120-a-checkpoint-for-new-members-fills-the-disks.md) | The checkpoint after a change of members fills the disks | fixed |
 | [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |

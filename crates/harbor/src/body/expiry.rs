@@ -6,6 +6,9 @@
 //! **A key is gone** only once that is *verified*, since a value may be of any age, and a renewal may be under way. The
 //! run holds the key for writing, and is confirmed after the expiry. Then it deletes the key, or has its hub do that if
 //! it may not write. It has the expired keys that it declared for writing before the body is called, so none makes it stray.
+//! A Redis job shows nothing before its writes are committed, so there the commit of the deletion verifies it.
+//!
+//! Invariant: no key is verified or deleted here before the clock has passed its expiry, whatever moment a body brings.
 //!
 //! Under the priority token a body must not go on starting over. So it then waits for the keys that are about to expire.
 
@@ -94,7 +97,9 @@ impl Tx {
     }
 
     /// Like [`Tx::get_stored`], but a key that has expired at `moment` is deleted, and missing. For a body that keeps
-    /// its own moments, and repeats its work when one is behind.
+    /// its own moments, repeats its work when one is behind, and shows nothing before it has committed or confirmed.
+    ///
+    /// That deletion outlasts a rollback. So if `moment` is ahead of the clock, a key that expires in between is returned.
     #[doc(hidden)]
     pub fn get_unexpired(&mut self, key: &[u8], moment: &mut Moment) -> Result<Option<(Envelope, Bytes)>> {
         self.unexpired(Key::plain(&key), Intent::Known(Mode::Read), Some(moment))
@@ -122,10 +127,11 @@ impl Tx {
                 }
                 None => (self.has_expired(key, expires)?, self.time()),
             };
-            if !has_expired {
+            if !has_expired || !self.has_clock_passed(expires) {
                 return Ok(stored);
             }
-            if self.is_gone(key, expires)? {
+            let commit_verifies = moment.is_some() && !self.only_reads;
+            if commit_verifies || self.is_gone(key, expires)? {
                 return self.delete_expired(key, expires).map(|()| None);
             }
             // The body has not seen it, so the run stands though it has been renewed or deleted.
@@ -232,6 +238,11 @@ impl Tx {
             self.wake_after(Duration::from_millis(expires.abs_diff(self.time()).saturating_add(1)));
         }
         Ok(has_expired)
+    }
+
+    /// The run's own moment is an earlier reading of the clock.
+    fn has_clock_passed(&self, time: i64) -> bool {
+        time < self.time() || time < self.unix_millis()
     }
 
     /// For a key that is past its time.

@@ -6,7 +6,7 @@ use harbor::config::{Role, User};
 use harbor::{Envelope, Harbor, Mode, Queue, Result, Tx};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -289,4 +289,34 @@ fn a_body_discovers_a_thousand_keys_of_a_busy_cache_within_its_retries() {
         outcome
     });
     assert!(alive.unwrap() > 0 && retries <= harbor::MAX_RETRIES, "{retries} retries");
+}
+
+#[test]
+fn one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most() {
+    const MOST: Duration = Duration::from_secs(4);
+    let cluster = cluster();
+    let (is_over, stores, mut held) = (&AtomicBool::new(false), &AtomicU32::new(0), Duration::ZERO);
+    std::thread::scope(|scope| {
+        for (worker, node) in (0..12).zip(cluster.nodes.iter().cycle()) {
+            let work = move |tx: &mut Tx| {
+                std::thread::sleep(Duration::from_millis(3000 + 125 * worker));
+                store_until(tx, &format!("job {worker}"), now() + 100)
+            };
+            scope.spawn(move || {
+                while !is_over.load(SeqCst) {
+                    node.transaction().writes([format!("job {worker}")]).run(work).unwrap();
+                    stores.fetch_add(1, SeqCst);
+                }
+            });
+        }
+        eventually(|| stores.load(SeqCst) >= 12);
+        let (listing, began) = (scope.spawn(|| cluster.nodes[1].internal().count_keys().unwrap()), now());
+        while !listing.is_finished() && held <= MOST && now() < began + 40_000 {
+            let asked = Instant::now();
+            cluster.nodes[0].atomically(|tx| store_until(tx, "page", now() + 1)).unwrap();
+            held += asked.elapsed().saturating_sub(Duration::from_millis(50));
+        }
+        is_over.store(true, SeqCst);
+    });
+    harbor_known_bugs::expect_failure(1073, "held up", || assert!(held <= MOST, "held up for {held:?}"));
 }

@@ -104,3 +104,36 @@ fn endless_scripts_leave_threads_to_plain_commands() {
         assert!(spinner.0.get_ref().peek(&mut [0]).is_err(), "the command had to wait for a script to end");
     }
 }
+
+/// Two passes of 700 ms are behind, so the third has a time to come. That one reads the leases, and fails.
+#[test]
+fn a_script_that_is_refused_deletes_no_key_that_has_expired_only_by_its_time_to_come() {
+    let script = "local function clock()
+            local time = redis.call('time') return time[1] * 1000 + math.floor(time[2] / 1000)
+        end
+        local now = clock()
+        if now < ARGV[1] + 2100 then
+            while clock() < now + 700 do end
+            return redis.call('get', 'tick:' .. now)
+        end
+        redis.call('mget', unpack(KEYS))
+        for part = 1, 4 do
+            local keys = {}
+            for at = 1, 4000 do keys[at] = part .. ':' .. at end
+            redis.call('mget', unpack(keys))
+        end";
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let cluster = Cluster::start(3);
+    let mut client = cluster.client(0);
+    client.call(&["SCRIPT", "LOAD", script]);
+    let began = now();
+    let ends = (1..=150).map(|number| began + 200 * number);
+    client.pipeline(&Vec::from_iter(ends.clone().map(|end| format!("SET {end} mine PXAT {end}"))));
+    let numbers = ends.clone().chain([began]).map(|number| number.to_string());
+    let words = ["EVAL", script, "150"].map(String::from).into_iter().chain(numbers);
+    let reply = client.call(&Vec::from_iter(words));
+    assert!(reply.contains("size limit"), "{reply}");
+    for end in ends {
+        assert!(client.ask(&format!("EXISTS {end}")) == ":1" || end < now(), "a live key is gone");
+    }
+}

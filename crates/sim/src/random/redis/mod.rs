@@ -14,6 +14,8 @@
 mod client;
 mod connection;
 #[cfg(test)]
+mod expired_keys;
+#[cfg(test)]
 mod expiry;
 mod history;
 pub mod large;
