@@ -10,6 +10,7 @@
 
 **Fix.** An abort leaves a hidden key, which the next finished restore deletes. While it is there, any receipt is an obstacle. `--abort` and the runbook say that tokens stay.
 Deleting the receipts would also forget tokens that this cluster has applied. Writing them last would only turn a write that is missed into one that is applied twice.
+Since [1035](1035-tokens-of-a-finished-restore.md), every restore leaves that key.
 
 **Test.** `the_tokens_that_an_aborted_restore_has_left_are_part_of_another_backup` in `crates/harbor/tests/library/backups.rs` failed before.
 

@@ -72,8 +72,8 @@ fn abort(dir: &Dir) -> Result<()> {
     let cluster = super::open(dir)?;
     if cluster.block_on(backup::abort_restore(cluster.client()))? {
         println!(
-            "Aborted. Clients now see part of the backup, mixed with any older keys. FLUSHALL deletes the keys. The backup's \
-             tokens stay used until their time is up, though their writes may be missing."
+            "Aborted. Clients now see what was written, which may be only part of the backup, mixed with any older keys. \
+             FLUSHALL deletes the keys. The backup's tokens stay used until their time is up, though their writes may be missing."
         );
     } else {
         println!("No restore is unfinished.");

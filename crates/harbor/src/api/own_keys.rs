@@ -7,10 +7,10 @@ use harbor_core::line::WriteCheck;
 
 /// Where the sweeper keeps its [sightings](super::retention::Sightings).
 pub(super) const SIGHTINGS: Key = Key { name: b"sightings", hidden: true };
-/// It is there from an aborted restore until another is finished.
-pub(crate) const ABORTED: Key = Key { name: b"aborted restore", hidden: true };
+/// The id of the backup that restores have written from, in whole or in part. It is empty if there were several.
+pub(crate) const RESTORED: Key = Key { name: b"restored backup", hidden: true };
 /// No backup has these, and no guest may write them.
-pub(crate) const OWN_KEYS: [Key; 4] = [MARKER, ABORTED, LAST_ORDER, SIGHTINGS];
+pub(crate) const OWN_KEYS: [Key; 4] = [MARKER, RESTORED, LAST_ORDER, SIGHTINGS];
 
 pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {
     let hasher = Hasher::new(secret);

@@ -9,7 +9,7 @@
 use super::file::Contents;
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
-use crate::api::own_keys::{ABORTED, OWN_KEYS};
+use crate::api::own_keys::{OWN_KEYS, RESTORED};
 use crate::api::receipts::{holds_receipts, write_keeping_receipts};
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::retention::Stamp;
@@ -40,7 +40,7 @@ pub enum Obstacle {
     /// It holds keys already. One that has expired counts until it is swept.
     #[error("the cluster already holds keys, and a mixture would be no state that ever existed")]
     Keys,
-    /// The restore of another backup is unfinished, or an aborted one may have left tokens.
+    /// The restore of another backup is unfinished, or has ended and may have left tokens.
     #[error(
         "the cluster already holds part of another backup, and a mixture would be no state that ever existed"
     )]
@@ -75,7 +75,7 @@ pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, overwrite: bool) -> 
     match lack {
         None if !overwrite => match unfinished(harbor)? {
             Some(backup) => Ok((backup != contents.id).then_some(Obstacle::AnotherRestore)),
-            None => stored_obstacle(harbor),
+            None => stored_obstacle(harbor, contents.id),
         },
         obstacle => Ok(obstacle),
     }
@@ -95,10 +95,7 @@ pub(crate) fn abort(harbor: &Harbor, order: RestoreOrder) -> Result<bool> {
         marker.end_loading(tx)?;
         let aborting = match marker.phase {
             Phase::Closing => tx.write(MARKER, None).map(|()| None),
-            _ => {
-                tx.write(ABORTED, Some((Envelope::default(), &[])))?;
-                Marker { phase: Phase::Aborting, ..marker }.write(tx).map(Some)
-            }
+            _ => Marker { phase: Phase::Aborting, ..marker }.write(tx).map(Some),
         };
         Ok((true, aborting?))
     });
@@ -155,7 +152,7 @@ impl Attempt {
         let mut obstacle = None;
         match marker.phase {
             // A client, or a whole restore, may have written since `obstacle` looked.
-            Phase::Closing if !overwrite => obstacle = stored_obstacle(harbor)?,
+            Phase::Closing if !overwrite => obstacle = stored_obstacle(harbor, backup)?,
             Phase::Closing | Phase::Loading => {}
             Phase::Replacing => delete_orphans(harbor, marker)?,
             Phase::Aborting => return Err(Error::RestoreEnded),
@@ -229,7 +226,6 @@ impl Attempt {
         let Attempt(salt) = self;
         let finish = move |tx: &mut Tx| {
             Marker::loading(tx, salt)?.end_loading(tx)?;
-            tx.write(ABORTED, None)?;
             tx.write(MARKER, None)
         };
         let transaction = Marker::transaction(harbor, Mode::Write);
@@ -274,20 +270,23 @@ fn lack_of_memory(harbor: &Harbor, bytes: u64) -> Option<Obstacle> {
 }
 
 /// A key counts until it is deleted, for this node's clock may be alone in taking it for expired.
-/// Tokens count only after an aborted restore, which may have left some whose writes never happened here.
-fn stored_obstacle(harbor: &Harbor) -> Result<Option<Obstacle>> {
-    let (mut next, mut was_aborted, mut has_tokens) = (Some(0), false, false);
+/// Tokens count only after a restore of another backup, which may have left some whose writes never happened here.
+fn stored_obstacle(harbor: &Harbor, backup: u64) -> Result<Option<Obstacle>> {
+    let (mut next, mut had_another, mut has_tokens) = (Some(0), false, false);
     let is_key = |entry: &Entry| entry.is_users() && entry.envelope.kind != Kind::Placeholder;
     while let Some(cursor) = next {
         let page = harbor.live_page(cursor, 1000, Listing::Everything)?;
         if page.entries.iter().any(is_key) {
             return Ok(Some(Obstacle::Keys));
         }
-        was_aborted |= page.entries.iter().any(|entry| entry.as_key() == ABORTED);
+        had_another |= page
+            .entries
+            .iter()
+            .any(|entry| entry.as_key() == RESTORED && entry.value != backup.to_le_bytes());
         has_tokens |= page.entries.iter().any(|entry| holds_receipts(entry.as_key()));
         next = page.cursor;
     }
-    Ok((was_aborted && has_tokens).then_some(Obstacle::AnotherRestore))
+    Ok((had_another && has_tokens).then_some(Obstacle::AnotherRestore))
 }
 
 #[cfg(test)]
@@ -303,7 +302,7 @@ mod tests {
         let envelope = Envelope { expires: Some(1), ..Envelope::default() };
         let lease = Entry { key: "lease".into(), value: Vec::new(), envelope, hidden: false };
         attempt.write(&node, vec![lease]).unwrap();
-        assert_eq!(stored_obstacle(&node).unwrap(), Some(Obstacle::Keys));
+        assert_eq!(stored_obstacle(&node, 1).unwrap(), Some(Obstacle::Keys));
     }
 
     #[cfg(feature = "simulation")]

@@ -1,5 +1,6 @@
 //! The marker of an unfinished restore, as the restore itself changes it.
 
+use crate::api::own_keys::RESTORED;
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::{Harbor, Transaction};
 use crate::body::Tx;
@@ -29,7 +30,13 @@ impl Marker {
 
     /// Whoever ends the loading hands the backup's own garbage to the collector.
     pub fn end_loading(self, tx: &mut Tx) -> Result<()> {
-        if self.phase == Phase::Loading { garbage::add_restored(tx, self.salt) } else { Ok(()) }
+        if self.phase != Phase::Loading {
+            return Ok(());
+        }
+        let id = self.backup.to_le_bytes();
+        let is_alone = tx.read(RESTORED, Mode::Write)?.is_none_or(|(_, earlier)| earlier[..] == id);
+        tx.write(RESTORED, Some((Envelope::default(), if is_alone { &id } else { &[] })))?;
+        garbage::add_restored(tx, self.salt)
     }
 
     /// Goes on to that phase, or with `None` lets clients in, unless the marker has changed. Returns it as it then is.

@@ -349,7 +349,20 @@ fn the_tokens_that_an_aborted_restore_has_left_are_part_of_another_backup() {
         assert_eq!(obstacle(), writes_the_token.then_some(Obstacle::AnotherRestore));
     }
     new.admin().restore_backup(&monday, true).unwrap();
-    assert_eq!(obstacle(), None);
+    assert_eq!(obstacle(), Some(Obstacle::AnotherRestore), "the token is still there");
+}
+
+#[test]
+fn the_tokens_that_a_finished_restore_has_left_are_part_of_another_backup() {
+    let (old, new, dir) = (one_node(), one_node(), tempfile::tempdir().unwrap());
+    let (old, new, file) = (&old.nodes[0], &new.nodes[0], dir.path().join("backup"));
+    let monday = old.admin().save_backup(&file).unwrap();
+    old.transaction().token("invoice").run(|tx| add(tx, "balance", 10)).unwrap();
+    let tuesday = old.admin().save_backup(&file).unwrap();
+    new.admin().restore_backup(&file, false).unwrap();
+    new.atomically(|tx| tx.set_stored("balance", None)).unwrap();
+    let obstacles = [monday, tuesday].map(|it| new.admin().restore(it.id).obstacle(it, false).unwrap());
+    assert_eq!(obstacles, [Some(Obstacle::AnotherRestore), None]);
 }
 
 #[test]
