@@ -53,6 +53,16 @@ A large collection's parts are then of different ages: counts disagree, and a sp
 **A wrong guess:** we first took only the leaves that the tree led to, unless a part was missing. One lost epoch that had split an inner node left a stale top with no part missing, and 2,462 fields of 4,000.
 A map now gets every leaf that is not on the garbage list. A queue's stray leaves are left out, since nothing says where they belong. Damaged collections are named.
 
+**One more source never costs a key or a newer value.** Three places guessed which of two things was the newer, and old copies made each guess wrong
+([1032](bugs/1032-old-copy-overwrites-newer-fields.md), [1033](bugs/1033-old-copy-takes-a-renamed-collection.md), [1034](bugs/1034-old-tables-hide-newer-copies.md)).
+Now each fact has its `Moment`, a log and an epoch, all the way into the mending, and gives way only to later evidence:
+
+| A fact | Gives way to |
+|---|---|
+| An object's value | A later value, or a later whole state of its shard that lacks it |
+| An entry of a map | The same key in a later leaf, or a sound tree that is later in all its parts |
+| A collection's key | A later root with the same id |
+
 ## Tables
 With fewer than k disks left, the homes' and standbys' memory is the only copy. `harbor save-tables` asks each node for it over the HTTP port, which needs no quorum.
 A node clones its tables in one step, sharing the values, and streams them. It adds the updates that wait beside a table, since those may have been acknowledged, and its recovery point, so that tables alone are enough.

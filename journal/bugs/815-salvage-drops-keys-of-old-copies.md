@@ -14,6 +14,8 @@
 **A wrong first fix** passed the simulator's tests, and not the tester's script. There the copies were made just after the write, which the next view then logged again under its own tag. The copies looked whole in the newer history, without their last epoch.
 So a disk is now read in its own view's history where that is at hand, and `the_last_writes_of_old_copies_are_salvaged_beside_a_newer_disk` has that case.
 
+This fix brought [1032](1032-old-copy-overwrites-newer-fields.md) and [1033](1033-old-copy-takes-a-renamed-collection.md), and left [1034](1034-old-tables-hide-newer-copies.md). Since those, older histories are followed after any gap.
+
 **Elsewhere.** Tables and fragments of an earlier log id are used now. Tables whose view the history no longer names are still `apart`, since they [may be of another branch](390-salvage-takes-a-table-of-a-short-branch.md).
 
 **Test.** `a_newer_disk_with_gaps_takes_nothing_away_from_what_older_sources_give` and `of_two_older_states_the_later_decides` in `crates/sim/tests/log/salvage.rs`. Both failed before, the first in each of its three cases.

@@ -534,6 +534,10 @@ At e4d223f it was busy during the first two.
 | [1022](1022-two-backups-pass-for-one.md) | Two backups pass for one, if their values carry their own CRC-32 | fixed |
 | [1030](1030-one-short-disk-stops-the-cluster-after-a-setting.md) | One short disk stops the cluster, after a setting changes the number of shards | fixed |
 | [1031](1031-an-emptied-home-fills-the-other-disks.md) | An emptied node that becomes the home fills all other disks | fixed |
+| [1032](1032-old-copy-overwrites-newer-fields.md) | An old copy overwrites the newer fields of a large hash in a salvage | fixed |
+| [1033](1033-old-copy-takes-a-renamed-collection.md) | An old copy takes a renamed collection away in a salvage | fixed |
+| [1034](1034-old-tables-hide-newer-copies.md) | Older saved tables hide the last writes of newer copies | fixed |
+| [1035](1035-tokens-of-a-finished-restore.md) | Tokens of a finished restore outlive `FLUSHALL`, and swallow writes | fixed |
 | [1036](1036-even-upgrade-has-no-way-on-or-back.md) | One short disk leaves an even cluster's upgrade with no service and no way back | fixed |
 | [1040](1040-copy-put-back-file-by-file.md) | A lone node serves an older copy that was put back under it file by file | fixed |
 | [1043](1043-strangers-bad-sector-stops-a-node.md) | Another program's bad sector stops a sound node | fixed |

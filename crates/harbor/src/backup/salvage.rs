@@ -15,9 +15,9 @@ use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
 use crate::tree::memory::MemoryParts;
 use crate::tree::{OldParts, PartId, id_of};
-use harbor_core::salvage::{Doubt, Findings, SalvageError, Salvaged, Wreck};
+use harbor_core::salvage::{Doubt, Findings, Moment, SalvageError, Salvaged, Wreck};
 use harbor_core::{NodeId, ObjectId, Value};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 /// What [`salvage`] has found. Nothing is written until it is [saved](Salvage::save).
@@ -90,7 +90,7 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         }
     }
     let salvaged = wreck.salvage(|disk, file| remnants[disk].read(file));
-    let Salvaged { findings, objects } = salvaged.map_err(|error| match error {
+    let Salvaged { findings, objects, moments } = salvaged.map_err(|error| match error {
         SalvageError::Unreadable(disk, why) => remnants[disk].problem(why),
         SalvageError::NoHistory => Error::DataDir(
             "none of these holds the record of a cluster that has served; give other directories, or restore a backup".into(),
@@ -98,7 +98,7 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
     })?;
     let hasher = Hasher::new(&config.secret);
     let bad_objects = objects.iter().filter_map(|(id, bucket)| mended(&hasher, *id, bucket)).count();
-    let (mut entries, was_restoring) = entries_of(&hasher, objects)?;
+    let (mut entries, was_restoring) = entries_of(&hasher, objects.into_iter().zip(moments))?;
     // A forced start went on over its gaps, and mended nothing. Some left no other trace.
     let parts_fit = findings.gaps.is_empty()
         && !was_restoring
@@ -113,7 +113,7 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         damaged_collections,
         was_restoring,
         bad_objects,
-        entries,
+        entries: entries.into_iter().map(|(entry, _)| entry).collect(),
     })
 }
 
@@ -155,38 +155,54 @@ impl Salvage {
 }
 
 /// As a backup lists them, and whether a restore had begun to write.
-fn entries_of(hasher: &Hasher, objects: Vec<(ObjectId, Value)>) -> Result<(Vec<Entry>, bool)> {
-    let (mut entries, mut was_restoring) = (Vec::new(), false);
+fn entries_of(
+    hasher: &Hasher,
+    objects: impl Iterator<Item = ((ObjectId, Value), Moment)>,
+) -> Result<(Vec<(Entry, Moment)>, bool)> {
+    let (mut entries, mut of_bucket, mut was_restoring) = (Vec::new(), Vec::new(), false);
     let markers_object = hasher.id(MARKER);
-    for (object, mut bucket) in objects {
+    for ((object, mut bucket), moment) in objects {
         if object == markers_object
             && let Ok(Some((_, place))) = keys::find(&bucket, MARKER)
         {
             was_restoring = Marker::decode(&bucket[place]).is_some_and(|it| it.phase != Phase::Closing);
             bucket = hasher.replace(&bucket, MARKER, None)?;
         }
-        Listing::Backup.add_entries(hasher, object, &bucket, &mut entries)?;
+        Listing::Backup.add_entries(hasher, object, &bucket, &mut of_bucket)?;
+        entries.extend(of_bucket.drain(..).map(|entry| (entry, moment)));
     }
     Ok((entries, was_restoring))
 }
 
-fn parts_of(entries: &[Entry]) -> OldParts {
-    OldParts::new(entries.iter().filter_map(|part| Some((PartId::of(part.as_key())?, part.value[..].into()))))
+fn parts_of(entries: &[(Entry, Moment)]) -> OldParts {
+    let parts = entries
+        .iter()
+        .filter_map(|(part, moment)| Some((PartId::of(part.as_key())?, *moment, part.value[..].into())));
+    OldParts::new(parts)
 }
 
-fn are_collections_sound(entries: &[Entry]) -> bool {
+fn are_collections_sound(entries: &[(Entry, Moment)]) -> bool {
     let mut old = parts_of(entries);
-    entries.iter().all(|Entry { envelope, value, .. }| {
+    entries.iter().all(|(Entry { envelope, value, .. }, _)| {
         id_of(envelope.kind, value).is_none_or(|id| !old.take(envelope.kind, id).is_damaged)
     })
 }
 
+/// A collection has one key at a time. So an older root with the same id is of a key that it has since been moved from.
+fn drop_moved_roots(entries: &mut Vec<(Entry, Moment)>) {
+    let id = |entry: &Entry| id_of(entry.envelope.kind, &entry.value);
+    let roots = BTreeSet::from_iter(entries.iter().filter_map(|(entry, moment)| Some((id(entry)?, *moment))));
+    let newest = BTreeMap::from_iter(roots);
+    entries.retain(|(entry, moment)| id(entry).is_none_or(|id| newest[&id] == *moment));
+}
+
 /// Builds every large collection anew, and drops all other parts. Returns the keys of those that were damaged.
-fn mend_collections(entries: &mut Vec<Entry>) -> Vec<Vec<u8>> {
+fn mend_collections(entries: &mut Vec<(Entry, Moment)>) -> Vec<Vec<u8>> {
     let mut old = parts_of(entries);
-    entries.retain(|entry| PartId::of(entry.as_key()).is_none());
+    entries.retain(|(entry, _)| PartId::of(entry.as_key()).is_none());
+    drop_moved_roots(entries);
     let (mut new, mut damaged) = (MemoryParts::default(), Vec::new());
-    for mut entry in std::mem::take(entries) {
+    for (mut entry, moment) in std::mem::take(entries) {
         if let Some(id) = id_of(entry.envelope.kind, &entry.value) {
             let remains = old.take(entry.envelope.kind, id);
             let last = new.parts.last_key_value().map(|(&part, _)| part);
@@ -202,16 +218,17 @@ fn mend_collections(entries: &mut Vec<Entry>) -> Vec<Vec<u8>> {
             entry.value = root.to_vec();
             new.begin();
         }
-        entries.push(entry);
+        entries.push((entry, moment));
     }
     let envelope = Envelope::default();
     let parts = new.parts.into_iter();
-    entries.extend(parts.map(|(id, part)| Entry {
+    let parts = parts.map(|(id, part)| Entry {
         key: id.as_ref().into(),
         value: part.to_vec(),
         envelope,
         hidden: true,
-    }));
+    });
+    entries.extend(parts.map(|part| (part, Moment::default())));
     damaged.sort();
     damaged
 }
@@ -238,10 +255,12 @@ mod tests {
             entry(&long_key, Kind::Map, &parts.forge_map(&lawful), false),
         ];
         entries.extend(parts.parts.iter().map(|(id, part)| entry(id.as_ref(), Kind::String, part, true)));
+        let mut entries = Vec::from_iter(entries.into_iter().map(|entry| (entry, Moment::default())));
         assert_eq!(mend_collections(&mut entries), [b"forged"]);
 
-        let (root, rest) = entries.split_first().unwrap();
-        parts.parts = rest.iter().map(|it| (PartId::of(it.as_key()).unwrap(), it.value[..].into())).collect();
+        let ((root, _), rest) = entries.split_first().unwrap();
+        parts.parts =
+            rest.iter().map(|(it, _)| (PartId::of(it.as_key()).unwrap(), it.value[..].into())).collect();
         let map = RawMap::new(Root::open(&root.key, Kind::Map, Some(root.value[..].into()), None).unwrap());
         assert!(root.key == long_key && !map.is_small() && map.len(&mut parts).unwrap() == 1);
         assert!(map.get(&mut parts, b"ship").unwrap().as_deref() == Some(&lawful[..]));
@@ -263,13 +282,13 @@ mod tests {
     fn a_collection_of_which_only_parts_are_left_is_reported() {
         let (mut parts, envelope) = (MemoryParts::default(), Envelope::default());
         parts.forge_map(b"cargo");
-        let mut entries = Vec::from_iter(parts.parts.iter().map(|(id, part)| Entry {
+        let entries = parts.parts.iter().map(|(id, part)| Entry {
             key: id.as_ref().into(),
             value: part.to_vec(),
             envelope,
             hidden: true,
-        }));
-        let damaged = mend_collections(&mut entries);
+        });
+        let damaged = mend_collections(&mut entries.map(|part| (part, Moment::default())).collect());
         harbor_known_bugs::expect_failure(1307, "in silence", || {
             assert!(!damaged.is_empty(), "it is dropped in silence")
         });

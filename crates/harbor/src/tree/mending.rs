@@ -1,11 +1,12 @@
 //! Building a large collection anew from parts that may be missing, or of different ages.
 //!
 //! Such parts cannot be left as they are: counts would be wrong, and a split could give out a name that is taken.
+//! Where two leaves have the same key, the one that is known from the later moment wins.
 
 use super::garbage;
 use super::map::RawMap;
 use super::memory::MemoryParts;
-use super::node::Node;
+use super::node::{Node, Pair};
 use super::parts::{PartId, Parts, TALLIES, TOP};
 use super::path::End;
 use super::queue::RawQueue;
@@ -14,18 +15,19 @@ use super::sorted::{BY_NAME, BY_SCORE, by_name};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::error::Result;
-use std::collections::BTreeMap;
+use harbor_core::salvage::Moment;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What is left of all large collections.
-pub(crate) struct OldParts(BTreeMap<PartId, Node>);
+pub(crate) struct OldParts(BTreeMap<PartId, (Moment, Node)>);
 
 /// What is left of one.
 pub(crate) struct Remains {
     kind: Kind,
-    /// Those that its tree leads to, in order.
-    leaves: Vec<Node>,
-    strays: Vec<Node>,
-    lacks_parts: bool,
+    /// A queue's are those that its tree leads to, in order. A map's include the strays, and the newest comes last.
+    leaves: Vec<(Moment, Node)>,
+    /// Whether a sorted set's name may have lost its entry by score.
+    lacks_scores: bool,
     /// Whether its tree led to a part that was not there, did not lead to one that was, or had miscounted its items.
     pub is_damaged: bool,
 }
@@ -53,18 +55,17 @@ impl Remains {
     fn fill(&self, new: &mut dyn Parts, root: Root) -> Result<Root> {
         if self.kind == Kind::List {
             let mut queue = RawQueue::new(root);
-            for leaf in self.leaves.iter().filter(|leaf| leaf.len() > 0) {
+            for (_, leaf) in self.leaves.iter().filter(|(_, leaf)| leaf.len() > 0) {
                 queue.push(new, End::Back, &Vec::from_iter(leaf.iter().map(|(_, item)| item)))?;
             }
             return Ok(queue.root().clone());
         }
-        // A stray leaf most likely comes of a split that the tree has missed, and so is the newer.
-        let entries = BTreeMap::from_iter(self.leaves.iter().chain(&self.strays).flat_map(Node::iter));
         let mut map = RawMap::new(root);
         if self.kind == Kind::SortedSet {
-            let members = members(&entries, self.lacks_parts).into_iter();
+            let members = members(&self.leaves, self.lacks_scores).into_iter();
             map.set_scores(new, &members.map(|(name, score)| (name, Some(score))).collect())?;
         } else {
+            let entries = BTreeMap::from_iter(entries_of(&self.leaves));
             entries.into_iter().try_for_each(|(key, value)| map.insert(new, key, value).map(drop))?;
         }
         Ok(map.root().clone())
@@ -73,9 +74,10 @@ impl Remains {
 
 impl OldParts {
     /// Leaves out those that the garbage list leads to.
-    pub fn new(parts: impl Iterator<Item = (PartId, Bytes)>) -> OldParts {
-        let mut old =
-            OldParts(parts.filter_map(|(id, bytes)| Some((id, Node::parse(bytes).ok()?))).collect());
+    pub fn new(parts: impl Iterator<Item = (PartId, Moment, Bytes)>) -> OldParts {
+        let mut old = OldParts(
+            parts.filter_map(|(id, moment, bytes)| Some((id, (moment, Node::parse(bytes).ok()?)))).collect(),
+        );
         old.take_leaves(vec![garbage::LIST]);
         old
     }
@@ -84,12 +86,23 @@ impl OldParts {
     pub fn take(&mut self, kind: Kind, id: u64) -> Remains {
         let counted = self.stored_len(kind, id).ok();
         let tops = if kind == Kind::List { &[End::Back as u64, TOP, End::Front as u64][..] } else { &[TOP] };
-        let (leaves, lacks_parts) = self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
+        let stale_names = self.0.get(&PartId::top(id)).map_or(0, |(_, top)| top.header.tally);
+        let (mut leaves, oldest) = self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
+        let lacks_scores =
+            kind == Kind::SortedSet && (oldest.is_none() || lone_names(&leaves) as i64 > stale_names);
+        let counts_right = counted == Some(leaves.iter().map(|(_, leaf)| leaf.len()).sum());
+        let sound_since = oldest.filter(|_| counts_right && !lacks_scores);
+        // A leaf that is older than all of a sound tree has been freed.
         let strays = self.0.range(PartId::new(id, TALLIES + 1)..=PartId::new(id, u64::MAX));
-        let strays = Vec::from_iter(strays.map(|(_, node)| node.clone()).filter(Node::is_leaf));
-        let is_damaged =
-            lacks_parts || !strays.is_empty() || counted != Some(leaves.iter().map(Node::len).sum());
-        Remains { kind, leaves, strays, lacks_parts, is_damaged }
+        let strays = strays
+            .map(|(_, stray)| stray)
+            .filter(|(moment, node)| node.is_leaf() && Some(*moment) >= sound_since);
+        let is_damaged = sound_since.is_none() || strays.clone().next().is_some();
+        if kind != Kind::List {
+            leaves.extend(strays.cloned());
+            leaves.sort_by_key(|&(moment, _)| moment);
+        }
+        Remains { kind, leaves, lacks_scores, is_damaged }
     }
 
     /// How many entries the collection `id` says that it has.
@@ -97,7 +110,7 @@ impl OldParts {
         let (mut root, mut counts) = (Root::open(b"", kind, None, None)?, MemoryParts::default());
         root.set(Holding::Large(id));
         let parts = self.0.range(PartId::new(id, TOP)..=PartId::new(id, TALLIES));
-        counts.parts.extend(parts.map(|(&part, node)| (part, node.bytes.clone())));
+        counts.parts.extend(parts.map(|(&part, (_, node))| (part, node.bytes.clone())));
         if kind == Kind::List {
             RawQueue::new(root).len(&mut counts)
         } else {
@@ -105,38 +118,55 @@ impl OldParts {
         }
     }
 
-    /// Removes all below these parts, the last of them first. Returns the leaves in order, and whether any part was missing.
-    fn take_leaves(&mut self, mut due: Vec<PartId>) -> (Vec<Node>, bool) {
-        let (mut leaves, mut lacks_parts) = (Vec::new(), false);
+    /// Removes all below these parts, the last of them first. Returns the leaves in order, and the moment of the oldest
+    /// part, unless one was missing.
+    fn take_leaves(&mut self, mut due: Vec<PartId>) -> (Vec<(Moment, Node)>, Option<Moment>) {
+        let (mut leaves, mut moments) = (Vec::new(), Vec::new());
         while let Some(id) = due.pop() {
-            match self.0.remove(&id) {
-                Some(list) if id.lists_garbage() => due.extend(garbage::decode(&list)),
-                Some(leaf) if leaf.is_leaf() => leaves.push(leaf),
-                Some(inner) => {
+            let part = self.0.remove(&id);
+            moments.push(part.as_ref().map(|&(moment, _)| moment));
+            match part {
+                Some((_, list)) if id.lists_garbage() => due.extend(garbage::decode(&list)),
+                Some((moment, leaf)) if leaf.is_leaf() => leaves.push((moment, leaf)),
+                Some((_, inner)) => {
                     let children =
                         inner.children().map(|(_, child)| PartId::new(id.collection(), child.number));
                     due.extend(Vec::from_iter(children).into_iter().rev());
                 }
-                None => lacks_parts = true,
+                None => {}
             }
         }
-        (leaves, lacks_parts)
+        (leaves, moments.into_iter().min().flatten())
     }
 }
 
-/// A sorted set has each twice. A name without its entry by score is stale, unless that may have been lost.
-fn members<'a>(entries: &BTreeMap<&'a [u8], &'a [u8]>, lacks_parts: bool) -> BTreeMap<&'a [u8], u64> {
-    let by_score = entries.keys().filter_map(|key| key.strip_prefix(BY_SCORE)?.split_first_chunk());
-    let mut members = BTreeMap::from_iter(by_score.map(|(score, name)| (name, u64::from_be_bytes(*score))));
-    let prefix = by_name(b"").len();
-    for (key, score) in entries.iter().filter(|(key, _)| key.starts_with(BY_NAME)) {
-        if let Some((name, score)) = key.get(prefix..).zip(score.first_chunk())
-            && (lacks_parts || members.contains_key(name))
-        {
-            members.insert(name, u64::from_be_bytes(*score));
-        }
-    }
-    members
+fn entries_of(leaves: &[(Moment, Node)]) -> impl Iterator<Item = Pair<'_>> {
+    leaves.iter().flat_map(|(_, leaf)| leaf.iter())
+}
+
+/// The member and the score in a sorted set's entry by score.
+fn scored((key, _): Pair<'_>) -> Option<(&[u8], u64)> {
+    let (score, name) = key.strip_prefix(BY_SCORE)?.split_first_chunk()?;
+    Some((name, u64::from_be_bytes(*score)))
+}
+
+/// The same, in its entry by name.
+fn named((key, score): Pair<'_>) -> Option<(&[u8], u64)> {
+    let name = key.starts_with(BY_NAME).then(|| key.get(by_name(b"").len()..))??;
+    Some((name, u64::from_be_bytes(*score.first_chunk()?)))
+}
+
+/// How many names point to no entry by score.
+fn lone_names(leaves: &[(Moment, Node)]) -> usize {
+    let by_score = BTreeSet::from_iter(entries_of(leaves).filter_map(scored));
+    entries_of(leaves).filter_map(named).filter(|member| !by_score.contains(member)).count()
+}
+
+/// A sorted set has each twice. A name without an entry by score is stale, unless that may have been lost.
+fn members(leaves: &[(Moment, Node)], lacks_scores: bool) -> BTreeMap<&[u8], u64> {
+    let with_score = BTreeSet::from_iter(entries_of(leaves).filter_map(scored).map(|(name, _)| name));
+    let all = entries_of(leaves).filter_map(|entry| scored(entry).or_else(|| named(entry)));
+    all.filter(|(name, _)| lacks_scores || with_score.contains(name)).collect()
 }
 
 #[cfg(test)]
@@ -146,5 +176,51 @@ impl MemoryParts {
         let mut map = RawMap::new(Root::open(&vec![0; 1 << 20], Kind::Map, None, None).unwrap());
         map.make_large(self, Node::empty(0).splice(0..0, [(&b"ship"[..], value)])).unwrap();
         map.root().bytes().unwrap()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each part in turn is lost from the newer of two states, so that the older one's stands in for it, if it has one.
+    #[test]
+    fn older_parts_cost_no_entry_and_no_newer_value() {
+        for kind in [Kind::Map, Kind::SortedSet] {
+            let names = Vec::from_iter((0..600).map(|n| format!("ship {n:03}").into_bytes()));
+            let (mut parts, mut map) =
+                (MemoryParts::default(), RawMap::new(Root::open(b"", kind, None, None).unwrap()));
+            let mut set = |range: std::ops::Range<usize>, day: Option<u64>| {
+                for name in &names[range] {
+                    match (kind, day) {
+                        (Kind::SortedSet, _) => {
+                            map.set_scores(&mut parts, &[(&name[..], day)].into()).unwrap()
+                        }
+                        (_, Some(day)) => _ = map.insert(&mut parts, name, &day.to_be_bytes()).unwrap(),
+                        (_, None) => _ = map.remove(&mut parts, name).unwrap(),
+                    }
+                }
+                parts.parts.clone()
+            };
+            let (older, _, newer) = (set(0..500, Some(9)), set(200..500, None), set(100..600, Some(2)));
+            let id = newer.keys().last().unwrap().collection();
+            assert!(older.contains_key(&PartId::top(id)));
+            let dated = |parts: BTreeMap<PartId, Bytes>, epoch| {
+                parts.into_iter().map(move |(id, bytes)| (id, Moment { log: 1, epoch }, bytes))
+            };
+            for lost in newer.keys() {
+                let [alone, with_older] = [BTreeMap::new(), older.clone()].map(|older| {
+                    let left = dated(older, 1).chain(dated(newer.clone(), 2).filter(|part| part.0 != *lost));
+                    let mut new = MemoryParts::default();
+                    OldParts::new(left).take(kind, id).rebuild(&mut new, b"").unwrap();
+                    let id = new.parts.keys().last().unwrap().collection();
+                    let rebuilt = OldParts::new(dated(new.parts, 3)).take(kind, id);
+                    assert!(!rebuilt.is_damaged);
+                    rebuilt.leaves
+                });
+                let [alone, with_older] = [&alone, &with_older].map(|it| BTreeSet::from_iter(entries_of(it)));
+                assert!(alone.len() > 400 && alone.is_subset(&with_older), "{kind:?} without {lost:?}");
+            }
+        }
     }
 }

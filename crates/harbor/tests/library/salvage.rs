@@ -2,6 +2,7 @@
 
 use crate::Cluster;
 use harbor::{Error, Harbor, Map, Queue};
+use std::path::Path;
 
 #[test]
 fn tables_that_the_library_has_saved_are_salvaged_only_by_consent() {
@@ -103,4 +104,87 @@ fn a_file_that_holds_no_tables_is_refused_by_its_first_line() {
     std::thread::spawn(move || tell.send(harbor::salvage(&config, [pipe]).map(drop)).is_ok());
     let refusal = told.recv_timeout(crate::TIMEOUT).expect("it reads on").unwrap_err();
     assert!(refusal.to_string().contains("no file of tables"), "{refusal}");
+}
+
+/// A directory is copied between `before` and `after`. Then its log is trimmed, and gets a gap that costs no other key.
+/// Returns a new cluster with the salvage of both, in which no collection may be called damaged.
+fn salvaged_with_an_old_copy(dir: &Path, before: impl Fn(&Harbor), after: impl Fn(&Harbor)) -> Harbor {
+    const DOOMED: &[u8] = b"the record that is damaged";
+    let path = |name| dir.join(name);
+    let files = || std::fs::read_dir(path("old")).unwrap().map(|file| file.unwrap().path());
+    let old = Harbor::open(path("old")).unwrap();
+    before(&old);
+    old.shutdown().unwrap();
+    std::fs::create_dir(path("copy")).unwrap();
+    files().for_each(|file| _ = std::fs::copy(&file, path("copy").join(file.file_name().unwrap())).unwrap());
+
+    let old = Harbor::open(path("old")).unwrap();
+    after(&old);
+    (0..300).for_each(|_| old.atomically(|tx| tx.set_raw("traffic", vec![7; 100_000])).unwrap());
+    let notes = Vec::from_iter((0..20).map(|n| [DOOMED, &[n]].concat()));
+    notes.iter().cloned().for_each(|note| old.atomically(move |tx| tx.set_raw("note", &note)).unwrap());
+    let config = old.config().clone();
+    old.shutdown().unwrap();
+
+    // A record may carry a piece of the checkpoint too.
+    let keys = |salvage: &harbor::backup::Salvage| {
+        let keys = salvage.save(path("counted"), true).unwrap().keys;
+        std::fs::remove_file(path("counted")).map(|()| keys).unwrap()
+    };
+    let all = keys(&harbor::salvage(&config, [path("old")]).unwrap());
+    let sound = Vec::from_iter(files().map(|file| (std::fs::read(&file).unwrap(), file)));
+    let is_harmless = |note: &Vec<u8>| {
+        for (bytes, file) in &sound {
+            let mut damaged = bytes.clone();
+            (0..bytes.len()).filter(|&at| bytes[at..].starts_with(note)).for_each(|at| damaged[at] ^= 1);
+            std::fs::write(file, damaged).unwrap();
+        }
+        let alone = harbor::salvage(&config, [path("old")]).unwrap();
+        !alone.findings.gaps.is_empty() && alone.damaged_collections.is_empty() && keys(&alone) == all
+    };
+    assert!(notes.iter().any(is_harmless));
+
+    let salvage = harbor::salvage(&config, [path("old"), path("copy")]).unwrap();
+    assert!(salvage.damaged_collections.is_empty());
+    salvage.save(path("salvaged"), true).unwrap();
+    let new = Harbor::open(path("new")).unwrap();
+    new.admin().restore_backup(path("salvaged"), false).unwrap();
+    new
+}
+
+#[test]
+fn an_old_copy_changes_nothing_in_a_map_that_a_newer_disk_has_whole() {
+    let (dir, stacks) = (tempfile::tempdir().unwrap(), || Map::<u32, u32>::new("stacks"));
+    let fill = |node: &Harbor, len, day| {
+        node.atomically(move |tx| (0..len).try_for_each(|n| stacks().insert(tx, &n, &day).map(drop))).unwrap()
+    };
+    let refill = |node: &Harbor| {
+        node.atomically(move |tx| (2000..9000).try_for_each(|n| stacks().remove(tx, &n).map(drop))).unwrap();
+        fill(node, 8000, 2);
+    };
+    let new = salvaged_with_an_old_copy(dir.path(), |node| fill(node, 9000, 1), refill);
+    let found = new.atomically(move |tx| stacks().range(tx, .., usize::MAX)).unwrap();
+    assert!(found.into_iter().eq((0..8000).map(|n| (n, 2))));
+}
+
+#[test]
+fn an_old_copy_leaves_a_renamed_collection_under_its_new_key() {
+    let dir = tempfile::tempdir().unwrap();
+    // Both ways, so that the order of the keys decides nothing.
+    for (from, to) in [("draft", "plan"), ("plan", "draft")] {
+        let fill = |node: &Harbor| {
+            node.atomically(move |tx| (0..9000).try_for_each(|n| Queue::<u32>::new(from).push_back(tx, &n)))
+                .unwrap()
+        };
+        let rename = |node: &Harbor| {
+            let renamed = node.atomically(move |tx| {
+                let (envelope, root) = tx.get_stored(from)?.unwrap();
+                tx.set_stored(to, Some((envelope, &root))).and(tx.set_stored(from, None))
+            });
+            renamed.unwrap();
+        };
+        let new = salvaged_with_an_old_copy(&dir.path().join(from), fill, rename);
+        let items = |key| new.atomically(move |tx| Queue::<u32>::new(key).range(tx, ..)).unwrap();
+        assert!(items(to).into_iter().eq(0..9000) && items(from).is_empty());
+    }
 }

@@ -473,10 +473,11 @@ fn a_disk_of_a_short_branch_is_apart_though_the_history_has_been_trimmed() {
 /// The next view logs those again, so in its history the copies' fragments of them are dead.
 #[test]
 fn the_last_writes_of_old_copies_are_salvaged_beside_a_newer_disk() {
-    for later_writes in [3, 600] {
+    for (later_writes, has_tables) in [(3, false), (600, false), (3, true), (600, true)] {
         let mut story = Story::with(small_log(three_cells()));
         story.commit(NodeId(0), txn().set("tide", 1));
         story.run_for(ms(100));
+        let tables = if has_tables { story.save_tables(&story.nodes()) } else { Vec::new() };
         story.commit(NodeId(0), txn().set("tide", 2).set("ship", 7));
         cut_all_power(&mut story);
         let mut disks = story.save_disks(&story.nodes());
@@ -484,7 +485,7 @@ fn the_last_writes_of_old_copies_are_salvaged_beside_a_newer_disk() {
         story.settle();
         (0..later_writes).for_each(|_| _ = story.commit(NodeId(1), txn().add("berth", 1).padded_to(300)));
         disks.extend(story.save_disks(&[NodeId(3)]));
-        let salvaged = story.salvage(&disks, Vec::new()).unwrap();
+        let salvaged = story.salvage(&disks, tables).unwrap();
         assert_eq!(["tide", "ship"].map(|name| number(&salvaged, name)), [2, 7], "{:?}", salvaged.findings);
     }
 }

@@ -84,13 +84,9 @@ impl Chosen {
         opening.unwrap_or(self.point.first_epoch)
     }
 
-    /// The epochs before this one have the same numbers in that older history as in this.
-    pub fn parting_from(&self, older: &History) -> Epoch {
-        if older.log_id == self.point.history.log_id {
-            self.opening_after(older.tag().view)
-        } else {
-            Epoch(0)
-        }
+    /// The epochs before this one have the same numbers in that older history as in this, if both are of one log.
+    pub fn parting_from(&self, older: &History) -> Option<Epoch> {
+        (older.log_id == self.point.history.log_id).then(|| self.opening_after(older.tag().view))
     }
 
     /// Whether all that a source has `seen` to be durable lies in this history, if it is not apart. A later view may have

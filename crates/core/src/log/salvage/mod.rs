@@ -4,7 +4,7 @@
 //! 1. [`lineage`]: Raft's files say which fragments count.
 //! 2. [`survey`]: each disk is read once, and of each epoch as many fragments are kept as rebuild it.
 //! 3. [`replay`]: each shard is brought from its best table, or from nothing, to the last epoch that all can reach.
-//! 4. If a gap leaves a shard with no whole state to begin from, 2 and 3 are repeated for the histories of older sources.
+//! 4. If there is a gap, 2 and 3 are repeated for the histories of older sources.
 //!
 //! Invariant: if the [`Findings`] have no gap, the objects are one state that the cluster was in, or could have gone on to.
 //! If they have no doubt either, it has every acknowledged write, unless half the disks or more are old or damaged, and do not show it.
@@ -16,13 +16,14 @@ mod replay;
 mod survey;
 
 pub use findings::{Doubt, Findings, Gap, SourcePosition};
+pub use replay::Moment;
 
 use super::replica::SavedTable;
 use crate::types::disk::File;
 use crate::types::messages::Lineage;
 use crate::types::quorum::largest_minority;
 use crate::types::recovery_point::{Progress, RecoveryPoint};
-use crate::types::{NodeId, ObjectId, Value, ViewId};
+use crate::types::{Epoch, NodeId, ObjectId, Value, ViewId};
 use crate::views::saved::SavedLog;
 use lineage::{Chosen, Lines};
 use replay::{Merger, Replayed};
@@ -54,6 +55,8 @@ pub struct Salvaged {
     pub findings: Findings,
     /// In order. None is absent, or the protocol's own.
     pub objects: Vec<(ObjectId, Value)>,
+    /// For each of them, when it was last known to hold that value.
+    pub moments: Vec<Moment>,
 }
 
 #[derive(Debug)]
@@ -98,7 +101,7 @@ impl Wreck {
 
         let views = BTreeSet::from_iter(histories.iter().map(|(_, it)| it.point.history.tag().view));
         let Followed { mut replayed, progress, disks, tables } =
-            self.follow(&chosen, &lineages, &views, &mut read)?;
+            self.follow(&chosen, None, &lineages, &views, &mut read)?;
 
         histories.retain(|&(disk, _)| !disks[disk].is_apart);
         self.disks
@@ -113,12 +116,12 @@ impl Wreck {
         let older = histories.into_iter().map(|(_, history)| history).chain(of_tables);
         let older = older.filter(|it| it.point.fits(it.point.members.len()));
         let older = BTreeMap::from_iter(older.map(|it| (it.point.history.tag().view, it)));
-        for (_, history) in older.range(..chosen.point.history.tag().view).rev() {
-            if replayed.lacks_a_beginning() {
-                replayed.fall_back_on(
-                    self.follow(history, &lineages, &views, &mut read)?.replayed,
-                    chosen.parting_from(&history.point.history),
-                );
+        if !replayed.gaps.is_empty() {
+            let mut newer = vec![&chosen];
+            for (_, history) in older.range(..chosen.point.history.tag().view).rev() {
+                let parting = newer.iter().filter_map(|it| it.parting_from(&history.point.history)).min();
+                replayed.merge(self.follow(history, parting, &lineages, &views, &mut read)?.replayed);
+                newer.push(history);
             }
         }
 
@@ -127,13 +130,16 @@ impl Wreck {
         doubts.extend(disks.iter().chain(&tables).any(|it| it.is_apart).then_some(Doubt::OtherBranch));
         let findings =
             Findings { members: chosen.point.members.len(), disks, tables, last_epoch: last.0, gaps, doubts };
-        Ok(Salvaged { findings, objects: replayed.into_objects() })
+        let (objects, moments) = replayed.into_objects();
+        Ok(Salvaged { findings, objects, moments })
     }
 
     /// `views` are those whose own histories are at hand. Only such a history has all that a disk of its view holds.
+    /// A later view has discarded the epochs from the `parting` on.
     fn follow(
-        &mut self,
+        &self,
         chosen: &Chosen,
+        parting: Option<Epoch>,
         lineages: &[Option<Lineage>],
         views: &BTreeSet<ViewId>,
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
@@ -150,11 +156,11 @@ impl Wreck {
             disks.push(survey.read_disk(*node, lineages[disk].clone(), segments).map_err(on(disk))?);
         }
         let mut replay = Merger::new(chosen, survey.progress);
-        let tables = Vec::from_iter(self.tables.iter_mut().map(|saved| replay.offer(saved)));
+        let tables = Vec::from_iter(self.tables.iter().map(|saved| replay.offer(saved)));
         let counts = |view| view == chosen.point.history.tag().view || !views.contains(&view);
         let extents = survey.extents.into_iter().filter_map(|(view, extent)| counts(view).then_some(extent));
         Ok(Followed {
-            replayed: replay.run(survey.epochs, extents.collect()),
+            replayed: replay.run(survey.epochs, extents.collect(), parting),
             progress: survey.progress,
             disks,
             tables,

@@ -3,7 +3,7 @@
 //! Each table, write and checkpoint's entry says what an object held at some moment, and the latest moment wins. Without a
 //! gap that is what a home would load. With one, an object has the newest value that is left of it.
 //!
-//! The gap may hold the checkpoint that moved the log's start. So a shard with no table then goes back to the newest whole
+//! The gap may hold the checkpoint that moved the log's start. So a shard then goes back to the newest whole
 //! state that an older source gives. It goes no further, nor to what every disk has trimmed, for deleted keys would return.
 
 use super::SavedTables;
@@ -21,14 +21,14 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) struct Merger<'a> {
     chosen: &'a Chosen,
     progress: Progress,
-    shards: Vec<ShardSources>,
+    shards: Vec<ShardSources<'a>>,
 }
 
 /// What the saved tables have of one shard.
 #[derive(Default)]
-struct ShardSources {
+struct ShardSources<'a> {
     /// The newest, and the last epoch in it.
-    table: Option<(Epoch, Vec<(ObjectId, Value)>)>,
+    table: Option<(Epoch, &'a [(ObjectId, Value)])>,
     writes: BTreeMap<Epoch, Vec<Write>>,
 }
 
@@ -36,13 +36,25 @@ pub(super) struct Replayed {
     pub gaps: Vec<Gap>,
     pub last: Epoch,
     latest: Latest,
-    /// For each history that it has drawn on, which of its shards began from a whole state.
-    whole: Vec<Vec<bool>>,
+    /// For each history that it has drawn on, where the newest whole state of each shard begins. An object of which nothing
+    /// is known from then on had been deleted.
+    beginnings: Vec<Vec<Option<Moment>>>,
 }
 
-/// For each object, the latest epoch at whose start its value is known, and that value.
-#[derive(Default)]
-struct Latest(Map<ObjectId, (Epoch, Value)>);
+/// The start of an epoch. Later ones are greater, in whichever of a cluster's logs they lie.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    /// The view that began the log.
+    pub log: u64,
+    pub epoch: u64,
+}
+
+/// For each object, the latest moment at which its value is known, and that value.
+struct Latest {
+    /// The one that is being replayed.
+    log: u64,
+    objects: Map<ObjectId, (Moment, Value)>,
+}
 
 impl<'a> Merger<'a> {
     pub fn new(chosen: &'a Chosen, progress: Progress) -> Merger<'a> {
@@ -53,10 +65,10 @@ impl<'a> Merger<'a> {
         }
     }
 
-    /// Takes out the tables that belong to this history.
+    /// Takes the tables that belong to this history.
     pub fn offer(
         &mut self,
-        SavedTables { recovery_point, lineage, tables }: &mut SavedTables,
+        SavedTables { recovery_point, lineage, tables }: &'a SavedTables,
     ) -> SourcePosition {
         let (ours, theirs) = (&self.chosen.point.history, &recovery_point.history);
         let durable = tables.iter().map(|table| table.through).max().unwrap_or_default();
@@ -68,10 +80,13 @@ impl<'a> Merger<'a> {
         let shared = self.chosen.last_shared(theirs);
         let counts = |epoch| Some(epoch) <= shared;
         let is_apart = is_apart || tables.iter().any(|table| fits(table) && !counts(table.through));
-        let tables = tables.extract_if(.., |table| fits(table) && counts(table.through));
+        let tables = tables.iter().filter(|table| fits(table) && counts(table.through));
         let mut epochs: Option<(u64, u64)> = None;
-        for SavedTable { shard, through, objects, later } in tables {
-            let later = (through.next().0..).map(Epoch).zip(later).take_while(|&(epoch, _)| counts(epoch));
+        for &SavedTable { shard, through, ref objects, ref later } in tables {
+            let later = (through.next().0..)
+                .map(Epoch)
+                .zip(later.iter().cloned())
+                .take_while(|&(epoch, _)| counts(epoch));
             let (sources, later) = (&mut self.shards[shard], Vec::from_iter(later));
             epochs = epochs.max(Some((1, through.0 + later.len() as u64)));
             sources.writes.extend(later);
@@ -88,6 +103,7 @@ impl<'a> Merger<'a> {
         mut self,
         mut epochs: BTreeMap<Epoch, Blocks>,
         mut extents: BTreeSet<(Epoch, Epoch)>,
+        parting: Option<Epoch>,
     ) -> Replayed {
         let mut rebuilt = BTreeSet::from_iter(epochs.keys().copied());
         let Progress { log_start, durable: mut last, .. } = self.progress;
@@ -96,24 +112,27 @@ impl<'a> Merger<'a> {
         let log_is_whole = is_whole(&(log_start, last));
         extents.retain(|&(first, _)| first <= log_start);
         extents.insert((log_start, last));
-        let base = extents.iter().copied().rfind(is_whole);
+        let mut base = extents.iter().copied().rfind(is_whole);
         let (oldest_needed, _) = base.or(extents.first().copied()).expect("one was inserted");
         // The last epochs count only as far as they are whole. But a shard that is lost holds no other back.
         let kept =
             Vec::from_iter(self.shards.iter().filter(|sources| log_is_whole || sources.table.is_some()));
         let in_tables =
             |epoch| !kept.is_empty() && kept.iter().all(|sources| sources.writes.contains_key(&epoch));
-        while rebuilt.contains(&last.next()) || in_tables(last.next()) {
+        let goes_on_to =
+            |epoch| parting.is_none_or(|it| epoch < it) && (rebuilt.contains(&epoch) || in_tables(epoch));
+        while goes_on_to(last.next()) {
             last = last.next();
         }
 
-        let whole = self.shards.iter().map(|sources| base.is_some() || sources.table.is_some()).collect();
-        let (mut latest, mut firsts, mut starts) = (Latest::default(), Vec::new(), Vec::new());
+        let mut latest = Latest { log: self.chosen.point.history.log_id.view.0, objects: Map::default() };
+        let (mut firsts, mut after_tables) = (Vec::new(), Vec::new());
         for sources in &mut self.shards {
             let table = sources.table.take().filter(|_| !log_is_whole);
-            starts.push(table.as_ref().map_or(oldest_needed, |(through, _)| through.next()));
-            let (through, objects) = table.unwrap_or((before(log_start), Vec::new()));
-            objects.into_iter().for_each(|(object, value)| latest.note(object, through.next(), value));
+            after_tables.push(table.map(|(through, _)| through.next()));
+            let (through, objects) = table.unwrap_or((before(log_start), &[]));
+            let moment = latest.start_of(through.next());
+            objects.iter().for_each(|(object, value)| latest.note(*object, moment, value.clone()));
             for (&epoch, writes) in
                 sources.writes.iter_mut().filter(|(it, _)| (through.next()..=last).contains(it))
             {
@@ -121,14 +140,18 @@ impl<'a> Merger<'a> {
             }
             firsts.push(through.next());
         }
+        let starts = Vec::from_iter(after_tables.iter().map(|it| it.unwrap_or(oldest_needed)));
         let first = starts.iter().copied().min().unwrap_or(log_start);
         epochs.retain(|epoch, _| (first..=last).contains(epoch));
         for (epoch, blocks) in epochs {
             if latest.replay(epoch, blocks, &starts).is_none() {
                 rebuilt.remove(&epoch);
+                base.take_if(|&mut (first, last)| (first..=last).contains(&epoch));
             }
         }
-        Replayed { gaps: self.gaps(&firsts, last, &rebuilt), last, latest, whole: vec![whole] }
+        let beginnings = after_tables.into_iter().map(|it| it.max(base.map(|(first, _)| first)));
+        let beginnings = vec![beginnings.map(|epoch| epoch.map(|it| latest.start_of(it))).collect()];
+        Replayed { gaps: self.gaps(&firsts, last, &rebuilt), last, latest, beginnings }
     }
 
     /// Each shard needs the epochs from its own first on. A gap may be very long, so only its ends are looked at.
@@ -165,7 +188,7 @@ impl Latest {
         for (update, &first) in by_shard.into_iter().zip(firsts) {
             let ShardUpdate { writes, checkpoint } = update.unwrap_or_default();
             for entry in checkpoint.into_iter().filter(|entry| entry.epoch >= first) {
-                self.note(entry.object, entry.epoch, entry.value);
+                self.note(entry.object, self.start_of(entry.epoch), entry.value);
             }
             self.write(epoch, writes.to_vec());
         }
@@ -173,40 +196,41 @@ impl Latest {
     }
 
     fn write(&mut self, epoch: Epoch, writes: Vec<Write>) {
-        writes.into_iter().for_each(|write| self.note(write.object, epoch.next(), write.value));
+        writes
+            .into_iter()
+            .for_each(|write| self.note(write.object, self.start_of(epoch.next()), write.value));
     }
 
-    fn note(&mut self, object: ObjectId, at_start_of: Epoch, value: Value) {
-        let known = self.0.entry(object).or_default();
-        if known.0 < at_start_of {
-            *known = (at_start_of, value);
+    fn start_of(&self, epoch: Epoch) -> Moment {
+        Moment { log: self.log, epoch: epoch.0 }
+    }
+
+    fn note(&mut self, object: ObjectId, moment: Moment, value: Value) {
+        let known = self.objects.entry(object).or_default();
+        if known.0 < moment {
+            *known = (moment, value);
         }
     }
 }
 
 impl Replayed {
-    /// Whether an object that it knows nothing of may exist.
-    pub fn lacks_a_beginning(&self) -> bool {
-        self.whole.iter().all(|shards| shards.contains(&false))
-    }
-
-    /// Takes such objects from an earlier state of the same cluster. Its last epochs before the `parting` were logged again
-    /// by a later view, and may be in a gap there, so its values from those may be the newest too.
-    pub fn fall_back_on(&mut self, older: Replayed, parting: Epoch) {
-        for (object, (epoch, value)) in older.latest.0 {
-            let is_settled = self.whole.iter().any(|shards| shards[object.shard(shards.len())]);
-            if !is_settled && (epoch <= parting || !self.latest.0.contains_key(&object)) {
-                self.latest.note(object, epoch, value);
-            }
+    /// Adds what an earlier history of the same cluster knows. Its last epochs were logged again by a later view, and may
+    /// be in a gap there, so its values may be the newest even of a shard that began from a whole state.
+    pub fn merge(&mut self, older: Replayed) {
+        for (object, (moment, value)) in older.latest.objects {
+            self.latest.note(object, moment, value);
         }
-        self.whole.extend(older.whole);
+        self.beginnings.extend(older.beginnings);
     }
 
-    pub fn into_objects(self) -> Vec<(ObjectId, Value)> {
-        let mut objects =
-            Vec::from_iter(self.latest.0.into_iter().map(|(object, (_, value))| (object, value)));
-        objects.retain(|(object, value)| !value.is_empty() && !object.is_internal());
+    pub fn into_objects(self) -> (Vec<(ObjectId, Value)>, Vec<Moment>) {
+        let mut objects = Vec::from_iter(self.latest.objects);
+        objects.retain(|(object, (moment, value))| {
+            let is_outdated =
+                |shards: &Vec<Option<Moment>>| shards[object.shard(shards.len())] > Some(*moment);
+            !value.is_empty() && !object.is_internal() && !self.beginnings.iter().any(is_outdated)
+        });
         objects.sort_unstable_by_key(|&(object, _)| object);
-        objects
+        objects.into_iter().map(|(object, (moment, value))| ((object, value), moment)).unzip()
     }
 }
