@@ -397,3 +397,15 @@ It finished each handshake with a `PING`, one of them on the cut-off node, which
 ## With a leader's twin
 Seed 281 of `--stand-ins` failed once records had new sizes. A frozen leader woke in view 7, and for a quarter of a second still called a node sound that followed its stand-in, in view 13. The judge told whom a node follows by the id alone, as in seed 26002995.
 A leader whose twin is alive is now not held to followers that are in a later view than its own. All others count as before.
+
+## With the fixes of the log, the Redis gate and the upgrade
+Testers who had not written them read these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_lone_transaction_waits_for_one_sync_and_no_timer` | A pair may take two syncs | Weaker, by the cost of [811's fix](durable-writes.md) |
+| The table of kernels in `os/syncs.rs` | All get the full sync | It follows the design |
+| `files_in`, in `old_directories.rs` | It passes over any draft, since drafts have random names | Slightly weaker |
+| The simulator's careless Redis client | It sends no `EXEC` after reading that its `WATCH` was refused | Weaker. Two tests on real nodes still do |
+| The count of commits in `observe.rs` | It leaves out reads on snapshots, since the gate makes one | Weaker: it would pass with such a read before every write |
+| `a_pause_drops_only_…` | Its fake clock declares the pause | Weaker: it no longer tests how a pause is noticed |

@@ -11,3 +11,5 @@
 **Proposed fix,** not tried. Take a step of the wall clock for a pause. That helps only where the clock is put right before the requests are read.
 
 **Test.** None. It was only read, and has not been seen.
+
+**Seen on real processes** by a tester of the Redis gate, as its 1064, on the leader of a cluster of two: eight abandoned `INCR`s of eight counted twice. A leader learns of its pause only by being replaced, and its follower has no majority.
