@@ -409,3 +409,12 @@ Testers who had not written them read these changes.
 | The simulator's careless Redis client | It sends no `EXEC` after reading that its `WATCH` was refused | Weaker. Two tests on real nodes still do |
 | The count of commits in `observe.rs` | It leaves out reads on snapshots, since the gate makes one | Weaker: it would pass with such a read before every write |
 | `a_pause_drops_only_…` | Its fake clock declares the pause | Weaker: it no longer tests how a pause is noticed |
+
+## With the rules on removal
+A tester who had not written them read these changes, and accepted the change for a leader's twin above.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The model of growth | Removed nodes start on any disk, and a removal takes two steps. It has 6 nodes and 4 steps, 7 and 3, 5 and 5, and 4 and 6, for 7 and 4, and 5 and 6 | A stronger adversary, in shorter histories |
+| The audit | `remove` and `replace` always say that old copies are destroyed | Weaker: their plain forms meet no fault |
+| The simulator's operator | It asks `Growth::allows` when to say so | It cannot see a needless refusal |

@@ -204,7 +204,7 @@ impl Internal<'_> {
 
     /// What tells of its pauses.
     pub fn pulse(self) -> std::sync::Arc<Pulse> {
-        self.0.runtime().driver.lock().pulse.clone()
+        self.0.runtime().driver.lock().share_pulse()
     }
 
     /// Whether it has yet to join, or has been without a working majority for longer than a failover explains.

@@ -46,7 +46,7 @@ pub(crate) struct Driver {
     /// What the data directory says of itself.
     pub(super) disk_format: Format,
     pub(super) clock: Clock,
-    pub pulse: Arc<Pulse>,
+    pulse: Arc<Pulse>,
     pub(super) alarm: Alarm,
     pub(super) turn_deadline: Duration,
     pub(super) inbox: Arc<Inbox>,
@@ -200,6 +200,16 @@ impl Driver {
         self.node_mut().client_mut()
     }
 
+    /// It beats only while somebody else has it, so that an idle node can sleep.
+    pub fn share_pulse(&mut self) -> Arc<Pulse> {
+        if let Some(unheard) = Arc::get_mut(&mut self.pulse) {
+            *unheard = Pulse::new(self.clock);
+            self.poll_at = Time(0);
+            self.inbox.wake_up();
+        }
+        self.pulse.clone()
+    }
+
     /// Whether every transaction submitted so far has had its callback.
     pub fn has_answered_all(&mut self) -> bool {
         // Taking the inputs marks the poller as awake, and then no later call would wake it. So wake it first.
@@ -300,6 +310,8 @@ impl Driver {
         self.poll_at = self.node.poll(now, &mut self.effects);
         if let Some(node) = self.node.as_member() {
             self.state_log.note(node);
+        }
+        if Arc::strong_count(&self.pulse) > 1 {
             self.poll_at = self.poll_at.min(now + BEAT_EVERY);
         }
         self.carry_out_effects(now);

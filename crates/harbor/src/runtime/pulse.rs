@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// A driver that has not run for so long was paused. That then counts as recent for as long again.
 const PAUSE: Duration = Duration::from_millis(500);
-/// A member's driver runs at least so often. Heartbeats usually see to that.
+/// A driver whose pulse is shared runs at least so often. Heartbeats usually see to that.
 pub(super) const BEAT_EVERY: Duration = Duration::from_millis(200);
 
 /// The signs of life of one node's driver.
