@@ -559,6 +559,7 @@ At e4d223f it was busy during the first two.
 | [1120](1120-a-checkpoint-for-new-members-fills-the-disks.md) | The checkpoint after a change of members fills the disks | fixed |
 | [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |
+| [1150](1150-copy-written-over-a-running-node.md) | A lone node may still serve an older copy that was put under it | open |
 | [1200](1200-change-of-members-spends-the-spare-disk.md) | During a change of members, an even cluster has no disk to spare | open |
 | [1201](1201-flushall-is-not-atomic.md) | `FLUSHALL` is not atomic | open |
 | [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | open |
