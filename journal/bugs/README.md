@@ -556,6 +556,9 @@ At e4d223f it was busy during the first two.
 | [1071](1071-reading-script-stops-a-caches-writers.md) | One reading script on a cache stops the writers of its keys | fixed |
 | [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |
 | [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | open |
+| [1080](1080-word-outlasts-its-command.md) | The operator's word outlasts an interrupted command | open |
+| [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | open |
+| [1082](1082-upgrade-steps-omit-old-copies.md) | The upgrade's steps omitted the condition on old copies | fixed |
 | [1120](1120-a-checkpoint-for-new-members-fills-the-disks.md) | The checkpoint after a change of members fills the disks | fixed |
 | [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |

@@ -61,7 +61,7 @@ impl ClusterState {
 
     /// Older formats kept no earlier memberships. But each needed the `fewest`, of whom at worst all the removed have gone.
     /// And a member that no order has ever named was in them all. Both are safe, so this takes the better.
-    pub(super) fn reckon_veterans(&mut self, fewest: usize) {
+    pub(in crate::views) fn reckon_veterans(&mut self, fewest: usize) {
         let members = ids(self.members());
         let unnamed = members.iter().copied().filter(|node| !self.orders.contains_key(node)).collect();
         let removed = self.seen_off().count();

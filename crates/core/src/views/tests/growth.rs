@@ -3,8 +3,11 @@
 
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::NodeId;
+use crate::types::disk::File;
 use crate::types::membership::Command;
 use crate::types::quorum::largest_minority;
+use crate::views::consensus::decode;
+use harbor_known_bugs::expect_failure;
 
 /// `size` machines, all running, of which the `first` are the members.
 fn founded(first: usize, size: usize) -> Cluster {
@@ -217,4 +220,30 @@ fn removed_nodes_on_old_copies_do_not_start_without_the_last_member() {
     assert_eq!(left, [3, 2, 2]);
     assert_eq!(order(&mut cluster, Command::RemoveVouched(vec![NodeId(1)])), [0]);
     starts_only_with_the_rest(&mut cluster, vec![(1, None), (2, Some(Disk::new())), (3, None)]);
+}
+
+/// The disks are copied after the command that gave the word was interrupted, while its joiner is down.
+#[test]
+fn an_order_without_the_word_does_not_inherit_that_of_an_interrupted_one() {
+    let mut cluster = founded(2, 6);
+    cluster.kill(2);
+    assert_eq!(order(&mut cluster, Command::AddVouched(members(3, 1, 1).split_off(2))), [0, 1]);
+    let old = disks(&cluster);
+    order(&mut cluster, add(2..3));
+    cluster.start(2);
+    cluster.run_until(ms(10_000), |cluster| cluster.is_settled(&[]) && cluster.view().members.len() == 3);
+    order(&mut cluster, add(3..6));
+    expect_failure(1080, "two views with one id", || put_back_a_minority(&mut cluster, old, 2, false));
+}
+
+#[test]
+fn an_upgraded_cluster_may_remove_a_newcomer_while_all_its_founders_stay() {
+    let mut cluster = founded(3, 6);
+    assert_eq!(order(&mut cluster, add(3..6)).len(), 6);
+    let mut log = decode(NodeId(0), &cluster.machines[0].disk[&File::Views(0)]).unwrap().unwrap().log;
+    while log.apply_next() {}
+    assert!(log.state.members().len() == 6 && log.state.may_remove(&[NodeId(5)]));
+    // Of this history, format 29 kept only that number.
+    log.state.reckon_veterans(3);
+    expect_failure(1081, "it is refused", || assert!(log.state.may_remove(&[NodeId(5)]), "it is refused"));
 }
