@@ -418,3 +418,7 @@ A tester who had not written them read these changes, and accepted the change fo
 | The model of growth | Removed nodes start on any disk, and a removal takes two steps. It has 6 nodes and 4 steps, 7 and 3, 5 and 5, and 4 and 6, for 7 and 4, and 5 and 6 | A stronger adversary, in shorter histories |
 | The audit | `remove` and `replace` always say that old copies are destroyed | Weaker: their plain forms meet no fault |
 | The simulator's operator | It asks `Growth::allows` when to say so | It cannot see a needless refusal |
+
+## With no second reading yet
+- The fuzzer of stored values answers one pause, in which a body verifies an expiry. It answered none.
+- `the_tokens_that_an_aborted_restore_has_left_are_part_of_another_backup` ends by demanding an obstacle, where it demanded none.

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Found by.** The fixes of [812](812-replaced-directory-loses-writes.md) and 1040, by reading. It was not run.
+**Found by.** The fixes of [812](812-replaced-directory-loses-writes.md) and 1040, by reading.
 
 **How it shows.** An operator puts an older copy under a running lone node. Its next start serves that copy, with no complaint, if the copy was written over the files in place; if the node was killed before it had looked; or if the copy came after the stop and the directory's parent is not writable.
 
@@ -10,4 +10,4 @@
 
 **A fix.** For the first case, read `marks` back at each look, and compare it with what was written.
 
-**Test.** None yet.
+**Test.** `an_older_copy_that_is_written_over_a_running_nodes_files_is_not_served` is expected to fail. The other two cases have none.

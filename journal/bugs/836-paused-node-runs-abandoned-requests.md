@@ -14,4 +14,4 @@
 
 **Test.** `a_node_that_had_no_client_runs_nothing_that_was_abandoned_at_the_end_of_its_pause`, and `a_clock_that_stood_still_is_told_from_drift_and_from_late_heartbeats`.
 
-**Cost.** A member's driver wakes at least every 200 ms. A node that is alone cannot see a pause that its clock hides, and a close that TCP sends again over half a second later is taken for a new one.
+**Cost.** The driver of a node with a Redis port wakes at least every 200 ms. A node that is alone cannot see a pause that its clock hides, and a close that TCP sends again over half a second later is taken for a new one.

@@ -552,6 +552,7 @@ At e4d223f it was busy during the first two.
 | [1057](1057-python-bodies-take-longer.md) | Large Python bodies take longer, and may pass their time limit | open |
 | [1060](1060-refused-block-loses-its-guard.md) | What is sent behind a refused `EXEC` takes its guard away | fixed |
 | [1061](1061-stalled-leader-hides-a-pause.md) | A leader's stalls hide a follower's pause from it | fixed |
+| [1062](1062-gate-waits-for-one-shard.md) | While one shard is rebuilt, a quiet node's Redis writes to all others wait | open |
 | [1070](1070-listing-keeps-keys-that-expired-together.md) | A listing shows most of the keys that expired together | fixed |
 | [1071](1071-reading-script-stops-a-caches-writers.md) | One reading script on a cache stops the writers of its keys | fixed |
 | [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |

@@ -236,6 +236,31 @@ fn an_older_copy_that_is_renamed_in_file_by_file_is_not_served() {
 }
 
 #[test]
+fn an_older_copy_that_is_written_over_a_running_nodes_files_is_not_served() {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy] = ["node-0", "copy"].map(|name| cluster.dir().join(name));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster down");
+    copy_files(&path, &copy);
+    cluster.run("cluster up");
+    eventually(|| cluster.redis::<()>(0, "SET berth:1 Borealis"));
+    copy_files(&copy, &path);
+    cluster.run("cluster down");
+    cluster.run("cluster start --node 0");
+    let served = eventually(|| {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        if status.contains("cannot be rebuilt") {
+            Ok(None)
+        } else {
+            cluster.redis::<Option<String>>(0, "GET berth:1")
+        }
+    });
+    harbor_known_bugs::expect_failure(1150, "older copy", || {
+        assert_ne!(served.as_deref(), Some("Aurora"), "it serves the older copy")
+    });
+}
+
+#[test]
 fn an_older_copy_that_follows_the_removal_of_a_running_nodes_directory_is_not_served() {
     a_lone_node_refuses_a_copy(|cluster, path, copy| {
         eventually(|| expect(fs::remove_dir_all(path).is_ok(), || "the node still makes files".to_owned()));

@@ -206,3 +206,19 @@ fn no_guard_that_a_refusal_has_left_fails_the_next_user_of_the_connection() {
         expect_failure(1314, "it got", || assert!(said.ends_with("*1 :1 "), "it got {said}"));
     }
 }
+
+/// As while the shard of every other key is rebuilt.
+#[test]
+fn a_write_needs_no_key_but_its_own() {
+    let cluster = Cluster::start(1);
+    cluster.nodes[0].atomically(|_| Ok(())).unwrap();
+    let mut session = tampered::session(&cluster, |body, done| {
+        let lacks_a_key = |tx: &harbor::Tx| tx.object_count() > 0 && !tx.has_at_hand("berth");
+        Some((
+            Box::new(move |tx| if lacks_a_key(tx) { Err(Failure::Unavailable.into()) } else { body(tx) }),
+            done,
+        ))
+    });
+    let reply = say(&mut session, "SET berth Aurora");
+    expect_failure(1062, "another key", || assert_eq!(reply, "+OK ", "it needed another key"));
+}
