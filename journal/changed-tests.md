@@ -419,6 +419,8 @@ A tester who had not written them read these changes, and accepted the change fo
 | The audit | `remove` and `replace` always say that old copies are destroyed | Weaker: their plain forms meet no fault |
 | The simulator's operator | It asks `Growth::allows` when to say so | It cannot see a needless refusal |
 
-## With no second reading yet
+## With the second fixes
+A tester who had not written them accepted both. The first is slightly weaker, since it does not check that the key had expired.
+
 - The fuzzer of stored values answers one pause, in which a body verifies an expiry. It answered none.
 - `the_tokens_that_an_aborted_restore_has_left_are_part_of_another_backup` ends by demanding an obstacle, where it demanded none.

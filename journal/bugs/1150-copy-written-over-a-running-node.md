@@ -11,3 +11,5 @@
 **A fix.** For the first case, read `marks` back at each look, and compare it with what was written.
 
 **Test.** `an_older_copy_that_is_written_over_a_running_nodes_files_is_not_served` is expected to fail. The other two cases have none.
+
+**A fourth case** was seen on real processes by a tester of that fix, as its 1093. A start on the emptied directory, as systemd makes one, discards the handed marks, so a copy that comes later is served. They should be discarded only by a founding. It has no test.

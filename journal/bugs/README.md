@@ -560,6 +560,8 @@ At e4d223f it was busy during the first two.
 | [1080](1080-word-outlasts-its-command.md) | The operator's word outlasts an interrupted command | open |
 | [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | open |
 | [1082](1082-upgrade-steps-omit-old-copies.md) | The upgrade's steps omitted the condition on old copies | fixed |
+| [1090](1090-older-dict-takes-a-records-value.md) | An older `dict`'s upgrade runs on the values of the record after it | fixed |
+| [1091](1091-salvage-brings-back-popped-members.md) | A salvage with one lost write brings back a sorted set's popped members | open |
 | [1120](1120-a-checkpoint-for-new-members-fills-the-disks.md) | The checkpoint after a change of members fills the disks | fixed |
 | [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |

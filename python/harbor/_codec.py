@@ -117,6 +117,7 @@ class Codec(Generic[T]):
         stored = Stored(plain)
         fitting: list[tuple[Any, Any, int]] = []
         problems: list[Misfit] = []
+        raised: list[Exception] = []
         for version in self._type, *self._upgrades:
             try:
                 # A class's own code may have changed the data that it was given.
@@ -124,10 +125,13 @@ class Codec(Generic[T]):
                 fitting.append((version, *self._read(stored, data, version)))
             except Misfit as problem:
                 problems.append(problem)
-            except Exception:
-                # A class whose own check refuses the data has not stored it.
-                if not any(fit == _EXACT for _, _, fit in fitting):
+            except Exception as error:
+                if version is self._type:
                     raise
+                raised.append(error)
+        # Otherwise, a class whose own check refuses the data has not stored it.
+        if raised and not any(fit == _EXACT for _, _, fit in fitting):
+            raise raised[0]
         if len(fitting) > 1:
             readings = [(kind is self._type, fit, _unnamed_keys(value, kind)) for kind, value, fit in fitting]
             fitting = [*itertools.compress(fitting, may_have_stored(readings))]

@@ -114,3 +114,21 @@ def test_an_extension_deletes_neither_of_two_stored_spellings(node: Harbor) -> N
         assert [ship for _, ship in slots.range(tx)] == ["Calypso", "Borealis"]
 
     node.atomically(body)
+
+
+def test_an_older_dict_takes_no_value_of_the_record_that_came_after_it(node: Harbor) -> None:
+    @dataclass
+    class Second:
+        minutes: int
+
+    @dataclass
+    class Third:
+        minutes: int
+        pilot: str | None = None
+
+    first: Any = {dict[str, Any]: lambda old: Third(old.get("hours", 0) * 60)}
+    both = Object("stay", Third, upgrade_from={**first, Second: lambda old: Third(old.minutes)})
+    node.atomically(lambda tx: tx.set(Object("stay", Second), Second(90)))
+    assert node.atomically(lambda tx: tx.get(both)) == Third(90)
+    with pytest.raises(EncodingError, match="more than one of the declared types"):
+        node.atomically(lambda tx: tx.get(Object("stay", Third, upgrade_from=first)))

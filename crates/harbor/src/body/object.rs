@@ -55,7 +55,8 @@ impl<T> Object<T> {
     ///   float or for its digits, text for a `Vec<u8>`, or the reverse. What Redis's `SET` wrote is text, and what `INCR` wrote is an integer.
     /// - To have a field is better than to carry it in a flattened map, such as [`OtherFields`](crate::OtherFields).
     ///
-    /// Where `T` fits exactly, it gives way only over its `OtherFields`, and an older map gives way to it.
+    /// Where `T` fits exactly, it gives way only over its `OtherFields`. An older map fits any struct, so it never
+    /// wins over one, and gives way to one that fits exactly.
     /// The types that are left must give the same `T`, or the `get` fails, and so
     /// does a `set` of such a value.
     ///

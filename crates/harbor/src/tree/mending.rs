@@ -183,6 +183,26 @@ impl MemoryParts {
 mod tests {
     use super::*;
 
+    /// A lost write had swept one stale name, and a later top counts that as gone.
+    #[test]
+    fn one_stale_name_too_many_brings_back_no_other() {
+        let names = Vec::from_iter((0..2000).map(|n| format!("job {n:04}").into_bytes()));
+        let (mut parts, mut new) = (MemoryParts::default(), MemoryParts::default());
+        let mut map = RawMap::new(Root::open(b"", Kind::SortedSet, None, None).unwrap());
+        map.set_scores(&mut parts, &names.iter().map(|name| &name[..]).zip((0..).map(Some)).collect())
+            .unwrap();
+        map.drop_members(&mut parts, 0..1000).unwrap();
+        map.add_stale_names(&mut parts, -1).unwrap();
+        let id = parts.parts.keys().last().unwrap().collection();
+        let dated = parts.parts.into_iter().map(|(id, bytes)| (id, Moment { log: 1, epoch: 1 }, bytes));
+        let root = OldParts::new(dated).take(Kind::SortedSet, id).rebuild(&mut new, b"").unwrap();
+        let members =
+            RawMap::new(Root::open(b"", Kind::SortedSet, root, None).unwrap()).members(&mut new).unwrap();
+        harbor_known_bugs::expect_failure(1091, "are back", || {
+            assert!(members <= 1001, "popped members are back")
+        });
+    }
+
     /// Each part in turn is lost from the newer of two states, so that the older one's stands in for it, if it has one.
     #[test]
     fn older_parts_cost_no_entry_and_no_newer_value() {

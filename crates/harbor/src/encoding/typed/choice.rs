@@ -7,6 +7,7 @@
 
 use super::Fit;
 use super::writer::MapKeys;
+use std::cmp::Ordering;
 
 /// What to tell the user if they do not.
 pub const AMBIGUOUS: &str = "it could be of more than one of the declared types, and they give different values. Give \
@@ -29,12 +30,16 @@ impl TypeReading {
         self.is_of_present_type && self.fit == Fit::Exact
     }
 
-    /// A map keeps any struct exactly, so an older one must give way, or no present value could be read.
+    /// A map keeps any struct exactly. So an older one's fit is no evidence, and it gives way to a struct that fits exactly.
     fn beats(&self, other: &TypeReading) -> bool {
         let (ours, theirs) = (&self.keys, &other.keys);
-        let knows_more = ours.count < theirs.count && (ours.carried != theirs.carried || self.is_as_set());
-        self.fit <= other.fit
-            && ours.carried.is_subset(&theirs.carried)
-            && (self.fit < other.fit || knows_more)
+        let is_better = match self.fit.cmp(&other.fit) {
+            Ordering::Less => ours.count <= theirs.count || self.is_as_set(),
+            Ordering::Equal => {
+                ours.count < theirs.count && (ours.carried != theirs.carried || self.fit == Fit::Exact)
+            }
+            Ordering::Greater => false,
+        };
+        is_better && ours.carried.is_subset(&theirs.carried)
     }
 }
