@@ -169,6 +169,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 |---|---|
 | [The library's front](library.md), [typed values](typed-values.md), [the envelope](envelope.md) | The Rust interface, types that change, and keys that Rust and Redis share |
 | [The memory limit](memory-limit.md) | Workers go on in a full cluster, and waste takes no room |
+| [The cost of the fixes](cost-of-fixes.md) | The main job, in turn with 370d2925 |
 | [One state and one time](one-time.md) | How a run, a snapshot and a listing judge expiry |
 | [Collections](collections.md), [writing large ones](collection-writes.md), [scans](scans.md) | A queue and an ordered map made of objects; walking all keys |
 | [The Redis protocol](redis.md), [WATCH](watch.md), [abandoned requests](abandoned-requests.md) | Unmodified clients, a retry loop with a bound, and clients that hang up |

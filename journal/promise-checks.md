@@ -1398,3 +1398,14 @@ The reader took the case of bug 691 for harmless, and random runs showed otherwi
 No loss or wrong answer was found in reading on, the census, the claims of waiters, the ring's whole members, sorted sets' stale names, the higher k or the rules for sick links. Two small doubts are left, both untested:
 - A write of small segments drops an error that follows some progress. Linux reports a timeout only once, so that one may go unnoted.
 - A read that ends no frame counts as movement, even if it brought no byte of one.
+
+## At 5f60ac33
+Six recorded histories of mixed clients, on 3 to 7 nodes, had 194,063 commits and 74 faults. All held. The same checker had found none of the bugs that the fixes of expiry brought; reading did.
+
+The testers' scripts for bugs 800 to 852, 856, 857, 859 to 862, 877, 884, 888, 891, 895, 900 and 904 to 907 showed only the open 830 to 834. Five could not set up:
+
+| Bug | Why | A copy with another set-up |
+|---|---|---|
+| 806, 807 | The unsafe removal is refused | Passes |
+| 850, 851 | They speak the protocol by hand, and a report has gained a field | Passes |
+| 860, by a removal | It waits for more growth than a rewrite now takes | Passed at the fix, and was not run again |
