@@ -171,6 +171,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [The memory limit](memory-limit.md) | Workers go on in a full cluster, and waste takes no room |
 | [The cost of the fixes](cost-of-fixes.md) | The main job, in turn with 370d2925 |
 | [One state and one time](one-time.md) | How a run, a snapshot and a listing judge expiry |
+| [Ageing](ageing.md) | When a token, a placeholder or a script ends |
 | [Collections](collections.md), [writing large ones](collection-writes.md), [scans](scans.md) | A queue and an ordered map made of objects; walking all keys |
 | [The Redis protocol](redis.md), [WATCH](watch.md), [abandoned requests](abandoned-requests.md) | Unmodified clients, a retry loop with a bound, and clients that hang up |
 | [Python](python.md) | Bodies in greenlets on the node's own threads, and what the GIL costs |

@@ -42,7 +42,7 @@ and would send a password to whatever has that address there.
 ## Tokens
 A clock for each guest would overflow the sweeper's one object. The first plan was the hub's clock plus a margin. **That is wrong:** the sweeper takes a stamp
 that it has seen to vouch for all earlier ones of that clock, so one stamp from the future cuts the others short. The margin belongs to the sweeper. Guests' stamps
-are of a clock of their own name, and their receipts get two retentions.
+are of a clock of their own name, and their receipts get two retentions. That was not enough: now [no stamp ages a token](ageing.md).
 
 ## Forks
 `parking_lot` queues sleeping threads in one table for the whole process. A child inherits it with the parent's threads in it, and the C library gives their stacks

@@ -8,13 +8,13 @@
 
 **Cause.** A receipt ended at a Unix time. Its writer's clock set that, and any other's judged it.
 
-**Fix.** One rule for Redis and the library (`api/retention.rs`): a receipt counts until a single monotonic clock has measured the whole retention. Each has a stamp, which is its
+**Fix.** One rule for Redis and the library (since [replaced](../ageing.md)): a receipt counts until a single monotonic clock has measured the whole retention. Each has a stamp, which is its
 writer's time since boot. That node can tell when it is over. Any other honours it for as long as it is stored. The sweeper times another node's stamp from when it first sees it.
 The rule, the stamps and the sweeper's forgetting (`api/receipts.rs`) are one mechanism. Only the place of a receipt differs, and it must. Each side has to honour what older builds wrote, and to write what they read, until the format is raised.
 After that, one place for both would still have to look in the old one, and so add an object to every such transaction. The contents differ too: a typed result, and a Redis reply. Neither side could answer with the other's.
 
 **Test.** `a_token_applies_once_though_a_clock_is_an_hour_out` in `crates/cli/tests/operate/clocks.rs`. Without the fix the fee is 1800.
-`a_receipt_has_its_whole_time_and_no_more_however_often_the_sweeper_moves` in `crates/harbor/src/api/retention.rs` checks the counting.
+`nothing_goes_within_its_term_whatever_the_clocks_do` in `crates/harbor/src/api/ageing/tests.rs` checks the counting.
 The first reproduction no longer shows.
 
 **Review.** A second reader ran two real builds. The old one never forgot a Redis token that the new one had stamped, so after a rollback it acknowledged a reused token for ever, and never freed it.

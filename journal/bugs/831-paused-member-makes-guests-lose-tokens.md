@@ -1,6 +1,6 @@
 # 831. After a member's machine was paused, guests have their tokens applied twice
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of clocks, at 370d2925.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Guests from before and after the pause borrow the member's clock under one name. The earlier ones are now ahead, and their stamps move the sweeper's horizon past the others' new receipts.
 
-**Proposed fix,** not tried. The counter of [830](830-guest-paused-in-connect-loses-tokens.md).
+**Fix.** [No writer's clock ages a token](../ageing.md). A sweeper's clock that stands still only loses time.
 
-**Test.** `a_guest_keeps_its_tokens_though_its_members_clock_once_stood_still` in `crates/harbor/src/api/retention.rs` is expected to fail. It gives the sweeper's rule such stamps, with no cluster.
+**Test.** `nothing_goes_within_its_term_whatever_the_clocks_do` in `crates/harbor/src/api/ageing/tests.rs`. It replaces a test that gave such stamps to the old rule, which is gone.

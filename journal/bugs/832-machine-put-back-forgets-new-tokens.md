@@ -1,6 +1,6 @@
 # 832. A machine that is put back to a snapshot has new tokens forgotten
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** Testers of clocks and of reports, at 370d2925.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A clock is named by its node and boot, and is trusted never to go back. `Horizon::has_passed` takes any lower reading for an older one.
 
-**Proposed fix,** not tried. The counter of [830](830-guest-paused-in-connect-loses-tokens.md). Or name the clock afresh whenever its node is admitted.
+**Fix.** [No writer's clock ages a token](../ageing.md). A sweeper's clock that goes back only loses time.
 
-**Test.** `a_member_whose_uptime_was_put_back_keeps_its_tokens` in `crates/harbor/src/api/retention.rs` is expected to fail. It gives the sweeper's rule such stamps, with no cluster.
+**Test.** `nothing_goes_within_its_term_whatever_the_clocks_do` in `crates/harbor/src/api/ageing/tests.rs`. It replaces a test that gave such stamps to the old rule, which is gone.

@@ -1,6 +1,6 @@
 # 833. After a long pause, a token is forgotten as it commits
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester who followed up [our suspicions](../suspicions.md), at 370d2925.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A receipt is stamped in its run, and `Retention::is_over` counts from there, however late the commit is.
 
-**Proposed fix,** not tried. The counter of [830](830-guest-paused-in-connect-loses-tokens.md). Or time a node's own receipts by sightings too.
+**Fix.** The sweeper [dates a receipt](../ageing.md) once a scan has shown it, and so after its commit. No reader judges its age.
 
-**Test.** `a_token_is_remembered_for_its_retention_from_its_commit` in `crates/redis/tests/redis/clocks.rs` is expected to fail.
+**Test.** `a_token_is_remembered_for_its_retention_from_its_commit` in `crates/redis/tests/redis/clocks.rs`.

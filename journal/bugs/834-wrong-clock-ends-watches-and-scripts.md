@@ -1,6 +1,6 @@
 # 834. One wrong wall clock fails others' `EXEC`s, forgets scripts, and leaves placeholders
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of clocks, at 370d2925.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Keyspace::watch` and `script::remember` give these internal keys an expiry by the writer's wall clock, and every node judges it by its own.
 
-**Proposed fix,** not tried. The counter of [830](830-guest-paused-in-connect-loses-tokens.md), for these keys too.
+**Fix.** They [age as receipts do](../ageing.md), by the sweeper's tally, and no clock expires them. The sweeper also dates those that a fast clock left under 370d2925.
 
-**Test.** `anothers_wrong_clock_fails_no_exec` and `a_wrong_clock_leaves_no_lasting_placeholder` in `crates/redis/tests/redis/clocks.rs` are expected to fail. The forgotten scripts have no test.
+**Test.** `anothers_wrong_clock_fails_no_exec`, `a_wrong_clock_leaves_no_lasting_placeholder` and `anothers_wrong_clock_forgets_no_script` in `crates/redis/tests/redis/clocks.rs`.

@@ -442,11 +442,11 @@ At e4d223f it was busy during the first two.
 | [827](827-listings-show-expired-keys.md) | `KEYS`, `DBSIZE` and `snapshot` show expired keys, in a state that never was | fixed |
 | [828](828-lifetime-is-a-second-too-long.md) | A lifetime that the library sets can be a second too long | fixed |
 | [829](829-fast-clock-restores-without-overwrite.md) | With a fast clock, `restore` needs no `--overwrite` | fixed |
-| [830](830-guest-paused-in-connect-loses-tokens.md) | A guest that was paused as it connected has its tokens applied twice | open |
-| [831](831-paused-member-makes-guests-lose-tokens.md) | After a member's machine was paused, guests have their tokens applied twice | open |
-| [832](832-machine-put-back-forgets-new-tokens.md) | A machine that is put back to a snapshot has new tokens forgotten | open |
-| [833](833-token-is-forgotten-as-it-commits.md) | After a long pause, a token is forgotten as it commits | open |
-| [834](834-wrong-clock-ends-watches-and-scripts.md) | One wrong wall clock fails others' `EXEC`s, forgets scripts, and leaves placeholders | open |
+| [830](830-guest-paused-in-connect-loses-tokens.md) | A guest that was paused as it connected has its tokens applied twice | fixed |
+| [831](831-paused-member-makes-guests-lose-tokens.md) | After a member's machine was paused, guests have their tokens applied twice | fixed |
+| [832](832-machine-put-back-forgets-new-tokens.md) | A machine that is put back to a snapshot has new tokens forgotten | fixed |
+| [833](833-token-is-forgotten-as-it-commits.md) | After a long pause, a token is forgotten as it commits | fixed |
+| [834](834-wrong-clock-ends-watches-and-scripts.md) | One wrong wall clock fails others' `EXEC`s, forgets scripts, and leaves placeholders | fixed |
 | [835](835-abandoned-requests-commit-after-an-outage.md) | Without a majority, requests of clients that hung up still commit | fixed |
 | [836](836-paused-node-runs-abandoned-requests.md) | A paused node runs abandoned requests, if it had no client or its clocks stood still | fixed |
 | [837](837-resent-pipeline-is-applied-twice.md) | Part of a pipeline is applied twice after `TRYAGAIN` | fixed |

@@ -144,7 +144,6 @@ impl GuestPort {
             rights,
             hash_keys: runtime.hasher.keys(),
             settings: config.settings.clone(),
-            stamp: self.harbor.node().retention.now().to_bytes(),
         }
     }
 

@@ -11,10 +11,12 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use crate::api::retention::{Retention, Stamp};
+pub use crate::api::ageing::SCRIPT_TERM;
+pub use crate::api::stamp::{Stamp, Stamper};
 pub use crate::body::handle::RunHandle;
 pub use crate::body::interpreter_lock::{keep_interpreter_lock, locate_interpreter_lock};
 pub use crate::body::moment::Moment;
+pub use crate::encoding::age::Age;
 pub use crate::encoding::keys::{REDIS_RECEIPTS, REDIS_RESERVED};
 pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
 #[cfg(feature = "faults")]

@@ -84,11 +84,11 @@ pub const WIDE_DRY_RUN_KEYS: usize = 4096;
 /// Of a script's result, of JSON and MessagePack, and of a pattern's backtracking.
 pub const NESTING: usize = 128;
 /// How long, at least, `EVALSHA` knows a script after its last `EVAL`. `SCRIPT LOAD` is for good.
-pub const SCRIPT_RETENTION: Duration = Duration::from_secs(24 * 3600);
+pub const SCRIPT_RETENTION: Duration = harbor::internal::SCRIPT_TERM;
 /// The texts that a node's `EVAL`s may store in a full cluster, at once and again in each retention.
 pub const FULL_CLUSTER_SCRIPT_BYTES: usize = 4 * MIB;
 
-/// How long the placeholder of a missing key outlives the last connection that watches it, at most.
+/// How long the placeholder of a missing key outlives the last connection that watches it, at most, if the sweeper keeps up.
 pub const PLACEHOLDER_LEASE: Duration = Duration::from_secs(600);
 /// The placeholders that a node's read-only users may leave at once, and again in each lease. Beyond that they wait.
 pub const READ_ONLY_PLACEHOLDER_BYTES: usize = 16 * MIB;

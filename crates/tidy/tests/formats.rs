@@ -20,7 +20,7 @@ const STORED: [(&str, &[&str]); 3] = [
             "RaftLog29",
         ],
     ),
-    ("harbor", &["Frame", "Header", "NodeHeader", "Receipt", "Sightings"]),
+    ("harbor", &["Frame", "Header", "NodeHeader", "Receipt", "Tally"]),
     ("redis", &["Reply"]),
 ];
 

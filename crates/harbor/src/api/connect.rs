@@ -2,7 +2,6 @@
 
 use super::handle::Harbor;
 use super::local_node::{GuestTerms, LocalNode};
-use super::retention::{Retention, Stamp};
 use crate::body::nesting;
 use crate::config::{Config, random_bytes};
 use crate::encoding::keys::Hasher;
@@ -55,14 +54,12 @@ impl Harbor {
         nesting::may_block()?;
         let (first, welcome) = dialer.dial_first()?;
         let config = Config { cluster: welcome.cluster, settings: welcome.settings, ..config };
-        let retention = Retention::of_guest(&config, Stamp::from_bytes(welcome.stamp));
         let terms =
             GuestTerms { process: ProcessMark::of_this(), may_write: welcome.rights == Rights::ReadWrite };
         let (settings, hasher) = (config.settings_for_guest(id)?, Hasher::with_keys(welcome.hash_keys));
         let runtime = runtime::start(config, settings, Footing::Guest(Dialling::new(dialer, first), hasher))?;
         let patience = runtime.timing.give_up_after;
         let harbor = Harbor::owning(Arc::new(LocalNode {
-            retention,
             guest: Some(terms),
             ..LocalNode::new(runtime, Harbor::begin_in_lull)
         }));

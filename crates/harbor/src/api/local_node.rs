@@ -1,7 +1,7 @@
 //! What all handles to one node share.
 
 use super::restore_check::RestoreCheck;
-use super::retention::Retention;
+use super::stamp::Stamper;
 use crate::body::Tx;
 use crate::error::{Error, Result};
 use crate::os::{Mutex, ProcessMark};
@@ -13,7 +13,7 @@ pub(crate) struct LocalNode {
     pub runtime: Arc<Runtime>,
     pub capacity: Arc<Capacity>,
     pub restore_check: Arc<RestoreCheck>,
-    pub retention: Retention,
+    pub stamper: Stamper,
     /// One that this node's sweeper has met, and not yet found mended.
     pub bad_object: Mutex<Option<ObjectId>>,
     pub guest: Option<GuestTerms>,
@@ -33,12 +33,12 @@ pub(crate) struct GuestTerms {
 impl LocalNode {
     pub fn new(runtime: Arc<Runtime>, begin_in_lull: BeginInLull) -> LocalNode {
         let restore_check = Arc::new(RestoreCheck::new(runtime.driver.lock().restore_alerts.clone()));
-        let (capacity, retention) = (Arc::default(), Retention::new(&runtime.config, runtime.id));
+        let (capacity, stamper) = (Arc::default(), Stamper::new(runtime.id));
         LocalNode {
             runtime,
             capacity,
             restore_check,
-            retention,
+            stamper,
             bad_object: Mutex::new(None),
             guest: None,
             begin_in_lull,

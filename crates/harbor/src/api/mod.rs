@@ -3,6 +3,7 @@
 //! A transaction is described in [`transaction`], passes [`restore_check`], and is posted to the
 //! runtime's inbox. Its result comes back through a callback, or [`pending`].
 
+pub(crate) mod ageing;
 pub(crate) mod bad_objects;
 mod batches;
 mod collector;
@@ -17,10 +18,11 @@ mod pending;
 mod procedure;
 pub(crate) mod receipts;
 pub(crate) mod restore_check;
-pub(crate) mod retention;
 pub(crate) mod scan;
+pub(crate) mod stamp;
 mod survey;
 mod sweeper;
+mod tally;
 mod token;
 mod transaction;
 

@@ -5,12 +5,12 @@ use crate::config::Secret;
 use crate::encoding::keys::{Hasher, Key};
 use harbor_core::line::WriteCheck;
 
-/// Where the sweeper keeps its [sightings](super::retention::Sightings).
-pub(super) const SIGHTINGS: Key = Key { name: b"sightings", hidden: true };
+/// Where the sweeper keeps its [tally](super::tally). What earlier formats have here is as good a start as any.
+pub(super) const TALLY: Key = Key { name: b"sightings", hidden: true };
 /// The id of the backup that restores have written from, in whole or in part. It is empty if there were several.
 pub(crate) const RESTORED: Key = Key { name: b"restored backup", hidden: true };
 /// No backup has these, and no guest may write them.
-pub(crate) const OWN_KEYS: [Key; 4] = [MARKER, RESTORED, LAST_ORDER, SIGHTINGS];
+pub(crate) const OWN_KEYS: [Key; 4] = [MARKER, RESTORED, LAST_ORDER, TALLY];
 
 pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {
     let hasher = Hasher::new(secret);

@@ -142,14 +142,14 @@ impl Harbor {
         procedure: Procedure<A, R>,
         body: impl Fn(&mut Tx, A) -> Result<R> + Send + Sync + 'static,
     ) -> Result<()> {
-        let retention = self.node().retention;
+        let stamper = self.node().stamper;
         let code = move |tx: &mut Tx, args: &[u8]| {
             tx.body_type = std::any::Any::type_id(&body);
             let args: Arguments =
                 postcard::from_bytes(args).map_err(|error| procedure.error(error.to_string()))?;
             let run = |tx: &mut Tx| procedure.run(tx, &args, &body);
             let (kind, bytes) = match args.token {
-                Some(digest) => ReceiptList::of(&digest).once(tx, digest, retention, run)?,
+                Some(digest) => ReceiptList::of(&digest).once(tx, digest, stamper, run)?,
                 None => run(tx)?,
             };
             Ok(pack(&(kind, &bytes[..])))

@@ -2,19 +2,21 @@
 //!
 //! The library's lie in a fixed number of hidden objects. Each is a list, which the stamps of its receipts follow. One of
 //! Redis's is a key of its own, whose value ends with its stamp.
-//! [`Retention`] says how long either kind counts.
+//! Either kind counts for as long as it is stored, which the rule of [ageing](super::ageing) decides.
 //!
 //! A list that overflows *spills* its largest results. Each goes to a hidden object that is named by its token's digest,
-//! and ends with the same stamp. So the sweeper frees either only when the token has had its time.
+//! and ends with the same stamp. The sweeper frees either only when the token has had its time.
 
-use super::retention::{Horizon, Retention, Stamp};
+use super::stamp::{Stamp, Stamper};
 use crate::body::Tx;
+use crate::encoding::age::Age;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::{Key, REDIS_RECEIPTS};
 use crate::error::{Error, Result};
 use harbor_core::client::{Failure, Mode};
 use ring::digest::SHA256_OUTPUT_LEN;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 const LISTS: u32 = 1 << 22;
 /// Only forged lists hold more receipts, and those might not fit in one object.
@@ -26,7 +28,7 @@ const UNREADABLE: [u8; 1] = [u8::MAX];
 struct Receipt {
     /// Of the token.
     digest: [u8; 32],
-    /// In Unix milliseconds. It counts only if there is no stamp.
+    /// Its [`Age`]. Earlier formats have a Unix time, which counts as no date.
     expires: i64,
     /// [`Kind::Placeholder`] if the result is spilled.
     kind: Kind,
@@ -44,7 +46,8 @@ impl Receipt {
         let mut bytes = std::mem::take(&mut self.result);
         bytes.extend(stamp.to_bytes());
         tx.excuse_key();
-        tx.write(self.spill_key(), Some((Envelope::of(kind), &bytes)))
+        // This keeps room for a date.
+        tx.write(self.spill_key(), Some((Envelope { expires: Some(Age::NEW), ..Envelope::of(kind) }, &bytes)))
     }
 
     /// `None` if it was spilled, and has been swept.
@@ -70,7 +73,7 @@ impl ReceiptList {
     }
 
     /// No other hidden key has this length.
-    fn at(key: Key) -> Option<ReceiptList> {
+    pub fn at(key: Key) -> Option<ReceiptList> {
         key.name.try_into().ok().filter(|_| key.hidden).map(ReceiptList)
     }
 
@@ -83,32 +86,48 @@ impl ReceiptList {
         self,
         tx: &mut Tx,
         digest: [u8; 32],
-        retention: Retention,
+        stamper: Stamper,
         body: impl FnOnce(&mut Tx) -> Result<(Kind, Vec<u8>)>,
     ) -> Result<(Kind, Vec<u8>)> {
-        let mut receipts = self.read(tx, retention)?;
+        let mut receipts = self.read(tx)?;
         if let Some((receipt, _)) = receipts.extract_if(.., |(receipt, _)| receipt.digest == digest).next()
             && let Some(result) = receipt.result(tx)?
         {
             return Ok(result);
         }
         let (kind, result) = body(tx)?;
-        let expires = tx.unix_millis().saturating_add(retention.millis());
-        receipts.push((Receipt { digest, expires, kind, result: result.clone() }, retention.stamp(tx)));
+        receipts
+            .push((Receipt { digest, expires: Age::NEW, kind, result: result.clone() }, stamper.stamp(tx)));
         self.write_or_spill(tx, &mut receipts).map(|()| (kind, result))
     }
 
     /// Whether the token has been used.
-    pub fn has(self, tx: &mut Tx, digest: [u8; 32], retention: Retention) -> Result<bool> {
-        Ok(self.read(tx, retention)?.iter().any(|(receipt, _)| receipt.digest == digest))
+    pub fn has(self, tx: &mut Tx, digest: [u8; 32]) -> Result<bool> {
+        Ok(self.read(tx)?.iter().any(|(receipt, _)| receipt.digest == digest))
     }
 
-    /// Those that still count.
-    fn read(self, tx: &mut Tx, retention: Retention) -> Result<Vec<(Receipt, Stamp)>> {
-        let Some((_, bytes)) = tx.read(self.key(), Mode::Write)? else { return Ok(Vec::new()) };
-        let (mut receipts, now) = (self.decode(&bytes)?, retention.stamp(tx));
-        receipts.retain(|&(_, written)| !retention.is_over(written, now));
-        Ok(receipts)
+    fn read(self, tx: &mut Tx) -> Result<Vec<(Receipt, Stamp)>> {
+        tx.read(self.key(), Mode::Write)?.map_or(Ok(Vec::new()), |(_, bytes)| self.decode(&bytes))
+    }
+
+    /// The `stored` list, in which each receipt that is also in `seen` has its `next` age, or is gone if it has none.
+    /// `None` if that changes nothing.
+    pub fn aged(self, seen: &[u8], stored: &[u8], next: impl Fn(Age) -> Option<Age>) -> Option<Vec<u8>> {
+        let name = |(receipt, stamp): &(Receipt, Stamp)| (receipt.digest, stamp.to_bytes());
+        let seen = BTreeSet::from_iter(self.decode(seen).ok()?.iter().map(name));
+        let (mut receipts, mut has_changed) = (self.decode(stored).ok()?, false);
+        receipts.retain_mut(|stamped| {
+            let age = Age::decode(stamped.0.expires).unwrap_or_default();
+            let next = if seen.contains(&name(stamped)) { next(age) } else { Some(age) };
+            has_changed |= next != Some(age);
+            next.map(|next| stamped.0.expires = next.encode()).is_some()
+        });
+        has_changed.then(|| encode(&receipts))
+    }
+
+    /// `None` if it has no date anyway.
+    pub fn undated(self, stored: &[u8]) -> Option<Vec<u8>> {
+        self.aged(stored, stored, |_| Some(Age::default()))
     }
 
     fn write_or_spill(self, tx: &mut Tx, receipts: &mut [(Receipt, Stamp)]) -> Result<()> {
@@ -136,19 +155,29 @@ impl ReceiptList {
     }
 
     fn write(self, tx: &mut Tx, stamped: &[(Receipt, Stamp)]) -> Result<()> {
-        let receipts = Vec::from_iter(stamped.iter().map(|(receipt, _)| receipt));
-        let mut bytes = postcard::to_stdvec(&receipts).map_err(|error| self.key().encoding_error(error))?;
-        bytes.extend(stamped.iter().flat_map(|(_, stamp)| stamp.to_bytes()));
-        tx.write(self.key(), Some((Envelope::default(), &bytes[..])).filter(|_| !receipts.is_empty()))
+        let bytes = encode(stamped);
+        tx.write(self.key(), Some((Envelope::default(), &bytes[..])).filter(|_| !bytes.is_empty()))
     }
 }
 
-/// Those of the receipts that are stored under a key. Most keys have none.
-pub(super) fn stamps(key: Key, envelope: Envelope, value: &[u8]) -> Vec<Stamp> {
-    match ReceiptList::at(key) {
-        Some(list) => list.decode(value).into_iter().flatten().map(|(_, stamp)| stamp).collect(),
-        None if is_of_one_token(key) && envelope.expires.is_none() => Vec::from_iter(Stamp::at_end_of(value)),
-        None => Vec::new(),
+/// An empty list has no bytes.
+fn encode(stamped: &[(Receipt, Stamp)]) -> Vec<u8> {
+    if stamped.is_empty() {
+        return Vec::new();
+    }
+    let receipts = Vec::from_iter(stamped.iter().map(|(receipt, _)| receipt));
+    let mut bytes = postcard::to_stdvec(&receipts).expect("any receipt can be serialized");
+    bytes.extend(stamped.iter().flat_map(|(_, stamp)| stamp.to_bytes()));
+    bytes
+}
+
+/// Writes any key. A list of an earlier format may outgrow its object as it is dated, and then spills.
+pub(super) fn write_spilling(tx: &mut Tx, key: Key, envelope: Envelope, value: &[u8]) -> Result<()> {
+    match (tx.write(key, Some((envelope, value))), ReceiptList::at(key)) {
+        (Err(Error::Failed(Failure::TooLarge)), Some(list)) => {
+            list.write_or_spill(tx, &mut list.decode(value)?)
+        }
+        (outcome, _) => outcome,
     }
 }
 
@@ -162,8 +191,8 @@ fn is_of_one_token(key: Key) -> bool {
 }
 
 /// Writes an entry of a backup. A list of receipts is added to the one that is stored, whose tokens the backup may lack.
-/// Of two uses of one token the later stays. If their stamps do not tell which that is, the token's time begins again,
-/// at `restored`, and it keeps a result only if both have the same.
+/// Of two uses of one token the later stays. If their stamps do not tell which that is, it is stamped as `restored`,
+/// and keeps a result only if both have the same.
 pub(crate) fn write_keeping_receipts(
     tx: &mut Tx,
     key: Key,
@@ -188,6 +217,7 @@ pub(crate) fn write_keeping_receipts(
                 None if (kept.kind, &kept.result) == (saved.kind, &saved.result) => *stamp = restored,
                 None => (kept.kind, kept.result, *stamp) = (Kind::Typed, UNREADABLE.into(), restored),
             }
+            kept.expires = Age::NEW;
         }
         return list.write_or_spill(tx, &mut receipts);
     }
@@ -209,29 +239,29 @@ pub(crate) fn write_keeping_receipts(
 
 /// The result and the stamp under the key of one token. A receipt that expires is from an older format.
 fn split(envelope: Envelope, value: &[u8]) -> Option<(&[u8], Stamp)> {
-    match envelope.expires {
+    match envelope.unix_expiry() {
         Some(expires) => Some((value, Stamp::unstamped(expires))),
         None => value.split_last_chunk().map(|(result, stamp)| (result, Stamp::from_bytes(*stamp))),
     }
 }
 
-/// Deletes those of the receipts under a key that have had their time.
-pub(super) fn forget(tx: &mut Tx, key: Key, horizon: &Horizon) -> Result<()> {
-    let Some((envelope, value)) = tx.read(key, Mode::Write)? else { return Ok(()) };
-    if !stamps(key, envelope, &value).into_iter().any(|stamp| horizon.has_passed(stamp)) {
-        return Ok(());
-    }
-    let Some(list) = ReceiptList::at(key) else { return tx.write(key, None) };
-    let mut receipts = list.decode(&value)?;
-    receipts.retain(|&(_, stamp)| !horizon.has_passed(stamp));
-    list.write(tx, &receipts)
-}
-
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::Harbor;
     use crate::encoding::typed;
+
+    pub fn lists(list: &[u8], token: u8) -> bool {
+        ReceiptList([0; 4]).decode(list).unwrap().iter().any(|(receipt, _)| receipt.digest == [token; 32])
+    }
+
+    pub fn with(list: Option<Vec<u8>>, token: u8, stamp: Stamp) -> Vec<u8> {
+        let mut receipts = list.map_or(Vec::new(), |list| ReceiptList([0; 4]).decode(&list).unwrap());
+        let receipt =
+            Receipt { digest: [token; 32], expires: Age::NEW, kind: Kind::String, result: Vec::new() };
+        receipts.push((receipt, stamp));
+        encode(&receipts)
+    }
 
     #[test]
     fn a_restore_keeps_the_tokens_that_share_a_list_with_one_of_the_backup() {
@@ -240,10 +270,10 @@ mod tests {
             let dirs = [(); 3].map(|()| tempfile::tempdir().unwrap());
             let [saved, live] = [0, 1].map(|dir| Harbor::open(dirs[dir].path()).unwrap());
             let once = |harbor: &Harbor, token: u8, result: u8| {
-                let retention = harbor.node().retention;
+                let stamper = harbor.node().stamper;
                 let body = move |_: &mut Tx| Ok((Kind::String, vec![result; size]));
                 let stored =
-                    harbor.atomically(move |tx| ReceiptList([0; 4]).once(tx, [token; 32], retention, body));
+                    harbor.atomically(move |tx| ReceiptList([0; 4]).once(tx, [token; 32], stamper, body));
                 stored.unwrap().1[0]
             };
             assert_eq!([once(&saved, 1, 1), once(&live, 2, 2)], [1, 2]);
@@ -273,12 +303,12 @@ mod tests {
             };
             let restored = || {
                 harbor.admin().restore_backup(&file, true).unwrap();
-                let stamp = move |tx: &mut Tx| Ok(Stamp::at_end_of(&tx.read(key, Mode::Read)?.unwrap().1));
-                harbor.atomically(stamp).unwrap().unwrap()
+                let stamp = move |tx: &mut Tx| Ok(tx.read(key, Mode::Read)?.unwrap().1.last_chunk().copied());
+                Stamp::from_bytes(harbor.atomically(stamp).unwrap().unwrap())
             };
             let [first, second, third] = [(); 3].map(|()| {
                 std::thread::sleep(std::time::Duration::from_millis(20));
-                harbor.node().retention.now()
+                harbor.node().stamper.now()
             });
             store(second);
             harbor.admin().save_backup(&file).unwrap();
@@ -305,13 +335,11 @@ mod tests {
             };
             let restored = || {
                 harbor.admin().restore_backup(&file, true).unwrap();
-                let retention = harbor.node().retention;
+                let stamper = harbor.node().stamper;
                 let read = move |tx: &mut Tx| {
-                    let mut once =
-                        |token| list.once(tx, [token; 32], retention, |_| Err(Error::abort("ran")));
+                    let mut once = |token| list.once(tx, [token; 32], stamper, |_| Err(Error::abort("ran")));
                     let results = [once(1)?, once(2)?].map(|(kind, bytes)| typed::decode(kind, &bytes));
-                    let stamps =
-                        Vec::from_iter(list.read(tx, retention)?.into_iter().map(|(_, stamp)| stamp));
+                    let stamps = Vec::from_iter(list.read(tx)?.into_iter().map(|(_, stamp)| stamp));
                     Ok((results.map(|result: Result<String, _>| Some(result.ok()?.as_bytes()[0])), stamps))
                 };
                 harbor.atomically(read).unwrap()

@@ -1,5 +1,6 @@
 //! Walking over all keys: live scans, snapshots and backups.
 
+use super::ageing::undated;
 use super::batches::in_batches;
 use super::handle::Harbor;
 use super::own_keys::OWN_KEYS;
@@ -90,9 +91,11 @@ impl Listing {
                 return Err(Error::Restoring);
             }
             if self.shows(key, envelope) {
-                let mark = envelope.mark.filter(|_| !matches!(self, Listing::Backup));
-                let envelope = Envelope { mark, ..envelope };
-                entries.push(Entry { key: name.into(), value: bucket[place].into(), envelope, hidden });
+                let (envelope, value) = match self {
+                    Listing::Backup => undated(key, Envelope { mark: None, ..envelope }, &bucket[place]),
+                    _ => (envelope, bucket[place].into()),
+                };
+                entries.push(Entry { key: name.into(), value, envelope, hidden });
             }
         }
         Ok(())

@@ -1,20 +1,23 @@
-//! Deletes the expired keys that nobody looks at, and the receipts that have had their time.
+//! Deletes the expired keys that nobody looks at, and [ages](super::ageing) receipts, placeholders and scripts.
 //!
 //! The root of the view scans all objects slowly, and at full speed while it finds much to delete. It keeps no list of
 //! keys, so nothing is lost with it. When expired keys take room that is needed, it asks the homes for just those.
 
+use super::ageing::{Ageing, Ruling, ages};
 use super::batches::in_batches;
 use super::collector::MEMORY_LOOK;
 use super::handle::Harbor;
-use super::own_keys::SIGHTINGS;
+use super::own_keys::TALLY;
 use super::receipts;
-use super::retention::{Horizon, Retention, Sightings, Stamp};
+use super::restore_check::{MARKER, read_marker};
 use super::scan::{Entry, Listing, Page};
+use super::tally::Tally;
+use crate::body::Tx;
 use crate::config::random_bytes;
-use crate::encoding::envelope::{Envelope, unix_millis};
+use crate::encoding::envelope::unix_millis;
 use crate::encoding::keys::{Key, unless_spoiled};
-use crate::error::Result;
-use harbor_core::client::Mode;
+use crate::error::{Error, Result};
+use harbor_core::client::{Failure, Mode};
 use harbor_core::scan::Scan;
 use harbor_core::views::View;
 use std::sync::Arc;
@@ -29,21 +32,22 @@ const PAUSE_AFTER_PAGE: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_PASS: Duration = Duration::from_secs(2);
 /// After a pass that met nothing that ever ends.
 const LONG_PAUSE: Duration = Duration::from_secs(10);
-/// There is no pause after a page on which one key in this many had ended.
+/// There is no pause after a page on which one key in this many had ended or was dated.
 const HURRY_AT: usize = 20;
 
 /// That of one view.
 struct Sweeper {
     harbor: Harbor,
     view: View,
-    retention: Retention,
-    /// `None` until they are needed.
-    sightings: Option<Sightings>,
     cursor: u64,
-    /// When this pass began, unless it has left something out.
-    began: Option<Stamp>,
-    /// Whether this pass has met an expiry or a receipt.
+    /// Whether this pass has left something out.
+    is_partial: bool,
+    /// Whether this pass has met anything that expires or ages.
     has_met_work: bool,
+    /// Whether the last pass, and this one, have met anything that ages. If so, each page advances the tally.
+    has_met_ageing: [bool; 2],
+    /// See [`Tally::advanced`].
+    was_down: bool,
 }
 
 impl Harbor {
@@ -68,10 +72,18 @@ impl Harbor {
 
 impl Sweeper {
     fn new(harbor: Harbor, view: View) -> Sweeper {
-        let retention = harbor.node().retention;
+        let was_down = view.members.len() == 1;
         // Anywhere, or views that are shorter than a pass would all sweep the same keys.
         let cursor = u64::from_le_bytes(random_bytes());
-        Sweeper { harbor, view, retention, sightings: None, cursor, began: None, has_met_work: false }
+        Sweeper {
+            harbor,
+            view,
+            cursor,
+            is_partial: true,
+            has_met_work: false,
+            has_met_ageing: [false; 2],
+            was_down,
+        }
     }
 
     fn run(mut self) {
@@ -116,87 +128,91 @@ impl Sweeper {
         self.harbor.note_bad_objects(&page);
         let entries = Listing::Everything.entries(&self.harbor.runtime().hasher, &page)?;
         let page = Page { entries, cursor: page.cursor };
-        let (was_partial, ended) = (self.began.is_none(), self.delete_ended(&page.entries));
+        let (expired, aged) = (self.delete_expired(&page.entries), self.age(&page.entries));
+        let (was_partial, ended) = (self.is_partial, expired.and_then(|expired| Ok(expired + aged?)));
         self.cursor = page.cursor.unwrap_or(0);
         // What cannot be deleted now is left for the next pass.
-        self.began.take_if(|_| ended.is_err());
-        let pause = match (page.cursor, ended) {
-            (Some(_), Ok(ended)) if ended * HURRY_AT > page.entries.len() => return Ok(Duration::ZERO),
+        self.is_partial |= ended.is_err();
+        Ok(match (page.cursor, ended) {
+            (Some(_), Ok(ended)) if ended * HURRY_AT > page.entries.len() => Duration::ZERO,
             (Some(_), Ok(_)) => pause_after(&page.entries),
             (Some(_), Err(_)) => PAUSE_AFTER_PAGE,
             (None, ended) => {
                 let pause = self.end_pass();
                 if was_partial && ended.is_ok() { Duration::ZERO } else { pause }
             }
-        };
-        self.save_sightings().map(|()| pause)
+        })
     }
 
     fn end_pass(&mut self) -> Duration {
-        if let (Some(began), Some(sightings)) =
-            (self.began.replace(self.retention.now()), &mut self.sightings)
-        {
-            sightings.end_pass(began, self.retention);
-        }
+        (self.is_partial, self.has_met_ageing) = (false, [self.has_met_ageing[1], false]);
         if std::mem::take(&mut self.has_met_work) { PAUSE_AFTER_PASS } else { LONG_PAUSE }
     }
 
-    /// Returns how many of the keys had ended.
-    fn delete_ended(&mut self, page: &[Entry]) -> Result<usize> {
-        let stamps_of = |entry: &Entry| receipts::stamps(entry.as_key(), entry.envelope, &entry.value);
-        let stamps = Vec::from_iter(page.iter().map(stamps_of));
-        let horizon = Arc::new(self.note(stamps.concat(), page.iter().any(|it| it.as_key() == SIGHTINGS))?);
-        let (mut ended, now) = (Vec::new(), unix_millis());
-        for (Entry { key, hidden, envelope, .. }, stamps) in page.iter().zip(stamps) {
-            self.has_met_work |= envelope.expires.is_some() || !stamps.is_empty();
-            if envelope.has_expired(now) || stamps.into_iter().any(|stamp| horizon.has_passed(stamp)) {
-                ended.push((key.clone(), *hidden));
-            }
-        }
-        let deleted = in_batches(&ended, |batch| {
-            let (mut transaction, horizon) = (self.harbor.transaction(), horizon.clone());
+    /// Returns how many of the keys had expired.
+    fn delete_expired(&mut self, page: &[Entry]) -> Result<usize> {
+        self.has_met_work |= page.iter().any(|entry| entry.envelope.expires.is_some());
+        let now = unix_millis();
+        let expired = page.iter().filter(|entry| entry.envelope.has_expired(now));
+        let deleted = in_batches(&Vec::from_iter(expired.map(|it| (it.key.clone(), it.hidden))), |batch| {
+            let mut transaction = self.harbor.transaction();
             batch
                 .iter()
                 .for_each(|(name, hidden)| transaction.declare(Key { name, hidden: *hidden }, Mode::Write));
             transaction.run(move |tx| {
-                let keys = batch.iter().map(|(name, hidden)| Key { name, hidden: *hidden });
-                keys.map(|key| tx.expire(key).and_then(|()| receipts::forget(tx, key, &horizon))).collect()
+                batch.iter().map(|(name, hidden)| tx.expire(Key { name, hidden: *hidden })).collect()
             })
         });
         Ok(deleted?.len())
     }
 
-    fn note(&mut self, stamps: Vec<Stamp>, are_stored: bool) -> Result<Horizon> {
-        let (mut blank, now) = (Sightings::default(), self.retention.now());
-        blank.advance(now);
-        let foreign = Vec::from_iter(stamps.into_iter().filter(|&stamp| blank.is_foreign(stamp)));
-        if self.sightings.is_none() && (are_stored || !foreign.is_empty()) {
-            let mut transaction = self.harbor.transaction();
-            transaction.declare(SIGHTINGS, Mode::Read);
-            self.sightings = Some(
-                transaction
-                    .run(|tx| unless_spoiled(tx.read_record(SIGHTINGS, Mode::Read)))?
-                    .unwrap_or_default(),
-            );
+    /// Returns how many of the keys were due for a change.
+    fn age(&mut self, page: &[Entry]) -> Result<usize> {
+        if page.iter().any(|entry| ages(entry.as_key(), entry.envelope)) {
+            (self.has_met_work, self.has_met_ageing[1]) = (true, true);
         }
-        let sightings = self.sightings.as_mut().unwrap_or(&mut blank);
-        sightings.advance(self.retention.now());
-        foreign.into_iter().for_each(|stamp| sightings.note(stamp, self.retention));
-        Ok(sightings.horizon(self.retention))
+        if self.has_met_ageing == [false; 2] {
+            return Ok(0);
+        }
+        let ageing = self.age_batch(Vec::new())?;
+        self.was_down = false;
+        let is_due = |entry: &&Entry| {
+            let seen = (entry.envelope, &entry.value[..]);
+            ageing.change(entry.as_key(), seen, seen).is_some()
+        };
+        let due = Vec::from_iter(page.iter().filter(is_due));
+        in_batches(&due, |batch| self.age_batch(batch.iter().copied().cloned().collect()).map(|_| batch))?;
+        Ok(due.len())
     }
 
-    /// Even in a full cluster, for which receipts may be to blame.
-    fn save_sightings(&mut self) -> Result<()> {
-        let Some(sightings) = &self.sightings else {
-            return Ok(());
-        };
-        let bytes = postcard::to_stdvec(sightings).ok().filter(|_| !sightings.is_empty());
+    /// It also advances the tally. Both even in a full cluster, for which receipts may be to blame.
+    fn age_batch(&self, seen: Vec<Entry>) -> Result<Ageing> {
         let mut transaction = self.harbor.transaction().exempt();
-        transaction.declare(SIGHTINGS, Mode::Write);
-        transaction
-            .run(move |tx| tx.write(SIGHTINGS, bytes.as_deref().map(|it| (Envelope::default(), it))))?;
-        self.sightings.take_if(|sightings| sightings.is_empty());
-        Ok(())
+        transaction.declare(MARKER, Mode::Read);
+        seen.iter().map(Entry::as_key).chain([TALLY]).for_each(|key| transaction.declare(key, Mode::Write));
+        let (stamper, was_down) = (self.harbor.node().stamper, self.was_down);
+        let retention = self.harbor.config().settings.token_retention();
+        transaction.run(move |tx| {
+            if read_marker(tx)?.is_some() {
+                return Err(Error::Restoring);
+            }
+            let ageing = Ageing { tally: Tally::advance(tx, stamper, was_down)?, retention };
+            seen.iter().try_for_each(|seen| age_key(tx, ageing, seen)).map(|()| ageing)
+        })
+    }
+}
+
+fn age_key(tx: &mut Tx, ageing: Ageing, seen: &Entry) -> Result<()> {
+    let key = seen.as_key();
+    let Some((envelope, value)) = unless_spoiled(tx.read(key, Mode::Write))? else { return Ok(()) };
+    match ageing.change(key, (seen.envelope, &seen.value), (envelope, &value)) {
+        Some(Ruling::Write(envelope, value)) => match receipts::write_spilling(tx, key, envelope, &value) {
+            // One that has no room for a date must not keep the others.
+            Err(Error::Failed(Failure::TooLarge)) => Ok(()),
+            outcome => outcome,
+        },
+        Some(Ruling::Delete) => tx.write(key, None),
+        None => Ok(()),
     }
 }
 

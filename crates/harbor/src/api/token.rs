@@ -17,8 +17,8 @@ use harbor_core::client::{Mode, Trace};
 /// After [`Failure::Unknown`](crate::Failure::Unknown), send it again with the same token: if the first attempt
 /// committed, the body is not run, and the first result is returned. An error is about its own attempt alone, so go on
 /// until there is a result. A body that fails stores nothing. Tokens are
-/// remembered for `token_retention_s` (ten minutes by default) at least, whatever the wall clocks say, and often
-/// for longer: other nodes forget one only after a slow walk over all keys has freed it.
+/// remembered for `token_retention_s` (ten minutes by default) at least from their commit, whatever the clocks say, and often
+/// for longer: one is forgotten only after a slow walk over all keys has freed it. So use each for one purpose only.
 ///
 /// The result is stored as an [`Object`](crate::Object) is. One that would not read back equal fails the transaction, and a
 /// repeat whose type would lose part of it gets [`Error::UnreadableResult`].
@@ -96,11 +96,11 @@ impl<'a> Idempotent<'a> {
         T: Storable + Send + 'static,
         B: Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
     {
-        let (digest, retention) = (self.digest, self.transaction.node.retention);
+        let (digest, stamper) = (self.digest, self.transaction.node.stamper);
         move |tx: &mut Tx| {
             let encoding_error = |problem| Key::plain("the token's result").encoding_error(problem);
             let mut fresh = None;
-            let (kind, stored) = ReceiptList::of(&digest).once(tx, digest, retention, |tx| {
+            let (kind, stored) = ReceiptList::of(&digest).once(tx, digest, stamper, |tx| {
                 typed::encode(fresh.insert(body(tx)?)).map_err(encoding_error)
             })?;
             let unreadable = |problem| Error::UnreadableResult { name: "token", problem };

@@ -338,7 +338,7 @@ impl<'a> Transaction<'a> {
 /// What a transaction declares may have grown too large to fetch since its token was used, and then its body never runs. So a second
 /// transaction, with nothing declared but the receipt, has the last word on `TooLarge`.
 fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Submission {
-    let (list, retention, inbox) = (ReceiptList::of(&digest), node.retention, node.runtime.inbox.clone());
+    let (list, inbox) = (ReceiptList::of(&digest), node.runtime.inbox.clone());
     let receipt = Want { object: node.runtime.hasher.id(list.key()), mode: Mode::Write };
     let (body, done, deadline, cancels) =
         (first.body.clone(), first.done, first.deadline, first.cancels.clone());
@@ -363,7 +363,7 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
             is_rationed: false,
             shares_thread,
             body: Arc::new(move |tx| {
-                if list.has(tx, digest, retention)? {
+                if list.has(tx, digest)? {
                     return body(tx);
                 }
                 // A restore may have yet to write the receipt.

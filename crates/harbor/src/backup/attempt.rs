@@ -9,11 +9,12 @@
 use super::file::Contents;
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
+use crate::api::ageing::undated;
 use crate::api::own_keys::{OWN_KEYS, RESTORED};
 use crate::api::receipts::{holds_receipts, write_keeping_receipts};
 use crate::api::restore_check::{MARKER, read_marker};
-use crate::api::retention::Stamp;
 use crate::api::scan::Listing;
+use crate::api::stamp::Stamp;
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
@@ -191,11 +192,13 @@ impl Attempt {
     /// An entry that has expired replaces no key that outlasts it, and nor does a script.
     fn write_entry(self, tx: &mut Tx, entry: &Entry) -> Result<()> {
         // A backup of format 29 may have marks.
-        let (key, value, envelope) =
-            (entry.as_key(), &entry.value[..], Envelope { mark: None, ..entry.envelope });
+        let key = entry.as_key();
+        let (envelope, ref value) = undated(key, Envelope { mark: None, ..entry.envelope }, &entry.value);
         let kept = match tx.read(key, Mode::Write) {
             Err(Error::Encoding { .. }) => tx.write(key, None).map(|()| None)?,
-            read => read?.map(|(kept, _)| kept).filter(|kept| kept.kind != Kind::Placeholder),
+            read => {
+                read?.map(|(kept, _)| undated(key, kept, &[]).0).filter(|kept| kept.kind != Kind::Placeholder)
+            }
         };
         let end = |envelope: Envelope| envelope.expires.unwrap_or(i64::MAX);
         let is_script = !key.hidden && key.name.starts_with(REDIS_SCRIPTS);

@@ -21,7 +21,7 @@ fn appraise(bucket: &[u8]) -> Appraisal {
             continue;
         }
         sum.count += u32::from(is_listed(key, envelope));
-        if let Some(expires) = envelope.expires {
+        if let Some(expires) = envelope.unix_expiry() {
             sum.ends = Some(sum.ends.map_or(expires, |other| other.min(expires)));
             sum.has_parts |= is_large(envelope.kind, &bucket[place]);
         }

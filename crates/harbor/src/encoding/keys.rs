@@ -15,7 +15,7 @@ use std::ops::Range;
 pub const REDIS_RESERVED: &[u8] = b"\xffharbor:";
 /// How the key of a script begins. Its digest follows.
 pub(crate) const REDIS_SCRIPTS: &[u8] = b"\xffharbor:script:";
-/// How the key of a receipt of Redis begins. If it has an expiry, it is from an older format, and has no stamp.
+/// How the key of a receipt of Redis begins. If it expires at a Unix time, it is from an older format, and has no stamp.
 pub const REDIS_RECEIPTS: &[u8] = b"\xffharbor:receipt:";
 
 /// Hidden keys are the library's own. They never clash with a user's, and only backups list them.

@@ -1,5 +1,6 @@
 //! How keys and Rust values become the ids and bytes that the protocol stores.
 
+pub(crate) mod age;
 pub(crate) mod bytes;
 pub(crate) mod envelope;
 pub(crate) mod keys;

@@ -33,8 +33,6 @@ pub(crate) struct Welcome {
     pub rights: Rights,
     pub hash_keys: [[u8; 16]; 2],
     pub settings: Tuning,
-    /// The member's clock for tokens, and its reading.
-    pub stamp: [u8; 16],
 }
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]

@@ -4,11 +4,11 @@
 
 use super::{Entry, Keyspace, Kind, Layer, RESERVED};
 use crate::error::Outcome;
+use harbor::internal::Age;
 
 pub struct ScriptText {
     pub key: Vec<u8>,
     source: Vec<u8>,
-    expires: Option<i64>,
 }
 
 impl Keyspace<'_> {
@@ -26,16 +26,16 @@ impl Keyspace<'_> {
             return Vec::new();
         }
         let text = |(key, entry): (_, Option<Entry>)| {
-            entry.map(|entry| ScriptText { key, source: entry.data.to_vec(), expires: entry.expires })
+            entry.map(|entry| ScriptText { key, source: entry.data.to_vec() })
         };
         std::mem::take(self.top()).writes.into_iter().filter_map(text).collect()
     }
 
-    /// Does nothing if it has been stored for longer since it was taken.
-    pub fn store_script_text(&mut self, ScriptText { key, source, expires }: &ScriptText) -> Outcome<()> {
+    /// Does nothing if it has been stored or renewed since it was taken.
+    pub fn store_script_text(&mut self, ScriptText { key, source }: &ScriptText) -> Outcome<()> {
         match self.get(key)? {
-            Some(known) if known.expires.is_none() || known.expires >= *expires => Ok(()),
-            _ => self.put_script(key, Entry::new(Kind::String, source.clone(), *expires)),
+            Some(known) if !Age::needs_renewal(known.envelope(), &known.data) => Ok(()),
+            _ => self.put_script(key, Entry::new(Kind::String, source.clone(), Some(Age::NEW))),
         }
     }
 }

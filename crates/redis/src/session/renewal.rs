@@ -1,4 +1,4 @@
-//! The placeholder of a missing key expires, so that none is left for ever. While a connection watches it, it is renewed.
+//! The placeholder of a missing key is swept, so that none is left for ever. While a connection watches it, it is renewed.
 
 use super::Service;
 use crate::error::Error;

@@ -1,12 +1,12 @@
 //! `ONCE`: a token makes a job idempotent. Its reply is kept as a receipt, in the same transaction as its writes.
 //!
-//! A receipt that is too large for one object is split over two. They have one stamp, so the sweeper frees either only
+//! A receipt that is too large for one object is split over two. The sweeper frees either only
 //! when the token has had its time.
 
 use crate::error::Outcome;
-use crate::keyspace::{Entry, Keyspace, check_size};
+use crate::keyspace::{Keyspace, check_size};
 use crate::resp::Reply;
-use harbor::internal::{REDIS_RECEIPTS, Retention, Stamp};
+use harbor::internal::{REDIS_RECEIPTS, Stamper};
 
 const MOST_NAME_BYTES: usize = 256;
 /// Begins a receipt that is split, as no reply does. So many bytes of the reply follow, and the second object has the rest.
@@ -16,13 +16,13 @@ const FIRST_BYTES: usize = 512 << 10;
 #[derive(Clone)]
 pub struct Token {
     pub key: Vec<u8>,
-    retention: Retention,
+    stamper: Stamper,
 }
 
 impl Token {
-    pub fn new(name: &[u8], retention: Retention) -> Outcome<Token> {
+    pub fn new(name: &[u8], stamper: Stamper) -> Outcome<Token> {
         let key = (name.len() <= MOST_NAME_BYTES).then(|| [REDIS_RECEIPTS, name].concat());
-        Ok(Token { key: key.ok_or("ERR a token may have at most 256 bytes")?, retention })
+        Ok(Token { key: key.ok_or("ERR a token may have at most 256 bytes")?, stamper })
     }
 
     /// The reply that it has been used for, if any.
@@ -32,15 +32,7 @@ impl Token {
     }
 
     fn load(&self, keyspace: &mut Keyspace) -> Outcome<Option<Vec<u8>>> {
-        let now = keyspace.stamp(self.retention);
-        // One that expires is from an older format, and has no stamp.
-        let is_over = |receipt: &Entry| {
-            let written = Stamp::at_end_of(&receipt.data).filter(|_| receipt.expires.is_none());
-            written.is_some_and(|written| self.retention.is_over(written, now))
-        };
-        let Some(receipt) = keyspace.get(&self.key)?.filter(|receipt| !is_over(receipt)) else {
-            return Ok(None);
-        };
+        let Some(receipt) = keyspace.get(&self.key)? else { return Ok(None) };
         let Some(first) = receipt.data.strip_prefix(&[SPLIT]).and_then(|rest| rest.get(..FIRST_BYTES)) else {
             return Ok(Some(receipt.data.to_vec()));
         };
@@ -50,7 +42,7 @@ impl Token {
 
     pub fn store(&self, keyspace: &mut Keyspace, reply: &Reply) -> Outcome<()> {
         let mut receipt = postcard::to_stdvec(reply).expect("any reply can be serialized");
-        let stamp = keyspace.stamp(self.retention);
+        let stamp = keyspace.stamp(self.stamper);
         if check_size(self.key.len() + receipt.len()).is_err() {
             keyspace.excuse_key();
             keyspace.put_stamped(&self.second_key(), receipt.split_off(FIRST_BYTES), stamp)?;

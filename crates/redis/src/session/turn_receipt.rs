@@ -2,7 +2,7 @@
 //!
 //! If the run is lost while the write's record is on its way, the next must know whether it was applied. So the record
 //! also gives a new mark to a placeholder of the connection's own, its *receipt*. The old mark says no, and the new one
-//! yes. Anything else leaves the write in doubt, so no clock that makes a receipt expire can have it applied twice.
+//! yes. Anything else leaves the write in doubt, so not even a receipt that is swept can have it applied twice.
 
 use crate::error::Error;
 use crate::keyspace::{Entry, Keyspace, Mark, reserved_key};

@@ -1,9 +1,8 @@
-//! What a wrong clock or a pause must not change. Each test is expected to fail.
+//! What a wrong clock or a pause must not change.
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, eventually};
 use crate::tampered::{self, say};
 use harbor::Tx;
-use harbor_known_bugs::expect_failure;
 use harbor_redis::Session;
 use std::time::{Duration, SystemTime};
 
@@ -34,7 +33,7 @@ fn a_token_is_remembered_for_its_retention_from_its_commit() {
     });
     let first = say(&mut paused, "ONCE invoice INCR fees");
     let repeat = cluster.client(0).ask("ONCE invoice INCR fees");
-    expect_failure(833, "ran again", || assert_ne!(repeat, ":2", "it ran again after {first}"));
+    assert_ne!(repeat, ":2", "it ran again after {first}");
 }
 
 #[test]
@@ -44,7 +43,7 @@ fn anothers_wrong_clock_fails_no_exec() {
     watcher.ask("WATCH berth");
     say(&mut three_days_ahead(&cluster), "GET berth");
     let reply = watcher.exec(&["INCR berth"]);
-    expect_failure(834, "nobody wrote", || assert_ne!(reply, "*-1", "nobody wrote"));
+    assert_ne!(reply, "*-1", "nobody wrote");
 }
 
 #[test]
@@ -53,5 +52,31 @@ fn a_wrong_clock_leaves_no_lasting_placeholder() {
     say(&mut three_days_ahead(&cluster), "WATCH berth; UNWATCH");
     let mut stored = cluster.nodes[0].internal().snapshot_stored().flatten().flatten();
     let lasts = stored.any(|entry| entry.envelope.expires > Some(unix_millis() + DAY));
-    expect_failure(834, "for days", || assert!(!lasts, "it stays for days"));
+    assert!(!lasts, "it stays for days");
+}
+
+#[test]
+fn anothers_wrong_clock_forgets_no_script() {
+    let cluster = Cluster::start(1);
+    cluster.client(0).ask("EVAL return(7) 0");
+    let again = format!("EVALSHA {} 0", sha1_smol::Sha1::from("return(7)").hexdigest());
+    say(&mut three_days_ahead(&cluster), &again);
+    assert_eq!(cluster.client(0).ask(&again), ":7");
+}
+
+#[test]
+fn no_client_notices_that_the_sweeper_has_dated_what_it_uses() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    client.pipeline(&["EVAL return(7) 0", "ONCE invoice INCR fees", "WATCH berth"]);
+    let stored = || Vec::from_iter(cluster.nodes[0].internal().snapshot_stored().flatten().flatten());
+    let is_dated = |entry: &harbor::Entry| match entry.envelope.kind {
+        harbor::Kind::Placeholder => !entry.value.is_empty(),
+        _ => entry.key == b"fees" || entry.envelope.expires > Some(harbor::internal::Age::NEW),
+    };
+    eventually("all is dated", || stored().iter().all(is_dated));
+    let dated = stored();
+    cluster.client(0).converse("EVAL return(7) 0 -> :7\nONCE invoice INCR fees -> :1\nWATCH berth -> +OK");
+    assert_eq!(stored(), dated, "none of that needs a write");
+    assert_eq!(client.exec(&["INCR berth"]), "*[:1]");
 }

@@ -1,5 +1,5 @@
 use super::*;
-use crate::api::own_keys::SIGHTINGS;
+use crate::api::own_keys::TALLY;
 use crate::api::restore_check::LAST_ORDER;
 use crate::encoding::keys::Key;
 use crate::tree::garbage;
@@ -66,9 +66,8 @@ fn bad(hasher: &Hasher) -> Vec<(ObjectId, Vec<u8>)> {
 fn spoiled(config: &Config) -> Harbor {
     let node = start(config);
     let hasher = node.runtime().hasher;
-    let sightings = (hasher.id(SIGHTINGS), entry(SIGHTINGS, Envelope::default(), "x"));
-    node.atomically(move |tx| bad(&hasher).iter().chain([&sightings]).try_for_each(|it| store(tx, it)))
-        .unwrap();
+    let tally = (hasher.id(TALLY), entry(TALLY, Envelope::default(), "x"));
+    node.atomically(move |tx| bad(&hasher).iter().chain([&tally]).try_for_each(|it| store(tx, it))).unwrap();
     node.shutdown().unwrap();
     start(config)
 }

@@ -19,13 +19,12 @@ mod sandbox;
 use crate::commands::{Request, args::integer};
 use crate::error::{Outcome, settle};
 use crate::keyspace::{Entry, KeySet, Keyspace, Kind, reserved_key};
-use crate::limits;
 use crate::resp::{Arg, Reply};
 use caller::Caller;
 use dry_run::DryRun;
 use harbor::Mode;
+use harbor::internal::Age;
 use sandbox::Sandbox;
-use std::time::Duration;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 
@@ -46,7 +45,7 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         false => args[1].clone().into(),
     };
     if !by_digest && !keyspace.read_only {
-        remember(keyspace, &source, Some(limits::SCRIPT_RETENTION))?;
+        remember(keyspace, &source, Some(Age::NEW))?;
     }
     let read_only = keyspace.read_only || never_writes(&source) || command.ends_with(b"_ro");
     let outcome = DryRun::around(keyspace, |keyspace, dry_run| {
@@ -67,24 +66,25 @@ pub fn load(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     remember(keyspace, &args[2], None).map(|()| Reply::bulk(digest(&args[2])))
 }
 
-/// Stores a script that compiles, for `at_least` or for good. It writes only if it must, since every node may hold a
-/// copy. So it stores the script for twice as long, and renews it once half of that is over.
-fn remember(keyspace: &mut Keyspace, source: &[u8], at_least: Option<Duration>) -> Outcome<()> {
-    let (key, needed_until) = (key_of(source), at_least.map_or(i64::MAX, |span| keyspace.after(span)));
+/// Stores a script that compiles, with an age or for good. It writes only if it must, since every node may hold a copy.
+fn remember(keyspace: &mut Keyspace, source: &[u8], age: Option<i64>) -> Outcome<()> {
+    let lasts = |known: &Entry| {
+        known.expires.is_none() || age.is_some() && !Age::needs_renewal(known.envelope(), &known.data)
+    };
+    let key = key_of(source);
     let known = keyspace.get(&key)?;
-    if known.as_ref().is_some_and(|known| known.expires.is_none_or(|expires| expires >= needed_until)) {
+    if known.as_ref().is_some_and(lasts) {
         return Ok(());
     }
-    if known.is_none() && at_least.is_some() && !keyspace.keeps_scripts {
+    if known.is_none() && age.is_some() && !keyspace.keeps_scripts {
         return Ok(());
     }
-    let expires = at_least.map(|span| keyspace.after(2 * span));
     Sandbox::with(|sandbox| sandbox.compile(source).map(drop))?;
-    if known.is_none() && at_least.is_some() {
+    if known.is_none() && age.is_some() {
         keyspace.script_bytes += key.len() + source.len();
     }
-    let entry = Entry::new(Kind::String, source.to_vec(), expires);
-    if at_least.is_some() { keyspace.put_script(&key, entry) } else { keyspace.put(&key, entry) }
+    let entry = Entry::new(Kind::String, source.to_vec(), age);
+    if age.is_some() { keyspace.put_script(&key, entry) } else { keyspace.put(&key, entry) }
 }
 
 pub fn exists(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {

@@ -1,0 +1,69 @@
+//! Stamps tell two uses of a token apart, and tell a restore which is the later. They have no say in [its end](super::ageing).
+
+use crate::body::Tx;
+use crate::config::random_bytes;
+use crate::os::{boot_name, millis_since_boot};
+use harbor_core::NodeId;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+use std::sync::LazyLock;
+
+/// Stands for the wall clock, by which releases before format 28 gave a receipt its end.
+const WALL_CLOCK: u64 = 0;
+
+/// The monotonic clock of one node in one boot of its machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Stamper(u64);
+
+/// A reading of such a clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub(super) clock: u64,
+    pub(super) millis: i64,
+}
+
+impl Stamper {
+    pub fn new(node: NodeId) -> Stamper {
+        static BOOT: LazyLock<Vec<u8>> =
+            LazyLock::new(|| boot_name().unwrap_or_else(|| random_bytes::<16>().into()));
+        // Machines that were cloned while they ran have one name for their boots.
+        Stamper(SipHasher13::new_with_keys(node.0.into(), 0).hash(&BOOT).max(WALL_CLOCK + 1))
+    }
+
+    /// For a receipt that this run writes.
+    pub fn stamp(self, tx: &Tx) -> Stamp {
+        if tx.is_simulated() { Stamp { clock: WALL_CLOCK + 1, millis: 0 } } else { self.now() }
+    }
+
+    pub(crate) fn now(self) -> Stamp {
+        Stamp { clock: self.0, millis: millis_since_boot() }
+    }
+}
+
+impl Stamp {
+    pub(super) const BYTES: usize = 16;
+
+    /// For a receipt that has no stamp, but only a Unix time at which it was to end.
+    pub(super) fn unstamped(expires: i64) -> Stamp {
+        Stamp { clock: WALL_CLOCK, millis: expires }
+    }
+
+    pub fn to_bytes(self) -> [u8; Stamp::BYTES] {
+        (u128::from(self.clock) << 64 | u128::from(self.millis as u64)).to_le_bytes()
+    }
+
+    pub(super) fn from_bytes(bytes: [u8; Stamp::BYTES]) -> Stamp {
+        let number = u128::from_le_bytes(bytes);
+        Stamp { clock: (number >> 64) as u64, millis: number as i64 }
+    }
+
+    /// A reading of a clock that no node has.
+    pub(crate) fn of_restore(attempt: u64) -> Stamp {
+        Stamp { clock: attempt.max(WALL_CLOCK + 1), millis: 0 }
+    }
+
+    /// `None` if they are of two clocks.
+    pub(super) fn is_before(self, other: Stamp) -> Option<bool> {
+        (self.clock == other.clock).then_some(self.millis < other.millis)
+    }
+}
