@@ -61,7 +61,7 @@ so only large differences mean anything. Two runs each.
 | Place | Verdict |
 |---|---|
 | `commit_early` and the upgrade before a body took objects without moving the time | Fixed: `take_objects` does that for all |
-| The member tested `is_overtaken` only before a record | A resumed run now checks for itself. A waiter shows nothing, and wakes by the expiry. `TooLarge` may still weigh objects that came later than the run's time; it shows no value |
+| The member tested `is_overtaken` only before a record | A resumed run now checks for itself. A waiter shows nothing, and wakes by the expiry. `TooLarge` was [1320](bugs/1320-too-large-weighs-later-objects.md) |
 | Hosted procedures skip `at_one_moment` | Safe: every `Tx` has a moment from its start, and one that meets an expired key pauses, and so goes home |
 | Redis's `Keyspace::load` was a second judge | It calls `Tx::get_unexpired`. A job keeps its own `Moment`, and its first pass still runs on while behind, to fetch keys. Nothing comes of that pass |
 | A panic skipped the last check for a restore | Fixed |
@@ -69,7 +69,7 @@ so only large differences mean anything. Two runs each.
 | A discovered `Queue` or `Map` with an expiry; reading on after 32 discoveries; Python | The same code |
 | `scan` read the clock before its page | It reads it afterwards |
 | `count_keys` on a guest; a cell's 17th snapshot; a snapshot that is lost and asked for again | The time is read after the state has come |
-| `time_to_live` and `PTTL` on a snapshot | Left. After a pause they may say less than a key that was renewed meanwhile ever had left, and never more. To be exact, each would have to wait for writers |
+| `time_to_live` and `PTTL` on a snapshot | Fixed later, as [1317](bugs/1317-time-to-live-on-a-snapshot-is-short.md) |
 | A backup marked expired keys with no turn | That mark is gone, by the fix of restores |
 
 ## How we know

@@ -1,6 +1,6 @@
 # 1320. `TooLarge` may rest on objects that came after the run's time
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The author of [the rule of one time](../one-time.md), by reading.
 
@@ -8,6 +8,9 @@
 
 **Cause.** The member weighs the objects before the run can find that it is behind.
 
-**Proposed fix,** not tried. Start a run over if it is both too large and behind.
+**Fix.** A run tells its member how long its time stands whenever it needs more, and not only before a record. One that needs too much starts over if that time has passed, in a turn or on a snapshot.
+Under the priority token it does not, since retries are bounded. It has then been too large in each earlier run that it lost so.
 
-**Test.** None. It was only read, and has not been seen.
+**Cost.** A body that is always too large, and uses a time that keeps passing, is refused only after several runs.
+
+**Test.** `a_body_is_not_refused_for_what_has_grown_too_large_after_its_time` in `crates/harbor/tests/library/one_time.rs`.

@@ -3,7 +3,7 @@
 use crate::context::Context;
 use crate::link::Links;
 use crate::member::{LocalMember, Posting};
-use crate::types::client::{Failure, ProcedureCall, Reads, RunId, Step, TxnId, Wants};
+use crate::types::client::{Failure, ProcedureCall, Reads, RunId, Step, Timeliness, TxnId, Wants};
 use crate::types::membership::Generation;
 use crate::types::memory::{Excuse, Memory};
 use crate::types::messages::{ControlMessage, LogMessage, Message, ProbeMessage};
@@ -95,10 +95,10 @@ impl Client {
         self.member.memory
     }
 
-    /// For a run that has used the time, and is about to finish or confirm. It starts over if it has had to get its objects
-    /// again after `until`, or comes to, unless the priority token has kept writers from them.
-    pub fn limit_standing(&mut self, run: RunId, until: Time) {
-        self.member.limit_standing(run, until);
+    /// For a run that has used the time, and is about to finish, confirm or need more. It starts over if it has had to get its objects
+    /// again too late, or comes to, unless the priority token has kept writers from them.
+    pub fn limit_standing(&mut self, run: RunId, times: Timeliness) {
+        self.member.limit_standing(run, times);
     }
 
     /// From now on an open transaction makes a record only from a new run, on this node. A record that is on its way may

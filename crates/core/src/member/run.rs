@@ -13,7 +13,7 @@
 use super::hold::Hold;
 use super::shelf::ShelfMark;
 use crate::context::Context;
-use crate::types::client::{Mode, Objects, RunId, Want};
+use crate::types::client::{Mode, Objects, RunId, Timeliness, Want};
 use crate::types::memory::Excuse;
 use crate::types::planted::Bug;
 use crate::types::{ObjectId, Time, Value};
@@ -38,8 +38,8 @@ pub(super) struct Run {
     pub is_outdated: bool,
     /// It has been given writes of its own whose record has not been acknowledged.
     pub awaits_own_writes: bool,
-    /// Its next record must come after no write that is later than this.
-    pub stands_until: Time,
+    /// As of its last step.
+    pub times: Timeliness,
     /// When it last had objects again that others could have written. Zero until then.
     pub regained_at: Time,
     /// Whether any objects have come since it was last handed its own.
@@ -105,7 +105,7 @@ impl Run {
             strays: 0,
             is_outdated: false,
             awaits_own_writes: false,
-            stands_until: Time::NEVER,
+            times: Timeliness::ANY,
             regained_at: Time(0),
             has_news: false,
             is_upgrading: false,
@@ -201,7 +201,7 @@ impl Run {
 
     /// Whether its record might come after a write of its objects that is later than its time.
     pub fn is_overtaken(&self) -> bool {
-        self.stands_until < self.regained_at
+        self.times.stands_until < self.regained_at
     }
 }
 

@@ -4,7 +4,7 @@ use super::LocalMember;
 use super::hold::Hold;
 use super::run::{Purpose, Run, RunState, written};
 use crate::context::Context;
-use crate::types::client::{Mode, RunId, Step, TxnId, Want, Wants};
+use crate::types::client::{Mode, RunId, Step, Timeliness, TxnId, Want, Wants};
 use crate::types::{Rare, Time};
 use std::time::Duration;
 
@@ -169,9 +169,9 @@ impl LocalMember {
         self.calls.offer_none();
     }
 
-    pub fn limit_standing(&mut self, id: RunId, until: Time) {
+    pub fn limit_standing(&mut self, id: RunId, times: Timeliness) {
         if let Some(run) = self.run(id) {
-            run.stands_until = until;
+            run.times = times;
         }
     }
 }

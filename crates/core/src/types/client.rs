@@ -178,6 +178,19 @@ pub enum Handing {
     Refused,
 }
 
+/// The times on which a run's answers rest, by its node's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Timeliness {
+    /// It must come after no write that is later than this.
+    pub stands_until: Time,
+    /// It has told how long a key had left at this time, so its values must still have been current then.
+    pub current_at: Time,
+}
+
+impl Timeliness {
+    pub const ANY: Timeliness = Timeliness { stands_until: Time::NEVER, current_at: Time(0) };
+}
+
 /// A run stays on the thread that began it, where a long body can hold it up until it has to start over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Thread {

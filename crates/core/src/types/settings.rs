@@ -185,6 +185,11 @@ impl Timing {
         self.body_limit * 2 + self.turn_deadline * 10
     }
 
+    /// For so long after a snapshot was asked for, a time to live may be told from it unchecked.
+    pub(crate) fn snapshot_freshness(&self) -> Duration {
+        Duration::from_millis(50) + self.widest_rtt * 3
+    }
+
     /// For how long listings may hold a transaction up. That is well within a lease.
     pub fn longest_hush(&self) -> Duration {
         self.give_up_after / 2

@@ -102,7 +102,9 @@ impl Tx {
     /// That deletion outlasts a rollback. So if `moment` is ahead of the clock, a key that expires in between is returned.
     #[doc(hidden)]
     pub fn get_unexpired(&mut self, key: &[u8], moment: &mut Moment) -> Result<Option<(Envelope, Bytes)>> {
-        self.unexpired(Key::plain(&key), Intent::Known(Mode::Read), Some(moment))
+        let stored = self.unexpired(Key::plain(&key), Intent::Known(Mode::Read), Some(moment));
+        self.expiry.brought_until = moment.stands_until();
+        stored
     }
 
     /// The same, at the run's moment unless it is given another.
@@ -169,6 +171,13 @@ impl Tx {
     /// The node may yet have to get the run's objects again, and the body would not know.
     pub(super) fn limit_standing(&self) {
         self.handle.limit_standing(self.expiry.moment.stands_until());
+    }
+
+    /// What it asks for may be found too large only later.
+    pub(super) fn limit_need(&self) {
+        self.handle
+            .needs_until
+            .store(self.expiry.moment.stands_until().min(self.expiry.brought_until), Relaxed);
     }
 
     /// Where the run's moment is now.

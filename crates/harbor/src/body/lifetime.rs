@@ -45,9 +45,18 @@ impl Tx {
     }
 
     /// How long a key has left. `None` if it is missing, or does not expire.
+    ///
+    /// In a body that discovers its keys in one snapshot, that is as of the snapshot.
     pub fn time_to_live(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Duration>> {
-        let expires = self.live(Key::plain(&key), Mode::Read)?.and_then(|(envelope, _)| envelope.expires);
-        Ok(expires.map(|at| Duration::from_millis(at.saturating_sub(self.present()).try_into().unwrap_or(0))))
+        let key = Key::plain(&key);
+        let Some(expires) = self.live(key, Mode::Read)?.and_then(|(envelope, _)| envelope.expires) else {
+            return Ok(None);
+        };
+        // A run may read on in one snapshot for long.
+        let is_its_own = self.expiry.granted.contains(&(self.given(key).0, expires));
+        let now = if self.snapshot_at.is_some() && !is_its_own { self.time() } else { self.present() };
+        self.handle.note_time_to_live(now);
+        Ok(Some(Duration::from_millis(expires.saturating_sub(now).try_into().unwrap_or(0))))
     }
 
     /// Like [`Tx::set`], but a key that has an expiry keeps it.

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 pub(crate) struct Expiry {
     pub moment: Moment,
+    /// The limit of the last moment that the body has brought of its own.
+    pub brought_until: i64,
     /// A key that expires before this time is waited for.
     pub horizon: i64,
     /// Objects, each with the expiry of a key in it that is known to be gone.
@@ -28,6 +30,7 @@ impl Expiry {
     pub fn new(clock: i64) -> Expiry {
         Expiry {
             moment: Moment::new(clock, Duration::ZERO),
+            brought_until: i64::MAX,
             horizon: i64::MIN,
             verified: BTreeSet::new(),
             granted: BTreeSet::new(),

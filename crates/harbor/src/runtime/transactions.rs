@@ -12,7 +12,9 @@ use crate::body::run::Progress;
 use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use harbor_core::Time;
-use harbor_core::client::{Call, Failure, Handing, HostedRun, Objects, RunId, Step, Thread, Trace};
+use harbor_core::client::{
+    Call, Failure, Handing, HostedRun, Objects, RunId, Step, Thread, Timeliness, Trace,
+};
 use harbor_core::memory::Excuse;
 
 impl Driver {
@@ -174,11 +176,11 @@ impl Driver {
             }
             _ => Excuse::default(),
         };
-        let stands_until = match &progress {
+        let times = match &progress {
             Progress::Finished(step, _) | Progress::Paused(Pause::Step(step, _)) => {
                 running.handle.take_standing(step, now, unix_millis)
             }
-            Progress::Paused(Pause::Waker) => Time::NEVER,
+            Progress::Paused(Pause::Waker) => Timeliness::ANY,
         };
         let step = match progress {
             Progress::Paused(Pause::Waker) => {
@@ -205,7 +207,7 @@ impl Driver {
             }
         };
         self.client_mut().excuse_growth(run, excused);
-        self.client_mut().limit_standing(run, stands_until);
+        self.client_mut().limit_standing(run, times);
         let waits = matches!(step, Step::Wait { .. });
         self.guarded(|driver| driver.client_mut().body_stepped(now, run, step));
         if waits {

@@ -320,3 +320,37 @@ fn one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most() {
     });
     harbor_known_bugs::expect_failure(1073, "held up", || assert!(held <= MOST, "held up for {held:?}"));
 }
+
+/// The charts are too large only once the pass has expired, and then the body does not want them.
+#[test]
+fn a_body_is_not_refused_for_what_has_grown_too_large_after_its_time() {
+    let charts = || (0..70).map(|chart: u8| [chart]);
+    for mode in [Mode::Write, Mode::Read] {
+        in_time(|expires| {
+            let (cluster, gate) = (
+                Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0)),
+                Gate::default(),
+            );
+            let (node, in_body) = (&cluster.nodes[0], gate.clone());
+            node.atomically(move |tx| store_until(tx, "pass", expires)).unwrap();
+            let transaction = if mode == Mode::Write {
+                node.transaction().writes(["pass"])
+            } else {
+                node.transaction().reads(["pass"])
+            };
+            let reader = transaction.run_async(move |tx| {
+                let has_pass = tx.get_raw("pass")?.is_some();
+                in_body.pass();
+                tx.prefetch(charts().filter(|_| has_pass), Mode::Read).map(|()| has_pass)
+            });
+            eventually(|| gate.0[0].load(SeqCst));
+            let was_in_time = now() < expires;
+            eventually(|| now() > expires + 20);
+            charts()
+                .for_each(|chart| node.atomically(move |tx| tx.set_raw(chart, vec![0; 1_000_000])).unwrap());
+            gate.0[1].store(true, SeqCst);
+            assert!(!reader.wait().unwrap());
+            was_in_time
+        });
+    }
+}

@@ -160,7 +160,5 @@ fn a_paused_reader_is_told_a_time_to_live_that_the_key_has_had() {
     pause.store((9 * HOUR).as_millis() as i64, SeqCst);
     // A busy machine may take the reader past its time limit.
     let left = reader.wait().ok().flatten();
-    expect_failure(1317, "it was told", || {
-        assert!(left.is_none_or(|left| left > 9 * HOUR), "it was told {left:?}")
-    });
+    assert!(left.is_none_or(|left| left > 9 * HOUR), "it was told {left:?}");
 }

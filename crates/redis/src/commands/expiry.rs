@@ -68,6 +68,9 @@ pub fn ttl(keyspace: &mut Keyspace, args: &[Arg], unit: Unit) -> Outcome {
         None => -2,
         Some(None) => -1,
         Some(Some(moment)) => {
+            if matches!(unit, Unit::Ex | Unit::Px) {
+                keyspace.run_handle().note_time_to_live(keyspace.now());
+            }
             (moment - unit.origin(keyspace.now())).saturating_add(unit.millis() / 2) / unit.millis()
         }
     }))

@@ -55,6 +55,26 @@ fn a_wrong_clock_leaves_no_lasting_placeholder() {
     assert!(!lasts, "it stays for days");
 }
 
+/// Its node is paused for nine hours once it has the snapshot, and the lease is renewed at once.
+#[test]
+fn a_paused_reader_is_told_a_ttl_that_the_key_has_had() {
+    let cluster = Cluster::start(1);
+    cluster.client(0).ask("SET lease mine EX 36000");
+    let holder = std::sync::Arc::new(std::sync::Mutex::new(Some(cluster.client(0))));
+    let mut paused = tampered::session(&cluster, move |body, done| {
+        let holder = holder.clone();
+        let late = move |tx: &mut Tx| {
+            holder.lock().unwrap().take().map(|mut holder| holder.ask("EXPIRE lease 360000"));
+            tx.simulate(|| unix_millis() + 9 * DAY / 24, fastrand::Rng::new());
+            body(tx)
+        };
+        Some((Box::new(late), done))
+    });
+    let told = say(&mut paused, "TTL lease");
+    let left: i64 = told.trim_matches(|it: char| !it.is_ascii_digit()).parse().unwrap();
+    assert!(left > 9 * 3600, "it was told {told}");
+}
+
 #[test]
 fn anothers_wrong_clock_forgets_no_script() {
     let cluster = Cluster::start(1);
