@@ -1,6 +1,6 @@
 # 1073. One listing takes tens of seconds, and holds all writers up again and again
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of [the rule of one time](../one-time.md), which caused it.
 
@@ -9,6 +9,15 @@ A guest with 20,000 writes in flight may also wait over 40 s for a snapshot. No 
 
 **Cause,** by reading. `Hush::keep_up` is called only after a sweep. The hush runs out while the sweep waits for a slow body, others begin, and the next round meets the same. A sweep also queues for a place behind hushed transactions. Nothing bounds the rounds.
 
-**Proposed fix,** not tried. Keep the hush up throughout a sweep, and give sweeps places of their own. That is not enough for bodies that outlast the longest hush.
+**Fix.** `api/hush.rs` has the rule.
+- Up to 256 expired keys are swept one by one. In one batch, a quick writer's key waited for a slow body's.
+- A sweep that meets slow bodies ends the hush. One more transaction takes all their keys, and waits for those that expire within 250 ms. Their next bodies then begin together, and the listing has that long to catch up.
+- If they hold ever new keys, the hush is kept up until they have ended. A hush is renewed before it runs out.
+- One listing hushes for 4 s at most, and then rests for 8 s.
+- Sweeps have 512 places of their own.
 
-**Test.** `one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most` in `crates/harbor/tests/library/one_time.rs` is expected to fail.
+**Options.** Keeping the hush up through every sweep stops all writers for seconds because of one slow body, and fails for bodies of over 4 s.
+
+**Cost.** A listing still waits for each body that holds an expired key, once or twice. What is left is [1520](1520-listing-starves-beside-very-slow-bodies.md).
+
+**Test.** `one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most`, `a_listing_ends_though_slow_bodies_hold_ever_new_keys_as_they_expire` and `a_listing_ends_though_hushed_writers_have_all_the_places_of_its_node` in `crates/harbor/tests/library/one_time.rs`.

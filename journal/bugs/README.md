@@ -556,7 +556,7 @@ At e4d223f it was busy during the first two.
 | [1070](1070-listing-keeps-keys-that-expired-together.md) | A listing shows most of the keys that expired together | fixed |
 | [1071](1071-reading-script-stops-a-caches-writers.md) | One reading script on a cache stops the writers of its keys | fixed |
 | [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |
-| [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | open |
+| [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | fixed |
 | [1080](1080-word-outlasts-its-command.md) | The operator's word outlasts an interrupted command | open |
 | [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | open |
 | [1082](1082-upgrade-steps-omit-old-copies.md) | The upgrade's steps omitted the condition on old copies | fixed |
@@ -613,7 +613,8 @@ At e4d223f it was busy during the first two.
 | [1314](1314-refusal-fails-the-next-users-block.md) | A refusal can still fail the block of a pooled connection's next user | open |
 | [1315](1315-lone-node-misses-a-pause.md) | A lone node does not notice a pause in which its clock stood still | open |
 | [1316](1316-outage-drops-a-client-that-only-sends.md) | An outage drops the requests of a client that has just sent them and closed | open |
-| [1317](1317-time-to-live-on-a-snapshot-is-short.md) | After a pause, a reader can be told too short a time to live | open |
+| [1317](1317-time-to-live-on-a-snapshot-is-short.md) | After a pause, a reader can be told too short a time to live | fixed |
 | [1318](1318-flushall-goes-on-after-a-pause.md) | After a pause, an abandoned `FLUSHALL` deletes a further page | fixed |
-| [1319](1319-read-only-guest-can-hush-all-writers.md) | A read-only guest can hold up all writers by asking for a hush | open |
-| [1320](1320-too-large-weighs-later-objects.md) | `TooLarge` may rest on objects that came after the run's time | open |
+| [1319](1319-read-only-guest-can-hush-all-writers.md) | A read-only guest can hold up all writers by asking for a hush | fixed |
+| [1320](1320-too-large-weighs-later-objects.md) | `TooLarge` may rest on objects that came after the run's time | fixed |
+| [1520](1520-listing-starves-beside-very-slow-bodies.md) | A listing can starve beside bodies of over four seconds | open |

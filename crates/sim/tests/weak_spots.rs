@@ -208,5 +208,21 @@ fn a_read_only_guest_does_not_hush_the_writers_for_seconds() {
     story.run_for(ms(50));
     let ended = story.commit(NodeId(0), txn().add("berth", 1));
     let wait = ended.ended_at - ended.submitted_at;
-    expect_failure(1319, "held up", || assert!(wait < ms(1000), "held up for {wait:?}"));
+    assert!(wait < ms(1000), "held up for {wait:?}");
+}
+
+#[test]
+fn read_only_guests_that_keep_asking_get_a_long_hush_in_the_end_but_little_of_the_time() {
+    let mut story = Story::new(3);
+    let viewers = [(); 2].map(|()| seated_guest(&mut story, Rights::Read));
+    let (start, mut waits) = (story.now(), Vec::new());
+    while story.now() - start < ms(66_000) {
+        story.hush(viewers[waits.len() % 2], HOUR);
+        story.run_for(ms(100));
+        let ended = story.commit(NodeId(0), txn().add("berth", 1));
+        waits.push(ended.ended_at - ended.submitted_at);
+    }
+    waits.retain(|&wait| wait > ms(100));
+    let all: Duration = waits.iter().sum();
+    assert!(all < ms(8000) && waits.iter().any(|&wait| wait > ms(3500)), "{waits:?}");
 }

@@ -150,7 +150,9 @@ impl Hub {
             ToHub::RollCallAnswer(cutoff) => self.roll_calls.take_answer(from, cutoff),
             ToHub::Claim { object, hunger_ms } => self.waiters.take_claim(cx.now, from, object, hunger_ms),
             ToHub::WithdrawClaim(object) => self.waiters.withdraw_claim(from, object),
-            ToHub::HushFor { asker, millis } => self.sessions.tell_all(cx, &ToMember::Hush { asker, millis }),
+            ToHub::HushFor { asker, millis, only_reads } => {
+                self.sessions.tell_all(cx, &ToMember::Hush { asker, millis, only_reads })
+            }
             _ => self.hear_member(cx, from, message),
         }
     }
@@ -225,7 +227,10 @@ impl Hub {
             ToHub::Collected(txn) => self.sessions.accepted(member_index).drop_results_through(txn),
             ToHub::ExpireCalls { until } => self.expire_calls(cx, member_index, until),
             ToHub::Hush { millis } => {
-                self.view.hubs().for_each(|hub| cx.send_now(hub, ToHub::HushFor { asker: from, millis }))
+                let only_reads = self.may_only_read(from);
+                self.view
+                    .hubs()
+                    .for_each(|hub| cx.send_now(hub, ToHub::HushFor { asker: from, millis, only_reads }))
             }
             ToHub::Slow { round_trip_us } => {
                 self.sessions.set_lag(cx, member_index, Duration::from_micros(round_trip_us.into()))

@@ -4,6 +4,7 @@
 //! way go on, and so do snapshots.
 //!
 //! Invariant: however many ask for a hush, none holds a transaction up beyond `longest_hush` from when the first did.
+//! All guests that may only read have one [ration](Ration) between them, of a ninth of the time.
 
 use super::LocalMember;
 use super::hold::Hold;
@@ -15,22 +16,61 @@ use crate::types::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// A ration comes back so many times more slowly than it is used.
+const RECOVERY: u32 = 8;
+/// A listing that needs more must still end. So the ration doubles whenever it is used up, so often, to `longest_hush`.
+const DOUBLINGS: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct Hushes {
     /// Until when each of this node's walks wants one.
     wanted: BTreeMap<u64, Time>,
-    /// The same for each node.
-    heard: BTreeMap<NodeId, Time>,
+    /// The same for each node, and under `None` for all that are rationed.
+    heard: BTreeMap<Option<NodeId>, Time>,
+    ration: Ration,
     /// The transactions that wait, each with its limit.
     held: BTreeSet<(Time, TxnId)>,
 }
 
+#[derive(Default)]
+struct Ration {
+    /// Until when each guest wants a hush.
+    wanted: BTreeMap<NodeId, Time>,
+    /// The last hush that it has granted, from when and until when.
+    granted: (Time, Time),
+    /// As of that one's start.
+    used: Duration,
+    /// If so, it grants nothing until all of it is back.
+    is_used_up: bool,
+    doublings: u32,
+}
+
+impl Ration {
+    /// Returns until when there is a hush for such guests.
+    fn ask(&mut self, cx: &Context, asker: NodeId, until: Time) -> Time {
+        let whole = |doublings: u32| cx.settings.timing.longest_hush() / 2u32.pow(DOUBLINGS - doublings);
+        let end = self.granted.1.min(cx.now);
+        self.used += end - self.granted.0;
+        self.is_used_up |= self.used.as_millis() >= whole(self.doublings).as_millis();
+        self.used = self.used.saturating_sub((cx.now - end) / RECOVERY);
+        if self.used.is_zero() && end < cx.now {
+            let is_in_need = std::mem::take(&mut self.is_used_up);
+            self.doublings = if is_in_need { DOUBLINGS.min(self.doublings + 1) } else { 0 };
+        }
+        self.wanted.insert(asker, until);
+        let left = if self.is_used_up { Duration::ZERO } else { whole(self.doublings) - self.used };
+        self.granted = (cx.now, last_end(&mut self.wanted, cx.now).unwrap_or(cx.now).min(cx.now + left));
+        self.granted.1
+    }
+}
+
 impl Hushes {
-    pub fn hear(&mut self, cx: &Context, asker: NodeId, millis: u32) {
-        self.heard.insert(
-            asker,
-            cx.now + Duration::from_millis(millis.into()).min(cx.settings.timing.longest_hush()),
-        );
+    pub fn hear(&mut self, cx: &Context, asker: NodeId, millis: u32, only_reads: bool) {
+        let until = cx.now + Duration::from_millis(millis.into()).min(cx.settings.timing.longest_hush());
+        match only_reads {
+            true => self.heard.insert(None, self.ration.ask(cx, asker, until)),
+            false => self.heard.insert(Some(asker), until),
+        };
     }
 
     pub fn hold_nobody(&self) -> bool {

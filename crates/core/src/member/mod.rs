@@ -232,7 +232,7 @@ impl LocalMember {
             }
             ToMember::Recall(object) => self.cached.give_back(cx, &self.session, object),
             ToMember::Expired { grant, before, writes } => self.take_expiries(cx, grant, before, &writes),
-            ToMember::Hush { asker, millis } => self.hushes.hear(cx, asker, millis),
+            ToMember::Hush { asker, millis, only_reads } => self.hushes.hear(cx, asker, millis, only_reads),
             ToMember::Memory(memory) => self.memory = memory,
             ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
             ToMember::Revoked(_)

@@ -5,8 +5,8 @@
 //! run takes its snapshot before anything else is written. It then reads on at the time of that sweep, and holds nobody up.
 
 use super::handle::Harbor;
+use super::hush::Hush;
 use super::local_node::LocalNode;
-use super::survey::Hush;
 use crate::body::Tx;
 use crate::error::Result;
 use std::sync::Arc;

@@ -10,6 +10,7 @@ mod collector;
 mod connect;
 mod follow;
 mod handle;
+mod hush;
 pub mod inspect;
 mod local_node;
 mod lull;

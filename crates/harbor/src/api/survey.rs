@@ -7,26 +7,25 @@
 
 use super::batches::in_batches;
 use super::handle::Harbor;
+use super::hush::Hush;
 use super::scan::{Listing, SNAPSHOT_PAGE};
-use crate::config::random_bytes;
+use crate::body::Tx;
 use crate::encoding::envelope::unix_millis;
 use crate::error::Result;
 use harbor_core::memory::LONG_PAST;
 use harbor_core::scan::{Page, Scan, Summary};
+use std::collections::BTreeSet;
+use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 /// So many states are tried before any writer is held up.
 const TRIES_BEFORE_HUSH: u32 = 3;
-/// A hush is ended as soon as it has served. This bounds it if its asker is held up, and doubles whenever it runs out.
-const FIRST_HUSH: Duration = Duration::from_millis(100);
-
-/// Holds writers up until it is dropped, or runs out.
-pub(super) struct Hush<'a> {
-    harbor: &'a Harbor,
-    walk: u64,
-    /// When it was last asked for, and for how long.
-    asked: Option<(Instant, Duration)>,
-}
+/// Up to so many keys are swept one by one, so that none waits for a slow body that holds another.
+const FEW_KEYS: usize = 256;
+/// A sweep has met a slow body if it takes this long, and so many times as long as it took to list its keys.
+const PATIENCE: Duration = Duration::from_millis(250);
+const PATIENCE_IN_PAGES: u32 = 6;
+const HUSH_LOOK: Duration = Duration::from_millis(20);
 
 impl Harbor {
     /// How many of the user's keys a [snapshot](Harbor::snapshot) would list. The homes keep count, so this reads only the expired ones.
@@ -66,20 +65,21 @@ impl Harbor {
                 return Ok((page, time));
             }
             page.cursor.inspect(|&cursor| self.end_snapshot(cursor));
-            last = Some((page.summary, self.delete_expired(time)?));
+            last = Some((page.summary, self.delete_expired(time, Some(hush))?));
             tries += 1;
-            if tries >= TRIES_BEFORE_HUSH {
+            if tries >= TRIES_BEFORE_HUSH || hush.outwaits_slow_bodies() {
                 hush.keep_up();
             }
         }
     }
 
     /// Deletes the keys that expire before `time`. Returns that, or the earlier time by which a run has judged them.
-    pub(super) fn delete_expired(&self, mut time: i64) -> Result<i64> {
+    pub(super) fn delete_expired(&self, mut time: i64, mut hush: Option<&mut Hush>) -> Result<i64> {
         let may_write = self.node().guest.is_none_or(|terms| terms.may_write);
         // A guest that may only read leaves the roots of large collections to the sweeper.
         let (from, mut last) = (if may_write { i64::MIN } else { LONG_PAST + 1 }, Vec::new());
         loop {
+            let asked = Instant::now();
             let page = self.page(Scan::Ended { from, before: time }, SNAPSHOT_PAGE, Listing::Stored)?;
             // Only a page with nothing new shows the end: those that are spoiled may come again.
             if page.objects == last {
@@ -92,15 +92,46 @@ impl Harbor {
             let keys = Vec::from_iter(
                 Listing::Stored.entries(&self.runtime().hasher, &page)?.into_iter().map(|entry| entry.key),
             );
-            let times = in_batches(&keys, |batch| {
-                self.transaction()
-                    .sweeping()
-                    .writes(&batch)
-                    .run(move |tx| Ok(vec![tx.expire_all(&batch)?; batch.len()]))
-            })?;
+            let times = match hush.as_deref_mut().filter(|_| keys.len() <= FEW_KEYS) {
+                Some(hush) => self.sweep_each(keys, hush, PATIENCE + asked.elapsed() * PATIENCE_IN_PAGES)?,
+                None => in_batches(&keys, |batch| {
+                    let transaction = self.transaction().sweeping().writes(&batch);
+                    transaction.run(move |tx| Ok(vec![tx.expire_all(&batch)?; batch.len()]))
+                })?,
+            };
             time = times.into_iter().fold(time, i64::min);
             last = page.objects;
         }
+    }
+
+    /// Returns the times by which they were judged.
+    fn sweep_each(&self, keys: Vec<Vec<u8>>, hush: &mut Hush, patience: Duration) -> Result<Vec<i64>> {
+        let (tell, told) = channel();
+        let sweep = |number: usize, keys: Vec<Vec<u8>>, lead: Duration| {
+            let (transaction, tell) = (self.transaction().sweeping().writes(&keys), tell.clone());
+            let body = move |tx: &mut Tx| tx.outwait_expiries(lead).and_then(|()| tx.expire_all(&keys));
+            transaction.submit(body, move |time, _| _ = tell.send((number, time)));
+            number
+        };
+        let each =
+            keys.iter().enumerate().map(|(number, key)| sweep(number, vec![key.clone()], Duration::ZERO));
+        let (mut left, mut times) = (BTreeSet::from_iter(each), Vec::new());
+        let mut slow_from = Some(Instant::now() + patience);
+        while !left.is_empty() {
+            if let Ok((number, time)) = told.recv_timeout(HUSH_LOOK) {
+                left.remove(&number);
+                // No answer rests on lining up, which may be too large.
+                if number < keys.len() {
+                    times.push(time?);
+                }
+            } else if slow_from.take_if(|from| *from < Instant::now()).is_some() {
+                // The next bodies on these keys then begin together, with none of them about to expire.
+                let slow_keys = hush.note_slow(left.iter().map(|&number| keys[number].clone()));
+                left.insert(sweep(keys.len(), slow_keys, PATIENCE));
+            }
+            hush.renew();
+        }
+        Ok(times)
     }
 }
 
@@ -113,35 +144,5 @@ fn time_of(state: &Summary, earlier: Option<(Summary, i64)>, now: i64) -> i64 {
             swept.map_or(time, |end| time.max(end.saturating_add(1).min(now)))
         }
         _ => now,
-    }
-}
-
-impl Hush<'_> {
-    /// It holds nobody up yet.
-    pub fn new(harbor: &Harbor) -> Hush<'_> {
-        Hush { harbor, walk: u64::from_le_bytes(random_bytes()), asked: None }
-    }
-
-    pub fn keep_up(&mut self) {
-        let longest = self.harbor.runtime().timing.longest_hush();
-        let span = match self.asked {
-            Some((since, span)) if since.elapsed() < span => return,
-            Some((_, span)) => (span * 2).min(longest),
-            None => FIRST_HUSH,
-        };
-        self.asked = Some((Instant::now(), span));
-        self.ask(span);
-    }
-
-    fn ask(&self, span: Duration) {
-        self.harbor.runtime().with_driver(|driver, now| driver.client_mut().hush(now, self.walk, span));
-    }
-}
-
-impl Drop for Hush<'_> {
-    fn drop(&mut self) {
-        if self.asked.is_some() {
-            self.ask(Duration::ZERO);
-        }
     }
 }

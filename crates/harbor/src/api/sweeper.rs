@@ -101,7 +101,7 @@ impl Sweeper {
             if memory.is_full() && self.cursor != 0 {
                 pause = pause.min(MEMORY_LOOK);
             }
-            if memory.needs_sweeping() && self.harbor.delete_expired(unix_millis()).is_err()
+            if memory.needs_sweeping() && self.harbor.delete_expired(unix_millis(), None).is_err()
                 || pause <= MEMORY_LOOK
             {
                 break;

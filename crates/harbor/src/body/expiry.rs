@@ -234,11 +234,7 @@ impl Tx {
             return Ok(false);
         }
         if (self.time()..self.expiry.horizon.min(self.expiry.moment.stands_until())).contains(&expires) {
-            while self.unix_millis() <= expires {
-                self.check()?;
-                std::thread::sleep(Duration::from_millis(1));
-            }
-            self.expiry.moment.advance(self.unix_millis());
+            self.outwait(expires)?;
         }
         let has_expired = self.expiry.moment.is_past(self.discovered_at, Some(expires));
         self.expiry.has_suspected |= has_expired;
@@ -247,6 +243,22 @@ impl Tx {
             self.wake_after(Duration::from_millis(expires.abs_diff(self.time()).saturating_add(1)));
         }
         Ok(has_expired)
+    }
+
+    /// Waits for the keys at hand that expire within `lead`.
+    pub(crate) fn outwait_expiries(&mut self, lead: Duration) -> Result<()> {
+        let soon = self.time()..self.time() + lead.as_millis() as i64;
+        let last = self.expiries().map(|(_, at, _)| at).filter(|at| soon.contains(at)).max();
+        last.map_or(Ok(()), |expires| self.outwait(expires))
+    }
+
+    fn outwait(&mut self, expires: i64) -> Result<()> {
+        while self.unix_millis() <= expires {
+            self.check()?;
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        self.expiry.moment.advance(self.unix_millis());
+        Ok(())
     }
 
     /// The run's own moment is an earlier reading of the clock.

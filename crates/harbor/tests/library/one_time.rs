@@ -318,7 +318,62 @@ fn one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most() {
         }
         is_over.store(true, SeqCst);
     });
-    harbor_known_bugs::expect_failure(1073, "held up", || assert!(held <= MOST, "held up for {held:?}"));
+    assert!(held <= MOST, "held up for {held:?}");
+}
+
+/// Whether a listing ends while they go on. Each worker calls `work` again and again, with a new key.
+fn listing_ends_beside(node: &Harbor, workers: u32, work: impl Fn(u32, String) + Sync) -> bool {
+    let (is_over, rounds, work) = (&AtomicBool::new(false), &AtomicU32::new(0), &work);
+    std::thread::scope(|scope| {
+        for worker in 0..workers {
+            scope.spawn(move || {
+                while !is_over.load(SeqCst) {
+                    work(worker, format!("job {}", rounds.fetch_add(1, SeqCst)));
+                }
+            });
+        }
+        scopeguard::defer!(is_over.store(true, SeqCst));
+        eventually(|| rounds.load(SeqCst) >= 2 * workers);
+        let (listing, began) = (scope.spawn(|| node.internal().count_keys().unwrap()), now());
+        eventually(|| listing.is_finished() || now() > began + 25_000);
+        listing.is_finished()
+    })
+}
+
+/// Each body holds a key that has expired, for so long.
+fn listing_ends_beside_bodies_of(millis: u64) -> bool {
+    let cluster = cluster();
+    let start = now();
+    listing_ends_beside(&cluster.nodes[1], 12, |worker, key| {
+        eventually(|| now() >= start + millis as i64 * i64::from(worker) / 12);
+        let transaction = cluster.nodes[worker as usize % 3].transaction().writes([&key]);
+        let work = transaction.run(move |tx| {
+            store_until(tx, &key, now() + 1).and_then(|()| tx.commit_retaining())?;
+            std::thread::sleep(Duration::from_millis(millis));
+            store_until(tx, &key, now() + 1)
+        });
+        work.unwrap();
+    })
+}
+
+#[test]
+fn a_listing_ends_though_slow_bodies_hold_ever_new_keys_as_they_expire() {
+    assert!(listing_ends_beside_bodies_of(2000));
+}
+
+#[test]
+fn a_listing_ends_though_such_bodies_outlast_the_longest_hush() {
+    let ends = listing_ends_beside_bodies_of(6000);
+    harbor_known_bugs::expect_failure(1520, "it starves", || assert!(ends, "it starves"));
+}
+
+#[test]
+fn a_listing_ends_though_hushed_writers_have_all_the_places_of_its_node() {
+    let cluster = Cluster::start(1, |config, _| config.settings.open_txns = Some(8));
+    let node = &cluster.nodes[0];
+    assert!(listing_ends_beside(node, 64, |_, key| {
+        node.transaction().writes([&key]).run(move |tx| store_until(tx, &key, now() - 1)).unwrap()
+    }));
 }
 
 /// The charts are too large only once the pass has expired, and then the body does not want them.

@@ -97,6 +97,10 @@ impl Hub {
         self.check_memory(cx, place, cost).map(|()| whole)
     }
 
+    pub(in crate::hub) fn may_only_read(&self, party: NodeId) -> bool {
+        self.seats.place_of(party).is_some_and(|place| !self.seats.seats[place].conduct.may_write)
+    }
+
     fn join(&mut self, place: usize, part: MessagePart) -> Result<Option<Message>, Breach> {
         let seat = &mut self.seats.seats[place];
         let (begun, charge) = &mut seat.conduct.begun;

@@ -103,6 +103,7 @@ pub(crate) enum ToHub {
     HushFor {
         asker: NodeId,
         millis: u32,
+        only_reads: bool,
     },
 }
 
@@ -170,6 +171,7 @@ pub(crate) enum ToMember {
     Hush {
         asker: NodeId,
         millis: u32,
+        only_reads: bool,
     },
     /// What the hub has written for [`Report::expire_before`], and by which date.
     Expired {
