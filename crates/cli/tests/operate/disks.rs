@@ -167,120 +167,6 @@ fn a_write_that_makes_a_segment_grow_outlasts_a_power_cut_though_its_files_syncs
 }
 
 #[test]
-fn a_lone_node_whose_directory_is_replaced_by_an_older_copy_neither_goes_on_nor_serves_that() {
-    let cluster = Cluster::up("--nodes 1");
-    let [path, copy, aside] = ["node-0", "copy", "aside"].map(|name| cluster.dir().join(name));
-    let swap = |out, into| fs::rename(&path, out).and_then(|()| fs::rename(into, &path)).unwrap();
-    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
-    fs::create_dir(&copy).unwrap();
-    for entry in fs::read_dir(&path).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
-    }
-    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
-    swap(&aside, &copy);
-    assert!(cluster.redis::<()>(0, "SET berth:2 Corona").is_err(), "it acknowledges into the old directory");
-    cluster.run("cluster down");
-    cluster.run("cluster start --node 0");
-    eventually(|| {
-        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        expect(status.contains("cannot be rebuilt"), || status.clone())
-    });
-
-    cluster.run("cluster down");
-    swap(&copy, &aside);
-    cluster.run("cluster up");
-    assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Borealis");
-}
-
-/// `put_back` gets the node's directory and an older copy, and stops the node.
-fn a_lone_node_refuses_a_copy(put_back: impl Fn(&Cluster, &Path, &Path)) {
-    let cluster = Cluster::up("--nodes 1");
-    let [path, copy] = ["node-0", "copy"].map(|name| cluster.dir().join(name));
-    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
-    copy_files(&path, &copy);
-    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
-    put_back(&cluster, &path, &copy);
-    cluster.run("cluster start --node 0");
-    eventually(|| {
-        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        expect(status.contains("cannot be rebuilt"), || status.clone())
-    });
-}
-
-fn stop_by_a_write(cluster: &Cluster) {
-    assert!(cluster.redis::<()>(0, "SET berth:2 Corona").is_err());
-    cluster.run("cluster down");
-}
-
-fn stop_while_idle(cluster: &Cluster) {
-    cluster.run("cluster fault stop nodes:0-1");
-}
-
-fn copy_files(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
-    }
-}
-
-#[test]
-fn an_older_copy_that_is_renamed_in_file_by_file_is_not_served() {
-    for stop in [stop_by_a_write, stop_while_idle] {
-        a_lone_node_refuses_a_copy(|cluster, path, copy| {
-            for entry in fs::read_dir(copy).unwrap().map(Result::unwrap) {
-                fs::rename(entry.path(), path.join(entry.file_name())).unwrap();
-            }
-            stop(cluster);
-        });
-    }
-}
-
-#[test]
-fn an_older_copy_that_is_written_over_a_running_nodes_files_is_not_served() {
-    let cluster = Cluster::up("--nodes 1");
-    let [path, copy] = ["node-0", "copy"].map(|name| cluster.dir().join(name));
-    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
-    cluster.run("cluster down");
-    copy_files(&path, &copy);
-    cluster.run("cluster up");
-    eventually(|| cluster.redis::<()>(0, "SET berth:1 Borealis"));
-    copy_files(&copy, &path);
-    cluster.run("cluster down");
-    cluster.run("cluster start --node 0");
-    let served = eventually(|| {
-        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        if status.contains("cannot be rebuilt") {
-            Ok(None)
-        } else {
-            cluster.redis::<Option<String>>(0, "GET berth:1")
-        }
-    });
-    harbor_known_bugs::expect_failure(1150, "older copy", || {
-        assert_ne!(served.as_deref(), Some("Aurora"), "it serves the older copy")
-    });
-}
-
-#[test]
-fn an_older_copy_that_follows_the_removal_of_a_running_nodes_directory_is_not_served() {
-    a_lone_node_refuses_a_copy(|cluster, path, copy| {
-        eventually(|| expect(fs::remove_dir_all(path).is_ok(), || "the node still makes files".to_owned()));
-        stop_by_a_write(cluster);
-        copy_files(copy, path);
-    });
-}
-
-#[test]
-fn an_older_copy_that_was_still_arriving_when_the_node_stopped_is_not_served() {
-    a_lone_node_refuses_a_copy(|cluster, path, copy| {
-        fs::rename(path, path.with_extension("aside")).unwrap();
-        fs::create_dir(path).unwrap();
-        fs::copy(copy.join("identity.toml"), path.join("identity.toml")).unwrap();
-        stop_by_a_write(cluster);
-        copy_files(copy, path);
-    });
-}
-
-#[test]
 fn a_write_in_a_container_outlasts_defragmenting_and_a_power_cut() {
     VolatileDisks::new(1).into_iter().for_each(defragment_beneath_an_overlay);
 }
@@ -364,7 +250,12 @@ fn a_disk_that_feigns_its_flushes_loses_acknowledged_writes() {
     cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
     disks.set_flushes(Flushes::Feigned);
     cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
-    power_cycle(&mut disks, &cluster);
+    // They lie on an honest disk, and would tell of the loss.
+    disks.cut_power();
+    cluster.run("cluster down");
+    fs::write(cluster.dir().join("node-0.kept-marks"), "").unwrap();
+    disks.power_on().unwrap();
+    cluster.run("cluster up");
     assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Aurora");
 }
 

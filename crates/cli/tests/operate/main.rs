@@ -20,6 +20,7 @@ mod memory;
 mod observe;
 mod odd_input;
 mod old_directories;
+mod older_copies;
 mod open_bugs;
 mod page;
 mod roles;

@@ -19,6 +19,7 @@ mod epochs;
 mod fanout;
 mod fragments;
 mod home;
+mod marking;
 mod objects;
 mod reads;
 mod recovery;
@@ -226,8 +227,8 @@ impl Log {
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, data: Vec<u8>) {
         self.server.disk_done(cx, op, &data);
         self.old_rounds.retain(|&(round, _)| round != op);
-        if let Some(LogRoles { writer: Some(writer), .. }) = &mut self.roles {
-            writer.fanout.disk_done(cx, op, &data);
+        if let Some(LogRoles { writer: Some(writer), view, .. }) = &mut self.roles {
+            writer.fanout.disk_done(cx, ViewTag::of(view), self.server.marks_mut(), op, &data);
         }
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Offsets and lengths in a [`File::Segment`] are multiples of this, so that a driver can bypass the page
 /// cache.
 pub const ALIGN: usize = 4096;
-pub const OWN_MARKS_BYTES: usize = 2 * ALIGN;
+pub const SECTOR: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum File {
@@ -18,9 +18,11 @@ pub enum File {
     Views(u32),
     /// Belongs to `log`.
     Segment(u32),
-    /// Belongs to `log`, which writes only its first [`OWN_MARKS_BYTES`]. A driver that finds its disk replaced by a
-    /// copy has its pages put behind the copy's own.
+    /// Belongs to `log`.
     Marks,
+    /// The same marks, in a place that stays as it is when the other files are put back. Each write replaces them all.
+    /// A driver that finds its disk replaced by a copy adds those of [`File::Marks`].
+    OuterMarks,
     /// No file, but the loans that this node has made. Its only operation is [`Op::Collect`], which waits for no disk.
     Lent,
     /// No file, but other nodes' segments. Its only operation is [`Op::WriteLent`].

@@ -26,6 +26,21 @@ pub fn may_be_durable(members: usize, k: usize, lack: usize) -> bool {
     members - lack >= write_quorum(members, k)
 }
 
+/// Whether a member marks an epoch only once it knows that every member has synced it.
+pub fn marks_only_what_all_hold(members: usize) -> bool {
+    members <= 2
+}
+
+/// Whether an epoch that cannot be rebuilt may have been acknowledged. So many members may have `lost` it, and it `is_marked`
+/// if any mark reaches it. Where one mark speaks for all, so does one that is sound and falls short.
+pub fn may_have_been_acknowledged(members: usize, lost: usize, is_marked: bool) -> bool {
+    if marks_only_what_all_hold(members) {
+        is_marked || lost == members
+    } else {
+        lost > largest_minority(members)
+    }
+}
+
 /// Whether an epoch may keep its code, once so many of its own members are `gone`, and there are so many `members`. It must
 /// outlast a minority of those. But joiners that come in the place of dead members count against it, as the dead did.
 pub fn may_keep_code(coded_for: usize, gone: usize, members: usize, for_the_dead: usize) -> bool {

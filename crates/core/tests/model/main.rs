@@ -5,6 +5,7 @@ mod cluster;
 mod elections;
 mod growth;
 mod loans;
+mod log_end;
 mod marks;
 mod spans;
 

@@ -47,6 +47,9 @@ pub(super) fn perform(
     op: Op,
     hub: Option<&Socket>,
 ) -> io::Result<Vec<u8>> {
+    if file == File::OuterMarks {
+        return directory.outer_marks.perform(op);
+    }
     let inode = directory.inode_of(file)?;
     let deleted = || {
         // The whole directory may have made way for a copy.

@@ -7,8 +7,8 @@ mod device;
 mod directory;
 mod extents;
 mod file;
-mod handed_marks;
 mod loans;
+mod outer_marks;
 mod remnant;
 mod space;
 #[cfg(test)]
@@ -25,7 +25,7 @@ use borrowed::Borrowed;
 use device::Device;
 use file::Handle;
 use harbor_core::Incarnation;
-use harbor_core::disk::{File, LentWrite, Op, OpId, OpResult};
+use harbor_core::disk::{File, LentWrite, Op, OpId, OpResult, SECTOR};
 use loans::Lent;
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
@@ -59,6 +59,8 @@ pub(crate) struct Disk {
     startable: Vec<File>,
     /// Asynchronous writes that have ended, and wait for [`Handle::settle`].
     unsettled: Vec<Batch>,
+    /// How each of the last two writes of the marks began, the newer first.
+    last_marks: [Option<[u8; SECTOR]>; 2],
     pub done: Vec<(OpId, File, OpResult)>,
     pub syncs: u64,
     pub bytes_written: u64,
@@ -118,6 +120,7 @@ impl Disk {
             files: FxHashMap::default(),
             startable: Vec::new(),
             unsettled: Vec::new(),
+            last_marks: [None; 2],
             done: Vec::new(),
             syncs: 0,
             bytes_written: 0,
@@ -132,6 +135,9 @@ impl Disk {
 
     /// Queues an operation for the next [`Disk::start`].
     pub fn push(&mut self, id: OpId, file: File, op: Op) {
+        if let (File::Marks, Op::Write { data, .. }) = (file, &op) {
+            self.last_marks = [data.first_chunk().copied(), self.last_marks[0]];
+        }
         let queue = self.files.entry(file).or_default();
         if !queue.busy && queue.waiting.is_empty() {
             self.startable.push(file);
@@ -243,6 +249,17 @@ impl Disk {
                 tracing::warn!("cannot write the directory's identity afresh: {error}");
             }
         });
+    }
+
+    /// The node acknowledges nothing more. Its outer marks stay, unless it stops `in_order` and its path leads to the same.
+    pub fn close(&self, in_order: bool) {
+        self.directory.check_path();
+        let is_writing = self.files.get(&File::Marks).is_some_and(|it| it.busy || !it.waiting.is_empty());
+        let found = std::fs::read(self.directory.path_of(File::Marks)).unwrap_or_default();
+        let mut ours = self.last_marks[..=usize::from(is_writing)].iter().flatten();
+        if in_order && self.directory.must_be_in_place().is_ok() && ours.any(|slot| found.starts_with(slot)) {
+            self.directory.outer_marks.close();
+        }
     }
 
     pub fn reap(&mut self) {

@@ -20,17 +20,18 @@ impl Remnant {
     pub fn open(path: &Path, config: &Config) -> Result<Option<Remnant>> {
         let directory =
             Directory::lock_existing(path, "save its tables with `harbor save-tables`, and then stop it")?;
-        Ok(directory.look(config)?.map(|(node, files)| Remnant { directory, node, files }))
+        let Some((node, mut files)) = directory.look(config)? else { return Ok(None) };
+        files.push(File::OuterMarks);
+        Ok(Some(Remnant { directory, node, files }))
     }
 
     pub fn read(&self, file: File) -> Result<Vec<u8>, String> {
         let mut bytes = Vec::new();
-        let read = self.directory.open(file, OFlags::RDONLY).and_then(|mut it| it.read_to_end(&mut bytes));
-        let read = read.and_then(|_| match file {
-            File::Marks => super::handed_marks::add_to(&mut bytes, &self.directory.path),
-            _ => Ok(()),
-        });
-        read.map(|()| bytes).map_err(|error| {
+        let read = match file {
+            File::OuterMarks => return self.directory.outer_marks.read().map_err(|error| error.to_string()),
+            _ => self.directory.open(file, OFlags::RDONLY).and_then(|mut it| it.read_to_end(&mut bytes)),
+        };
+        read.map(|_| bytes).map_err(|error| {
             format!(
                 "{}: {error}; copy what can be read, or leave it out",
                 self.directory.path_of(file).display()

@@ -462,7 +462,7 @@ impl Driver {
             self.say_goodbye();
         }
         if let Ok(Resources { disk: Some(disk), .. }) = &self.resources {
-            disk.directory.check_path();
+            disk.close(why.is_ok());
         }
         self.resources = Err(why);
         self.workers.drop_own_calls();

@@ -3,7 +3,6 @@
 use crate::*;
 use harbor_core::trouble::Trouble;
 use harbor_core::{MessageKind, Rare};
-use harbor_known_bugs::expect_failure;
 use harbor_sim::{DiskTrouble, ms};
 
 #[test]
@@ -195,9 +194,13 @@ fn a_hole_before_the_last_record_of_every_disk_is_no_torn_write() {
 
 /// The power fails at the very moment of the acknowledgement.
 fn without_its_last_write(nodes: usize) -> Story {
+    without_the_last_write_of(Setup::new(nodes))
+}
+
+fn without_the_last_write_of(setup: Setup) -> Story {
     const LAST: i64 = 0x1122_3344_5566_7788;
     // The thorough checks would complain of the loss first.
-    let mut story = Story::with(Setup { thorough: false, ..Setup::new(nodes) });
+    let mut story = Story::with(Setup { thorough: false, ..setup });
     [1, LAST].into_iter().for_each(|value| _ = story.commit(NodeId(0), txn().set("berth", value)));
     cut_all_power(&mut story);
     for id in story.nodes() {
@@ -211,18 +214,16 @@ fn without_its_last_write(nodes: usize) -> Story {
 #[test]
 fn three_nodes_refuse_to_serve_if_their_last_write_is_damaged_on_every_disk() {
     let mut story = without_its_last_write(3);
-    expect_failure(1300, "an old value", || expect_gap(&mut story));
+    expect_gap(&mut story);
 }
 
 #[test]
 fn a_lone_node_refuses_to_serve_without_its_last_write_and_either_slot_of_its_marks() {
-    expect_failure(1300, "an old value", || {
-        for slot in [0, ALIGN as u64] {
-            let mut story = without_its_last_write(1);
-            story.misdirect_write(NodeId(0), harbor_core::disk::File::Marks, slot, vec![0; ALIGN]);
-            expect_gap(&mut story);
-        }
-    });
+    for slot in [0, ALIGN as u64] {
+        let mut story = without_its_last_write(1);
+        story.misdirect_write(NodeId(0), harbor_core::disk::File::Marks, slot, vec![0; ALIGN]);
+        expect_gap(&mut story);
+    }
 }
 
 #[test]
@@ -240,5 +241,67 @@ fn a_pair_serves_though_a_write_that_only_one_had_synced_is_damaged() {
     story.rot_copies_of(hub, &UNACKNOWLEDGED.to_le_bytes());
     start_all(&mut story);
     let serves = story.happens_within(ms(10_000), |story| story.is_serving(hub));
-    expect_failure(1302, "it refuses", || assert!(serves, "it refuses: {:?}", status(&story, hub).trouble));
+    assert!(serves, "it refuses: {:?}", status(&story, hub).trouble);
+}
+
+fn ruin_marks(story: &mut Story, node: NodeId) {
+    story.misdirect_write(node, harbor_core::disk::File::Marks, 0, vec![0; 2 * ALIGN]);
+}
+
+#[test]
+fn a_damaged_last_write_is_missed_though_it_was_coded_or_a_hub_wrote_it() {
+    expect_gap(&mut without_the_last_write_of(three_cells()));
+    const LAST: i64 = 0x1122_3344_5566_7788;
+    let mut story = Story::with(Setup { shared_devices: true, thorough: false, ..Setup::new(3) });
+    story.commit(NodeId(0), txn().set("berth", 1));
+    story.run_for(ms(500));
+    let rounds = story.reached(Rare::HubWritesForMembers);
+    story.commit(NodeId(0), txn().set("berth", LAST));
+    assert!(story.reached(Rare::HubWritesForMembers) > rounds);
+    cut_all_power(&mut story);
+    story.nodes().into_iter().for_each(|id| story.rot_copies_of(id, &LAST.to_le_bytes()));
+    expect_gap(&mut story);
+}
+
+#[test]
+fn a_damaged_last_write_is_missed_though_all_marks_are_ruined_too() {
+    for nodes in [2, 3] {
+        let mut story = without_its_last_write(nodes);
+        story.nodes().into_iter().for_each(|id| ruin_marks(&mut story, id));
+        expect_gap(&mut story);
+        cut_all_power(&mut story);
+        expect_gap(&mut story);
+    }
+}
+
+#[test]
+fn the_marks_of_every_node_may_be_ruined_in_turn() {
+    for nodes in 1..=3 {
+        let mut story = Story::new(nodes);
+        for id in story.nodes() {
+            story.commit(id, txn().add("berth", 1));
+            story.run_for(ms(100));
+            cut_all_power(&mut story);
+            ruin_marks(&mut story, id);
+            start_all(&mut story);
+            story.expect("berth", i64::from(id.0) + 1);
+        }
+    }
+}
+
+#[test]
+fn a_pair_serves_though_one_has_a_hole_among_writes_that_the_other_never_synced() {
+    const UNACKNOWLEDGED: i64 = 0x1122_3344_5566_7788;
+    let mut story = Story::new(2);
+    let (hub, others) = hub_and_others(&story);
+    story.commit(hub, txn().set("berth", 1));
+    story.cut_power(others[0]);
+    for (name, value) in [("berth", UNACKNOWLEDGED), ("crane", 1)] {
+        story.submit(hub, txn().set(name, value));
+        story.run_for(ms(20));
+    }
+    story.cut_power(hub);
+    story.rot_copies_of(hub, &UNACKNOWLEDGED.to_le_bytes());
+    start_all(&mut story);
+    story.expect("berth", 1);
 }

@@ -2,13 +2,15 @@
 //!
 //! Invariant: a lender is counted for an epoch only once it has taken the receipt. That alone keeps writes safe.
 //!
+//! Invariant: the hub's marks must say that the lender had the epoch whole, since the lender's own do not.
+//!
 //! Invariant: it must also have been heard since the epoch was whole. So a hub that is cut off from its members
 //! acknowledges nothing, though it has their files. A busy member speaks in every tick anyway, and any other is pinged.
 
 use super::Fanout;
 use super::member_stream::MemberStream;
 use crate::context::Context;
-use crate::log::store::Pen;
+use crate::log::store::{MarkFile, Pen};
 use crate::types::disk::{File, LentWrite, LoanId, Op, OpId, YES};
 use crate::types::messages::ToLogServer;
 use crate::types::planted::Bug;
@@ -58,8 +60,34 @@ impl Fanout {
         self.rounds.has_unwritten = true;
     }
 
-    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, answers: &[u8]) {
-        let Some(round) = self.rounds.current.take_if(|round| round.op == op) else { return };
+    pub fn disk_done(
+        &mut self,
+        cx: &mut Context,
+        tag: ViewTag,
+        marks: &mut MarkFile,
+        op: OpId,
+        answers: &[u8],
+    ) {
+        if let Some(round) = self.rounds.current.take_if(|round| round.op == op) {
+            self.end_round(cx, tag, marks, round, answers);
+        }
+        for (lender, (_, epoch)) in marks.synced.held_by_each(cx.me).filter(|(_, key)| key.0 == tag) {
+            if let Ok(member) = self.streams.binary_search_by_key(&lender, |stream| stream.member)
+                && self.streams[member].marked < epoch
+            {
+                (self.streams[member].marked, self.rounds.has_uncounted) = (epoch, true);
+            }
+        }
+    }
+
+    fn end_round(
+        &mut self,
+        cx: &mut Context,
+        tag: ViewTag,
+        marks: &mut MarkFile,
+        round: Round,
+        answers: &[u8],
+    ) {
         (self.rounds.last_took, self.rounds.has_uncounted) = (cx.now - round.began, true);
         let progress = self.progress();
         for ((member, loan, last), &answer) in round.writes.into_iter().zip(answers) {
@@ -70,6 +98,7 @@ impl Fanout {
                 continue;
             }
             stream.written = last;
+            marks.note_lent(stream.member, (tag, last));
             // The hub's own log sets the pace of its checkpoints.
             if pen.has_much_unread() || stream.member == cx.me {
                 stream.tell_to_collect(cx, self.rounds.last_took);
@@ -114,8 +143,9 @@ impl Fanout {
         let stream = &self.streams[member];
         let written = stream.unacknowledged.iter().take_while(|sent| sent.epoch <= stream.written);
         let heard = written.clone().take_while(|sent| stream.is_heard(cx, sent.at));
-        let epochs: SmallVec<[Epoch; 2]> = heard.map(|sent| sent.epoch).collect();
-        if written.count() > epochs.len() {
+        let marked = heard.clone().map(|sent| sent.epoch).take_while(|&epoch| epoch <= stream.marked);
+        let epochs: SmallVec<[Epoch; 2]> = marked.collect();
+        if written.count() > heard.count() {
             self.rounds.has_uncounted = true;
             self.streams[member].ping(cx);
         }

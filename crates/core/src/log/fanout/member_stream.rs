@@ -36,6 +36,8 @@ pub(super) struct MemberStream {
     pub written: Epoch,
     pub written_at_check: Epoch,
     pub told: Epoch,
+    /// The last epoch that the hub's marks say it has had.
+    pub marked: Epoch,
     /// It was last pinged when this epoch was the next.
     pub pinged_before: Epoch,
     /// The member is caught up once the log is trimmed to this epoch.
@@ -78,6 +80,7 @@ impl MemberStream {
             written: Epoch(0),
             written_at_check: Epoch(0),
             told: Epoch(0),
+            marked: Epoch(0),
             pinged_before: Epoch(0),
             needs: None,
         }

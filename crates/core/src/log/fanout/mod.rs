@@ -447,9 +447,9 @@ impl Fanout {
         let stuck = cx.now - cx.outbox.any_busy_at().max(*self.stuck_since.get_or_insert(cx.now));
         let timeout = cx.settings.timing.suspect_after;
         // Members that answer and do not store have slow disks. Only a smaller k could do without them. But
-        // none would if all disks are like that, as this node's own suggests. An epoch may wait for two writes.
+        // none would if all disks are like that, as this node's own suggests. An epoch may wait for two records and two marks.
         let longest_wait =
-            (timeout * 10).max(3 * cx.sync_timer.latest(cx.now).max(self.rounds.latest(cx.now)));
+            (timeout * 10).max(5 * cx.sync_timer.latest(cx.now).max(self.rounds.latest(cx.now)));
         if (self.shortfall().is_some() && stuck >= timeout) || (view.k > 1 && stuck >= longest_wait) {
             cx.reached(Rare::TooFewMembersStore);
             cx.complain(Complaint::Stalled);

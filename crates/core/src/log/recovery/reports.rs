@@ -13,12 +13,14 @@ use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{Complaint, Plan, RecoveryReport};
 use crate::types::planted::Bug;
-use crate::types::quorum::{has_heard_enough, largest_minority, may_be_durable};
+use crate::types::quorum::{has_heard_enough, largest_minority, may_be_durable, may_have_been_acknowledged};
 use crate::types::recovery_point::{Progress, RecoveryPoint, Span, before};
 use crate::types::trouble::{Trouble, Wait};
 use crate::types::view::View;
-use crate::types::{Epoch, NodeId, Time};
+use crate::types::{Epoch, Format, NodeId, Time};
 use std::collections::BTreeMap;
+
+const MARKED_FROM: Format = Format(30);
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -119,7 +121,7 @@ impl Reports {
             .map(|recovery_point| recovery_point.history.tag().view)
             .unwrap_or_default();
         let is_later = |report: &RecoveryReport| {
-            report.progress.view > last_live || report.has_held.is_some_and(|(tag, _)| tag.view > last_live)
+            report.progress.view > last_live || report.marks.iter().any(|(_, (tag, _))| tag.view > last_live)
         };
         if let Some((member, _)) = self.reports.iter().find(|(_, report)| is_later(report)) {
             return Err(Trouble::LaterWrites(*member));
@@ -148,20 +150,26 @@ impl Reports {
     /// that has had a later epoch has lost this one, or else others have.
     fn check_end(&self, view: &View, previous: &RecoveryPoint, last: Epoch) -> Result<(), Trouble> {
         let (first, tag) = (last.next(), previous.history.tag());
+        let mut marked = BTreeMap::<NodeId, Epoch>::new();
+        for &(member, (_, epoch)) in self.reports.values().flat_map(|it| &it.marks).filter(|it| it.1.0 == tag)
+        {
+            marked.entry(member).and_modify(|known| *known = epoch.max(*known)).or_insert(epoch);
+        }
         let (mut lost, mut newest) = (0, last);
         for member in &previous.members {
             let Some(report) = self.reports.get(&member.id) else {
                 lost += usize::from(view.written_off.contains(&member.id));
                 continue;
             };
-            let marked = report.has_held.filter(|held| held.0 == tag).map(|held| held.1);
+            let marked = marked.get(&member.id).copied().max(report.has_lost_marks.then_some(first));
             let reached = report.runs.iter().map(|run| run.last).chain(marked).fold(last, Epoch::max);
             if !report.runs.iter().any(|run| run.contains(first)) {
                 lost += usize::from(report.wiped || reached > last);
                 newest = newest.max(reached);
             }
         }
-        let is_gap = newest > last && lost > largest_minority(previous.members.len());
+        let is_marked = previous.history.format < MARKED_FROM || marked.values().any(|&epoch| epoch > last);
+        let is_gap = newest > last && may_have_been_acknowledged(previous.members.len(), lost, is_marked);
         if is_gap { Err(Trouble::Gap { first, last: newest }) } else { Ok(()) }
     }
 
@@ -327,7 +335,6 @@ fn founding() -> Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::Format;
     use crate::types::recovery_point::{History, ViewSpan, ViewTag};
 
     #[test]

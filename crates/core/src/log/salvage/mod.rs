@@ -146,8 +146,8 @@ impl Wreck {
     ) -> Result<Followed, SalvageError> {
         let (mut survey, mut disks) = (Survey::new(chosen, self.disk_salt), Vec::new());
         for (disk, (node, files)) in self.disks.iter().enumerate() {
-            if files.contains(&File::Marks) {
-                survey.read_marks(*node, &read(disk, File::Marks).map_err(on(disk))?);
+            for &file in files.iter().filter(|file| matches!(file, File::Marks | File::OuterMarks)) {
+                survey.read_marks(*node, &read(disk, file).map_err(on(disk))?);
             }
             let segments = files.iter().filter_map(|&file| match file {
                 File::Segment(segment) => Some((segment, read(disk, file))),

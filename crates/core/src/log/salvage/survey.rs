@@ -5,6 +5,7 @@ use super::lineage::Chosen;
 use crate::log::fragments::{Blocks, Decoding, Fragments};
 use crate::log::store::{LogMarks, Remains};
 use crate::types::messages::Lineage;
+use crate::types::quorum::marks_only_what_all_hold;
 use crate::types::recovery_point::{Coverage, Progress};
 use crate::types::{Epoch, NodeId, ViewId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,8 @@ pub(super) struct Survey<'a> {
     pub extents: BTreeSet<(ViewId, (Epoch, Epoch))>,
     pub epochs: BTreeMap<Epoch, Blocks>,
     undecoded: BTreeMap<Epoch, Fragments>,
+    /// The newest epoch of the last view that each node is known to have had whole.
+    marked: BTreeMap<NodeId, Epoch>,
 }
 
 impl<'a> Survey<'a> {
@@ -29,15 +32,21 @@ impl<'a> Survey<'a> {
             extents: BTreeSet::new(),
             epochs: BTreeMap::new(),
             undecoded: BTreeMap::new(),
+            marked: BTreeMap::new(),
         }
     }
 
-    /// What a disk has had whole may have been acknowledged, so it is missed if it is gone.
+    /// What a majority has had whole may have been acknowledged, so it is missed if it is gone.
     pub fn read_marks(&mut self, node: NodeId, file: &[u8]) {
-        let held = LogMarks::read(self.salt, node, file).held;
-        if let Some((_, epoch)) = held.filter(|held| held.0 == self.chosen.point.history.tag()) {
-            self.progress.durable = self.progress.durable.max(epoch);
+        let (marks, point) = (LogMarks::read(self.salt, node, file).unwrap_or_default(), &self.chosen.point);
+        for (holder, (_, epoch)) in marks.held_by_each(node).filter(|(_, key)| key.0 == point.history.tag()) {
+            self.marked.entry(holder).and_modify(|known| *known = epoch.max(*known)).or_insert(epoch);
         }
+        let (members, mut marked) = (point.members.len(), Vec::from_iter(self.marked.values().copied()));
+        marked.sort();
+        let proven =
+            marked.into_iter().nth_back(if marks_only_what_all_hold(members) { 0 } else { members / 2 });
+        self.progress.durable = self.progress.durable.max(proven.unwrap_or_default());
     }
 
     /// It has no `lineage` if it has lost Raft's files.

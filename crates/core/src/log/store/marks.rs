@@ -1,16 +1,21 @@
 //! What a disk must still know of its log when the log's records are gone. It is kept in a file of its own.
 //!
-//! Each page of that file is a *slot*, with a whole copy. Marks only rise, so of all intact slots the highest count.
-//! A node writes its two in turn, so a torn write spoils only the older.
+//! Each sector of that file is a *slot*, with a whole copy, and each write fills them all. A torn write leaves each sector
+//! old or new, so only damage spoils a slot. Marks only rise, so of all intact slots the highest count.
 
 use super::record::Key;
 use crate::context::Context;
-use crate::types::NodeId;
-use crate::types::disk::{ALIGN, File, OWN_MARKS_BYTES, Op, OpId};
-use crate::types::recovery_point::LogPosition;
+use crate::types::disk::{ALIGN, File, Op, OpId, SECTOR};
+use crate::types::recovery_point::{LogPosition, ViewTag};
+use crate::types::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The file is made longer than this once it has been written whole. That tells a ruined one from a torn first write.
+const WRITTEN_BYTES: usize = 2 * ALIGN;
+const LENDERS_IN_A_SLOT: usize = 30;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::log) struct LogMarks {
     /// The newest batch of a live view that was synced whole. Damage to that is no torn write.
     pub held: Option<Key>,
@@ -19,6 +24,12 @@ pub(in crate::log) struct LogMarks {
     /// How often damage was found on this disk, and how often it had been when the node last caught up.
     found: u64,
     mended: u64,
+    /// The first damage that these marks know of took all earlier ones.
+    were_lost: bool,
+    /// The last view in which this node wrote for lenders, and the newest epoch that it has flushed for each.
+    /// A slot has only a share of them. Each keeps its place, and so its slots.
+    lent_in: ViewTag,
+    lent: Vec<(NodeId, Epoch)>,
 }
 
 #[derive(Default)]
@@ -26,55 +37,110 @@ pub(in crate::log) struct MarkFile {
     /// They go to the disk as soon as they can.
     wanted: LogMarks,
     pub synced: LogMarks,
-    reading: Option<OpId>,
-    writing: Option<(OpId, LogMarks)>,
-    /// `None` while neither of its own is intact.
-    older_slot: Option<usize>,
+    reading: SmallVec<[OpId; 2]>,
+    /// The file was once whole, and no intact slot has been read.
+    seems_ruined: bool,
+    is_extended: bool,
+    writing: Option<(SmallVec<[OpId; 2]>, LogMarks)>,
+    /// Whether they go to [`File::OuterMarks`] too, whether this process has yet to begin that, and whether any are there.
+    is_alone: bool,
+    owes_outer: bool,
+    has_outer: bool,
 }
 
 impl LogMarks {
-    pub fn read(salt: u32, node: NodeId, file: &[u8]) -> LogMarks {
-        let slots = file.chunks(ALIGN).filter_map(|slot| LogMarks::in_slot(salt, node, slot));
-        slots.fold(LogMarks::default(), |a, b| LogMarks {
-            held: a.held.max(b.held),
-            damaged: a.damaged.max(b.damaged),
-            found: a.found.max(b.found),
-            mended: a.mended.max(b.mended),
-        })
+    /// `None` if no slot is intact.
+    pub fn read(salt: u32, node: NodeId, file: &[u8]) -> Option<LogMarks> {
+        file.chunks(SECTOR).filter_map(|slot| LogMarks::in_slot(salt, node, slot)).reduce(LogMarks::merged)
+    }
+
+    /// The newest batch that each disk is known to have had whole, if these are the marks of `owner`.
+    pub fn held_by_each(&self, owner: NodeId) -> impl Iterator<Item = (NodeId, Key)> {
+        let lent = self.lent.iter().map(|&(lender, epoch)| (lender, (self.lent_in, epoch)));
+        self.held.map(|key| (owner, key)).into_iter().chain(lent)
+    }
+
+    fn merged(mut self, other: LogMarks) -> LogMarks {
+        other.lent.iter().for_each(|&(lender, epoch)| self.note_lent(lender, (other.lent_in, epoch)));
+        LogMarks {
+            held: self.held.max(other.held),
+            damaged: self.damaged.max(other.damaged),
+            found: self.found.max(other.found),
+            mended: self.mended.max(other.mended),
+            were_lost: self.were_lost || other.were_lost,
+            ..self
+        }
+    }
+
+    fn note_lent(&mut self, lender: NodeId, (tag, epoch): Key) {
+        if tag > self.lent_in {
+            (self.lent_in, self.lent) = (tag, Vec::new());
+        }
+        match self.lent.iter_mut().find(|(known, _)| *known == lender) {
+            _ if tag < self.lent_in => {}
+            Some((_, newest)) => *newest = epoch.max(*newest),
+            None => self.lent.push((lender, epoch)),
+        }
     }
 
     fn in_slot(salt: u32, node: NodeId, slot: &[u8]) -> Option<LogMarks> {
         let (sum, body) = slot.split_first_chunk()?;
-        postcard::from_bytes(body).ok().filter(|_| *sum == checksum(salt, node, body))
+        (*sum == checksum(salt, node, body)).then(|| postcard::from_bytes(body).ok())?
     }
 
-    fn to_slot(self, salt: u32, node: NodeId) -> Vec<u8> {
-        let mut slot = vec![0; ALIGN];
-        let (sum, body) = slot.split_first_chunk_mut().expect("a page is longer than a checksum");
-        postcard::to_slice(&self, body).expect("a page has room for a few numbers");
+    fn to_slot(&self, salt: u32, node: NodeId) -> [u8; SECTOR] {
+        let mut slot = [0; SECTOR];
+        let (sum, body) = slot.split_first_chunk_mut().expect("a sector is longer than a checksum");
+        postcard::to_slice(self, body).expect("a sector has room for so many numbers");
         *sum = checksum(salt, node, body);
         slot
+    }
+
+    /// Each half has every slot.
+    fn to_file(&self, salt: u32, node: NodeId) -> Vec<u8> {
+        let shares = self.lent.chunks(LENDERS_IN_A_SLOT).chain(self.lent.is_empty().then_some(&[][..]));
+        let slots =
+            Vec::from_iter(shares.map(|it| LogMarks { lent: it.to_vec(), ..*self }.to_slot(salt, node)));
+        let half = slots.iter().cycle().take(slots.len().next_multiple_of(WRITTEN_BYTES / 2 / SECTOR));
+        Vec::from_iter(half.copied()).as_flattened().repeat(2)
     }
 }
 
 impl MarkFile {
-    /// `len` is that of the file, if it exists.
-    pub fn new(cx: &mut Context, len: Option<u64>) -> MarkFile {
-        let len = len.map(|len| (len as usize).next_multiple_of(ALIGN).max(2 * OWN_MARKS_BYTES));
-        let reading = len.map(|len| cx.disk(File::Marks, Op::Read { offset: 0, len }));
-        MarkFile { reading, ..MarkFile::default() }
+    pub fn new(cx: &mut Context, files: &[(File, u64)]) -> MarkFile {
+        let mut marks = MarkFile::default();
+        for &(file, len) in files {
+            match file {
+                File::Marks => marks.is_extended = len > WRITTEN_BYTES as u64,
+                File::OuterMarks => marks.has_outer = true,
+                _ => continue,
+            }
+            let len = (len as usize).next_multiple_of(ALIGN);
+            marks.reading.push(cx.disk(file, Op::Read { offset: 0, len }));
+        }
+        MarkFile { seems_ruined: marks.is_extended, ..marks }
     }
 
     pub fn is_loaded(&self) -> bool {
-        self.reading.is_none()
+        self.reading.is_empty()
     }
 
     pub fn awaited(&self) -> Option<OpId> {
-        self.reading.or(self.writing.map(|(op, _)| op))
+        self.reading.first().or_else(|| self.writing.as_ref()?.0.first()).copied()
+    }
+
+    /// Whether the node is the only member of a live view. No other disk could then show that its own was put back.
+    pub fn set_alone(&mut self, is_alone: bool) {
+        self.owes_outer |= is_alone && !self.is_alone;
+        self.is_alone = is_alone;
     }
 
     pub fn note_held(&mut self, key: Key) {
         self.wanted.held = self.wanted.held.max(Some(key));
+    }
+
+    pub fn note_lent(&mut self, lender: NodeId, key: Key) {
+        self.wanted.note_lent(lender, key);
     }
 
     pub fn note_damaged(&mut self, newest: Option<Key>) {
@@ -92,29 +158,48 @@ impl MarkFile {
         Some(LogPosition { view: tag.view, epoch })
     }
 
-    /// Writes what is new, unless a write is under way.
-    pub fn write(&mut self, cx: &mut Context) {
-        if self.awaited().is_some() || self.wanted == self.synced {
-            return;
-        }
-        let slot = self.wanted.to_slot(cx.settings.disk_salt, cx.me);
-        let data = if self.older_slot.is_some() { slot } else { slot.repeat(2) };
-        let place = self.older_slot.unwrap_or(0);
-        self.older_slot = Some(1 - place);
-        let write = Op::Write { offset: (place * ALIGN) as u64, data, sync: true };
-        self.writing = Some((cx.disk(File::Marks, write), self.wanted));
+    /// Whether damage has taken all the marks, and the node has not caught up since.
+    pub fn are_lost(&self) -> bool {
+        self.wanted.were_lost && self.wanted.mended == 0
     }
 
-    pub fn disk_done(&mut self, cx: &Context, op: OpId, file: &[u8]) {
-        if self.reading.take_if(|reading| *reading == op).is_some() {
-            let (salt, mut slots) = (cx.settings.disk_salt, file.chunks(ALIGN));
-            let [first, second] = [(); 2].map(|()| LogMarks::in_slot(salt, cx.me, slots.next()?));
-            self.older_slot = first.or(second).map(|_| usize::from(second < first));
-            self.synced = LogMarks::read(salt, cx.me, file);
-            self.wanted = self.synced;
-        } else if let Some((_, marks)) = self.writing.take_if(|(writing, _)| *writing == op) {
-            self.synced = marks;
+    /// Writes what is new, unless a write is under way.
+    pub fn write(&mut self, cx: &mut Context) {
+        if self.awaited().is_some() || self.wanted == self.synced && !self.owes_outer {
+            return;
         }
+        let data = self.wanted.to_file(cx.settings.disk_salt, cx.me);
+        let outer = self.is_alone.then(|| (File::OuterMarks, data.clone()));
+        let writes = [(File::Marks, data)].into_iter().chain(outer);
+        let ops = writes.map(|(file, data)| cx.disk(file, Op::Write { offset: 0, data, sync: true }));
+        self.writing = Some((ops.collect(), self.wanted.clone()));
+        (self.owes_outer, self.has_outer) = (false, self.has_outer || self.is_alone);
+    }
+
+    pub fn disk_done(&mut self, cx: &mut Context, op: OpId, file: &[u8]) {
+        if self.reading.contains(&op) {
+            self.reading.retain(|reading| *reading != op);
+            return self.load(cx, file);
+        }
+        self.writing.iter_mut().for_each(|(ops, _)| ops.retain(|writing| *writing != op));
+        let Some((_, marks)) = self.writing.take_if(|(ops, _)| ops.is_empty()) else { return };
+        // It stores for a cluster of several, and its own file now has all that the outer marks said.
+        if marks.held > self.synced.held && !self.is_alone && std::mem::take(&mut self.has_outer) {
+            cx.disk(File::OuterMarks, Op::Remove);
+        }
+        self.synced = marks;
+        if !std::mem::replace(&mut self.is_extended, true) {
+            cx.disk(File::Marks, Op::Allocate { len: (WRITTEN_BYTES + ALIGN) as u64 });
+        }
+    }
+
+    fn load(&mut self, cx: &Context, file: &[u8]) {
+        if let Some(read) = LogMarks::read(cx.settings.disk_salt, cx.me, file) {
+            (self.synced, self.seems_ruined) = (std::mem::take(&mut self.synced).merged(read), false);
+        } else if self.is_loaded() && self.seems_ruined {
+            self.synced = LogMarks { were_lost: true, found: 1, ..LogMarks::default() };
+        }
+        self.wanted = self.synced.clone();
     }
 }
 
@@ -123,4 +208,34 @@ fn checksum(salt: u32, node: NodeId, body: &[u8]) -> [u8; 4] {
     hasher.update(&node.0.to_le_bytes());
     hasher.update(body);
     hasher.finalize().to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::ids::LARGEST_COUNT;
+    use crate::types::{Incarnation, ViewId};
+
+    #[test]
+    fn either_half_of_the_file_has_the_largest_marks_whole() {
+        let tag = ViewTag { view: ViewId(LARGEST_COUNT), root: Incarnation(u64::MAX) };
+        let (epoch, found) = (Epoch(LARGEST_COUNT), u64::MAX);
+        for lenders in [0, 1, 30, 31, 1000] {
+            let (key, lent) = (Some((tag, epoch)), (0..lenders).map(|it| (NodeId(u16::MAX - it), epoch)));
+            let marks = LogMarks {
+                held: key,
+                damaged: key,
+                found,
+                mended: found,
+                were_lost: true,
+                lent_in: if lenders > 0 { tag } else { ViewTag::default() },
+                lent: lent.collect(),
+            };
+            let file = marks.to_file(5, NodeId(1));
+            assert!(file.len().is_multiple_of(WRITTEN_BYTES));
+            for half in file.chunks(file.len() / 2) {
+                assert!(LogMarks::read(5, NodeId(1), half) == Some(marks.clone()));
+            }
+        }
+    }
 }

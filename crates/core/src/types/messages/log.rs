@@ -146,6 +146,11 @@ pub(crate) enum ToLogServer {
     Recovering,
     /// The batch that it supplied of this epoch is wrong.
     Refuted(Epoch),
+    /// From the other member of a pair: it has synced all through this epoch. It may ask to be told the same.
+    PartnerHolds {
+        epoch: Epoch,
+        asks: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -208,8 +213,10 @@ pub(crate) struct RecoveryReport {
     pub caught_up: bool,
     /// Its disk was found empty, and the log has not yet been trimmed past that time.
     pub wiped: bool,
-    /// In a cluster of one or two: the newest batch of a live view that its disk is known to have had whole.
-    pub has_held: Option<(ViewTag, Epoch)>,
+    /// The newest batch of a live view that its disk is known to have had whole, and each disk that it has written as a hub.
+    pub marks: Vec<(NodeId, (ViewTag, Epoch))>,
+    /// Damage has taken its marks, and it has not caught up since.
+    pub has_lost_marks: bool,
     /// It has found damage, and has not caught up since. This is the newest batch that it has lost.
     pub damaged: Option<LogPosition>,
     pub progress: Progress,

@@ -1,0 +1,184 @@
+//! An older copy takes the place of a lone node's directory.
+
+use crate::support::{Cluster, eventually, expect};
+use std::fs;
+use std::path::Path;
+
+#[test]
+fn a_lone_node_whose_directory_is_replaced_by_an_older_copy_neither_goes_on_nor_serves_that() {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy, aside] = ["node-0", "copy", "aside"].map(|name| cluster.dir().join(name));
+    let swap = |out, into| fs::rename(&path, out).and_then(|()| fs::rename(into, &path)).unwrap();
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    fs::create_dir(&copy).unwrap();
+    for entry in fs::read_dir(&path).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), copy.join(entry.file_name())).unwrap();
+    }
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    swap(&aside, &copy);
+    assert!(cluster.redis::<()>(0, "SET berth:2 Corona").is_err(), "it acknowledges into the old directory");
+    cluster.run("cluster down");
+    cluster.run("cluster start --node 0");
+    eventually(|| {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        expect(status.contains("cannot be rebuilt"), || status.clone())
+    });
+
+    cluster.run("cluster down");
+    swap(&copy, &aside);
+    cluster.run("cluster up");
+    assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Borealis");
+}
+
+/// `put_back` gets the node's directory and an older copy, and stops the node.
+fn a_lone_node_refuses_a_copy(put_back: impl Fn(&Cluster, &Path, &Path)) {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy] = ["node-0", "copy"].map(|name| cluster.dir().join(name));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    copy_files(&path, &copy);
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    put_back(&cluster, &path, &copy);
+    cluster.run("cluster start --node 0");
+    eventually(|| {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        expect(status.contains("cannot be rebuilt"), || status.clone())
+    });
+}
+
+fn stop_by_a_write(cluster: &Cluster) {
+    assert!(cluster.redis::<()>(0, "SET berth:2 Corona").is_err());
+    cluster.run("cluster down");
+}
+
+fn stop_while_idle(cluster: &Cluster) {
+    cluster.run("cluster fault stop nodes:0-1");
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn an_older_copy_that_is_renamed_in_file_by_file_is_not_served() {
+    for stop in [stop_by_a_write, stop_while_idle] {
+        a_lone_node_refuses_a_copy(|cluster, path, copy| {
+            for entry in fs::read_dir(copy).unwrap().map(Result::unwrap) {
+                fs::rename(entry.path(), path.join(entry.file_name())).unwrap();
+            }
+            stop(cluster);
+        });
+    }
+}
+
+#[test]
+fn an_older_copy_that_is_written_over_a_running_nodes_files_is_not_served() {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy] = ["node-0", "copy"].map(|name| cluster.dir().join(name));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster down");
+    copy_files(&path, &copy);
+    cluster.run("cluster up");
+    eventually(|| cluster.redis::<()>(0, "SET berth:1 Borealis"));
+    copy_files(&copy, &path);
+    cluster.run("cluster down");
+    cluster.run("cluster start --node 0");
+    let served = eventually(|| {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        if status.contains("cannot be rebuilt") || status.contains("holds writes from a later view") {
+            Ok(None)
+        } else {
+            cluster.redis::<Option<String>>(0, "GET berth:1")
+        }
+    });
+    assert_ne!(served.as_deref(), Some("Aurora"), "it serves the older copy");
+}
+
+#[test]
+fn an_older_copy_that_follows_the_removal_of_a_running_nodes_directory_is_not_served() {
+    a_lone_node_refuses_a_copy(|cluster, path, copy| {
+        eventually(|| expect(fs::remove_dir_all(path).is_ok(), || "the node still makes files".to_owned()));
+        stop_by_a_write(cluster);
+        copy_files(copy, path);
+    });
+}
+
+#[test]
+fn an_older_copy_that_was_still_arriving_when_the_node_stopped_is_not_served() {
+    a_lone_node_refuses_a_copy(|cluster, path, copy| {
+        fs::rename(path, path.with_extension("aside")).unwrap();
+        fs::create_dir(path).unwrap();
+        fs::copy(copy.join("identity.toml"), path.join("identity.toml")).unwrap();
+        stop_by_a_write(cluster);
+        copy_files(copy, path);
+    });
+}
+
+#[test]
+fn an_older_copy_that_is_written_in_place_is_not_served_after_an_orderly_stop() {
+    a_lone_node_refuses_a_copy(|cluster, path, copy| {
+        cluster.run("cluster fault pause nodes:0-1");
+        copy_files(copy, path);
+        cluster.run("cluster fault resume nodes:0-1");
+        stop_while_idle(cluster);
+    });
+}
+
+#[test]
+fn an_older_copy_is_not_served_though_the_node_was_killed_before_it_had_looked() {
+    a_lone_node_refuses_a_copy(|cluster, path, copy| {
+        cluster.run("cluster fault pause nodes:0-1");
+        fs::remove_dir_all(path).and_then(|()| fs::rename(copy, path)).unwrap();
+        cluster.run("cluster fault kill nodes:0-1");
+    });
+}
+
+fn remove_and_stop(cluster: &Cluster, path: &Path) {
+    eventually(|| expect(fs::remove_dir_all(path).is_ok(), || "the node still makes files".to_owned()));
+    stop_by_a_write(cluster);
+}
+
+#[test]
+fn an_older_copy_is_not_served_though_nothing_can_be_written_beside_the_directory() {
+    a_lone_node_refuses_a_copy(|cluster, path, copy| {
+        // Not even root can make a file in the place of a folder.
+        for place in ["kept-marks", "handed-marks"].map(|kind| path.with_extension(kind)) {
+            eventually(|| {
+                _ = fs::remove_file(&place);
+                expect(fs::create_dir(&place).is_ok(), || "the node has made it again".to_owned())
+            });
+        }
+        remove_and_stop(cluster, path);
+        copy_files(copy, path);
+    });
+}
+
+#[test]
+fn an_older_copy_that_follows_starts_on_the_emptied_directory_is_not_served() {
+    a_lone_node_refuses_a_copy(|cluster, path, copy| {
+        remove_and_stop(cluster, path);
+        for _ in 0..2 {
+            cluster.run("cluster start --node 0");
+            eventually(|| expect(path.join("identity.toml").exists(), || "it has not started".to_owned()));
+            stop_while_idle(cluster);
+        }
+        copy_files(copy, path);
+    });
+}
+
+#[test]
+fn an_older_copy_may_be_put_back_after_an_orderly_stop() {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy] = ["node-0", "copy"].map(|name| cluster.dir().join(name));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    copy_files(&path, &copy);
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    stop_while_idle(&cluster);
+    eventually(|| expect(!path.with_extension("kept-marks").exists(), || "its marks are left".to_owned()));
+    cluster.run("cluster down");
+    copy_files(&copy, &path);
+    cluster.run("cluster up");
+    assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Aurora");
+}

@@ -1,0 +1,149 @@
+//! Marks that stay when an older copy takes the place of a data directory. See `journal/marks.md`.
+//!
+//! A lone node *keeps* them up to date while it runs. Any node that finds its files gone *hands* them on as well, under a
+//! name that no copy of a running node has, so whatever is still copying does not write over them.
+
+use crate::os::{Syncs, fill_standard_streams, sync_all, write_private};
+use harbor_core::disk::{ALIGN, Op};
+use parking_lot::Mutex;
+use rustix::process::geteuid;
+use siphasher::sip::SipHasher;
+use std::fs::{self, DirBuilder};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+pub(super) const HANDED_MARKS: &str = "handed-marks";
+const KEPT_MARKS: &str = "kept-marks";
+
+pub(super) struct OuterMarks {
+    directory: PathBuf,
+    /// The user's own folder, for when nothing can be written beside the directory.
+    refuge: PathBuf,
+    kept: Mutex<Kept>,
+}
+
+enum Kept {
+    NotYet,
+    In(PathBuf, fs::File, Syncs),
+    Nowhere,
+    Closed,
+}
+
+impl OuterMarks {
+    pub fn of(directory: &Path) -> OuterMarks {
+        let refuge = format!("/var/tmp/harbor-{}", geteuid().as_raw()).into();
+        OuterMarks { directory: directory.components().collect(), refuge, kept: Mutex::new(Kept::NotYet) }
+    }
+
+    pub fn perform(&self, op: Op) -> io::Result<Vec<u8>> {
+        match op {
+            Op::Write { data, .. } => self.keep(&data),
+            // The directory's own marks say as much.
+            Op::Remove => _ = self.discard(),
+            _ => return self.read(),
+        }
+        Ok(Vec::new())
+    }
+
+    /// All that there are, end to end.
+    pub fn read(&self) -> io::Result<Vec<u8>> {
+        let mut marks = Vec::new();
+        for place in self.found() {
+            marks.extend(fs::read(&place).map_err(at(&place))?);
+            marks.resize(marks.len().next_multiple_of(ALIGN), 0);
+        }
+        Ok(marks)
+    }
+
+    /// Inside the directory they go if it `is_copy`, or if it `is_ours` and has no place beside it.
+    /// Anything else is a stranger's, or is being deleted.
+    pub fn hand_on(&self, mut ours: &fs::File, is_copy: bool, is_ours: bool) {
+        let mut marks = Vec::new();
+        if let Err(error) = ours.read_to_end(&mut marks) {
+            return tracing::error!("cannot read how far the log went: {error}");
+        }
+        let outside = self.put(HANDED_MARKS, &marks);
+        let is_beside = outside.as_ref().is_ok_and(|place| !place.starts_with(&self.refuge));
+        let inside = (is_copy || is_ours && !is_beside).then(|| self.directory.join(HANDED_MARKS));
+        let inside = inside.and_then(|place| write_private(&place, &marks).map_err(at(&place)).err());
+        for error in outside.err().into_iter().chain(inside) {
+            tracing::warn!("cannot note how far the log went: {error}");
+        }
+    }
+
+    /// The node has stopped, and its directory has all that it acknowledged. A copy may now be put back on purpose.
+    pub fn close(&self) {
+        if matches!(std::mem::replace(&mut *self.kept.lock(), Kept::Closed), Kept::In(..) | Kept::Nowhere) {
+            self.found().for_each(|place| _ = fs::remove_file(place));
+        }
+    }
+
+    /// Durably.
+    pub fn discard(&self) -> io::Result<()> {
+        for place in self.found() {
+            fs::remove_file(&place).map_err(at(&place))?;
+            place.parent().into_iter().try_for_each(|folder| sync_all(&fs::File::open(folder)?))?;
+        }
+        Ok(())
+    }
+
+    fn keep(&self, marks: &[u8]) {
+        let mut kept = self.kept.lock();
+        let overwrite = |place: &Path, file: &fs::File, syncs: Syncs| {
+            file.write_all_at(marks, 0).and_then(|()| syncs.overwrites(file))?;
+            io::Result::Ok(fs::metadata(place)?.ino() == file.metadata()?.ino())
+        };
+        match &*kept {
+            Kept::In(place, file, syncs) if overwrite(place, file, *syncs).unwrap_or(false) => return,
+            Kept::Closed => return,
+            Kept::NotYet | Kept::In(..) | Kept::Nowhere => {}
+        }
+        fill_standard_streams();
+        let open = |place| Ok((fs::File::options().write(true).open(&place)?, place));
+        match self.put(KEPT_MARKS, marks).and_then(open) {
+            Ok((file, place)) => {
+                let syncs = Syncs::of(&file);
+                *kept = Kept::In(place, file, syncs);
+            }
+            Err(_) if matches!(*kept, Kept::Nowhere) => {}
+            Err(error) => {
+                tracing::warn!(
+                    "cannot write outside the data directory, so a copy that is put in its place may go unnoticed: {error}"
+                );
+                *kept = Kept::Nowhere;
+            }
+        }
+    }
+
+    /// Makes a file in the first place that takes it.
+    fn put(&self, kind: &str, marks: &[u8]) -> io::Result<PathBuf> {
+        let [beside, in_refuge] = self.places(kind);
+        let Err(error) = write_private(&beside, marks) else { return Ok(beside) };
+        if DirBuilder::new().mode(0o700).create(&self.refuge).is_ok() {
+            sync_all(&fs::File::open(self.refuge.join(".."))?)?;
+        }
+        let is_written = self.has_refuge() && write_private(&in_refuge, marks).is_ok();
+        if is_written { Ok(in_refuge) } else { Err(at(&beside)(error)) }
+    }
+
+    fn places(&self, kind: &str) -> [PathBuf; 2] {
+        let digest = SipHasher::new().hash(self.directory.as_os_str().as_encoded_bytes());
+        [self.directory.with_added_extension(kind), self.refuge.join(format!("{digest:016x}.{kind}"))]
+    }
+
+    /// Another user may have taken that name.
+    fn has_refuge(&self) -> bool {
+        fs::symlink_metadata(&self.refuge).is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
+    }
+
+    fn found(&self) -> impl Iterator<Item = PathBuf> {
+        let outside = [KEPT_MARKS, HANDED_MARKS].into_iter().flat_map(|kind| self.places(kind));
+        let places = outside.chain([self.directory.join(HANDED_MARKS)]);
+        places.filter(|place| place.is_file() && (!place.starts_with(&self.refuge) || self.has_refuge()))
+    }
+}
+
+fn at(place: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::other(format!("{}: {error}", place.display()))
+}
