@@ -110,6 +110,7 @@ fn sources(salvage: &Salvage) -> String {
     let row = |path: &Path, node: String, standing: &SourcePosition| {
         let note = match standing {
             SourcePosition { is_apart: true, .. } => "apart",
+            SourcePosition { is_too_old: true, .. } => "too old to place",
             SourcePosition { was_emptied: true, .. } => "was emptied",
             _ => "",
         };
@@ -199,7 +200,7 @@ fn doubt(doubt: &Doubt) -> String {
             "Half the disks or more are behind, so they may have lost the newest writes.".into()
         }
         Doubt::OtherBranch => {
-            "The sources marked `apart` may hold writes that this history lacks, as after old copies were started in \
+            "The sources marked `apart` or `too old to place` may hold writes that this history lacks, as after old copies were started in \
              their place. To see what they hold, salvage them by themselves."
                 .into()
         }

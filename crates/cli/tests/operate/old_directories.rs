@@ -42,6 +42,17 @@ fn the_first_start_does_without_the_disks_of_a_minority() {
     is_whole(&cluster, &manifest);
 }
 
+#[test]
+fn a_neighbours_records_change_no_value_in_an_upgrade() {
+    for victim in 1..7 {
+        let (cluster, manifest) = Cluster::old("29-seven");
+        let segment_of = |node| cluster.dir().join(format!("node-{node}/segment-0"));
+        fs::copy(segment_of(victim - 1), segment_of(victim)).unwrap();
+        cluster.run("cluster up");
+        manifest.check(&cluster.resp_address(0));
+    }
+}
+
 /// Each node in turn is killed as it enters its first view, which the others are then recovering.
 #[test]
 fn any_node_may_die_in_the_first_start() {

@@ -22,7 +22,7 @@ pub(super) struct Marking {
     partner: Option<Partner>,
     /// The newest epoch that this process has synced, and those that it has not acknowledged.
     newest: Epoch,
-    unacknowledged: Vec<Epoch>,
+    pub unacknowledged: Vec<Epoch>,
 }
 
 struct Partner {

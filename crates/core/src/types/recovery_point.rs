@@ -29,7 +29,7 @@ pub struct History {
     /// Replaying the log from this epoch rebuilds every shard.
     pub(crate) log_start: Epoch,
     /// Each ends where the next begins. The last is that of the view that the recovery point opens, and has
-    /// no end yet.
+    /// no end yet. Up to [`BYGONE_VIEWS`] have no epochs left. By those a salvage tells an old disk from one of another branch.
     #[serde(with = "with_openings")]
     pub(crate) view_spans: Vec<ViewSpan>,
     /// Oldest first. All later epochs are coded for the recovery point's own members.
@@ -120,6 +120,9 @@ pub(crate) enum Coverage {
     Unknown,
 }
 
+const BYGONE_VIEWS: usize = 32;
+const NAMES_ALL_VIEWS_FROM: Format = Format(30);
+
 pub(crate) const ENDLESS: Epoch = Epoch(LARGEST_COUNT);
 
 pub(crate) fn before(epoch: Epoch) -> Epoch {
@@ -166,15 +169,27 @@ impl RecoveryPoint {
     pub(crate) fn continued(&self, log_start: Epoch, view_span: ViewSpan, members: &[Member]) -> History {
         let ids = |members: &[Member]| Vec::from_iter(members.iter().map(|member| member.id));
         let (old, new, last) = (ids(&self.members), ids(members), before(view_span.first));
-        let mut history = self.history.continued(log_start, view_span);
-        if let Some(own) = history.view_spans.iter_mut().find(|span| span.tag == self.history.tag()) {
-            own.opening = Some(self.first_epoch);
-        }
+        let mut history = self.opened_history().continued(log_start, view_span);
         if old != new && log_start <= last && history.roster_of(last).is_none() {
             history.rosters.push(Roster { members: old.clone(), last });
         }
         history.unheard.retain(|node| new.binary_search(node).is_ok());
         history.unheard.extend(new.iter().filter(|node| old.binary_search(node).is_err()));
+        history
+    }
+
+    /// The view spans of a log that this one begins afresh.
+    pub(crate) fn spans_after_rewrite(&self, view_span: ViewSpan) -> Vec<ViewSpan> {
+        let mut history = self.opened_history();
+        if history.format < NAMES_ALL_VIEWS_FROM {
+            history.view_spans.drain(..history.view_spans.len().saturating_sub(1));
+        }
+        history.continued(view_span.first, view_span).view_spans
+    }
+
+    fn opened_history(&self) -> History {
+        let mut history = self.history.clone();
+        history.view_spans.last_mut().into_iter().for_each(|own| own.opening = Some(self.first_epoch));
         history
     }
 
@@ -247,10 +262,27 @@ impl History {
     /// This history, trimmed to `log_start`, with everything from `view_span.first` on replaced by
     /// `view_span`.
     pub(crate) fn continued(&self, log_start: Epoch, view_span: ViewSpan) -> History {
-        let kept =
-            self.spans(log_start).filter(|(_, span)| span.first < view_span.first).map(|(kept, _)| kept);
-        let rosters = self.rosters_from(log_start).to_vec();
-        History { log_start, view_spans: kept.chain([view_span]).collect(), rosters, ..self.clone() }
+        let mut kept =
+            self.spans(log_start).rev().filter(|(_, span)| span.first < view_span.first).peekable();
+        let (mut view_spans, mut first, mut bygone) = (vec![view_span], view_span.first, 0);
+        for &span in self.view_spans.iter().rev() {
+            if kept.next_if(|(kept, _)| *kept == span).is_some() {
+                first = span.first;
+                view_spans.push(span);
+            } else if bygone < BYGONE_VIEWS {
+                bygone += 1;
+                view_spans.push(ViewSpan { first, k: 1, ..span });
+            }
+        }
+        view_spans.reverse();
+        History { log_start, view_spans, rosters: self.rosters_from(log_start).to_vec(), ..self.clone() }
+    }
+
+    /// Whether it names every view that has opened from that one on, each with its opening.
+    pub(crate) fn names_all_since(&self, view: ViewId) -> bool {
+        let mut bygone = self.view_spans.windows(2).filter(|pair| pair[0].first == pair[1].first);
+        let oldest = bygone.nth_back(BYGONE_VIEWS - 1).unwrap_or(&self.view_spans).first();
+        self.format >= NAMES_ALL_VIEWS_FROM && oldest.is_some_and(|span| span.tag.view <= view)
     }
 
     pub(crate) fn coverage(

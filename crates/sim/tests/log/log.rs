@@ -7,7 +7,7 @@ use harbor_core::memory::Appraisal;
 use harbor_sim::{Outcome, ms};
 
 #[test]
-fn a_lone_transaction_waits_for_one_sync_and_no_timer() {
+fn a_lone_transaction_waits_for_two_syncs_and_no_timer() {
     for nodes in 1..=9 {
         let setup = Setup::new(nodes);
         let network = &setup.network;
@@ -16,8 +16,8 @@ fn a_lone_transaction_waits_for_one_sync_and_no_timer() {
         // Request, grant, record, fragment batch, acknowledgement, outcome.
         // Nine nodes have several hubs: add root, home and back for the object, and home, hubs and their
         // counts.
-        // A pair syncs its marks as well.
-        let allowed = setup.disk.sync * if nodes == 2 { 2 } else { 1 } + if nodes < 9 { 6 } else { 12 } * hop;
+        // One sync is for the record, and one for the marks.
+        let allowed = setup.disk.sync * 2 + if nodes < 9 { 6 } else { 12 } * hop;
         let mut story = Story::with(setup);
         story.commit(NodeId(0), txn().add("crane", 1));
         story.run_for(ms(100));

@@ -1,6 +1,7 @@
 //! The log and its recovery, story by story.
 
 mod by_origin;
+mod bygone_views;
 mod damage;
 mod lending;
 mod log;

@@ -180,8 +180,22 @@ fn a_rebuild_beside_busy_links_does_not_wait_long_for_a_member_whose_fragments_h
     rebuild_beside_busy_links(|story, reader| (0..200).for_each(|_| story.rot(reader)));
 }
 
+#[test]
+fn a_rebuild_does_not_wait_long_for_a_member_whose_read_hangs_while_its_own_link_is_busy() {
+    let hang = |story: &mut Story, reader| {
+        let trouble = harbor_sim::DiskTrouble::SlowReadsUntil(harbor_core::Time::NEVER, ms(3_600_000));
+        story.set_disk_trouble(reader, Some(trouble));
+    };
+    rebuild_beside_writes_of(|_, reader| reader, hang);
+}
+
 /// Beside idle links it takes about a second.
 fn rebuild_beside_busy_links(strike: impl FnOnce(&mut Story, NodeId)) {
+    rebuild_beside_writes_of(|root, _| root, strike);
+}
+
+/// The `writer` is chosen from the root and the member that is struck.
+fn rebuild_beside_writes_of(writer: fn(NodeId, NodeId) -> NodeId, strike: impl FnOnce(&mut Story, NodeId)) {
     let setup = Setup::new(15).spread(3, 1);
     let mut story =
         Story::with(setup.with(|settings| (settings.cell_size, settings.max_k) = (Some(5), Some(3))));
@@ -193,13 +207,17 @@ fn rebuild_beside_busy_links(strike: impl FnOnce(&mut Story, NodeId)) {
     let kept = Vec::from_iter(names.filter(|name| story.view().shard_of(named(name)) == 1).take(3));
     let wiped = lose_shard(&mut story, 0);
     let reader = story.plain_members().into_iter().find(|node| !wiped.contains(node));
-    strike(&mut story, reader.expect("some member has no role"));
+    let reader = reader.expect("some member has no role");
+    strike(&mut story, reader);
 
     let (client, start) = (story.view().root, story.now());
     let reading = story.submit(client, txn().read(&lost));
     while story.outcome(reading).is_none() {
         assert!(story.now() - start < ms(20_000), "the rebuild does not end");
-        story.submit(client, kept.iter().fold(txn(), |txn, name| txn.set(name, 1)).padded_to(1_000_000));
+        story.submit(
+            writer(client, reader),
+            kept.iter().fold(txn(), |txn, name| txn.set(name, 1)).padded_to(1_000_000),
+        );
         story.run_for(ms(300));
     }
     let took = story.now() - start;

@@ -466,8 +466,7 @@ fn a_disk_of_a_short_branch_is_apart_though_the_history_has_been_trimmed() {
     story.command(NodeId(0), Command::WriteOff(vec![NodeId(2)]));
     story.run_until("it serves", |story| story.is_serving(NodeId(0)));
     let findings = from_all_disks(&story).findings;
-    let is_apart = findings.disks[2].is_apart;
-    harbor_known_bugs::expect_failure(1306, "is missed", || assert!(is_apart, "it is missed: {findings:?}"));
+    assert!(findings.disks[2].is_apart, "it is missed: {findings:?}");
 }
 
 /// The next view logs those again, so in its history the copies' fragments of them are dead.

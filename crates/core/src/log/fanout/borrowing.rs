@@ -56,6 +56,10 @@ impl Fanout {
         if !stream.may_lend {
             return cx.send_now(stream.member, ToLogServer::Returned(pen.loan));
         }
+        let unwritten =
+            stream.unacknowledged.iter().map(|sent| sent.epoch).filter(|&epoch| epoch > stream.written);
+        stream.written =
+            unwritten.take_while(|epoch| pen.synced.contains(epoch)).last().unwrap_or(stream.written);
         stream.pen = Some(Box::new(pen));
         self.rounds.has_unwritten = true;
     }

@@ -228,8 +228,13 @@ impl Fanout {
             (ToFanout::Lacks(number), _) => self.fetches.give_up(cx, view, from, Some(number)),
         }
         if self.quorum.durable > durable {
-            self.stuck_since = None;
             self.retire();
+            // On slow disks, a member's own epoch may be so far behind that it would give up first.
+            let was_slow = |since| cx.now - since >= cx.settings.timing.suspect_after * 3;
+            if self.stuck_since.take().is_some_and(was_slow) && !self.slots.is_empty() {
+                let answering = self.streams.iter().filter(|stream| stream.is_answering());
+                answering.for_each(|stream| cx.send(stream.member, ToLogServer::Recovering));
+            }
         }
     }
 

@@ -31,7 +31,10 @@ impl Decoder {
             return;
         }
         let batches = batches.into_iter().map(|batch| batch.into_vec()).collect();
-        let Some(fragments) = Fragments::of(previous, member, fetch.epochs.first, batches) else { return };
+        let Some(mut fragments) = Fragments::of(previous, member, fetch.epochs.first, batches) else {
+            return;
+        };
+        fragments.holders = fetch.readers;
         // The root has since given up on these.
         self.answers.retain(|&number, _| fetch.number.saturating_sub(number) as usize <= 4 * window(view));
         let (number, place) = (fetch.number, self.answers.entry(fetch.number).or_default());

@@ -5,10 +5,11 @@
 
 use super::reports::Reports;
 use crate::context::Context;
-use crate::log::{batch_bytes, hub_of};
+use crate::log::fragments::witnesses;
+use crate::log::{batch_bytes, block, hub_of};
 use crate::types::Rare;
 use crate::types::messages::{Complaint, Fetch, Plan, ToFanout};
-use crate::types::recovery_point::{RecoveryPoint, Span};
+use crate::types::recovery_point::{RecoveryPoint, Span, before};
 use crate::types::view::{Cell, View};
 use crate::types::{Epoch, NodeId, Time};
 use std::cmp::Reverse;
@@ -191,7 +192,14 @@ impl Fetcher {
         let shards = wants.iter().filter(|want| want.1 <= epochs.last).map(|want| want.0).collect();
         self.issued = batch.number;
         let slowest = wants.iter().map(|want| want.1).fold(epochs.last, Epoch::min);
-        let fetch = Box::new(Fetch { number: self.issued, epochs, decoder, shards, slowest });
+        let fetch = Box::new(Fetch {
+            number: self.issued,
+            epochs,
+            decoder,
+            shards,
+            slowest,
+            readers: batch.readers.len(),
+        });
         let mut by_hub: BTreeMap<NodeId, Vec<NodeId>> = BTreeMap::new();
         batch.readers.iter().for_each(|&member| by_hub.entry(hub_of(view, member)).or_default().push(member));
         for (hub, members) in by_hub {
@@ -239,8 +247,18 @@ impl Fetcher {
         let originals =
             reach.iter().zip(0..k).all(|(holder, place)| previous.place_of(holder.0, first) == Some(place));
         let thrifty = (spreads || originals) && self.misses == 0 && run.last < last;
-        reach.truncate(k + if thrifty { 0 } else { (k / 8 + 1) << (2 * self.misses.min(8)) });
-        let epochs = Span { first, last: reach.last()?.1 };
+        let (mut k, mut last) = (k, last);
+        if k > 1 && previous.history.format < block::SEALED_FROM {
+            // Only all who have an unsealed epoch can vouch for it. So the batch ends where another's run begins.
+            k = witnesses(k, previous.coded_for(first), reach.len());
+            let others =
+                previous.members.iter().filter(|it| holders.binary_search_by_key(&it.id, |it| it.0).is_err());
+            let runs = others.filter_map(|it| reports.runs_of(it.id).iter().find(|run| run.first > first));
+            last = runs.map(|run| before(run.first)).fold(last, Epoch::min);
+        } else {
+            reach.truncate(k + if thrifty { 0 } else { (k / 8 + 1) << (2 * self.misses.min(8)) });
+        }
+        let epochs = Span { first, last: reach.last()?.1.min(last) };
         let readers = reach.into_iter().map(|(member, _)| member).collect();
         Some(DealtBatch { epochs, number: self.issued + 1, readers, k })
     }

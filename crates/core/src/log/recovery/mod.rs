@@ -157,12 +157,12 @@ impl RecoveryCoordinator {
             ViewSpan { tag: ViewTag::of(view), first: plan.durable.next(), k: view.k, opening: None };
         let mut history = match &view.previous {
             Some(previous) if !plan.rewrite => previous.continued(plan.log_start, view_span, &view.members),
-            _ => History {
+            previous => History {
                 log_id: view_span.tag,
                 format: Format::NEWEST,
                 shards: view.shards.len(),
                 log_start: view_span.first,
-                view_spans: vec![view_span],
+                view_spans: previous.as_ref().map_or(vec![view_span], |it| it.spans_after_rewrite(view_span)),
                 rosters: Vec::new(),
                 unheard: view.members.iter().map(|member| member.id).collect(),
             },

@@ -32,6 +32,8 @@ pub struct SourcePosition {
     pub was_emptied: bool,
     /// It may hold writes of another history: see [`Doubt::OtherBranch`].
     pub is_apart: bool,
+    /// The history does not reach back far enough to show whether it is apart.
+    pub is_too_old: bool,
 }
 
 /// Consecutive epochs whose writes are lost.
@@ -53,7 +55,7 @@ pub enum Doubt {
     /// Half the disks or more lack an epoch that was acknowledged, so they may have lost later ones too.
     OldDisks,
     /// Some source is [apart](SourcePosition::is_apart): it has gone another way than the history that was salvaged, or
-    /// further than the cluster's own record shows.
+    /// further than the cluster's own record shows. Or it is [too old](SourcePosition::is_too_old) to tell.
     OtherBranch,
     /// An older release forced this cluster to start, which may have lost writes from the midst of its history, or left
     /// them on another side.

@@ -69,11 +69,20 @@ impl Chosen {
         let has_namesake = spans.clone().any(|span| span.tag.view == view && is_namesake(span.tag));
         // The next recovery carries over all that was durable.
         let has_run_on = view < last && durable >= self.opening_after(view);
+        let is_unknown = history.names_all_since(view) && spans.clone().all(|span| span.tag.view != view);
         view > last
+            || is_unknown
             || has_other_log
             || has_namesake
             || has_run_on
             || view > ViewId(0) && era(view) != era(last)
+    }
+
+    /// Whether a source that has `seen` so much could be apart without showing it.
+    pub fn is_too_old(&self, seen: Progress) -> bool {
+        let history = &self.point.history;
+        let is_recent = history.view_spans.iter().rev().take(2).any(|span| span.tag.view == seen.view);
+        seen.view > ViewId(0) && !is_recent && !history.names_all_since(seen.view) && !self.has_all_of(seen)
     }
 
     /// The first epoch that was not carried over from that view. Where an older format has not kept that, the start of the

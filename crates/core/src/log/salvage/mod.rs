@@ -127,7 +127,9 @@ impl Wreck {
 
         let (gaps, last) = (std::mem::take(&mut replayed.gaps), replayed.last);
         let mut doubts = self.doubts(&chosen.point, expected, &disks, &progress);
-        doubts.extend(disks.iter().chain(&tables).any(|it| it.is_apart).then_some(Doubt::OtherBranch));
+        doubts.extend(
+            disks.iter().chain(&tables).any(|it| it.is_apart || it.is_too_old).then_some(Doubt::OtherBranch),
+        );
         let findings =
             Findings { members: chosen.point.members.len(), disks, tables, last_epoch: last.0, gaps, doubts };
         let (objects, moments) = replayed.into_objects();
@@ -155,6 +157,7 @@ impl Wreck {
             });
             disks.push(survey.read_disk(*node, lineages[disk].clone(), segments).map_err(on(disk))?);
         }
+        survey.finish();
         let mut replay = Merger::new(chosen, survey.progress);
         let tables = Vec::from_iter(self.tables.iter().map(|saved| replay.offer(saved)));
         let counts = |view| view == chosen.point.history.tag().view || !views.contains(&view);

@@ -87,7 +87,16 @@ impl<'a> Survey<'a> {
             epochs: held.first().zip(held.last()).map(|(first, last)| (first.0, last.0)),
             was_emptied: !has_log || !is_apart && coverage != Some(Coverage::Complete),
             is_apart,
+            is_too_old: !is_apart && self.chosen.is_too_old(progress),
         })
+    }
+
+    /// Call it once all disks are read.
+    pub fn finish(&mut self) {
+        for (epoch, mut fragments) in std::mem::take(&mut self.undecoded) {
+            fragments.close();
+            self.add(epoch, fragments);
+        }
     }
 
     fn add(&mut self, epoch: Epoch, mut fragments: Fragments) {

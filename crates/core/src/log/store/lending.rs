@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::types::disk::{File, LoanId, Op, OpId, YES};
 use crate::types::messages::ToFanout;
 use crate::types::planted::Bug;
-use crate::types::{Incarnation, Rare, Time};
+use crate::types::{Epoch, Incarnation, Rare, Time};
 
 #[derive(Default)]
 pub(super) struct Lending {
@@ -118,8 +118,14 @@ impl FragmentStore {
         Receipt::read_all(receipts).into_iter().flat_map(|receipt| receipt.entry.keys)
     }
 
-    /// Returns what to tell the hub.
-    pub fn lending_done(&mut self, cx: &mut Context, op: OpId, answer: &[u8]) -> Option<ToFanout> {
+    /// Returns what to tell the hub, which has yet to hear that these epochs are `synced`.
+    pub fn lending_done(
+        &mut self,
+        cx: &mut Context,
+        op: OpId,
+        answer: &[u8],
+        synced: &[Epoch],
+    ) -> Option<ToFanout> {
         let lending = &mut self.lending;
         if lending.collecting.extract_if(.., |collect| *collect == op).next().is_some() {
             self.take_receipts(cx, answer);
@@ -139,7 +145,7 @@ impl FragmentStore {
             self.segments.shed(cx);
         } else if let Some(place) = lending.loans.iter().position(|loan| loan.making == Some(op)) {
             if answer == [YES] {
-                return Some(self.announce(cx, place));
+                return Some(self.announce(cx, place, synced));
             }
             cx.reached(Rare::SegmentCannotBeLent);
             lending.not_before = cx.now + cx.settings.timing.suspect_after;
@@ -179,7 +185,7 @@ impl FragmentStore {
         self.lending.doubtful.push((segment, None));
     }
 
-    fn announce(&mut self, cx: &mut Context, place: usize) -> ToFanout {
+    fn announce(&mut self, cx: &mut Context, place: usize, synced: &[Epoch]) -> ToFanout {
         self.lending.is_announced = true;
         let loan = &mut self.lending.loans[place];
         (loan.making, loan.is_in_use) = (None, true);
@@ -198,6 +204,7 @@ impl FragmentStore {
             offset: offset.min(len) as u32,
             len: len as u32,
             next: None,
+            synced: synced.to_vec(),
             // Members fill their segments in step, and must not all make their next at one moment.
             unread: (0, cx.rng.u64(..=len / READINGS_IN_A_SEGMENT)),
         };

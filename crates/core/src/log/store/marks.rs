@@ -42,9 +42,10 @@ pub(in crate::log) struct MarkFile {
     seems_ruined: bool,
     is_extended: bool,
     writing: Option<(SmallVec<[OpId; 2]>, LogMarks)>,
-    /// Whether they go to [`File::OuterMarks`] too, whether this process has yet to begin that, and whether any are there.
+    /// They are to be written though nothing is new.
+    is_due: bool,
+    /// Whether they go to [`File::OuterMarks`] too, and whether any are there.
     is_alone: bool,
-    owes_outer: bool,
     has_outer: bool,
 }
 
@@ -131,8 +132,13 @@ impl MarkFile {
 
     /// Whether the node is the only member of a live view. No other disk could then show that its own was put back.
     pub fn set_alone(&mut self, is_alone: bool) {
-        self.owes_outer |= is_alone && !self.is_alone;
+        self.is_due |= is_alone && !self.is_alone;
         self.is_alone = is_alone;
+    }
+
+    /// Makes the file, so that the first commit need not wait for that.
+    pub fn prepare(&mut self) {
+        self.is_due |= !self.is_extended && self.writing.is_none();
     }
 
     pub fn note_held(&mut self, key: Key) {
@@ -165,7 +171,7 @@ impl MarkFile {
 
     /// Writes what is new, unless a write is under way.
     pub fn write(&mut self, cx: &mut Context) {
-        if self.awaited().is_some() || self.wanted == self.synced && !self.owes_outer {
+        if self.awaited().is_some() || self.wanted == self.synced && !self.is_due {
             return;
         }
         let data = self.wanted.to_file(cx.settings.disk_salt, cx.me);
@@ -173,7 +179,7 @@ impl MarkFile {
         let writes = [(File::Marks, data)].into_iter().chain(outer);
         let ops = writes.map(|(file, data)| cx.disk(file, Op::Write { offset: 0, data, sync: true }));
         self.writing = Some((ops.collect(), self.wanted.clone()));
-        (self.owes_outer, self.has_outer) = (false, self.has_outer || self.is_alone);
+        (self.is_due, self.has_outer) = (false, self.has_outer || self.is_alone);
     }
 
     pub fn disk_done(&mut self, cx: &mut Context, op: OpId, file: &[u8]) {

@@ -1,9 +1,9 @@
 //! A hub's hold on one member's lent segments: it makes the very records that the member would have.
 
 use super::record::{Address, Draft, Key, Label, Listing, RecordEntry};
-use crate::types::NodeId;
 use crate::types::disk::{ALIGN, LentWrite, LoanId};
 use crate::types::recovery_point::Progress;
+use crate::types::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::sync::Arc;
@@ -25,6 +25,8 @@ pub(in crate::log) struct Pen {
     pub(super) len: u32,
     /// The segment to go on with.
     pub next: Option<(LoanId, u32)>,
+    /// The epochs that the member has synced itself, and will acknowledge once it has marked them.
+    pub synced: Vec<Epoch>,
     /// The records, and their bytes, since the member was last told to read its receipts.
     pub(super) unread: (u32, u64),
 }

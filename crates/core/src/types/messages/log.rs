@@ -143,6 +143,7 @@ pub(crate) enum ToLogServer {
     Broken,
     Fetch(Box<Fetch>),
     /// Recovery is making progress. It answers a repeated `RecoveryReport`, and comes unasked during a rebuild.
+    /// It also says that an epoch has become durable after a long wait.
     Recovering,
     /// The batch that it supplied of this epoch is wrong.
     Refuted(Epoch),
@@ -163,6 +164,8 @@ pub(crate) struct Fetch {
     pub shards: Vec<usize>,
     /// No home lacks an epoch before this one, so fetches of those are void.
     pub slowest: Epoch,
+    /// How many members are asked.
+    pub readers: usize,
 }
 
 /// One member's answer.

@@ -3,10 +3,15 @@
 //! Invariant: a block that was sealed is handed on only if its seal holds. If it does not, other members' fragments are
 //! tried. Once some rebuild that epoch, coding it again shows whose were wrong.
 
+mod unsealed;
+
+pub(super) use unsealed::witnesses;
+
 use super::block;
 use super::code::{self, Row};
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Epoch, NodeId};
+use std::ops::Range;
 
 /// How many choices of members are drawn, for when several are wrong.
 const DRAWS: usize = 256;
@@ -22,6 +27,9 @@ pub(super) struct Fragments {
     shares: Vec<Share>,
     /// The place of an epoch that the first k shares do not rebuild, and how many other choices have failed.
     search: Option<(usize, usize)>,
+    /// For [`unsealed`] blocks: how many shares there can be, and how many there were at the last attempt.
+    pub holders: usize,
+    heard: usize,
 }
 
 /// One member's batch of each epoch.
@@ -62,6 +70,8 @@ impl Fragments {
             are_sealed: point.history.format >= block::SEALED_FROM,
             shares: vec![Share { member, index: point.place_of(member, first)?, batches }],
             search: None,
+            holders: usize::MAX,
+            heard: 0,
         })
     }
 
@@ -78,12 +88,25 @@ impl Fragments {
 
     /// Whether there is a choice of members that [`Fragments::decode`] has yet to try.
     pub fn may_decode(&self) -> bool {
-        let is_whole = |batch: &Vec<u8>| block::coded_lens(batch, self.k).next().is_none();
-        match (self.search, self.shares.first()) {
-            (_, None) => false,
-            (None, Some(first)) => self.shares.len() >= self.k || first.batches.iter().all(is_whole),
-            (Some((_, tried)), _) => tried < self.turns() + if self.spares() > 1 { DRAWS } else { 0 },
+        match self.search {
+            _ if self.shares.is_empty() => false,
+            _ if self.needs_witnesses() => self.has_witnesses(),
+            None => self.shares.len() >= self.k || !self.is_coded(),
+            Some((_, tried)) => tried < self.choices(),
         }
+    }
+
+    /// No other member has these epochs.
+    pub fn close(&mut self) {
+        (self.holders, self.heard) = (self.shares.len(), 0);
+    }
+
+    fn is_coded(&self) -> bool {
+        self.shares[0].batches.iter().any(|batch| block::coded_lens(batch, self.k).next().is_some())
+    }
+
+    fn needs_witnesses(&self) -> bool {
+        !self.are_sealed && self.is_coded()
     }
 
     /// About how much the next attempt decodes.
@@ -95,7 +118,10 @@ impl Fragments {
 
     /// One attempt, of no more than one decoding. Call it only if it [may](Fragments::may_decode).
     pub fn decode(&mut self) -> Decoding {
-        match (self.rebuild(&self.choose()), self.search) {
+        if self.needs_witnesses() {
+            return self.decode_unsealed();
+        }
+        match (self.rebuild(&self.choose(self.search.map(|(_, tried)| tried)), self.places()), self.search) {
             (Ok(mut epochs), None) => {
                 epochs.iter_mut().flatten().filter(|_| self.are_sealed).for_each(block::unseal);
                 return Decoding::Done(epochs);
@@ -108,7 +134,7 @@ impl Fragments {
     }
 
     /// Those of the epochs that the next attempt is for.
-    fn places(&self) -> std::ops::Range<usize> {
+    fn places(&self) -> Range<usize> {
         self.search.map_or(0..self.epochs, |(place, _)| place..place + 1)
     }
 
@@ -125,25 +151,29 @@ impl Fragments {
         self.shares.len().div_ceil(self.spares().max(1))
     }
 
-    fn choose(&self) -> Vec<&Share> {
+    fn choices(&self) -> usize {
+        self.turns() + if self.spares() > 1 { DRAWS } else { 0 }
+    }
+
+    fn choose(&self, tried: Option<usize>) -> Vec<&Share> {
         let mut shares = Vec::from_iter(&self.shares);
-        match self.search {
+        match tried {
             None => {}
-            Some((_, tried)) if tried < self.turns() => {
+            Some(tried) if tried < self.turns() => {
                 shares.rotate_left((tried + 1) * self.spares().max(1) % self.shares.len())
             }
-            Some((_, tried)) => fastrand::Rng::with_seed(tried as u64).shuffle(&mut shares),
+            Some(tried) => fastrand::Rng::with_seed(tried as u64).shuffle(&mut shares),
         }
         shares.truncate(self.k);
         shares
     }
 
     /// The blocks, with their seals. Or else the place of an epoch that these shares do not rebuild.
-    fn rebuild(&self, shares: &[&Share]) -> Result<Vec<Blocks>, usize> {
+    fn rebuild(&self, shares: &[&Share], places: Range<usize>) -> Result<Vec<Blocks>, usize> {
         let mut rows =
             Vec::from_iter(shares.iter().map(|share| Row { index: share.index, bytes: Vec::new() }));
         let (mut epochs, mut lens) = (Vec::new(), Vec::new());
-        for place in self.places() {
+        for place in places.clone() {
             let mut unpacked = shares
                 .iter()
                 .zip(&mut rows)
@@ -156,7 +186,7 @@ impl Fragments {
         let decoded =
             if lens.is_empty() { Ok(Vec::new()) } else { code::decode(rows, &lens, self.coded_for) };
         let mut decoded = decoded.unwrap_or_default().into_iter();
-        let checked = self.places().zip(epochs).map(|(place, blocks)| {
+        let checked = places.zip(epochs).map(|(place, blocks)| {
             let blocks = blocks.into_iter().map(|block| {
                 let bytes =
                     if let Block::Replicated(it) = block { Some(it.to_vec()) } else { decoded.next() };
@@ -167,14 +197,20 @@ impl Fragments {
         checked.collect()
     }
 
-    /// Drops each share whose batch is not what these blocks make. Without a seal, nothing proves which side is wrong.
-    fn drop_wrong(&mut self, place: usize, blocks: &Blocks) -> Vec<(NodeId, Epoch)> {
+    /// Each member's.
+    fn batches_of(&self, blocks: &Blocks) -> Vec<Vec<u8>> {
         let mut batches = vec![Vec::new(); self.coded_for];
         for block in blocks {
             for (batch, fragment) in batches.iter_mut().zip(code::encode(block, self.k, self.coded_for)) {
                 block::pack(batch, block.len(), &fragment);
             }
         }
+        batches
+    }
+
+    /// Drops each share whose batch is not what these blocks make. Without a seal, nothing proves which side is wrong.
+    fn drop_wrong(&mut self, place: usize, blocks: &Blocks) -> Vec<(NodeId, Epoch)> {
+        let batches = self.batches_of(blocks);
         self.search = None;
         let (epoch, is_proof) =
             (self.epoch_at(place), self.are_sealed && blocks.iter().any(|it| !it.is_empty()));
@@ -226,6 +262,8 @@ mod tests {
                     are_sealed: true,
                     shares,
                     search: None,
+                    holders: n,
+                    heard: 0,
                 }
             });
             let (mut fragments, mut named) = (members.next().unwrap(), Vec::new());
