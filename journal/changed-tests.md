@@ -403,7 +403,7 @@ Testers who had not written them read these changes.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `a_lone_transaction_waits_for_one_sync_and_no_timer` | A pair may take two syncs | Weaker, by the cost of [811's fix](durable-writes.md) |
+| `a_lone_transaction_waits_for_two_syncs_and_no_timer` | A pair may take two syncs | Weaker, by the cost of [811's fix](durable-writes.md) |
 | The table of kernels in `os/syncs.rs` | All get the full sync | It follows the design |
 | `files_in`, in `old_directories.rs` | It passes over any draft, since drafts have random names | Slightly weaker |
 | The simulator's careless Redis client | It sends no `EXEC` after reading that its `WATCH` was refused | Weaker. Two tests on real nodes still do |

@@ -1,6 +1,6 @@
 # 1301. In a log of formats 26 to 29, a neighbour's record still passes every check
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The author of the fix of [803](803-neighbours-record-changes-values.md), by reading.
 
@@ -8,6 +8,14 @@
 
 **Cause.** Old records name no place, and old blocks have no seal.
 
-**Proposed fix,** not tried. In an upgrade, decode each old block from more than k fragments, and compare.
+**Fix.** An upgrade asks every holder of a coded old epoch, decodes it, codes it again and compares (`log/fragments/unsealed.rs`). A block counts once k + f members agree with it, or all its holders.
+Failing that, exactly one reading must leave at most f fragments wrong, each of them another member's. Otherwise nothing is decoded, and the upgrade does not end. A salvage follows the same rule, and reports a gap.
 
-**Test.** None. It was only read, and has not been seen.
+| Elsewhere | Verdict |
+|---|---|
+| Blocks that are not coded | A neighbour's copy is the same |
+| An epoch that just k disks show | Nothing can check it. If one of them has a misplaced page, the epoch was never acknowledged, or more than f disks have failed. Two equal fragments prove nothing, since a long run of one byte gives those too |
+
+**Test.** `a_neighbours_records_change_no_value_in_an_upgrade` in `crates/cli/tests/operate/old_directories.rs`, on real processes, and `a_neighbours_fragment_changes_no_unsealed_block`.
+
+**Cost.** An upgrade reads all N logs, where it read about k. If a holder finds damage as it reads and too few others are left, the upgrade begins again in a new view.

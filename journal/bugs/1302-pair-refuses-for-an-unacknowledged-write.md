@@ -1,6 +1,6 @@
 # 1302. A pair refuses to serve for a damaged write that was never acknowledged
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The author of [the marks](../marks.md), by reading.
 
@@ -8,6 +8,8 @@
 
 **Cause.** One member's mark counts as proof that the write may have been acknowledged.
 
-**Proposed fix,** not tried. Let a member mark what it knows the other to hold as well. The other's lower mark is not enough, since its disk may have been put back.
+**Fix.** The two tell each other what they have synced, and each marks only what both hold (`log/marking.rs`). So one mark is proof, even if the other disk was put back. A hole in one log, beyond both marks, no longer counts either.
 
-**Test.** `a_pair_serves_though_a_write_that_only_one_had_synced_is_damaged` in `crates/sim/tests/log/damage.rs` is expected to fail. It was seen only in the simulator.
+**Test.** `a_pair_serves_though_a_write_that_only_one_had_synced_is_damaged` in `crates/sim/tests/log/damage.rs` failed before. `a_pair_serves_though_one_has_a_hole_among_writes_that_the_other_never_synced` has the hole, and `crates/core/tests/model/log_end.rs` every state.
+
+**Cost.** One small message each way for each record.

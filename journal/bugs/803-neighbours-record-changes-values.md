@@ -24,6 +24,6 @@ A power cut did the same with no file edited: on ext4 without a journal, a new s
 | Logs of formats 26 to 29 | They have neither addresses nor seals, and are read as before. The first recovery logs the whole state afresh. After that an old record has a dead tag, and a serial number below all new ones |
 
 **Test.** `a_neighbours_record_changes_no_value` and `a_wrong_fragment_in_an_intact_record_is_passed_over_and_its_node_named` in `crates/sim/tests/log/damage.rs`. Both fail without the fix.
-`wrong_fragments_are_passed_over_and_only_their_members_are_named` in `log/fragments.rs` has up to seven wrong fragments of one block.
+`wrong_fragments_are_passed_over_and_only_their_members_are_named` in `log/fragments/mod.rs` has up to seven wrong fragments of one block.
 
 **Cost.** Format 30. 16 bytes for each record and 4 for each block, and one more pass of CRC-32 over a hub's block. A salvage decodes each epoch by itself, which takes about half a millisecond more for each coded epoch if one of the first k disks is missing.

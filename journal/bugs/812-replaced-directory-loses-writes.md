@@ -17,6 +17,6 @@ A node that finds a copy of its directory there adds [its marks](../marks.md) to
 | A node that is killed before it has looked | It has acknowledged nothing since the swap. The copy is then a disk that was put back while its node was stopped |
 | A running `rsync --delete` | See [bug 1040](1040-copy-put-back-file-by-file.md) |
 
-**Test.** `a_lone_node_whose_directory_is_replaced_by_an_older_copy_neither_goes_on_nor_serves_that` in `crates/cli/tests/operate/disks.rs`, and `a_file_whose_whole_directory_was_replaced_is_not_written`, which no longer makes the check itself.
+**Test.** `a_lone_node_whose_directory_is_replaced_by_an_older_copy_neither_goes_on_nor_serves_that` in `crates/cli/tests/operate/older_copies.rs`, and `a_file_whose_whole_directory_was_replaced_is_not_written`, which no longer makes the check itself.
 
 **Cost.** Two system calls for each sync, and for each second. On file systems other than ext4, a plain member's write takes one more turn of its loop.

@@ -134,6 +134,31 @@ fn bug_861_an_upgrade_that_cannot_fit_on_one_disk_leaves_all_as_they_were() {
     cluster.run("cluster down");
 }
 
+#[test]
+fn an_upgrade_does_not_fill_the_disk_of_an_emptied_node() {
+    let (cluster, _) = Cluster::old("29-seven");
+    let Some(disks) = VolatileDisks::new(1) else { return };
+    let (path, moved) = (cluster.dir().join("node-0"), disks.mount_point(0).join("data"));
+    fs::remove_dir_all(&path).and_then(|()| fs::create_dir(&moved)).unwrap();
+    std::os::unix::fs::symlink(&moved, path).unwrap();
+    let (ballast, stats) = (disks.mount_point(0).join("ballast"), rustix::fs::statvfs(&moved).unwrap());
+    fs::write(&ballast, vec![1; (stats.f_bavail * stats.f_frsize) as usize - (256 << 10)]).unwrap();
+    // Root may use what the file system keeps back.
+    let mut reserve = fs::File::create(disks.mount_point(0).join("reserve")).unwrap();
+    _ = std::io::copy(&mut std::io::repeat(1), &mut reserve);
+    reserve.set_len(reserve.metadata().unwrap().len().saturating_sub(256 << 10)).unwrap();
+    rustix::fs::syncfs(&reserve).unwrap();
+
+    (0..7).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    let has_filled = eventually(|| match cluster.log(0) {
+        log if log.contains("No space left") => Ok(true),
+        log if log.contains("free disk space") => Ok(false),
+        log => Err(log),
+    });
+    cluster.run("cluster down");
+    harbor_known_bugs::expect_failure(1305, "has filled", || assert!(!has_filled, "its disk has filled"));
+}
+
 /// Each cut comes later than the last, and the next start finds what that one has left.
 #[test]
 fn power_cuts_all_through_the_first_start_lose_nothing() {

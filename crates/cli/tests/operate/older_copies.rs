@@ -121,7 +121,7 @@ fn an_older_copy_that_is_written_in_place_is_not_served_after_an_orderly_stop() 
     a_lone_node_refuses_a_copy(|cluster, path, copy| {
         cluster.run("cluster fault pause nodes:0-1");
         copy_files(copy, path);
-        cluster.run("cluster fault resume nodes:0-1");
+        cluster.run("cluster fault heal");
         stop_while_idle(cluster);
     });
 }

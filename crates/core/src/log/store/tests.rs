@@ -238,7 +238,7 @@ impl Walk {
         if !was_loaded {
             self.check_index();
         }
-        match (self.store.lending_done(&mut self.cx, id, &answer), &mut self.pen) {
+        match (self.store.lending_done(&mut self.cx, id, &answer, &[]), &mut self.pen) {
             (Some(ToFanout::Lend(bytes)), pen) => *pen = Pen::decode(&bytes),
             (Some(ToFanout::LendNext { loan, segment, .. }), Some(pen)) => pen.next = Some((loan, segment)),
             _ => {}
