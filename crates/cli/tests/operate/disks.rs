@@ -6,7 +6,6 @@ use crate::support::{
 };
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
-use std::path::Path;
 
 fn cluster_on(disks: &VolatileDisks, nodes: usize) -> Cluster {
     let cluster = Cluster::not_yet();

@@ -251,18 +251,18 @@ fn ruin_marks(story: &mut Story, node: NodeId) {
 #[test]
 fn a_damaged_last_write_is_missed_though_it_was_coded_or_a_hub_wrote_it() {
     expect_gap(&mut without_the_last_write_of(three_cells()));
-    expect_gap(&mut without_a_lent_write());
+    expect_gap(&mut without_a_lent_write().0);
 }
 
 #[test]
 fn a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_marks() {
-    let mut story = without_a_lent_write();
-    let (hub, _) = hub_and_others(&story);
+    let (mut story, hub) = without_a_lent_write();
     ruin_marks(&mut story, hub);
     harbor_known_bugs::expect_failure(1500, "an old value", || expect_gap(&mut story));
 }
 
-fn without_a_lent_write() -> Story {
+/// With its hub.
+fn without_a_lent_write() -> (Story, NodeId) {
     const LAST: i64 = 0x1122_3344_5566_7788;
     let mut story = Story::with(Setup { shared_devices: true, thorough: false, ..Setup::new(3) });
     story.commit(NodeId(0), txn().set("berth", 1));
@@ -270,9 +270,10 @@ fn without_a_lent_write() -> Story {
     let rounds = story.reached(Rare::HubWritesForMembers);
     story.commit(NodeId(0), txn().set("berth", LAST));
     assert!(story.reached(Rare::HubWritesForMembers) > rounds);
+    let (hub, _) = hub_and_others(&story);
     cut_all_power(&mut story);
     story.nodes().into_iter().for_each(|id| story.rot_copies_of(id, &LAST.to_le_bytes()));
-    story
+    (story, hub)
 }
 
 #[test]

@@ -40,6 +40,8 @@ pub(in crate::log) struct MarkFile {
     reading: SmallVec<[OpId; 2]>,
     /// The file was once whole, and no intact slot has been read.
     seems_ruined: bool,
+    /// Whether it has been written whole, and whether its length says so.
+    was_whole: bool,
     is_extended: bool,
     writing: Option<(SmallVec<[OpId; 2]>, LogMarks)>,
     /// They are to be written though nothing is new.
@@ -136,11 +138,6 @@ impl MarkFile {
         self.is_alone = is_alone;
     }
 
-    /// Makes the file, so that the first commit need not wait for that.
-    pub fn prepare(&mut self) {
-        self.is_due |= !self.is_extended && self.writing.is_none();
-    }
-
     pub fn note_held(&mut self, key: Key) {
         self.wanted.held = self.wanted.held.max(Some(key));
     }
@@ -174,8 +171,11 @@ impl MarkFile {
         if self.awaited().is_some() || self.wanted == self.synced && !self.is_due {
             return;
         }
-        let data = self.wanted.to_file(cx.settings.disk_salt, cx.me);
+        let mut data = self.wanted.to_file(cx.settings.disk_salt, cx.me);
         let outer = self.is_alone.then(|| (File::OuterMarks, data.clone()));
+        if self.was_whole && !std::mem::replace(&mut self.is_extended, true) {
+            data.extend([0; ALIGN]);
+        }
         let writes = [(File::Marks, data)].into_iter().chain(outer);
         let ops = writes.map(|(file, data)| cx.disk(file, Op::Write { offset: 0, data, sync: true }));
         self.writing = Some((ops.collect(), self.wanted.clone()));
@@ -194,9 +194,8 @@ impl MarkFile {
             cx.disk(File::OuterMarks, Op::Remove);
         }
         self.synced = marks;
-        if !std::mem::replace(&mut self.is_extended, true) {
-            cx.disk(File::Marks, Op::Allocate { len: (WRITTEN_BYTES + ALIGN) as u64 });
-        }
+        self.was_whole = true;
+        self.is_due |= !self.is_extended;
     }
 
     fn load(&mut self, cx: &Context, file: &[u8]) {
