@@ -565,7 +565,7 @@ At e4d223f it was busy during the first two.
 | [1120](1120-a-checkpoint-for-new-members-fills-the-disks.md) | The checkpoint after a change of members fills the disks | fixed |
 | [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |
-| [1150](1150-copy-written-over-a-running-node.md) | A lone node may still serve an older copy that was put under it | open |
+| [1150](1150-copy-written-over-a-running-node.md) | A lone node may still serve an older copy that was put under it | fixed |
 | [1200](1200-change-of-members-spends-the-spare-disk.md) | During a change of members, an even cluster has no disk to spare | open |
 | [1201](1201-flushall-is-not-atomic.md) | `FLUSHALL` is not atomic | open |
 | [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | open |
@@ -588,7 +588,7 @@ At e4d223f it was busy during the first two.
 | [1219](1219-partial-partition-puts-all-on-the-leader.md) | A partial partition can put every role and all data on the leader | open |
 | [1220](1220-ill-ranked-nodes-campaign-late.md) | An election can take minutes if only ill-ranked nodes reach a majority | open |
 | [1221](1221-wrong-mtu-pauses-again-and-again.md) | A link that loses large packets pauses commits again and again | open |
-| [1222](1222-rebuild-waits-for-a-hung-read.md) | A rebuild waits for a member whose read hangs while its link is busy | open |
+| [1222](1222-rebuild-waits-for-a-hung-read.md) | A rebuild waits for a member whose read hangs while its link is busy | fixed |
 | [1223](1223-script-by-the-time-holds-its-keys.md) | A script that names its keys by the time can hold them for long, and then be refused | open |
 | [1224](1224-finalizer-guard-can-be-lost.md) | Python's guard against a finalizer that uses a `Tx` can be lost | open |
 | [1225](1225-waiter-woken-in-a-stall-gets-unknown.md) | A waiter that is woken late in a stall gets `Unknown` | open |
@@ -596,13 +596,13 @@ At e4d223f it was busy during the first two.
 | [1227](1227-full-cluster-refuses-a-guests-excused-writes.md) | A cluster that stays full comes to refuse a guest's excused writes | open |
 | [1228](1228-memory-limit-can-be-passed.md) | The memory limit's ceiling can be passed | open |
 | [1229](1229-undeclared-keys-take-quadratic-time.md) | Undeclared keys can still take quadratic time | open |
-| [1300](1300-damage-to-the-logs-end-passes-for-torn.md) | Some damage to the log's end still passes for a torn write | open |
-| [1301](1301-old-logs-have-no-addresses.md) | In a log of formats 26 to 29, a neighbour's record still passes every check | open |
-| [1302](1302-pair-refuses-for-an-unacknowledged-write.md) | A pair refuses to serve for a damaged write that was never acknowledged | open |
+| [1300](1300-damage-to-the-logs-end-passes-for-torn.md) | Some damage to the log's end still passes for a torn write | fixed |
+| [1301](1301-old-logs-have-no-addresses.md) | In a log of formats 26 to 29, a neighbour's record still passes every check | fixed |
+| [1302](1302-pair-refuses-for-an-unacknowledged-write.md) | A pair refuses to serve for a damaged write that was never acknowledged | fixed |
 | [1303](1303-checkpoint-fills-the-smaller-disks.md) | The checkpoint after a change of members fills disks that have less room than its home's | fixed |
 | [1304](1304-no-room-is-kept-on-the-disks.md) | No room is kept on the disks, so writes can stop every node | open |
 | [1305](1305-upgrade-misjudges-a-nodes-room.md) | An upgrade misjudges the room that a node needs | open |
-| [1306](1306-salvage-misses-a-trimmed-branch.md) | A salvage misses a branch that the history no longer records | open |
+| [1306](1306-salvage-misses-a-trimmed-branch.md) | A salvage misses a branch that the history no longer records | fixed |
 | [1307](1307-salvage-does-not-name-a-lost-collection.md) | A salvage does not name a collection whose own key is lost | open |
 | [1308](1308-dbsize-counts-bad-objects.md) | `DBSIZE` counts the entries of bad objects | open |
 | [1309](1309-aborted-restore-leaves-tokens-without-writes.md) | An aborted restore leaves tokens without their writes | open |
@@ -618,3 +618,4 @@ At e4d223f it was busy during the first two.
 | [1319](1319-read-only-guest-can-hush-all-writers.md) | A read-only guest can hold up all writers by asking for a hush | fixed |
 | [1320](1320-too-large-weighs-later-objects.md) | `TooLarge` may rest on objects that came after the run's time | fixed |
 | [1520](1520-listing-starves-beside-very-slow-bodies.md) | A listing can starve beside bodies of over four seconds | open |
+| [1500](1500-lenders-have-no-marks-of-their-own.md) | Members whose hub writes for them have no marks of their own | open |

@@ -20,10 +20,10 @@ pub(super) struct OuterMarks {
     directory: PathBuf,
     /// The user's own folder, for when nothing can be written beside the directory.
     refuge: PathBuf,
-    kept: Mutex<Kept>,
+    kept: Mutex<KeptMarks>,
 }
 
-enum Kept {
+enum KeptMarks {
     NotYet,
     In(PathBuf, fs::File, Syncs),
     Nowhere,
@@ -33,7 +33,11 @@ enum Kept {
 impl OuterMarks {
     pub fn of(directory: &Path) -> OuterMarks {
         let refuge = format!("/var/tmp/harbor-{}", geteuid().as_raw()).into();
-        OuterMarks { directory: directory.components().collect(), refuge, kept: Mutex::new(Kept::NotYet) }
+        OuterMarks {
+            directory: directory.components().collect(),
+            refuge,
+            kept: Mutex::new(KeptMarks::NotYet),
+        }
     }
 
     pub fn perform(&self, op: Op) -> io::Result<Vec<u8>> {
@@ -74,7 +78,10 @@ impl OuterMarks {
 
     /// The node has stopped, and its directory has all that it acknowledged. A copy may now be put back on purpose.
     pub fn close(&self) {
-        if matches!(std::mem::replace(&mut *self.kept.lock(), Kept::Closed), Kept::In(..) | Kept::Nowhere) {
+        if matches!(
+            std::mem::replace(&mut *self.kept.lock(), KeptMarks::Closed),
+            KeptMarks::In(..) | KeptMarks::Nowhere
+        ) {
             self.found().for_each(|place| _ = fs::remove_file(place));
         }
     }
@@ -95,23 +102,23 @@ impl OuterMarks {
             io::Result::Ok(fs::metadata(place)?.ino() == file.metadata()?.ino())
         };
         match &*kept {
-            Kept::In(place, file, syncs) if overwrite(place, file, *syncs).unwrap_or(false) => return,
-            Kept::Closed => return,
-            Kept::NotYet | Kept::In(..) | Kept::Nowhere => {}
+            KeptMarks::In(place, file, syncs) if overwrite(place, file, *syncs).unwrap_or(false) => return,
+            KeptMarks::Closed => return,
+            KeptMarks::NotYet | KeptMarks::In(..) | KeptMarks::Nowhere => {}
         }
         fill_standard_streams();
         let open = |place| Ok((fs::File::options().write(true).open(&place)?, place));
         match self.put(KEPT_MARKS, marks).and_then(open) {
             Ok((file, place)) => {
                 let syncs = Syncs::of(&file);
-                *kept = Kept::In(place, file, syncs);
+                *kept = KeptMarks::In(place, file, syncs);
             }
-            Err(_) if matches!(*kept, Kept::Nowhere) => {}
+            Err(_) if matches!(*kept, KeptMarks::Nowhere) => {}
             Err(error) => {
                 tracing::warn!(
                     "cannot write outside the data directory, so a copy that is put in its place may go unnoticed: {error}"
                 );
-                *kept = Kept::Nowhere;
+                *kept = KeptMarks::Nowhere;
             }
         }
     }
