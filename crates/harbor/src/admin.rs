@@ -41,6 +41,7 @@ impl<'a> Admin<'a> {
 
     /// As [`Admin::add_nodes`], to any size. **You give your word that no snapshot or copy of a data directory from before
     /// these nodes have joined will ever be started.** A minority on such copies could start a second cluster.
+    /// The word holds until they have joined, or [`Admin::add_nodes`] is accepted for them.
     pub fn add_nodes_with_old_copies_destroyed(self, nodes: &[NodeConfig]) -> Result<()> {
         self.order(Command::AddVouched(nodes.iter().map(NodeConfig::member).collect()))
     }
@@ -59,7 +60,7 @@ impl<'a> Admin<'a> {
 
     /// Joiners that can never come would still be waited for.
     pub(crate) fn check_addresses(self, command: &Command) -> Result<()> {
-        let (Command::Add(joiners) | Command::AddVouched(joiners)) = command else { return Ok(()) };
+        let joiners @ [_, ..] = command.joiners() else { return Ok(()) };
         let mut nodes = self.0.config().nodes.iter().map(NodeConfig::member).chain(joiners.iter().cloned());
         nodes.find(|node| node.address.is_empty()).map_or(Ok(()), |node| {
             Err(Error::Config(format!(

@@ -110,7 +110,7 @@ impl Cluster {
         let listed =
             self.joiners().filter(|node| joiners.contains(&node.id)).map(|node| node.member()).collect();
         let command =
-            if how.old_copies_destroyed { Command::AddVouched(listed) } else { Command::Add(listed) };
+            if how.old_copies_destroyed { Command::AddVouchedBriefly(listed) } else { Command::Add(listed) };
         let is_done = |poll: &ClusterPoll, status: &ClusterStatus| {
             joiners.iter().all(|&id| is_member(status, id) && has_joined(poll, id) || is_removed(poll, id))
         };

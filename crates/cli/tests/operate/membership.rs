@@ -273,7 +273,7 @@ fn a_view_from_before_the_cluster_grew_is_not_believed() {
         })
     });
     cluster.run("cluster fault isolate nodes:0-1");
-    cluster.run("cluster add");
+    cluster.run("cluster add --old-copies-destroyed");
     eventually(|| cluster.redis::<()>(3, "SET berth:1 Borealis"));
     cluster.run("cluster fault kill nodes:1-7");
     (3..7).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));

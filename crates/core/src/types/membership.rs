@@ -29,6 +29,47 @@ pub enum Command {
     AddVouched(Vec<Member>),
     /// [`Command::Remove`] with no bound, on the same word.
     RemoveVouched(Vec<NodeId>),
+    /// [`Command::AddVouched`] for a command that may be interrupted: the word lapses unless this is repeated every few seconds.
+    AddVouchedBriefly(Vec<Member>),
+    /// The same for [`Command::RemoveVouched`]. A removal that needs the word lapses with it.
+    RemoveVouchedBriefly(Vec<NodeId>),
+}
+
+/// How long the operator's word is to hold. The newest order about a node decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Word {
+    NotGiven,
+    Brief,
+    Lasting,
+}
+
+impl Command {
+    /// Those that it asks to add.
+    pub fn joiners(&self) -> &[Member] {
+        match self {
+            Command::Add(them) | Command::AddVouched(them) | Command::AddVouchedBriefly(them) => them,
+            _ => &[],
+        }
+    }
+
+    /// All that it names.
+    pub(crate) fn nodes(&self) -> Vec<NodeId> {
+        match self {
+            Command::Remove(nodes)
+            | Command::RemoveVouched(nodes)
+            | Command::RemoveVouchedBriefly(nodes)
+            | Command::WriteOff(nodes) => nodes.clone(),
+            _ => self.joiners().iter().map(|member| member.id).collect(),
+        }
+    }
+
+    pub(crate) fn word(&self) -> Word {
+        match self {
+            Command::AddVouched(_) | Command::RemoveVouched(_) => Word::Lasting,
+            Command::AddVouchedBriefly(_) | Command::RemoveVouchedBriefly(_) => Word::Brief,
+            _ => Word::NotGiven,
+        }
+    }
 }
 
 /// Who is in the cluster, as far as one node has heard. It may lag, but it never tells of a change that could still
@@ -55,6 +96,8 @@ pub struct Growth {
     pub unaware: BTreeSet<NodeId>,
     /// The joiners and leavers for whose change the operator has given the word.
     pub vouched_for: BTreeSet<NodeId>,
+    /// Those of them for whom it holds only while it is repeated.
+    pub briefly: BTreeSet<NodeId>,
 }
 
 impl Growth {
@@ -63,6 +106,21 @@ impl Growth {
         members == next
             || self.has_word_for(members, next)
             || next.len() <= most_members(self.veterans.after(members, next).fewest())
+    }
+
+    pub(crate) fn word(&self, node: NodeId) -> Word {
+        match (self.vouched_for.contains(&node), self.briefly.contains(&node)) {
+            (false, _) => Word::NotGiven,
+            (true, true) => Word::Brief,
+            (true, false) => Word::Lasting,
+        }
+    }
+
+    pub(crate) fn set_word(&mut self, node: NodeId, word: Word) {
+        self.vouched_for.remove(&node);
+        self.briefly.remove(&node);
+        self.vouched_for.extend((word != Word::NotGiven).then_some(node));
+        self.briefly.extend((word == Word::Brief).then_some(node));
     }
 
     pub(crate) fn has_word_for(&self, members: &BTreeSet<NodeId>, next: &BTreeSet<NodeId>) -> bool {

@@ -28,6 +28,15 @@ impl ClusterState {
         nodes.iter().all(|node| !members.contains(node)) || self.growth.allows(&members, &next)
     }
 
+    /// The word for these nodes has ended. If the members that are to leave now may not, that order ends too.
+    pub(super) fn keep_those_that_need_the_word(&mut self, nodes: &[NodeId]) {
+        if !self.may_remove(nodes) {
+            self.leaving = &self.leaving - &ids(self.members());
+            self.await_witnesses();
+            self.forget_settled_orders();
+        }
+    }
+
     /// Whether members may have left by now, if this is an old log. An order can be taken back too late.
     pub fn has_leavers(&self) -> bool {
         !self.leaving.is_empty() || !ids(self.members()).is_subset(&ids(self.view_members()))
@@ -54,6 +63,7 @@ impl ClusterState {
         let is_moving =
             |node: &NodeId| Member::find(&self.joining, *node).is_some() || self.leaving.contains(node);
         self.growth.vouched_for.retain(is_moving);
+        self.growth.briefly.retain(is_moving);
         let is_changing = !self.joining.is_empty() || !self.leaving.is_empty();
         let is_awaited = |node: &NodeId| is_changing && self.expects(*node);
         self.growth.unaware = self.growth.unaware.iter().copied().filter(is_awaited).collect();

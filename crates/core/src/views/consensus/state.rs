@@ -1,7 +1,7 @@
 //! What the nodes agree on, and the entries that change it. An entry that makes no sense changes nothing.
 
 use super::voters::VoterChange;
-use crate::types::membership::{Command, Member};
+use crate::types::membership::{Command, Member, Word};
 use crate::types::messages::{ClusterState, Newest, Order, VoterConfig, VoterId};
 use crate::types::quorum::is_first_disk;
 use crate::types::recovery_point::RecoveryPoint;
@@ -27,6 +27,8 @@ pub(crate) enum ClusterEntry {
     Command(Command),
     /// These nodes have stored all that comes before, and so the newest order to add.
     Informed(Vec<NodeId>),
+    /// The command that gave the operator's word for these nodes has fallen silent.
+    WordLapsed(Vec<NodeId>),
 }
 
 impl ClusterEntry {
@@ -96,7 +98,9 @@ impl ClusterState {
 
     /// As much of `command` as may be carried out.
     pub fn allowed_of(&self, mut command: Command) -> Command {
-        if let Command::Add(members) | Command::AddVouched(members) = &mut command {
+        if let Command::Add(members) | Command::AddVouched(members) | Command::AddVouchedBriefly(members) =
+            &mut command
+        {
             members.retain(|member| !self.has_seen_off(member.id));
         }
         command
@@ -180,34 +184,29 @@ impl ClusterState {
     /// Whether an order that was given after this one has already been carried out, for one of its nodes.
     pub fn overrules(&self, order: &Order) -> bool {
         let is_newer = |node: &NodeId| self.orders.get(node).is_some_and(|&last| last > order.after);
-        match &order.command {
-            Command::Add(members) | Command::AddVouched(members) => {
-                members.iter().map(|member| &member.id).any(is_newer)
-            }
-            Command::Remove(nodes) | Command::RemoveVouched(nodes) | Command::WriteOff(nodes) => {
-                nodes.iter().any(is_newer)
-            }
-            Command::StepDown => false,
-        }
+        order.command.nodes().iter().any(is_newer)
     }
 
     /// Whether `command` has been taken on, or asks for nothing that may be done.
     pub fn heeds(&self, command: &Command) -> bool {
         let is_added = |member: &Member| self.has_heard_of(member.id) && !self.leaving.contains(&member.id);
+        let has_word = |node: NodeId| self.growth.word(node) == command.word();
+        let is_removed =
+            |&node: &NodeId| self.has_seen_off(node) || self.leaving.contains(&node) && has_word(node);
         match command {
-            Command::Add(members) => members.iter().all(is_added),
-            Command::AddVouched(members) => members.iter().all(|member| {
-                let is_joining = Member::find(&self.joining, member.id).is_some();
-                is_added(member) && (!is_joining || self.growth.vouched_for.contains(&member.id))
-            }),
-            Command::Remove(nodes) => {
-                nodes.iter().all(|node| self.has_seen_off(*node) || self.leaving.contains(node))
-                    || !self.may_remove(nodes)
+            Command::Add(members) | Command::AddVouched(members) | Command::AddVouchedBriefly(members) => {
+                members.iter().all(|member| {
+                    is_added(member)
+                        && (Member::find(&self.joining, member.id).is_none() || has_word(member.id))
+                })
             }
-            Command::RemoveVouched(nodes) => nodes.iter().all(|node| {
-                self.has_seen_off(*node)
-                    || self.leaving.contains(node) && self.growth.vouched_for.contains(node)
-            }),
+            Command::Remove(nodes) => {
+                let takes_back = nodes.iter().any(|&node| self.leaving.contains(&node) && !has_word(node));
+                nodes.iter().all(is_removed) || !takes_back && !self.may_remove(nodes)
+            }
+            Command::RemoveVouched(nodes) | Command::RemoveVouchedBriefly(nodes) => {
+                nodes.iter().all(is_removed)
+            }
             Command::WriteOff(nodes) => {
                 self.is_live() || self.members_among(nodes).all(|node| self.written_off.contains(&node))
             }
@@ -240,12 +239,25 @@ impl ClusterState {
             ClusterEntry::Informed(nodes) => {
                 nodes.iter().for_each(|node| _ = self.growth.unaware.remove(node))
             }
-            ClusterEntry::Command(Command::Add(members)) => self.add_all(members, false),
-            ClusterEntry::Command(Command::AddVouched(members)) => self.add_all(members, true),
-            ClusterEntry::Command(Command::Remove(nodes)) => self.remove(&nodes, false),
-            ClusterEntry::Command(Command::RemoveVouched(nodes)) => self.remove(&nodes, true),
-            ClusterEntry::Command(Command::WriteOff(nodes)) => self.write_off(&nodes),
-            ClusterEntry::Command(Command::StepDown) => {}
+            ClusterEntry::WordLapsed(nodes) => {
+                nodes.iter().for_each(|&node| self.growth.set_word(node, Word::NotGiven));
+                self.keep_those_that_need_the_word(&nodes);
+            }
+            ClusterEntry::Command(command) => self.apply_command(command),
+        }
+    }
+
+    fn apply_command(&mut self, command: Command) {
+        let word = command.word();
+        match command {
+            Command::Add(members) | Command::AddVouched(members) | Command::AddVouchedBriefly(members) => {
+                self.add_all(members, word)
+            }
+            Command::Remove(nodes) | Command::RemoveVouched(nodes) | Command::RemoveVouchedBriefly(nodes) => {
+                self.remove(&nodes, word)
+            }
+            Command::WriteOff(nodes) => self.write_off(&nodes),
+            Command::StepDown => {}
         }
     }
 
@@ -290,25 +302,27 @@ impl ClusterState {
         self.orders.extend(nodes.into_iter().map(|node| (node, number)));
     }
 
-    fn add_all(&mut self, members: Vec<Member>, is_vouched_for: bool) {
+    fn add_all(&mut self, members: Vec<Member>, word: Word) {
         self.note_order(members.iter().map(|member| member.id));
-        self.await_witnesses();
-        members.into_iter().for_each(|member| self.add(member, is_vouched_for));
+        // No start looks at the word, so a change of that alone needs no witnesses.
+        let is_joining = |it: &Member| Member::find(&self.joining, it.id).is_some() && !self.leaving.contains(&it.id);
+        if !members.iter().all(is_joining) {
+            self.await_witnesses();
+        }
+        members.into_iter().for_each(|member| self.add(member, word));
         self.forget_settled_orders();
     }
 
-    fn add(&mut self, member: Member, is_vouched_for: bool) {
-        if self.leaving.remove(&member.id) {
-            self.growth.vouched_for.remove(&member.id);
-        }
-        self.growth.vouched_for.extend(is_vouched_for.then_some(member.id));
+    fn add(&mut self, member: Member, word: Word) {
+        self.leaving.remove(&member.id);
+        self.growth.set_word(member.id, word);
         let stays = self.is_member(member.id) && Member::find(self.view_members(), member.id).is_some();
         if let (false, Err(at)) = (stays, self.joining.binary_search_by_key(&member.id, |m| m.id)) {
             self.joining.insert(at, member);
         }
     }
 
-    fn remove(&mut self, nodes: &[NodeId], is_vouched_for: bool) {
+    fn remove(&mut self, nodes: &[NodeId], word: Word) {
         let nodes: BTreeSet<NodeId> = nodes.iter().copied().collect();
         if self.members().iter().all(|member| nodes.contains(&member.id) || self.leaving.contains(&member.id))
         {
@@ -316,11 +330,15 @@ impl ClusterState {
         }
         self.note_order(nodes.iter().copied());
         self.await_witnesses();
-        self.growth.vouched_for.retain(|node| !nodes.contains(node) || self.leaving.contains(node));
+        let takes_back =
+            word == Word::NotGiven && !(&nodes & &self.leaving).is_disjoint(&self.growth.vouched_for);
         self.joining.retain(|member| !nodes.contains(&member.id));
         let known: Vec<NodeId> = nodes.into_iter().filter(|&node| self.expects(node)).collect();
-        self.growth.vouched_for.extend(known.iter().filter(|_| is_vouched_for));
-        self.leaving.extend(known);
+        known.iter().for_each(|&node| self.growth.set_word(node, word));
+        self.leaving.extend(&known);
+        if takes_back {
+            self.keep_those_that_need_the_word(&known);
+        }
         self.forget_settled_orders();
     }
 

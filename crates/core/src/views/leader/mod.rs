@@ -4,6 +4,7 @@
 //! It keeps nothing that matters: a new leader learns it all again from the log and from its heartbeats.
 
 mod admission;
+mod brief_word;
 mod connectivity;
 mod detector;
 mod fallback;
@@ -26,6 +27,7 @@ use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::{Incarnation, NodeId, Time, ViewId};
 use admission::install_snapshot;
+use brief_word::BriefWord;
 use detector::{FailureDetector, Peer, Standing};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -41,6 +43,7 @@ pub(super) struct Leader {
     view_changer: ViewChanger,
     recovery_point: Option<(ViewId, RecoveryPoint)>,
     orders: VecDeque<Order>,
+    word: BriefWord,
     /// Deciding takes a pass over all members, so it is done only on news, and at each heartbeat.
     news: bool,
     next_decision: Time,
@@ -75,6 +78,7 @@ impl Leader {
     ) -> Leader {
         cx.node.reached(Rare::Elected);
         let mut leader = Leader { stays_until, is_heir, times_stuck, idle_at: cx.now, ..Leader::default() };
+        leader.word = BriefWord::new(cx.node.now);
         leader.state_changed(cx, group);
         if let Some(ousted) = ousted {
             leader.link_broken(cx, group, ousted, Lane::Data);
@@ -151,9 +155,12 @@ impl Leader {
             ControlMessage::ProbeResult(nonce, reach) => {
                 self.news |= self.view_changer.connectivity.hear(from, nonce, reach)
             }
-            ControlMessage::Order(order) if self.orders.len() < ORDERS && !self.orders.contains(&order) => {
-                self.orders.push_back(order);
-                self.news = true;
+            ControlMessage::Order(order) => {
+                self.word.hear(cx.node.now, &order.command);
+                if self.orders.len() < ORDERS && !self.orders.contains(&order) {
+                    self.orders.push_back(order);
+                    self.news = true;
+                }
             }
             _ => {}
         }
@@ -330,6 +337,11 @@ impl Leader {
             return None;
         }
         let state = group.state();
+        let unconfirmed = self.word.unconfirmed(cx.node.now, &state.growth);
+        self.view_changer.awaits_word = !unconfirmed.is_empty();
+        if !unconfirmed.is_empty() && self.word.has_waited(cx.node.now) && group.is_idle() {
+            return Some(ClusterEntry::WordLapsed(unconfirmed));
+        }
         if let Some((view, recovery_point)) = self.recovery_point.take_if(|_| group.is_idle())
             && state.awaits_recovery_point(view)
         {

@@ -58,6 +58,8 @@ pub(super) struct ViewChanger {
     joiners_since: Option<Time>,
     /// Until then the membership stays as it is.
     change_paused_until: Time,
+    /// The stored word of the operator may have lapsed, so the members stay as they are.
+    pub awaits_word: bool,
     /// Whether a view has found no room to log the state in another number of shards.
     keeps_shards: bool,
 }
@@ -348,7 +350,7 @@ impl ViewChanger {
         state: &ClusterState,
         detector: &FailureDetector,
     ) -> Vec<Member> {
-        match cx.now < self.change_paused_until {
+        match cx.now < self.change_paused_until || self.awaits_word {
             true => state.members().to_vec(),
             false => wanted_members(cx.node.me, state, detector, &self.connectivity.sick),
         }

@@ -233,7 +233,60 @@ fn an_order_without_the_word_does_not_inherit_that_of_an_interrupted_one() {
     cluster.start(2);
     cluster.run_until(ms(10_000), |cluster| cluster.is_settled(&[]) && cluster.view().members.len() == 3);
     order(&mut cluster, add(3..6));
-    expect_failure(1080, "two views with one id", || put_back_a_minority(&mut cluster, old, 2, false));
+    put_back_a_minority(&mut cluster, old, 2, false);
+}
+
+/// No other order follows. The disks are copied once the command is gone, while the cluster runs or is stopped.
+#[test]
+fn joiners_that_come_late_do_not_join_on_the_word_of_an_interrupted_command() {
+    for is_stopped in [false, true] {
+        let mut cluster = founded(1, 3);
+        let command = Command::AddVouchedBriefly(members(3, 1, 1).split_off(1));
+        (1..3).for_each(|node| cluster.kill(node));
+        order(&mut cluster, command.clone());
+        match is_stopped {
+            true => cluster.restart(0, None),
+            false => cluster.run(ms(7000)),
+        }
+        (1..3).for_each(|node| cluster.start(node));
+        cluster.run(ms(20_000));
+        let growth = cluster.status(cluster.leader()).growth;
+        assert!(cluster.view().members.len() < 3 && growth.vouched_for.is_empty());
+        assert_eq!(order(&mut cluster, command), [0, 1, 2]);
+    }
+}
+
+#[test]
+fn a_removal_that_needs_the_word_ends_with_it() {
+    for is_taken_back in [false, true] {
+        let mut cluster = founded(2, 4);
+        assert_eq!(order(&mut cluster, add(2..4)).len(), 4);
+        let founders = vec![NodeId(1)];
+        cluster.kill(3);
+        cluster.run(ms(2000));
+        cluster.command(cluster.leader(), Command::RemoveVouchedBriefly(founders.clone()));
+        cluster.run(ms(2000));
+        assert_eq!(cluster.status(0).membership.leaving, founders);
+        if is_taken_back {
+            cluster.command(cluster.leader(), Command::Remove(founders.clone()));
+        }
+        cluster.run(ms(if is_taken_back { 1000 } else { 12_000 }));
+        assert_eq!(cluster.status(0).membership.leaving, []);
+        cluster.start(3);
+        cluster.settle(ms(10_000));
+        assert_eq!(cluster.view().members.len(), 4);
+        order(&mut cluster, Command::RemoveVouchedBriefly(founders.clone()));
+        assert_eq!(order(&mut cluster, Command::RemoveVouchedBriefly(founders)), [0, 2, 3]);
+    }
+}
+
+#[test]
+fn a_word_that_is_repeated_outlasts_the_leader_that_it_removes() {
+    let mut cluster = founded(3, 3);
+    let command = Command::RemoveVouchedBriefly(vec![NodeId(cluster.leader() as u16)]);
+    order(&mut cluster, command.clone());
+    assert_eq!(order(&mut cluster, command).len(), 2);
+    assert_eq!(cluster.status(cluster.leader()).growth, Default::default());
 }
 
 #[test]

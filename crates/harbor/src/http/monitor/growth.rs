@@ -16,9 +16,11 @@ pub fn refusal_to_grow(views: &ViewStatus, members: &[NodeId], joiners: &[NodeId
     let new = BTreeSet::from_iter(joiners.iter().chain(&views.membership.joining).filter(is_new).copied());
     let (members, mut next) = staying(views, members, &[]);
     next.extend(&new);
-    // Joiners may come one by one, so each needs the word.
+    // Joiners may come one by one, so each needs the word. An order without it takes it back.
     let mut growth = views.growth.clone();
-    growth.vouched_for.retain(|_| new.is_subset(&views.growth.vouched_for));
+    growth
+        .vouched_for
+        .retain(|_| new.is_subset(&views.growth.vouched_for) && !joiners.iter().any(|id| new.contains(id)));
     (!growth.allows(&members, &next)).then(|| {
         let fewest = growth.veterans.after(&members, &next).fewest();
         match members.is_subset(&next) {
@@ -37,8 +39,9 @@ pub fn refusal_to_grow(views: &ViewStatus, members: &[NodeId], joiners: &[NodeId
 /// The same for removing the `leavers`.
 pub fn refusal_to_remove(views: &ViewStatus, members: &[NodeId], leavers: &[NodeId]) -> Option<String> {
     let (members, next) = staying(views, members, leavers);
-    (leavers.iter().any(|id| members.contains(id)) && !views.growth.allows(&members, &next))
-        .then(too_few_stay)
+    let mut growth = views.growth.clone();
+    growth.vouched_for.retain(|id| !leavers.contains(id));
+    (leavers.iter().any(|id| members.contains(id)) && !growth.allows(&members, &next)).then(too_few_stay)
 }
 
 /// The members, and those of them that stay.
@@ -86,10 +89,20 @@ pub(super) fn obstacle(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Option<Probl
 pub(super) fn stored_removal(poll: &ClusterPoll) -> Option<Problem> {
     let views = poll.leaders_views().filter(|views| !views.membership.leaving.is_empty())?;
     let leaving = &views.membership.leaving;
-    let advice = match refusal_to_remove(views, &views.membership.members, leaving) {
-        Some(refusal) => format!("But {refusal}. Then give the command again, with --old-copies-destroyed."),
-        None => "That happens by itself, once enough of the others are up.".into(),
+    let (members, next) = staying(views, &views.membership.members, &[]);
+    let advice = match views.growth.allows(&members, &next) {
+        false => format!("But {}. Then give the command again, with --old-copies-destroyed.", too_few_stay()),
+        true => "That happens by itself, once enough of the others are up.".into(),
     };
     let what = format!("To be removed, and still needed: {}.", words::nodes(leaving.clone()));
     Some(Problem { what, advice: Some(advice) })
+}
+
+pub(super) fn stored_word(poll: &ClusterPoll) -> Option<Problem> {
+    let growth = &poll.leaders_views()?.growth;
+    let nodes = words::nodes(Vec::from_iter(growth.vouched_for.iter().copied()));
+    (!growth.vouched_for.is_empty()).then(|| Problem {
+        what: format!("Your word that old copies are destroyed still holds, for {nodes}."),
+        advice: Some("Make no snapshot or copy of a data directory meanwhile.".into()),
+    })
 }
