@@ -1,6 +1,6 @@
 # 1091. A salvage with one lost write brings back a sorted set's popped members
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the second fixes, by reading, at 5f60ac33. 370d2925 does not have it.
 
@@ -8,6 +8,10 @@
 
 **Cause.** Pops leave stale names. Since the fix of 1032, one such name more than the set counts makes the mending take all of them for members whose scores were lost.
 
-**A fix.** Revive a name only if the leaf for its score is missing, or older than its own. That is not exact either, and was not built. The fix of 1032 stays, since without it a salvage loses newer members.
+**Fix.** Each name is judged by itself. It is stale if a leaf whose fences cover its score lacks it, and is no older than the name's leaf, or if its entry lies on the garbage list and any leaf covers it. The core now counts a value as known up to the next gap, so a leaf is older only if a gap parts the two.
 
-**Test.** `one_stale_name_too_many_brings_back_no_other` is expected to fail.
+**Options.** A parent's count of an older leaf could vouch for it. But a lost write that moves one member in and another out keeps the count, and a member would be lost.
+
+**Test.** `one_stale_name_too_many_brings_back_no_other` in `crates/harbor/src/tree/mending.rs` failed before. The test of 1032 beside it is unchanged.
+
+**Cost.** A popped member still comes back if the leaf for its score is lost, or was last written before a gap and that of its name after it. Those remains are also what a live member leaves. The set is then named as damaged.

@@ -11,23 +11,30 @@ use super::parts::{PartId, Parts, TALLIES, TOP};
 use super::path::End;
 use super::queue::RawQueue;
 use super::root::{Holding, Root};
-use super::sorted::{BY_NAME, BY_SCORE, by_name};
+use super::sorted::{BY_NAME, BY_SCORE, by_name, by_score};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::error::Result;
 use harbor_core::salvage::Moment;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A part, and the last moment at which it is known to have been so.
+type Dated = (Moment, Node);
+
 /// What is left of all large collections.
-pub(crate) struct OldParts(BTreeMap<PartId, (Moment, Node)>);
+pub(crate) struct OldParts {
+    parts: BTreeMap<PartId, Dated>,
+    /// The leaves on the garbage list, by their collection.
+    dropped: BTreeMap<u64, Vec<Dated>>,
+}
 
 /// What is left of one.
 pub(crate) struct Remains {
     kind: Kind,
     /// A queue's are those that its tree leads to, in order. A map's include the strays, and the newest comes last.
-    leaves: Vec<(Moment, Node)>,
-    /// Whether a sorted set's name may have lost its entry by score.
-    lacks_scores: bool,
+    leaves: Vec<Dated>,
+    /// The names in a sorted set whose entries by score may have been lost.
+    unscored: BTreeSet<Vec<u8>>,
     /// Whether its tree led to a part that was not there, did not lead to one that was, or had miscounted its items.
     pub is_damaged: bool,
 }
@@ -62,7 +69,7 @@ impl Remains {
         }
         let mut map = RawMap::new(root);
         if self.kind == Kind::SortedSet {
-            let members = members(&self.leaves, self.lacks_scores).into_iter();
+            let members = members(&self.leaves, &self.unscored).into_iter();
             map.set_scores(new, &members.map(|(name, score)| (name, Some(score))).collect())?;
         } else {
             let entries = BTreeMap::from_iter(entries_of(&self.leaves));
@@ -75,10 +82,11 @@ impl Remains {
 impl OldParts {
     /// Leaves out those that the garbage list leads to.
     pub fn new(parts: impl Iterator<Item = (PartId, Moment, Bytes)>) -> OldParts {
-        let mut old = OldParts(
-            parts.filter_map(|(id, moment, bytes)| Some((id, (moment, Node::parse(bytes).ok()?)))).collect(),
-        );
-        old.take_leaves(vec![garbage::LIST]);
+        let parts = parts.filter_map(|(id, moment, bytes)| Some((id, (moment, Node::parse(bytes).ok()?))));
+        let mut old = OldParts { parts: parts.collect(), dropped: BTreeMap::new() };
+        for (id, leaf) in old.take_leaves(vec![garbage::LIST]).0 {
+            old.dropped.entry(id.collection()).or_default().push(leaf);
+        }
         old
     }
 
@@ -86,14 +94,15 @@ impl OldParts {
     pub fn take(&mut self, kind: Kind, id: u64) -> Remains {
         let counted = self.stored_len(kind, id).ok();
         let tops = if kind == Kind::List { &[End::Back as u64, TOP, End::Front as u64][..] } else { &[TOP] };
-        let stale_names = self.0.get(&PartId::top(id)).map_or(0, |(_, top)| top.header.tally);
-        let (mut leaves, oldest) = self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
+        let stale_names = self.parts.get(&PartId::top(id)).map_or(0, |(_, top)| top.header.tally);
+        let (leaves, oldest) = self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
+        let mut leaves = Vec::from_iter(leaves.into_iter().map(|(_, leaf)| leaf));
         let lacks_scores =
             kind == Kind::SortedSet && (oldest.is_none() || lone_names(&leaves) as i64 > stale_names);
         let counts_right = counted == Some(leaves.iter().map(|(_, leaf)| leaf.len()).sum());
         let sound_since = oldest.filter(|_| counts_right && !lacks_scores);
         // A leaf that is older than all of a sound tree has been freed.
-        let strays = self.0.range(PartId::new(id, TALLIES + 1)..=PartId::new(id, u64::MAX));
+        let strays = self.parts.range(PartId::new(id, TALLIES + 1)..=PartId::new(id, u64::MAX));
         let strays = strays
             .map(|(_, stray)| stray)
             .filter(|(moment, node)| node.is_leaf() && Some(*moment) >= sound_since);
@@ -102,14 +111,16 @@ impl OldParts {
             leaves.extend(strays.cloned());
             leaves.sort_by_key(|&(moment, _)| moment);
         }
-        Remains { kind, leaves, lacks_scores, is_damaged }
+        let dropped = self.dropped.remove(&id).unwrap_or_default();
+        let unscored = if lacks_scores { unscored(&leaves, &dropped) } else { BTreeSet::new() };
+        Remains { kind, leaves, unscored, is_damaged }
     }
 
     /// How many entries the collection `id` says that it has.
     fn stored_len(&self, kind: Kind, id: u64) -> Result<usize> {
         let (mut root, mut counts) = (Root::open(b"", kind, None, None)?, MemoryParts::default());
         root.set(Holding::Large(id));
-        let parts = self.0.range(PartId::new(id, TOP)..=PartId::new(id, TALLIES));
+        let parts = self.parts.range(PartId::new(id, TOP)..=PartId::new(id, TALLIES));
         counts.parts.extend(parts.map(|(&part, (_, node))| (part, node.bytes.clone())));
         if kind == Kind::List {
             RawQueue::new(root).len(&mut counts)
@@ -120,14 +131,14 @@ impl OldParts {
 
     /// Removes all below these parts, the last of them first. Returns the leaves in order, and the moment of the oldest
     /// part, unless one was missing.
-    fn take_leaves(&mut self, mut due: Vec<PartId>) -> (Vec<(Moment, Node)>, Option<Moment>) {
+    fn take_leaves(&mut self, mut due: Vec<PartId>) -> (Vec<(PartId, Dated)>, Option<Moment>) {
         let (mut leaves, mut moments) = (Vec::new(), Vec::new());
         while let Some(id) = due.pop() {
-            let part = self.0.remove(&id);
+            let part = self.parts.remove(&id);
             moments.push(part.as_ref().map(|&(moment, _)| moment));
             match part {
                 Some((_, list)) if id.lists_garbage() => due.extend(garbage::decode(&list)),
-                Some((moment, leaf)) if leaf.is_leaf() => leaves.push((moment, leaf)),
+                Some((moment, leaf)) if leaf.is_leaf() => leaves.push((id, (moment, leaf))),
                 Some((_, inner)) => {
                     let children =
                         inner.children().map(|(_, child)| PartId::new(id.collection(), child.number));
@@ -140,7 +151,7 @@ impl OldParts {
     }
 }
 
-fn entries_of(leaves: &[(Moment, Node)]) -> impl Iterator<Item = Pair<'_>> {
+fn entries_of(leaves: &[Dated]) -> impl Iterator<Item = Pair<'_>> {
     leaves.iter().flat_map(|(_, leaf)| leaf.iter())
 }
 
@@ -157,16 +168,36 @@ fn named((key, score): Pair<'_>) -> Option<(&[u8], u64)> {
 }
 
 /// How many names point to no entry by score.
-fn lone_names(leaves: &[(Moment, Node)]) -> usize {
+fn lone_names(leaves: &[Dated]) -> usize {
     let by_score = BTreeSet::from_iter(entries_of(leaves).filter_map(scored));
     entries_of(leaves).filter_map(named).filter(|member| !by_score.contains(member)).count()
 }
 
+/// The names that are not shown to be stale. One is if the leaf for its score lacks it, and is no older than its own.
+/// An older leaf will do if the entry is among the `dropped`: it could have come back only by a write that is lost.
+fn unscored(leaves: &[Dated], dropped: &[Dated]) -> BTreeSet<Vec<u8>> {
+    let [present, dropped] = [leaves, dropped].map(|it| BTreeSet::from_iter(entries_of(it).filter_map(scored)));
+    let mut lone = BTreeMap::new();
+    for (moment, leaf) in leaves {
+        for member @ (name, score) in leaf.iter().filter_map(named).filter(|it| !present.contains(it)) {
+            let since = if dropped.contains(&member) { Moment::default() } else { *moment };
+            lone.insert(by_score(score, name), (name, since));
+        }
+    }
+    for (moment, leaf) in leaves {
+        let (low, high) = leaf.fences();
+        let within = lone.range(low.to_vec()..).take_while(|(key, _)| high.is_empty() || key[..] < *high);
+        let stale = within.filter(|(key, (_, since))| moment >= since && leaf.covers(key));
+        Vec::from_iter(stale.map(|(key, _)| key.clone())).iter().for_each(|key| _ = lone.remove(key));
+    }
+    lone.into_values().map(|(name, _)| name.to_vec()).collect()
+}
+
 /// A sorted set has each twice. A name without an entry by score is stale, unless that may have been lost.
-fn members(leaves: &[(Moment, Node)], lacks_scores: bool) -> BTreeMap<&[u8], u64> {
+fn members<'a>(leaves: &'a [Dated], unscored: &BTreeSet<Vec<u8>>) -> BTreeMap<&'a [u8], u64> {
     let with_score = BTreeSet::from_iter(entries_of(leaves).filter_map(scored).map(|(name, _)| name));
     let all = entries_of(leaves).filter_map(|entry| scored(entry).or_else(|| named(entry)));
-    all.filter(|(name, _)| lacks_scores || with_score.contains(name)).collect()
+    all.filter(|(name, _)| unscored.contains(*name) || with_score.contains(name)).collect()
 }
 
 #[cfg(test)]
@@ -198,9 +229,7 @@ mod tests {
         let root = OldParts::new(dated).take(Kind::SortedSet, id).rebuild(&mut new, b"").unwrap();
         let members =
             RawMap::new(Root::open(b"", Kind::SortedSet, root, None).unwrap()).members(&mut new).unwrap();
-        harbor_known_bugs::expect_failure(1091, "are back", || {
-            assert!(members <= 1001, "popped members are back")
-        });
+        assert!(members <= 1001, "popped members are back");
     }
 
     /// Each part in turn is lost from the newer of two states, so that the older one's stands in for it, if it has one.

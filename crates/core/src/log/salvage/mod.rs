@@ -125,13 +125,17 @@ impl Wreck {
             }
         }
 
-        let (gaps, last) = (std::mem::take(&mut replayed.gaps), replayed.last);
+        let (gaps, last) = (replayed.gaps.clone(), replayed.last);
         let mut doubts = self.doubts(&chosen.point, expected, &disks, &progress);
         doubts.extend(
             disks.iter().chain(&tables).any(|it| it.is_apart || it.is_too_old).then_some(Doubt::OtherBranch),
         );
         let findings =
             Findings { members: chosen.point.members.len(), disks, tables, last_epoch: last.0, gaps, doubts };
+        // A forced start has gone over gaps that nothing shows.
+        if !findings.gaps.is_empty() && !findings.doubts.contains(&Doubt::Forced) {
+            replayed.extend_to_gaps();
+        }
         let (objects, moments) = replayed.into_objects();
         Ok(Salvaged { findings, objects, moments })
     }

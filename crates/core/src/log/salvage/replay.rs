@@ -39,6 +39,8 @@ pub(super) struct Replayed {
     /// For each history that it has drawn on, where the newest whole state of each shard begins. An object of which nothing
     /// is known from then on had been deleted.
     beginnings: Vec<Vec<Option<Moment>>>,
+    /// From here on, all that any shard lacks is among the `gaps`.
+    accounted_from: Epoch,
 }
 
 /// The start of an epoch. Later ones are greater, in whichever of a cluster's logs they lie.
@@ -152,7 +154,8 @@ impl<'a> Merger<'a> {
         }
         let beginnings = after_tables.into_iter().map(|it| it.max(base.map(|(first, _)| first)));
         let beginnings = vec![beginnings.map(|epoch| epoch.map(|it| latest.start_of(it))).collect()];
-        Replayed { gaps: self.gaps(&firsts, last, &rebuilt), last, latest, beginnings }
+        let accounted_from = firsts.iter().copied().max().unwrap_or(log_start);
+        Replayed { gaps: self.gaps(&firsts, last, &rebuilt), last, latest, beginnings, accounted_from }
     }
 
     /// Each shard needs the epochs from its own first on. A gap may be very long, so only its ends are looked at.
@@ -222,6 +225,15 @@ impl Replayed {
             self.latest.note(object, moment, value);
         }
         self.beginnings.extend(older.beginnings);
+    }
+
+    /// A value is known to have lasted until the next gap. So of two objects, one is the older only if a gap parts them.
+    pub fn extend_to_gaps(&mut self) {
+        let (from, end) = (self.latest.start_of(self.accounted_from), self.latest.start_of(self.last.next()));
+        for (moment, _) in self.latest.objects.values_mut().filter(|(moment, _)| (from..end).contains(moment)) {
+            let next = self.gaps.get(self.gaps.partition_point(|gap| gap.last < moment.epoch));
+            moment.epoch = moment.epoch.max(next.map_or(end.epoch, |gap| gap.first));
+        }
     }
 
     pub fn into_objects(self) -> (Vec<(ObjectId, Value)>, Vec<Moment>) {
