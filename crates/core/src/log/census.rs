@@ -3,13 +3,13 @@
 //! Invariant: it is a function of the table's values and of the last date that it was told, but for its notes on the latest writes.
 //! Nothing of it is stored.
 
-use crate::types::memory::{Appraisal, LONG_PAST};
+use crate::types::memory::{Appraisal, Appraiser, LONG_PAST};
 use crate::types::scan::Summary;
 use crate::types::{Epoch, ObjectId};
 use std::collections::BTreeMap;
 
 pub(super) struct Census {
-    appraise: fn(&[u8]) -> Appraisal,
+    appraiser: Appraiser,
     count: i64,
     garbage_lists: i64,
     /// Each with its bytes, and whether it has parts.
@@ -26,10 +26,10 @@ pub(super) struct Census {
 }
 
 impl Census {
-    pub fn new(appraise: fn(&[u8]) -> Appraisal) -> Census {
+    pub fn new(appraiser: Appraiser) -> Census {
         let (endings, date) = (BTreeMap::new(), i64::MIN);
         Census {
-            appraise,
+            appraiser,
             count: 0,
             garbage_lists: 0,
             endings,
@@ -43,7 +43,11 @@ impl Census {
     }
 
     pub fn appraise(&self, object: ObjectId, value: &[u8]) -> Appraisal {
-        if object.is_internal() { Appraisal::default() } else { (self.appraise)(value) }
+        let Appraiser { appraise, sift, id_keys, .. } = &self.appraiser;
+        match object.is_internal() {
+            true => Appraisal::default(),
+            false => appraise(sift(id_keys, object, value).as_deref().unwrap_or(value)),
+        }
     }
 
     pub fn add(&mut self, object: ObjectId, appraisal: Appraisal, bytes: usize) {
@@ -141,7 +145,7 @@ mod tests {
 
     #[test]
     fn a_census_always_agrees_with_a_walk_of_its_table() {
-        let (mut rng, mut table) = (fastrand::Rng::with_seed(1), ShardObjects::new(1, appraise));
+        let (mut rng, mut table) = (fastrand::Rng::with_seed(1), ShardObjects::new(1, Appraiser { appraise, ..Appraiser::default() }));
         let objects = Vec::from_iter((0..8).map(|_| ObjectId::from_hash(rng.u64(..))));
         for _ in 0..5000 {
             let (value, date) = (vec![rng.u8(..12); rng.usize(..3) * 40], rng.i64(0..10));

@@ -3,7 +3,7 @@
 use super::block::weight;
 use super::census::Census;
 use crate::table::ObjectMap;
-use crate::types::memory::Appraisal;
+use crate::types::memory::Appraiser;
 use crate::types::messages::ValueRef;
 use crate::types::{Epoch, ObjectId, Value};
 use std::ops::RangeInclusive;
@@ -50,13 +50,13 @@ pub(super) fn overlapping(shard: usize, shards: usize, others: usize) -> RangeIn
 
 impl ShardObjects {
     /// For any one of this many shards.
-    pub fn new(shards: usize, appraise: fn(&[u8]) -> Appraisal) -> ShardObjects {
+    pub fn new(shards: usize, appraiser: Appraiser) -> ShardObjects {
         ShardObjects {
             shards: shards as u64,
             parts: (0..PARTS).map(|_| ObjectMap::default()).collect(),
             len: 0,
             bytes: 0,
-            census: Census::new(appraise),
+            census: Census::new(appraiser),
         }
     }
 
@@ -198,7 +198,7 @@ mod tests {
                 (0..3000).map(|_| ObjectId(rng.u64(range.start().0..=range.end().0))).collect();
             ids.extend([range.start(), range.end()]);
             ids.sort();
-            let mut objects = ShardObjects::new(shards, |_| Appraisal::default());
+            let mut objects = ShardObjects::new(shards, Appraiser::default());
             for &id in &ids {
                 objects.write(id, StoredObject { value: b"x"[..].into(), logged: Epoch(1) });
             }

@@ -1,6 +1,6 @@
 //! What the homes know of their data, though they cannot read it, and how full they are. `journal/memory-limit.md` has the reasons.
 
-use super::ids::Value;
+use super::ids::{ObjectId, Value};
 use serde::{Deserialize, Serialize};
 
 /// An end that has come by any clock. An object that has it counts for nothing.
@@ -12,10 +12,27 @@ pub const LONG_PAST: i64 = 0;
 pub struct Appraiser {
     /// It must depend on the bytes alone.
     pub appraise: fn(&[u8]) -> Appraisal,
+    /// A value without what does not belong in that object, which is not to be appraised. `None` if all does.
+    pub sift: fn(&IdKeys, ObjectId, &[u8]) -> Option<Value>,
+    pub id_keys: IdKeys,
     /// The present, in the unit of [`Appraisal::ends`].
     pub date: fn() -> i64,
     /// A value without what ends before this date. `None` if nothing does.
     pub expire: fn(&[u8], i64) -> Option<Value>,
+}
+
+/// The secrets by which the driver gives objects their ids.
+#[derive(Clone, Copy)]
+pub struct IdKeys(pub [[u8; 16]; 2]);
+
+impl IdKeys {
+    pub const NONE: IdKeys = IdKeys([[0; 16]; 2]);
+}
+
+impl std::fmt::Debug for IdKeys {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.debug_struct("IdKeys").finish_non_exhaustive()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -35,6 +52,8 @@ impl Default for Appraiser {
     fn default() -> Appraiser {
         Appraiser {
             appraise: |_| Appraisal { count: 1, ..Appraisal::default() },
+            sift: |_, _, _| None,
+            id_keys: IdKeys::NONE,
             date: || 0,
             expire: |_, _| None,
         }

@@ -1,13 +1,25 @@
 //! What a home is told of each bucket that it holds: how many of the user's keys it has, and when it is mere waste.
 
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
-use crate::encoding::keys::{self, Key};
+use crate::encoding::keys::{self, Hasher, Key};
 use crate::error::Result;
 use crate::tree::{garbage, is_large};
-use harbor_core::Value;
-use harbor_core::memory::{Appraisal, Appraiser, LONG_PAST};
+use harbor_core::{ObjectId, Value};
+use harbor_core::memory::{Appraisal, Appraiser, IdKeys, LONG_PAST};
 
-pub const APPRAISER: Appraiser = Appraiser { appraise, date: unix_millis, expire };
+/// For a cluster that can hold no bad objects.
+pub const APPRAISER: Appraiser =
+    Appraiser { appraise, sift: |_, _, _| None, id_keys: IdKeys::NONE, date: unix_millis, expire };
+
+/// It counts only what a read would find.
+pub(crate) fn appraiser(hasher: &Hasher) -> Appraiser {
+    Appraiser { sift, id_keys: IdKeys(hasher.keys()), ..APPRAISER }
+}
+
+fn sift(keys: &IdKeys, object: ObjectId, bucket: &[u8]) -> Option<Value> {
+    let hasher = Hasher::with_keys(keys.0);
+    (!hasher.is_sound(object, bucket)).then(|| hasher.mended(object, bucket))
+}
 
 /// A home and its standby each call this twice for every write.
 fn appraise(bucket: &[u8]) -> Appraisal {

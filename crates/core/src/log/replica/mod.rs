@@ -10,7 +10,7 @@ use super::objects::{PageSize, ShardObjects, StoredObject, range_of};
 use crate::context::Context;
 use crate::table::Set;
 use crate::types::client::Objects;
-use crate::types::memory::Appraisal;
+use crate::types::memory::{Appraisal, Appraiser};
 use crate::types::messages::{CheckpointEntry, Copied, CopyRequest, ShardUpdate, Write, WriteRef};
 use crate::types::recovery_point::{History, ViewSpan, ViewTag, before};
 use crate::types::scan::Summary;
@@ -92,7 +92,7 @@ impl Replicas {
     /// Replaces the table with an empty, incomplete one.
     pub fn reset(&mut self, cx: &mut Context, shard: usize, shards: usize, log_id: ViewTag, through: Epoch) {
         let replica = Replica {
-            objects: ShardObjects::new(shards, cx.settings.appraiser.appraise),
+            objects: ShardObjects::new(shards, cx.settings.appraiser),
             log_id,
             through,
             state: ReplicaState::Copying,
@@ -328,7 +328,7 @@ impl Replica {
     /// Keeps the state as of `epoch`, unless the table is past it.
     pub fn begin_snapshot(&mut self, id: SnapshotId, epoch: Epoch, shards: usize) {
         if self.through <= epoch {
-            let before = ShardObjects::new(shards, |_| Appraisal::default());
+            let before = ShardObjects::new(shards, Appraiser { appraise: |_| Appraisal::default(), ..Appraiser::default() });
             self.snapshots.insert(id, Snapshot { epoch, before, summary: None });
         }
     }

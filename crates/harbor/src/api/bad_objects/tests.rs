@@ -167,5 +167,5 @@ fn bad_objects_are_reported_until_they_are_mended() {
 fn bad_objects_are_not_counted_as_keys() {
     let dir = tempfile::tempdir().unwrap();
     let count = spoiled(&describe(&dir)).count_keys().unwrap();
-    harbor_known_bugs::expect_failure(1308, "it counts", || assert!(count <= 3, "it counts {count} keys"));
+    assert_eq!(count, 3);
 }
