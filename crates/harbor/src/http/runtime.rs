@@ -8,11 +8,16 @@ use std::net::{Shutdown, TcpListener};
 use std::time::Duration;
 use tokio::runtime::Runtime;
 
+/// Calls to the node that may run at once. Each has a thread.
+const CALLS: usize = 24;
+/// So many of them may be calls that wait for the cluster. The other threads are left for health checks and reports.
+pub(crate) const LONG_CALLS: usize = 16;
+
 /// A runtime for an [`Endpoint`](crate::http::server::Endpoint) or a [`Client`](crate::http::Client). It keeps no thread of its own.
 pub fn runtime() -> std::io::Result<Runtime> {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .max_blocking_threads(16)
+        .max_blocking_threads(CALLS)
         .thread_keep_alive(Duration::from_secs(3))
         .thread_name("admin-call")
         .build()

@@ -11,7 +11,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 #[test]
-fn health_is_answered_while_sixteen_steps_of_a_restore_wait_for_a_majority() {
+fn health_is_answered_while_many_steps_of_a_restore_wait_for_a_majority() {
     /// The first step of any restore: it asks for the last order.
     const STEP: &[u8] = &[0, 3];
     let cluster = Cluster::up("--nodes 3");
@@ -25,8 +25,8 @@ fn health_is_answered_while_sixteen_steps_of_a_restore_wait_for_a_majority() {
         stream.write_all(b"GET /health HTTP/1.0\r\n\r\n")?;
         stream.read_exact(&mut [0])
     };
-    let (_, answer) = runtime().unwrap().block_on(join(join_all((0..16).map(step)), probe));
-    expect_failure(885, "no answer", || answer.expect("no answer"));
+    let (_, answer) = runtime().unwrap().block_on(join(join_all((0..32).map(step)), probe));
+    answer.expect("no answer");
 }
 
 #[test]

@@ -11,6 +11,7 @@ use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Channel};
 use std::path::Path;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 pub enum SaveProgress<'a> {
@@ -82,26 +83,32 @@ async fn from_node<T>(node: NodeId, answer: impl Future<Output = Result<T>>) -> 
 }
 
 /// The node's end of [`save`]. It goes at the reader's pace, and lets the snapshot go if the reader leaves.
-pub(crate) fn stream(harbor: Harbor) -> Channel<Bytes> {
-    stream_from(move |sink| harbor.admin().write_backup(sink))
+pub(crate) fn stream(harbor: Harbor, permit: OwnedSemaphorePermit) -> Channel<Bytes, Error> {
+    stream_from(move |sink| { let _permit = permit; harbor.admin().write_backup(sink) })
 }
 
 /// The node's end of [`save_tables`].
-pub(crate) fn stream_tables(harbor: Harbor) -> Channel<Bytes> {
-    stream_from(move |sink| tables::write(&harbor, sink).map(drop))
+pub(crate) fn stream_tables(harbor: Harbor, permit: OwnedSemaphorePermit) -> Channel<Bytes, Error> {
+    stream_from(move |sink| { let _permit = permit; tables::write(&harbor, sink).map(drop) })
 }
 
 type Sink<'a> = &'a mut dyn FnMut(Vec<u8>) -> crate::Result<()>;
 
-fn stream_from(write: impl FnOnce(Sink) -> crate::Result<()> + Send + 'static) -> Channel<Bytes> {
+/// The body ends in good order only if the reader has been sent all that was written, which tells of any failure.
+fn stream_from(write: impl FnOnce(Sink) -> crate::Result<()> + Send + 'static) -> Channel<Bytes, Error> {
     let (mut sender, body) = Channel::new(2);
     let runtime = tokio::runtime::Handle::current();
+    let left = || Error::BackupInterrupted("the reader has left".into());
     tokio::task::spawn_blocking(move || {
-        write(&mut |bytes| {
-            let sent =
-                runtime.block_on(async { timeout(TIMEOUT, sender.send_data(bytes.into())).await.ok()?.ok() });
-            sent.ok_or_else(|| Error::BackupInterrupted("the reader has left".into()))
-        })
+        let mut is_cut_short = false;
+        let written = write(&mut |bytes| {
+            let send = async { timeout(TIMEOUT, sender.send_data(bytes.into())).await.ok()?.ok() };
+            is_cut_short |= runtime.block_on(send).is_none();
+            if is_cut_short { Err(left()) } else { Ok(()) }
+        });
+        if is_cut_short || matches!(written, Err(Error::BackupInterrupted(_))) {
+            sender.abort(left());
+        }
     });
     body
 }
@@ -119,8 +126,6 @@ mod tests {
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let body = runtime.block_on(async { stream_from(give_up).collect().await });
-        harbor_known_bugs::expect_failure(1311, "as if whole", || {
-            assert!(body.is_err(), "it ends as if whole")
-        });
+        assert!(body.is_err(), "it ends as if whole");
     }
 }

@@ -35,6 +35,8 @@ pub struct Endpoint {
     hooks: BTreeMap<&'static str, Hook>,
     /// Held by the one request that may be searching for the names of objects.
     searching: Arc<tokio::sync::Mutex<()>>,
+    /// Each call that may wait for the cluster holds a permit.
+    long_calls: Arc<tokio::sync::Semaphore>,
 }
 
 /// Answers `POST /api/test/NAME`. It may block.
@@ -58,7 +60,8 @@ impl Endpoint {
         let tls = crate::tls::acceptor(harbor.config(), harbor.id())?.map(TlsAcceptor::from);
         let build = concat!(env!("CARGO_PKG_VERSION"), " embedded");
         let (hooks, searching) = Default::default();
-        Ok(Endpoint { sampler: Sampler::new(config_file), tls, hooks, searching, build, harbor })
+        let long_calls = Arc::new(tokio::sync::Semaphore::new(super::runtime::LONG_CALLS));
+        Ok(Endpoint { sampler: Sampler::new(config_file), tls, hooks, searching, long_calls, build, harbor })
     }
 
     /// Names the program that runs the node, for `harbor status`.

@@ -18,8 +18,8 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use parking_lot::Mutex;
 use serde::Serialize;
-use std::convert::Infallible;
 use std::time::{Duration, Instant};
+use tokio::sync::OwnedSemaphorePermit;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
 /// A large request gets so much longer to arrive.
@@ -27,7 +27,7 @@ const TIME_PER_BYTE: Duration = Duration::from_micros(100);
 const TEXT: &str = "text/plain; charset=utf-8";
 const BINARY: &str = "application/octet-stream";
 
-type Response = hyper::Response<BoxBody<Bytes, Infallible>>;
+type Response = hyper::Response<BoxBody<Bytes, crate::Error>>;
 
 impl Endpoint {
     pub(super) async fn answer(&self, request: Request<Incoming>, auth: &Mutex<AuthState>) -> Response {
@@ -138,13 +138,13 @@ impl Endpoint {
             }
             "/api/mend" => {
                 let cursor = serde_json::from_slice(&body)?;
-                json(&with_node(&self.harbor, move |harbor| harbor.mend_page(cursor)).await??)
+                json(&self.long_call(move |harbor| harbor.mend_page(cursor)).await??)
             }
-            "/api/backup" => Ok(respond(BINARY, backup::stream(self.harbor.clone()).boxed())),
-            "/api/tables" => Ok(respond(BINARY, backup::stream_tables(self.harbor.clone()).boxed())),
+            "/api/backup" => Ok(respond(BINARY, backup::stream(self.harbor.clone(), self.permit().await?).boxed())),
+            "/api/tables" => Ok(respond(BINARY, backup::stream_tables(self.harbor.clone(), self.permit().await?).boxed())),
             "/api/restore" => Ok(reply(
                 BINARY,
-                with_node(&self.harbor, move |harbor| backup::take_step(harbor, &body)).await??,
+                self.long_call(move |harbor| backup::take_step(harbor, &body)).await??,
             )),
             _ => Ok(not_found()),
         }
@@ -157,6 +157,20 @@ impl Endpoint {
         let body = read(request.into_body()).await?;
         let answer = tokio::task::spawn_blocking(move || hook(&body)).await?;
         Ok(reply(BINARY, answer.map_err(|problem| anyhow!(problem))?))
+    }
+
+    async fn permit(&self) -> Result<OwnedSemaphorePermit> {
+        Ok(self.long_calls.clone().acquire_owned().await?)
+    }
+
+    /// For a call that may wait for the cluster. It keeps its permit for as long as its thread, even if the caller leaves.
+    async fn long_call<T: Send + 'static>(&self, call: impl FnOnce(&Harbor) -> T + Send + 'static) -> Result<T> {
+        let permit = self.permit().await?;
+        with_node(&self.harbor, move |harbor| {
+            let _permit = permit;
+            call(harbor)
+        })
+        .await
     }
 
     /// For a call that looks for names. Several at once would leave the node no time, and health checks no thread.
@@ -209,10 +223,10 @@ fn plain(status: StatusCode, line: &str) -> Response {
 }
 
 fn reply(content_type: &'static str, body: impl Into<Bytes>) -> Response {
-    respond(content_type, Full::new(body.into()).boxed())
+    respond(content_type, Full::new(body.into()).map_err(|never| match never {}).boxed())
 }
 
-fn respond(content_type: &'static str, body: BoxBody<Bytes, Infallible>) -> Response {
+fn respond(content_type: &'static str, body: BoxBody<Bytes, crate::Error>) -> Response {
     let mut response = Response::new(body);
     response.headers_mut().insert(FORMAT_HEADER, Format::NEWEST.0.into());
     for (name, value) in [
