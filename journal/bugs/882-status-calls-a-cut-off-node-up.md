@@ -1,6 +1,6 @@
 # 882. `status` calls a cut-off node up, and allows one failure too many
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of changes of membership.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `list_nodes` in `crates/harbor/src/http/monitor/poll.rs` infers from the few reports that too few nodes run for any to serve. `State::of` then excuses the node, whatever the leader says of it.
 
-**Proposed fix.** Put the leader's word first, and count the members that it hears as running.
+**Fix.** A member with no port counts as running if the leader calls it sound. So too few seem to run only if the leader agrees, or if those that were asked are silent.
 
-**Test.** `status_calls_a_cut_off_node_down_though_most_members_have_no_port` in `crates/cli/tests/operate/open_bugs/members.rs` is expected to fail.
+**Test.** `status_calls_a_cut_off_node_down_though_most_members_have_no_port` in `crates/cli/tests/operate/open_bugs/members.rs` failed before.

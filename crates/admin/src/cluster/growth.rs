@@ -7,6 +7,7 @@ use crate::words;
 use anyhow::{Result, bail, ensure};
 use harbor::NodeId;
 use harbor::internal::Command;
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -106,6 +107,37 @@ impl Cluster {
         Ok(())
     }
 
+    /// Gives an order to add until it is `done`. It fails if a member that has yet to store it stays down.
+    fn repeat_while_all_are_up(
+        &self,
+        command: &Command,
+        how: Addition,
+        done: impl Fn(&ClusterPoll, &ClusterStatus) -> bool,
+    ) -> Result<ClusterPoll> {
+        let awaited = |poll: &ClusterPoll, status: &ClusterStatus| {
+            let views = poll.leaders_views().filter(|views| !views.membership.joining.is_empty())?;
+            let stays = |id: &NodeId| Some(*id) != how.replaces && !views.membership.leaving.contains(id);
+            let unaware = views.growth.unaware.iter().copied().filter(stays);
+            let down = Vec::from_iter(unaware.filter(|&id| is_member(status, id) && is_down(status, id)));
+            Some(down).filter(|down| !down.is_empty())
+        };
+        let since = Cell::new(None::<Instant>);
+        let poll = self.repeat_until(command, |poll, status| {
+            since.set(awaited(poll, status).map(|_| since.get().unwrap_or_else(Instant::now)));
+            done(poll, status) || since.get().is_some_and(|since| since.elapsed() >= PATIENCE)
+        })?;
+        let status = poll.status(self.config());
+        match awaited(&poll, &status).filter(|_| !done(&poll, &status)) {
+            Some(down) => bail!(
+                "not added yet: every member must store the order, and not all are up. Bring back or remove {}, and then \
+                 run the command again.\n{}",
+                words::nodes(down),
+                status.diagnosis
+            ),
+            None => Ok(poll),
+        }
+    }
+
     fn admit_together(&mut self, joiners: &[NodeId], how: Addition) -> Result<()> {
         let listed =
             self.joiners().filter(|node| joiners.contains(&node.id)).map(|node| node.member()).collect();
@@ -115,7 +147,7 @@ impl Cluster {
             joiners.iter().all(|&id| is_member(status, id) && has_joined(poll, id) || is_removed(poll, id))
         };
         if let Some(old) = how.replaces {
-            let poll = self.repeat_until(&command, |poll, status| {
+            let poll = self.repeat_while_all_are_up(&command, how, |poll, status| {
                 is_done(poll, status) || is_in_the_way(poll, status, old, joiners)
             })?;
             if !is_done(&poll, &poll.status(self.config())) {
@@ -123,7 +155,7 @@ impl Cluster {
             }
         }
         let poll =
-            self.repeat_until(&command, |poll, status| is_done(poll, status) && is_at_rest(poll, status))?;
+            self.repeat_while_all_are_up(&command, how, |poll, status| is_done(poll, status) && is_at_rest(poll, status))?;
         let (removed, added): (Vec<NodeId>, Vec<NodeId>) =
             joiners.iter().partition(|&&id| is_removed(&poll, id));
         // Another command may have listed more joiners meanwhile.

@@ -186,6 +186,8 @@ pub struct ViewStatus {
     pub down: Vec<NodeId>,
     /// Those that have said that they count toward the majority. Only the leader knows.
     pub sound: Vec<NodeId>,
+    /// Those two lists, as a follower has lately had them from its leader.
+    pub hearsay: Option<Roster>,
     /// A write to this node's disk has been out for seconds.
     pub disk_hangs: bool,
     /// It is about to stop.
@@ -199,4 +201,11 @@ pub struct ViewStatus {
     pub census: Vec<NodeId>,
     /// Why this node has no live view.
     pub trouble: Option<Trouble>,
+}
+
+/// See [`ViewStatus::down`] and [`ViewStatus::sound`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roster {
+    pub down: Vec<NodeId>,
+    pub sound: Vec<NodeId>,
 }

@@ -32,6 +32,7 @@ mod context;
 mod control;
 mod crash_loops;
 mod follower;
+mod hearsay;
 mod joining;
 mod leader;
 mod loading;
@@ -375,6 +376,7 @@ impl Views {
             leader: self.control.leader(self.me, now),
             down: self.control.down(),
             sound: self.control.sound(),
+            hearsay: self.control.hearsay(self.me, now),
             disk_hangs: self.control.disk_hangs(),
             retiring: self.control.joining.retiring,
             membership: self.control.joining.settled.membership(self.control.state(), live && is_spread),

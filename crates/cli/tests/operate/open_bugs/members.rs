@@ -29,7 +29,7 @@ fn status_sees_that_a_bare_majority_serves_under_a_leader_with_no_port() {
     eventually(|| cluster.redis::<()>(leader, "SET berth:1 Aurora"));
     hide_ports(&cluster, |node| node == leader);
     let is_seen = happens_within(3, || attempt(&cluster, "status").1.starts_with("Serving"));
-    expect_failure(881, "it commits", || assert!(is_seen, "it commits: {}", attempt(&cluster, "status").1));
+    assert!(is_seen, "it commits: {}", attempt(&cluster, "status").1);
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn status_calls_a_cut_off_node_down_though_most_members_have_no_port() {
     eventually(|| expect(is_down(), || cluster.states()));
     hide_ports(&cluster, |node| ![leader, cut_off].contains(&node));
     let is_down = happens_within(3, is_down);
-    expect_failure(882, "is cut off", || assert!(is_down, "node {cut_off} is cut off: {}", cluster.states()));
+    assert!(is_down, "node {cut_off} is cut off: {}", cluster.states());
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn an_add_that_begins_just_after_a_cut_is_refused() {
     let mut add = Process(add.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
     // It gives a member ten seconds to come back.
     let has_ended = add.ends_within(15);
-    expect_failure(883, "it still waits", || assert!(has_ended, "it still waits"));
+    assert!(has_ended, "it still waits");
 }
 
 #[test]

@@ -139,6 +139,16 @@ pub(crate) struct Heartbeat {
     pub sent_us: u64,
     /// The same by its driver's clock, which goes on while it is stalled.
     pub outside_us: u64,
+    /// Only in the rounds that go to everybody.
+    pub unsound: Option<Arc<Unsound>>,
+}
+
+/// Those whom the leader does not count on. Followers pass this on to observers, and do not act on it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Unsound {
+    pub down: BTreeSet<NodeId>,
+    /// The others that have not said that they count toward the majority.
+    pub behind: BTreeSet<NodeId>,
 }
 
 /// "I am still here", for when the link between the two is stalled. The follower sends it back the same way.

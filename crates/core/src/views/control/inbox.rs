@@ -8,6 +8,7 @@ use crate::types::messages::{
 use crate::types::{Incarnation, NodeId, Time};
 use crate::views::consensus::RaftStore;
 use crate::views::context::ControlContext;
+use crate::views::hearsay::Hearsay;
 use crate::views::lookout;
 use crate::views::stranded;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ impl Control {
             {
                 self.remember(&heartbeat.leader);
                 self.absences.hear_heartbeat(cx.node.now, sender, Time(heartbeat.outside_us));
+                self.hearsay = Hearsay::of(cx, &heartbeat, self.state()).or(self.hearsay.take());
                 let at = heartbeat.at;
                 self.joining.hear_heartbeat(cx, &mut self.follower, heartbeat);
                 if self.joining.has_joined() && self.joining.log().end() >= at {

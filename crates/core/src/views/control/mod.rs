@@ -16,6 +16,8 @@ use super::prober::Prober;
 use super::requests::LeaderRequests;
 use super::stranded::Stranded;
 use crate::table::Map;
+use super::hearsay::Hearsay;
+use crate::types::inspect::Roster;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Condition, RaftLog};
 use crate::types::packet::Lane;
@@ -58,6 +60,7 @@ pub(super) struct Control {
     pub has_working_majority: bool,
     /// Until then the leader's word holds, that too few members work.
     too_few_work_until: Time,
+    hearsay: Option<Hearsay>,
     pub loading: Loading,
     pub missed_by: Vec<NodeId>,
     pub absences: Absences,
@@ -88,6 +91,7 @@ impl Control {
             self_check: SelfCheck::default(),
             has_working_majority: false,
             too_few_work_until: Time(0),
+            hearsay: None,
             loading: Loading::default(),
             missed_by: Vec::new(),
             absences: Absences::default(),
@@ -120,6 +124,10 @@ impl Control {
 
     pub fn down(&self) -> Vec<NodeId> {
         self.leader.as_ref().map_or(Vec::new(), |(_, leader)| leader.down())
+    }
+
+    pub fn hearsay(&self, me: NodeId, now: Time) -> Option<Roster> {
+        self.hearsay.as_ref()?.roster(self.leader(me, now)?, now)
     }
 
     pub fn disk_hangs(&self) -> bool {

@@ -11,11 +11,12 @@
 //! Disks are compared too. While most are slow, a new view would take long and mend nothing, so only a disk that hangs
 //! for twice the limit is given up.
 
+use super::heartbeat::{send_heartbeat, unsound};
 use super::lag::{Lag, SUSPICION};
 use crate::types::Rare;
 use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
-    ClusterState, Condition, ControlMessage, Heartbeat, IndirectHeartbeat, Load, SuccessionRank, VoterId,
+    ClusterState, Condition, ControlMessage, IndirectHeartbeat, Load, SuccessionRank, VoterId,
 };
 use crate::types::packet::Lane;
 use crate::types::{Incarnation, NodeId, Time};
@@ -51,9 +52,9 @@ pub(super) struct Peer {
     pub requested_after: Generation,
     pub answered: Option<Time>,
     /// The first question since its last answer, by whatever way.
-    asked: Option<Time>,
+    pub asked: Option<Time>,
     /// The first since its last answer over its own link.
-    link_asked: Option<Time>,
+    pub link_asked: Option<Time>,
     /// A link to it has broken since its last answer.
     hinted: bool,
     breaks: Breaks,
@@ -390,12 +391,16 @@ impl FailureDetector {
         }
         self.next_fast_heartbeat =
             cx.now + if self.peers.len() > 1 { cx.timeouts.fast_heartbeat } else { cx.timeouts.calm };
-        let everybody = cx.now >= self.next_slow_heartbeat;
-        if everybody {
+        if cx.now >= self.next_slow_heartbeat {
             self.next_slow_heartbeat = cx.now + cx.timeouts.slow_heartbeat;
             self.rank(cx.node.me, group.state());
+            let unsound = unsound(&self.peers);
+            for (&node, peer) in &mut self.peers {
+                send_heartbeat(cx, group, node, peer, unsound.clone());
+            }
+        } else {
+            self.heartbeat(cx, group, |_, peer| peer.rank.is_watched && !peer.is_down());
         }
-        self.heartbeat(cx, group, |_, peer| everybody || peer.rank.is_watched && !peer.is_down());
         true
     }
 
@@ -437,7 +442,7 @@ impl FailureDetector {
 
     pub fn heartbeat_one(&mut self, cx: &mut ControlContext, group: &Group, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            send_heartbeat(cx, group, node, peer);
+            send_heartbeat(cx, group, node, peer, None);
         }
     }
 
@@ -448,7 +453,7 @@ impl FailureDetector {
         chosen: impl Fn(NodeId, &Peer) -> bool,
     ) {
         for (&node, peer) in self.peers.iter_mut().filter(|(node, peer)| chosen(**node, peer)) {
-            send_heartbeat(cx, group, node, peer);
+            send_heartbeat(cx, group, node, peer, None);
         }
     }
 }
@@ -462,29 +467,6 @@ fn lower_median(mut spans: Vec<Duration>) -> Duration {
 
 fn holds_role(state: &ClusterState, node: NodeId) -> bool {
     state.placement().is_some_and(|placement| placement.holders.contains_key(&node))
-}
-
-fn send_heartbeat(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &mut Peer) {
-    if node == cx.node.me {
-        return;
-    }
-    peer.asked.get_or_insert(cx.now);
-    peer.link_asked.get_or_insert(cx.now);
-    let state = group.state();
-    let to = state.voter_config.voter_id_of(node);
-    let heartbeat = Heartbeat {
-        leader: state.address(cx.node.me).cloned().unwrap_or_else(|| cx.me()),
-        from: group.voter_id(),
-        to,
-        generation: state.generations.newest(node),
-        lineage: state.lineage.clone(),
-        at: group.at(),
-        commit: to.map_or(0, |voter_id| group.commit_for(voter_id)),
-        rank: peer.rank,
-        sent_us: cx.now.0,
-        outside_us: cx.node.now.0,
-    };
-    cx.send(node, ControlMessage::Heartbeat(heartbeat));
 }
 
 /// A sort key that puts the middle of `0..count` first, then the quarters, and so on, with 0 last.

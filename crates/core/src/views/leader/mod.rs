@@ -8,6 +8,7 @@ mod brief_word;
 mod connectivity;
 mod detector;
 mod fallback;
+mod heartbeat;
 mod holders;
 mod lag;
 mod majority;

@@ -61,12 +61,6 @@ fn too_few_stay() -> String {
     )
 }
 
-impl ClusterPoll {
-    pub fn leaders_views(&self) -> Option<&ViewStatus> {
-        Some(&self.reports.get(&self.leader()?)?.status.views)
-    }
-}
-
 pub(super) fn obstacle(poll: &ClusterPoll, nodes: &[NodeStatus]) -> Option<Problem> {
     let views = poll.leaders_views().filter(|views| !views.membership.joining.is_empty())?;
     let members = nodes.iter().filter(|node| node.member);

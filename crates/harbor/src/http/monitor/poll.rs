@@ -5,6 +5,7 @@ use crate::http::Client;
 use crate::internal::View;
 use crate::{Config, Format, NodeId};
 use futures_util::future::select_ok;
+use harbor_core::inspect::ViewStatus;
 use harbor_core::views::Member;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,8 @@ pub struct ClusterPoll {
     pub reports: BTreeMap<NodeId, NodeReport>,
     /// Why the others did not.
     pub silent: BTreeMap<NodeId, String>,
+    /// Those that have a port, and so could have answered.
+    pub asked: BTreeSet<NodeId>,
     /// The newest that any node has entered, unless the cluster seems to have grown since.
     pub view: Option<View>,
 }
@@ -79,7 +82,8 @@ impl ClusterPoll {
 
     pub(super) async fn take_with_history(client: &Client, seconds: u64) -> ClusterPoll {
         let (start, path) = (Instant::now(), format!("/api/node?seconds={seconds}"));
-        let mut poll = ClusterPoll { reports: BTreeMap::new(), silent: BTreeMap::new(), view: None };
+        let asked = client.config().nodes.iter().filter(|node| node.metrics.is_some()).map(|node| node.id).collect();
+        let mut poll = ClusterPoll { reports: BTreeMap::new(), silent: BTreeMap::new(), asked, view: None };
         for (node, answer) in client.get_each(client.nodes(), &path, REPORT_DEADLINE).await {
             match answer {
                 Ok(report) => drop(poll.reports.insert(node, report)),
@@ -152,6 +156,15 @@ impl ClusterPoll {
         followers.into_iter().max_by_key(|&(_, count)| count).map(|(leader, _)| leader)
     }
 
+    /// The leader's own, or if it has no port, those of a follower that has lately heard it. For a leader that was
+    /// asked and is silent, nobody speaks.
+    pub fn leaders_views(&self) -> Option<&ViewStatus> {
+        let leader = self.leader().filter(|leader| self.reports.contains_key(leader) || !self.asked.contains(leader))?;
+        let mut followers = self.in_newest_view().map(|report| &report.status.views);
+        let own = self.reports.get(&leader).map(|report| &report.status.views);
+        own.or_else(|| followers.find(|views| views.leader == Some(leader) && views.hearsay.is_some()))
+    }
+
     pub(super) fn in_newest_view(&self) -> impl Iterator<Item = &NodeReport> {
         let newest = self.reports.values().map(|report| report.status.views.view).max();
         self.reports.values().filter(move |report| Some(report.status.views.view) == newest)
@@ -181,11 +194,14 @@ impl ClusterPoll {
                 listed.map(|node| node.member()).collect()
             }
         };
-        let leader = self.leader().and_then(|leader| self.reports.get(&leader));
-        let unheard = leader.map(|leader| BTreeSet::from_iter(&leader.status.views.down));
-        let sound = BTreeSet::from_iter(leader.iter().flat_map(|leader| &leader.status.views.sound));
-        let too_few = 2 * members.iter().filter(|member| self.reports.contains_key(&member.id)).count()
-            <= members.len();
+        let roster = self.leaders_views().map(|views| match &views.hearsay {
+            Some(roster) => (&roster.down, &roster.sound),
+            None => (&views.down, &views.sound),
+        });
+        let unheard = roster.map(|(down, _)| BTreeSet::from_iter(down));
+        let sound = BTreeSet::from_iter(roster.into_iter().flat_map(|(_, sound)| sound));
+        let runs = |id: &NodeId| self.reports.contains_key(id) || !self.asked.contains(id) && sound.contains(id);
+        let too_few = 2 * members.iter().filter(|member| runs(&member.id)).count() <= members.len();
 
         let files: BTreeMap<NodeId, _> = config.nodes.iter().map(|node| (node.id, node)).collect();
         let joining = config.nodes.iter().filter(|node| node.joiner && self.reports.contains_key(&node.id));
