@@ -154,8 +154,9 @@ impl Cluster {
                 self.end_membership(&[old], how.old_copies_destroyed)?;
             }
         }
-        let poll =
-            self.repeat_while_all_are_up(&command, how, |poll, status| is_done(poll, status) && is_at_rest(poll, status))?;
+        let poll = self.repeat_while_all_are_up(&command, how, |poll, status| {
+            is_done(poll, status) && is_at_rest(poll, status)
+        })?;
         let (removed, added): (Vec<NodeId>, Vec<NodeId>) =
             joiners.iter().partition(|&&id| is_removed(&poll, id));
         // Another command may have listed more joiners meanwhile.

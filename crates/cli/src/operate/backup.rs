@@ -73,7 +73,7 @@ fn abort(dir: &Dir) -> Result<()> {
     if cluster.block_on(backup::abort_restore(cluster.client()))? {
         println!(
             "Aborted. Clients now see what was written, which may be only part of the backup, mixed with any older keys. \
-             FLUSHALL deletes the keys. The backup's tokens stay used until their time is up, though their writes may be missing."
+             FLUSHALL deletes the keys. Until their time is up, the backup's tokens get an error if their writes may be missing."
         );
     } else {
         println!("No restore is unfinished.");

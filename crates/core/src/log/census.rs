@@ -145,7 +145,10 @@ mod tests {
 
     #[test]
     fn a_census_always_agrees_with_a_walk_of_its_table() {
-        let (mut rng, mut table) = (fastrand::Rng::with_seed(1), ShardObjects::new(1, Appraiser { appraise, ..Appraiser::default() }));
+        let (mut rng, mut table) = (
+            fastrand::Rng::with_seed(1),
+            ShardObjects::new(1, Appraiser { appraise, ..Appraiser::default() }),
+        );
         let objects = Vec::from_iter((0..8).map(|_| ObjectId::from_hash(rng.u64(..))));
         for _ in 0..5000 {
             let (value, date) = (vec![rng.u8(..12); rng.usize(..3) * 40], rng.i64(0..10));

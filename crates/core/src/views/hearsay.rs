@@ -27,7 +27,8 @@ impl Hearsay {
     /// `None` if it is old, or from another leader.
     pub fn roster(&self, leader: NodeId, now: Time) -> Option<Roster> {
         let Unsound { down, behind } = &*self.unsound;
-        let sound = self.members.iter().copied().filter(|node| !down.contains(node) && !behind.contains(node));
+        let sound =
+            self.members.iter().copied().filter(|node| !down.contains(node) && !behind.contains(node));
         (leader == self.leader && now < self.until)
             .then(|| Roster { down: down.iter().copied().collect(), sound: sound.collect() })
     }

@@ -80,7 +80,8 @@ impl Harbor {
     fn launch(config: Config, id: NodeId, directory: Directory) -> Result<Harbor> {
         let mut settings = config.settings_for(id)?;
         settings.founder &= directory.is_founder();
-        settings.appraiser = crate::body::appraisal::appraiser(&crate::encoding::keys::Hasher::new(&config.secret));
+        settings.appraiser =
+            crate::body::appraisal::appraiser(&crate::encoding::keys::Hasher::new(&config.secret));
         settings.guest_writes = super::own_keys::guest_writes(&config.secret);
         let node = Arc::new(LocalNode::new(
             runtime::start(config, settings, Footing::Member(Arc::new(directory)))?,

@@ -9,8 +9,10 @@ use harbor_core::line::WriteCheck;
 pub(super) const TALLY: Key = Key { name: b"sightings", hidden: true };
 /// The id of the backup that restores have written from, in whole or in part. It is empty if there were several.
 pub(crate) const RESTORED: Key = Key { name: b"restored backup", hidden: true };
+/// The ids of the backups from whose states the cluster has gone on, with no restore of another since.
+pub(crate) const TAKEN: Key = Key { name: b"backups taken", hidden: true };
 /// No backup has these, and no guest may write them.
-pub(crate) const OWN_KEYS: [Key; 4] = [MARKER, RESTORED, LAST_ORDER, TALLY];
+pub(crate) const OWN_KEYS: [Key; 5] = [MARKER, RESTORED, TAKEN, LAST_ORDER, TALLY];
 
 pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {
     let hasher = Hasher::new(secret);

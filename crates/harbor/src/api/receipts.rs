@@ -7,6 +7,11 @@
 //! A list that overflows *spills* its largest results. Each goes to a hidden object that is named by its token's digest,
 //! and ends with the same stamp. The sweeper frees either only when the token has had its time.
 
+mod restoring;
+
+pub use restoring::WITHHELD;
+pub(crate) use restoring::{Restoring, withheld};
+
 use super::stamp::{Stamp, Stamper};
 use crate::body::Tx;
 use crate::encoding::age::Age;
@@ -19,10 +24,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 const LISTS: u32 = 1 << 22;
-/// Only forged lists hold more receipts, and those might not fit in one object.
-const MOST_MERGED: usize = 1024;
-/// Stands for a result that is not known. Neither a typed value nor a reply of Redis can be read from it.
-const UNREADABLE: [u8; 1] = [u8::MAX];
 
 #[derive(Serialize, Deserialize)]
 struct Receipt {
@@ -93,7 +94,13 @@ impl ReceiptList {
         if let Some((receipt, _)) = receipts.extract_if(.., |(receipt, _)| receipt.digest == digest).next()
             && let Some(result) = receipt.result(tx)?
         {
-            return Ok(result);
+            return match result {
+                (Kind::Typed, bytes) if bytes.starts_with(WITHHELD) => Err(Error::Backup(
+                    "this token comes from a restore that was not finished, so its writes may be missing"
+                        .into(),
+                )),
+                result => Ok(result),
+            };
         }
         let (kind, result) = body(tx)?;
         receipts
@@ -188,61 +195,6 @@ pub(crate) fn holds_receipts(key: Key) -> bool {
 /// Whether it is the key of a spilled result, or of a receipt of Redis.
 fn is_of_one_token(key: Key) -> bool {
     if key.hidden { key.name.len() == SHA256_OUTPUT_LEN } else { key.name.starts_with(REDIS_RECEIPTS) }
-}
-
-/// Writes an entry of a backup. A list of receipts is added to the one that is stored, whose tokens the backup may lack.
-/// Of two uses of one token the later stays. If their stamps do not tell which that is, it is stamped as `restored`,
-/// and keeps a result only if both have the same.
-pub(crate) fn write_keeping_receipts(
-    tx: &mut Tx,
-    key: Key,
-    envelope: Envelope,
-    value: &[u8],
-    restored: Stamp,
-) -> Result<()> {
-    if let Some(list) = ReceiptList::at(key)
-        && let Some((_, stored)) = tx.read(key, Mode::Write)?
-        && let (Ok(mut receipts), Ok(saved)) = (list.decode(&stored), list.decode(value))
-        && receipts.len() + saved.len() <= MOST_MERGED
-    {
-        for (saved, at) in saved {
-            let Some((kept, stamp)) = receipts.iter_mut().find(|(kept, _)| kept.digest == saved.digest)
-            else {
-                receipts.push((saved, at));
-                continue;
-            };
-            match stamp.is_before(at) {
-                Some(true) => (*kept, *stamp) = (saved, at),
-                Some(false) => {}
-                None if (kept.kind, &kept.result) == (saved.kind, &saved.result) => *stamp = restored,
-                None => (kept.kind, kept.result, *stamp) = (Kind::Typed, UNREADABLE.into(), restored),
-            }
-            kept.expires = Age::NEW;
-        }
-        return list.write_or_spill(tx, &mut receipts);
-    }
-    if is_of_one_token(key)
-        && let Some((kept_envelope, kept)) = tx.read(key, Mode::Write)?
-        && let (Some((kept, kept_at)), Some((saved, at))) =
-            (split(kept_envelope, &kept), split(envelope, value))
-    {
-        let (kind, result) = match kept_at.is_before(at) {
-            Some(true) => return tx.write(key, Some((envelope, value))),
-            Some(false) => return Ok(()),
-            None if (kept_envelope.kind, kept) == (envelope.kind, saved) => (envelope.kind, saved),
-            None => (Kind::Typed, &UNREADABLE[..]),
-        };
-        return tx.write(key, Some((Envelope::of(kind), &[result, &restored.to_bytes()].concat())));
-    }
-    tx.write(key, Some((envelope, value)))
-}
-
-/// The result and the stamp under the key of one token. A receipt that expires is from an older format.
-fn split(envelope: Envelope, value: &[u8]) -> Option<(&[u8], Stamp)> {
-    match envelope.unix_expiry() {
-        Some(expires) => Some((value, Stamp::unstamped(expires))),
-        None => value.split_last_chunk().map(|(result, stamp)| (result, Stamp::from_bytes(*stamp))),
-    }
 }
 
 #[cfg(test)]
@@ -347,6 +299,17 @@ pub(super) mod tests {
             let at = |clock: u128, millis: u128| Stamp::from_bytes((clock << 64 | millis).to_le_bytes());
             store(at(7, 2), 2);
             harbor.admin().save_backup(&file).unwrap();
+            store(at(8, 1), 4);
+            for _ in 0..2 {
+                assert_eq!(
+                    restored(),
+                    ([Some(4), Some(0)], vec![at(8, 1); 2]),
+                    "it has gone on from the backup"
+                );
+            }
+            // Another backup may bring earlier uses.
+            let another = harbor.admin().restore(1);
+            another.begin().and_then(|()| another.finish()).unwrap();
             store(at(7, 3), 3);
             assert_eq!(restored(), ([Some(3), Some(0)], vec![at(7, 3); 2]));
             store(at(7, 1), 1);

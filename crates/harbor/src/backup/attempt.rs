@@ -9,9 +9,10 @@
 use super::file::Contents;
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
+use super::taken;
 use crate::api::ageing::undated;
-use crate::api::own_keys::{OWN_KEYS, RESTORED};
-use crate::api::receipts::{holds_receipts, write_keeping_receipts};
+use crate::api::own_keys::{OWN_KEYS, RESTORED, TAKEN};
+use crate::api::receipts::{Restoring, holds_receipts};
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::scan::Listing;
 use crate::api::stamp::Stamp;
@@ -110,10 +111,16 @@ pub(crate) fn abort(harbor: &Harbor, order: RestoreOrder) -> Result<bool> {
     Ok(met_a_restore)
 }
 
-/// Takes out the roots of large collections. They are to be written after all else, so that however the restore ends,
+/// Takes out the roots of large collections. They are to be written after all other keys, so that however the restore ends,
 /// no root lacks a part.
 pub(crate) fn take_roots(entries: &mut Vec<Entry>) -> Vec<Entry> {
     entries.extract_if(.., |entry| id_of(entry.envelope.kind, &entry.value).is_some()).collect()
+}
+
+/// Takes out the receipts. They are to be written [withheld](crate::api::receipts::withheld) before all else, and as they
+/// are after the roots.
+pub(crate) fn take_receipts(entries: &mut Vec<Entry>) -> Vec<Entry> {
+    entries.extract_if(.., |entry| holds_receipts(entry.as_key())).collect()
 }
 
 impl Attempt {
@@ -181,16 +188,21 @@ impl Attempt {
         let written = in_batches(&entries, |batch| {
             let mut transaction = Marker::transaction(harbor, Mode::Read);
             batch.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
+            let has_receipts = batch.iter().any(|entry| holds_receipts(entry.as_key()));
+            if has_receipts {
+                transaction.declare(TAKEN, Mode::Read);
+            }
             transaction.run(move |tx| {
-                Marker::loading(tx, salt)?;
-                batch.iter().map(|entry| self.write_entry(tx, entry)).collect()
+                let backup = Marker::loading(tx, salt)?.backup;
+                let is_of_this_cluster = has_receipts && taken::is_listed(tx, backup)?;
+                batch.iter().map(|entry| self.write_entry(tx, entry, is_of_this_cluster)).collect()
             })
         });
         written.map(drop)
     }
 
     /// An entry that has expired replaces no key that outlasts it, and nor does a script.
-    fn write_entry(self, tx: &mut Tx, entry: &Entry) -> Result<()> {
+    fn write_entry(self, tx: &mut Tx, entry: &Entry, is_of_this_cluster: bool) -> Result<()> {
         // A backup of format 29 may have marks.
         let key = entry.as_key();
         let (envelope, ref value) = undated(key, Envelope { mark: None, ..entry.envelope }, &entry.value);
@@ -207,7 +219,7 @@ impl Attempt {
         {
             return Ok(());
         }
-        write_keeping_receipts(tx, key, envelope, value, Stamp::of_restore(self.0))
+        Restoring { stamp: Stamp::of_restore(self.0), is_of_this_cluster }.write(tx, key, envelope, value)
     }
 
     /// A large collection's parts become garbage. So the marker keeps the verdict, or a repeat of this step on a slower
@@ -323,7 +335,7 @@ mod tests {
             let root = root.clone();
             let written = Marker::transaction(&node, Mode::Read).run(move |tx| {
                 tx.simulate(move || now, fastrand::Rng::new());
-                attempt.write_entry(tx, &root)
+                attempt.write_entry(tx, &root, false)
             });
             written.unwrap();
         }

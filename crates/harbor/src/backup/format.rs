@@ -32,6 +32,22 @@ pub(super) enum Frame {
 pub(super) struct Encoder {
     /// `None` before the first frame.
     checksum: Option<u32>,
+    pub fingerprint: Fingerprint,
+}
+
+/// Of all of a file so far. The checksum would not do: a value that ends with its own leaves that unchanged.
+pub(super) struct Fingerprint(digest::Context);
+
+impl Default for Fingerprint {
+    fn default() -> Fingerprint {
+        Fingerprint(digest::Context::new(&digest::SHA256))
+    }
+}
+
+impl Fingerprint {
+    pub fn get(&self) -> u64 {
+        u64::from_le_bytes(*self.0.clone().finish().as_ref().first_chunk().expect("8 of 32"))
+    }
 }
 
 impl Encoder {
@@ -40,7 +56,11 @@ impl Encoder {
         let payload = postcard::to_stdvec(frame).expect("frames can always be encoded");
         let line = if self.checksum.is_none() { format!("{MAGIC}{format}\n") } else { String::new() };
         let checksum = *self.checksum.insert(run_on(self.checksum.unwrap_or(format.0), &payload));
-        [line.as_bytes(), &(payload.len() as u32).to_le_bytes(), &checksum.to_le_bytes(), &payload].concat()
+        let bytes =
+            [line.as_bytes(), &(payload.len() as u32).to_le_bytes(), &checksum.to_le_bytes(), &payload]
+                .concat();
+        self.fingerprint.0.update(&bytes);
+        bytes
     }
 }
 
@@ -49,7 +69,7 @@ pub(super) struct Decoder<R> {
     source: R,
     checksum: u32,
     offset: u64,
-    digest: digest::Context,
+    pub fingerprint: Fingerprint,
 }
 
 impl<R: Read> Decoder<R> {
@@ -59,7 +79,7 @@ impl<R: Read> Decoder<R> {
             source,
             checksum: 0,
             offset: 0,
-            digest: digest::Context::new(&digest::SHA256),
+            fingerprint: Fingerprint::default(),
         };
         let line = Vec::from_iter(
             (0..MAGIC.len() + 10).map_while(|_| decoder.take(1).ok()?.pop().filter(|&byte| byte != b'\n')),
@@ -91,11 +111,6 @@ impl<R: Read> Decoder<R> {
         }
     }
 
-    /// Of all that has been read. The checksum would not do: a value that ends with its own leaves that unchanged.
-    pub fn fingerprint(&self) -> u64 {
-        u64::from_le_bytes(*self.digest.clone().finish().as_ref().first_chunk().expect("8 of 32"))
-    }
-
     fn take_number(&mut self) -> Result<u32> {
         Ok(u32::from_le_bytes(self.take(4)?.try_into().expect("four bytes were taken")))
     }
@@ -107,7 +122,7 @@ impl<R: Read> Decoder<R> {
         if bytes.len() < length as usize {
             return Err(unusable(format!("it is cut short, at byte {}", self.offset)));
         }
-        self.digest.update(&bytes);
+        self.fingerprint.0.update(&bytes);
         Ok(bytes)
     }
 }

@@ -29,11 +29,12 @@ pub(crate) mod restore;
 pub(crate) mod salvage;
 pub(crate) mod save;
 pub(crate) mod tables;
+mod taken;
 
 pub use attempt::Obstacle;
 pub use draft::Draft;
+pub(crate) use file::{CheckedFile, check_rereadable};
 pub use file::{Contents, Reader, verify};
-pub(crate) use file::{check_rereadable, read_backup};
 pub use harbor_core::salvage::{Doubt, Findings, Gap, SourcePosition};
 pub use restore::Restore;
 pub use salvage::Salvage;

@@ -34,7 +34,11 @@ impl RestoreOrder {
 
     /// The id of the last order that the cluster has taken.
     pub fn last(harbor: &Harbor) -> Result<u64> {
-        Marker::transaction(harbor, Mode::Read).run(|tx| Ok(read_last(tx, Mode::Read)?.0))
+        Marker::transaction(harbor, Mode::Read).run(RestoreOrder::last_in)
+    }
+
+    pub(super) fn last_in(tx: &mut Tx) -> Result<u64> {
+        Ok(read_last(tx, Mode::Read)?.0)
     }
 
     /// Makes this the last order. It fails if another has come between.

@@ -1,8 +1,9 @@
 //! Loading a backup through one node.
 
-use super::attempt::{self, Attempt, Obstacle, take_roots};
-use super::file::{Contents, check_rereadable, read_backup, verify};
+use super::attempt::{self, Attempt, Obstacle, take_receipts, take_roots};
+use super::file::{CheckedFile, Contents, check_rereadable, verify};
 use super::order::RestoreOrder;
+use crate::api::receipts::withheld;
 use crate::api::{Entry, Harbor};
 use crate::error::{Error, Result};
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ pub struct Restore<'a> {
     attempt: Mutex<Option<Attempt>>,
     /// The roots of large collections, which wait for the end.
     roots: Mutex<Vec<Entry>>,
+    /// So do the results of tokens.
+    receipts: Mutex<Vec<Entry>>,
 }
 
 pub(crate) fn restore_file(harbor: &Harbor, file: &Path, overwrite: bool) -> Result<Contents> {
@@ -47,7 +50,7 @@ pub(crate) fn restore_file(harbor: &Harbor, file: &Path, overwrite: bool) -> Res
 
 impl<'a> Restore<'a> {
     pub(crate) fn new(harbor: &'a Harbor, id: u64) -> Restore<'a> {
-        Restore { harbor, id, attempt: Mutex::default(), roots: Mutex::default() }
+        Restore { harbor, id, attempt: Mutex::default(), roots: Mutex::default(), receipts: Mutex::default() }
     }
 
     /// What stands in the way of a backup. With `overwrite`, data that the cluster already holds does not.
@@ -73,15 +76,21 @@ impl<'a> Restore<'a> {
 
     /// [Writes](Restore::write) all of a file, whose [id](Contents::id) must be that of this restore.
     pub fn load(&self, file: impl AsRef<Path>) -> Result<()> {
-        read_backup(file.as_ref(), self.id)?.try_for_each(|entries| self.write(entries?))
+        let backup = CheckedFile::new(file.as_ref(), self.id)?;
+        backup.receipts()?.try_for_each(|receipts| self.write(receipts?))?;
+        backup.all_but_receipts()?.try_for_each(|entries| self.write(entries?))
     }
 
     /// Writes in as few transactions as their limits allow, even past `memory_limit_mb`. It fails once the restore
     /// is over, so that a late repeat cannot undo a client's write.
+    ///
+    /// Unlike [`Restore::load`], it cannot put all tokens first. So an abort may leave a write whose token was yet to come.
     pub fn write(&self, mut entries: Vec<Entry>) -> Result<()> {
-        let roots = take_roots(&mut entries);
+        let (receipts, roots) = (take_receipts(&mut entries), take_roots(&mut entries));
+        self.attempt()?.write(self.harbor, receipts.iter().map(withheld).collect())?;
         self.attempt()?.write(self.harbor, entries)?;
         self.roots.lock().extend(roots);
+        self.receipts.lock().extend(receipts);
         Ok(())
     }
 
@@ -90,6 +99,7 @@ impl<'a> Restore<'a> {
     pub fn finish(&self) -> Result<()> {
         let attempt = self.attempt()?;
         attempt.write(self.harbor, self.roots.lock().clone())?;
+        attempt.write(self.harbor, self.receipts.lock().clone())?;
         attempt.finish(self.harbor, false)
     }
 

@@ -3,6 +3,7 @@
 use super::draft::Draft;
 use super::file::Contents;
 use super::format::{Encoder, Frame};
+use super::taken::Taking;
 use crate::api::{Entry, Harbor};
 use crate::error::{Error, Result};
 use std::path::Path;
@@ -26,13 +27,17 @@ pub(crate) fn save(harbor: &Harbor, file: &Path) -> Result<Contents> {
 }
 
 pub(crate) fn write(harbor: &Harbor, sink: impl FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
-    encode(harbor.admin().backup(), sink)
+    let taking = Taking::begin(harbor);
+    let id = encode(harbor.admin().backup(), sink)?;
+    taking.into_iter().for_each(|taking| taking.end(harbor, id));
+    Ok(())
 }
 
+/// Returns the [id](Contents::id).
 pub(super) fn encode(
     pages: impl Iterator<Item = Result<impl IntoIterator<Item = Entry>>>,
     mut sink: impl FnMut(Vec<u8>) -> Result<()>,
-) -> Result<()> {
+) -> Result<u64> {
     let mut encoder = Encoder::default();
     let mut send = |frame| sink(encoder.encode(&frame));
     let (mut entries, mut bytes) = (Vec::new(), 0);
@@ -49,7 +54,8 @@ pub(super) fn encode(
     if !entries.is_empty() {
         send(Frame::Entries(entries))?;
     }
-    send(Frame::End)
+    send(Frame::End)?;
+    Ok(encoder.fingerprint.get())
 }
 
 /// Divides entries as a file does.

@@ -4,8 +4,8 @@ use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{self, Hasher, Key};
 use crate::error::Result;
 use crate::tree::{garbage, is_large};
-use harbor_core::{ObjectId, Value};
 use harbor_core::memory::{Appraisal, Appraiser, IdKeys, LONG_PAST};
+use harbor_core::{ObjectId, Value};
 
 /// For a cluster that can hold no bad objects.
 pub const APPRAISER: Appraiser =

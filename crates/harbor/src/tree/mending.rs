@@ -176,7 +176,8 @@ fn lone_names(leaves: &[Dated]) -> usize {
 /// The names that are not shown to be stale. One is if the leaf for its score lacks it, and is no older than its own.
 /// An older leaf will do if the entry is among the `dropped`: it could have come back only by a write that is lost.
 fn unscored(leaves: &[Dated], dropped: &[Dated]) -> BTreeSet<Vec<u8>> {
-    let [present, dropped] = [leaves, dropped].map(|it| BTreeSet::from_iter(entries_of(it).filter_map(scored)));
+    let [present, dropped] =
+        [leaves, dropped].map(|it| BTreeSet::from_iter(entries_of(it).filter_map(scored)));
     let mut lone = BTreeMap::new();
     for (moment, leaf) in leaves {
         for member @ (name, score) in leaf.iter().filter_map(named).filter(|it| !present.contains(it)) {

@@ -387,5 +387,5 @@ fn a_token_that_is_acknowledged_after_an_aborted_restore_has_its_write() {
     restore.begin().and_then(|()| restore.write(receipts)).unwrap();
     new.admin().abort_restore().unwrap();
     let is_lost = pay(new).is_ok() && read(new, "balance").is_none();
-    harbor_known_bugs::expect_failure(1309, "is lost", || assert!(!is_lost, "the payment is lost"));
+    assert!(!is_lost, "the payment is lost");
 }

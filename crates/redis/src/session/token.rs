@@ -6,7 +6,7 @@
 use crate::error::Outcome;
 use crate::keyspace::{Keyspace, check_size};
 use crate::resp::Reply;
-use harbor::internal::{REDIS_RECEIPTS, Stamper};
+use harbor::internal::{REDIS_RECEIPTS, Stamper, WITHHELD};
 
 const MOST_NAME_BYTES: usize = 256;
 /// Begins a receipt that is split, as no reply does. So many bytes of the reply follow, and the second object has the rest.
@@ -27,7 +27,14 @@ impl Token {
 
     /// The reply that it has been used for, if any.
     pub fn reply(&self, keyspace: &mut Keyspace) -> Outcome<Option<Reply>> {
-        let reply = self.load(keyspace)?.map(|receipt| postcard::from_bytes(&receipt)).transpose();
+        let receipt = self.load(keyspace)?;
+        if receipt.as_ref().is_some_and(|receipt| receipt.starts_with(WITHHELD)) {
+            return Err(
+                "ERR this token comes from a restore that was not finished, so its writes may be missing"
+                    .into(),
+            );
+        }
+        let reply = receipt.map(|receipt| postcard::from_bytes(&receipt)).transpose();
         Ok(reply.map_err(|_| "ERR this token was used, but its receipt is unreadable")?)
     }
 

@@ -289,6 +289,34 @@ fn a_restore_gives_no_reply_of_a_token_that_may_be_the_earlier_one() {
 }
 
 #[test]
+fn a_restore_keeps_the_reply_of_a_token_that_was_used_again_at_another_node() {
+    let (cluster, dir) = (Cluster::start(2), tempfile::tempdir().unwrap());
+    let (harbor, file) = (&cluster.nodes[0], dir.path().join("backup"));
+    cluster.client(0).converse("ONCE nightly INCRBY fees 1 -> :1");
+    harbor.admin().save_backup(&file).unwrap();
+    // As the sweeper does, once its time is up.
+    harbor
+        .atomically(|tx| tx.set_stored([harbor::internal::REDIS_RECEIPTS, b"nightly"].concat(), None))
+        .unwrap();
+    cluster.client(1).converse("ONCE nightly INCRBY fees 2 -> :3");
+    harbor.admin().restore_backup(&file, true).unwrap();
+    cluster.client(0).converse("ONCE nightly INCRBY fees 5 -> :3");
+}
+
+#[test]
+fn a_token_of_an_aborted_restore_is_neither_acknowledged_nor_applied() {
+    let (old, new) = (Cluster::start(1), Cluster::start(1));
+    old.client(0).converse("ONCE invoice INCR fees -> :1");
+    let restore = new.nodes[0].admin().restore(1);
+    restore.begin().and_then(|()| restore.write(entries(old.nodes[0].admin().backup()))).unwrap();
+    new.nodes[0].admin().abort_restore().unwrap();
+    new.client(0).converse(
+        "ONCE invoice INCR fees -> -ERR this token comes from a restore that was not finished, so its writes may be missing
+         GET fees -> \"1\"",
+    );
+}
+
+#[test]
 fn a_restore_shortens_no_script_s_life() {
     let cluster = Cluster::start(1);
     let (harbor, mut client) = (&cluster.nodes[0], cluster.client(0));

@@ -328,7 +328,10 @@ impl Replica {
     /// Keeps the state as of `epoch`, unless the table is past it.
     pub fn begin_snapshot(&mut self, id: SnapshotId, epoch: Epoch, shards: usize) {
         if self.through <= epoch {
-            let before = ShardObjects::new(shards, Appraiser { appraise: |_| Appraisal::default(), ..Appraiser::default() });
+            let before = ShardObjects::new(
+                shards,
+                Appraiser { appraise: |_| Appraisal::default(), ..Appraiser::default() },
+            );
             self.snapshots.insert(id, Snapshot { epoch, before, summary: None });
         }
     }

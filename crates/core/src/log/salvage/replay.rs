@@ -230,7 +230,8 @@ impl Replayed {
     /// A value is known to have lasted until the next gap. So of two objects, one is the older only if a gap parts them.
     pub fn extend_to_gaps(&mut self) {
         let (from, end) = (self.latest.start_of(self.accounted_from), self.latest.start_of(self.last.next()));
-        for (moment, _) in self.latest.objects.values_mut().filter(|(moment, _)| (from..end).contains(moment)) {
+        for (moment, _) in self.latest.objects.values_mut().filter(|(moment, _)| (from..end).contains(moment))
+        {
             let next = self.gaps.get(self.gaps.partition_point(|gap| gap.last < moment.epoch));
             moment.epoch = moment.epoch.max(next.map_or(end.epoch, |gap| gap.first));
         }

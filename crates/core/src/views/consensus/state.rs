@@ -305,7 +305,8 @@ impl ClusterState {
     fn add_all(&mut self, members: Vec<Member>, word: Word) {
         self.note_order(members.iter().map(|member| member.id));
         // No start looks at the word, so a change of that alone needs no witnesses.
-        let is_joining = |it: &Member| Member::find(&self.joining, it.id).is_some() && !self.leaving.contains(&it.id);
+        let is_joining =
+            |it: &Member| Member::find(&self.joining, it.id).is_some() && !self.leaving.contains(&it.id);
         if !members.iter().all(is_joining) {
             self.await_witnesses();
         }

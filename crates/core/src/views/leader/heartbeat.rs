@@ -8,7 +8,13 @@ use crate::views::context::ControlContext;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub(super) fn send_heartbeat(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &mut Peer, unsound: Option<Arc<Unsound>>) {
+pub(super) fn send_heartbeat(
+    cx: &mut ControlContext,
+    group: &Group,
+    node: NodeId,
+    peer: &mut Peer,
+    unsound: Option<Arc<Unsound>>,
+) {
     if node == cx.node.me {
         return;
     }

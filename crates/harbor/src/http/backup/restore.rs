@@ -1,10 +1,11 @@
 //! Restoring a backup: the command's end, and the node's. The cluster itself keeps clients out meanwhile.
 
 use super::{RETRY_PAUSE, TIMEOUT};
+use crate::api::receipts::withheld;
 use crate::backup::attempt::{self, Attempt, take_roots};
 use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
-use crate::backup::{Contents, Obstacle, check_rereadable, read_backup};
+use crate::backup::{CheckedFile, Contents, Obstacle, check_rereadable};
 use crate::http::Client;
 use crate::{Entry, Error, Harbor, NodeId};
 use anyhow::{Context, Result, bail};
@@ -133,14 +134,17 @@ async fn write_all(
         let (bytes, take, progress) = (entries.iter().map(Entry::size).sum(), &take, &progress);
         (bytes, async move { take(RestoreStep::WriteIn(attempt, entries)).await.map(|()| progress(bytes)) })
     };
-    let mut roots = Vec::new();
-    let writes = read_backup(file, id)?.map(|entries| {
+    let (backup, mut roots) = (CheckedFile::new(file, id)?, Vec::new());
+    run_paced(backup.receipts()?.map(|receipts| Ok(write(receipts?.iter().map(withheld).collect()))), PACE)
+        .await?;
+    let writes = backup.all_but_receipts()?.map(|entries| {
         let mut entries = entries?;
         roots.extend(take_roots(&mut entries));
         Ok(write(entries))
     });
     run_paced(writes, PACE).await?;
-    run_paced(frames(roots).map(|entries| Ok(write(entries))), PACE).await
+    run_paced(frames(roots).map(|entries| Ok(write(entries))), PACE).await?;
+    run_paced(backup.receipts()?.map(|receipts| Ok(write(receipts?))), PACE).await
 }
 
 /// Each write comes with its size. One always runs, and more while their bytes are no more than were written in the last `pace`.
@@ -303,6 +307,47 @@ mod tests {
             let is_unfinished = node.admin().unfinished_restore().unwrap().is_some();
             assert_eq!(advice, if is_unfinished { UNFINISHED } else { MAY_HAVE_ENDED });
             assert_ne!(is_unfinished, loses_the_last_answer);
+        }
+    }
+
+    #[test]
+    fn wherever_a_restore_is_aborted_an_acknowledged_token_has_been_applied_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let (old, file) = (Harbor::open(dir.path().join("old")).unwrap(), dir.path().join("backup"));
+        let account = |n: u32| crate::Object::<u32>::new(format!("account {n}"));
+        let pay_all = |node: &Harbor| {
+            let pay = |n| {
+                node.transaction().token(format!("invoice {n}")).run_async(move |tx| {
+                    let paid = tx.get_for_update(&account(n))?.unwrap_or(0);
+                    tx.set(&account(n), &(paid + 1))
+                })
+            };
+            Vec::from_iter(
+                (0..).zip(Vec::from_iter((0..700).map(pay))).filter_map(|(n, it)| it.wait().ok().map(|()| n)),
+            )
+        };
+        assert_eq!(pay_all(&old).len(), 700);
+        let id = old.admin().save_backup(&file).unwrap().id;
+        for steps in 0.. {
+            let (node, left) =
+                (&Harbor::open(dir.path().join(steps.to_string())).unwrap(), &Cell::new(steps));
+            let take_step = async |step| {
+                anyhow::ensure!(left.replace(left.get() - 1) > 0, "interrupted");
+                take(node, &encode(id, step));
+                Ok(())
+            };
+            let loading = load_by(take_step, &file, id, begun(node, &request(node, begin)), drop);
+            if crate::http::runtime().unwrap().block_on(loading).is_ok() {
+                return assert_eq!(pay_all(node).len(), 700);
+            }
+            node.admin().abort_restore().unwrap();
+            let acknowledged: Vec<u32> = pay_all(node);
+            let read = move |tx: &mut crate::Tx| acknowledged.iter().map(|&n| tx.get(&account(n))).collect();
+            let all = node.transaction().reads((0..700).map(|n| format!("account {n}")));
+            let paid: Vec<_> = all.run(read).unwrap();
+            assert!(paid.iter().all(|&paid| paid == Some(1)), "after {steps} steps: {paid:?}");
+            node.admin().restore_backup(&file, true).unwrap();
+            assert_eq!(pay_all(node).len(), 700, "a whole restore gives the results");
         }
     }
 

@@ -84,12 +84,18 @@ async fn from_node<T>(node: NodeId, answer: impl Future<Output = Result<T>>) -> 
 
 /// The node's end of [`save`]. It goes at the reader's pace, and lets the snapshot go if the reader leaves.
 pub(crate) fn stream(harbor: Harbor, permit: OwnedSemaphorePermit) -> Channel<Bytes, Error> {
-    stream_from(move |sink| { let _permit = permit; harbor.admin().write_backup(sink) })
+    stream_from(move |sink| {
+        let _permit = permit;
+        harbor.admin().write_backup(sink)
+    })
 }
 
 /// The node's end of [`save_tables`].
 pub(crate) fn stream_tables(harbor: Harbor, permit: OwnedSemaphorePermit) -> Channel<Bytes, Error> {
-    stream_from(move |sink| { let _permit = permit; tables::write(&harbor, sink).map(drop) })
+    stream_from(move |sink| {
+        let _permit = permit;
+        tables::write(&harbor, sink).map(drop)
+    })
 }
 
 type Sink<'a> = &'a mut dyn FnMut(Vec<u8>) -> crate::Result<()>;

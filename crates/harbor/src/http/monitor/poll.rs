@@ -82,7 +82,8 @@ impl ClusterPoll {
 
     pub(super) async fn take_with_history(client: &Client, seconds: u64) -> ClusterPoll {
         let (start, path) = (Instant::now(), format!("/api/node?seconds={seconds}"));
-        let asked = client.config().nodes.iter().filter(|node| node.metrics.is_some()).map(|node| node.id).collect();
+        let asked =
+            client.config().nodes.iter().filter(|node| node.metrics.is_some()).map(|node| node.id).collect();
         let mut poll = ClusterPoll { reports: BTreeMap::new(), silent: BTreeMap::new(), asked, view: None };
         for (node, answer) in client.get_each(client.nodes(), &path, REPORT_DEADLINE).await {
             match answer {
@@ -159,7 +160,9 @@ impl ClusterPoll {
     /// The leader's own, or if it has no port, those of a follower that has lately heard it. For a leader that was
     /// asked and is silent, nobody speaks.
     pub fn leaders_views(&self) -> Option<&ViewStatus> {
-        let leader = self.leader().filter(|leader| self.reports.contains_key(leader) || !self.asked.contains(leader))?;
+        let leader = self
+            .leader()
+            .filter(|leader| self.reports.contains_key(leader) || !self.asked.contains(leader))?;
         let mut followers = self.in_newest_view().map(|report| &report.status.views);
         let own = self.reports.get(&leader).map(|report| &report.status.views);
         own.or_else(|| followers.find(|views| views.leader == Some(leader) && views.hearsay.is_some()))
@@ -200,7 +203,8 @@ impl ClusterPoll {
         });
         let unheard = roster.map(|(down, _)| BTreeSet::from_iter(down));
         let sound = BTreeSet::from_iter(roster.into_iter().flat_map(|(_, sound)| sound));
-        let runs = |id: &NodeId| self.reports.contains_key(id) || !self.asked.contains(id) && sound.contains(id);
+        let runs =
+            |id: &NodeId| self.reports.contains_key(id) || !self.asked.contains(id) && sound.contains(id);
         let too_few = 2 * members.iter().filter(|member| runs(&member.id)).count() <= members.len();
 
         let files: BTreeMap<NodeId, _> = config.nodes.iter().map(|node| (node.id, node)).collect();

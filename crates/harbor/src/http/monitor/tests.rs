@@ -50,7 +50,12 @@ fn diagnose(nodes: &[Node], is_led: bool) -> Diagnosis {
 fn diagnose_after(nodes: &[Node], is_led: bool, adjust: impl Fn(&mut Status)) -> Diagnosis {
     let down = ids(nodes, &[Stopped, Paused, CutOff, DiskHangs]);
     let can_spare = 2 * (down.len() + ids(nodes, &[Emptied]).len()) < nodes.len();
-    let mut poll = ClusterPoll { reports: BTreeMap::new(), silent: BTreeMap::new(), asked: ids(nodes, &NODES).into_iter().collect(), view: None };
+    let mut poll = ClusterPoll {
+        reports: BTreeMap::new(),
+        silent: BTreeMap::new(),
+        asked: ids(nodes, &NODES).into_iter().collect(),
+        view: None,
+    };
     for (id, &node) in (0..).map(NodeId).zip(nodes) {
         let is_led = is_led && node != CutOff;
         let trouble = match node {

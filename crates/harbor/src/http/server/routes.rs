@@ -140,12 +140,15 @@ impl Endpoint {
                 let cursor = serde_json::from_slice(&body)?;
                 json(&self.long_call(move |harbor| harbor.mend_page(cursor)).await??)
             }
-            "/api/backup" => Ok(respond(BINARY, backup::stream(self.harbor.clone(), self.permit().await?).boxed())),
-            "/api/tables" => Ok(respond(BINARY, backup::stream_tables(self.harbor.clone(), self.permit().await?).boxed())),
-            "/api/restore" => Ok(reply(
-                BINARY,
-                self.long_call(move |harbor| backup::take_step(harbor, &body)).await??,
-            )),
+            "/api/backup" => {
+                Ok(respond(BINARY, backup::stream(self.harbor.clone(), self.permit().await?).boxed()))
+            }
+            "/api/tables" => {
+                Ok(respond(BINARY, backup::stream_tables(self.harbor.clone(), self.permit().await?).boxed()))
+            }
+            "/api/restore" => {
+                Ok(reply(BINARY, self.long_call(move |harbor| backup::take_step(harbor, &body)).await??))
+            }
             _ => Ok(not_found()),
         }
     }
@@ -164,7 +167,10 @@ impl Endpoint {
     }
 
     /// For a call that may wait for the cluster. It keeps its permit for as long as its thread, even if the caller leaves.
-    async fn long_call<T: Send + 'static>(&self, call: impl FnOnce(&Harbor) -> T + Send + 'static) -> Result<T> {
+    async fn long_call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Harbor) -> T + Send + 'static,
+    ) -> Result<T> {
         let permit = self.permit().await?;
         with_node(&self.harbor, move |harbor| {
             let _permit = permit;
