@@ -1,6 +1,6 @@
 # 1081. An upgraded cluster keeps a dead member that the bound would let go
 
-**Status:** open
+**Status:** limit
 
 **Found by.** A tester of changes of members, on real processes at 3a34da86. It came with db2eca2d.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Format 29 kept no earlier memberships, so `reckon_veterans` makes two safe estimates, and keeps the one that is better at the upgrade. Here that is all six with three to spare, which counts any leaver as a founder. The other, the founders with one to spare, would refuse too: it ignores that the stored `fewest` is 3 and that nobody was removed.
 
-**Proposed fix.** Keep both estimates, and narrow the second by the stored number where that is safe. The model of growth must check this first. It was not tried.
+**What was mended.** Both estimates are kept, and the better one counts at each change. So a cluster that grew from three to five may now lose both newcomers. `status` names a member that the bound keeps from eviction, and says why.
 
-**Test.** `an_upgraded_cluster_may_remove_a_newcomer_while_all_its_founders_stay` in `crates/core/src/views/tests/growth.rs` is expected to fail. It applies the upgrade's estimate to a grown cluster's log. It does not cover eviction or `status`.
+**Why the rest cannot be.** Take two clusters that grew from three to six. In one the newcomers came together. In the other node 5 came first, and those four can start with three disks. Without node 5, two founders are a minority of five, and their old copies and the removed node would start a second cluster. So that removal must be refused. Format 29 stores `fewest` = 3 for both, and keeps only the last change and eight entries. The orders' numbers do not tell either, since joiners need not come in their order, and a later order renumbers them. So any upgrade that lets the first cluster do it lets the second. The proposed narrowing would have lost data there. [The manual](../../docs/limits.md#growth-before-an-upgrade) states the limit.
+
+**Test.** `an_upgraded_cluster_of_six_keeps_a_newcomer_that_may_have_come_first` in `crates/core/src/views/tests/growth.rs` has both histories. It replaces a test that demanded the removal. `an_upgraded_cluster_of_five_may_remove_its_newcomers` needs both estimates.

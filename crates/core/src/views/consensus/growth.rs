@@ -70,15 +70,14 @@ impl ClusterState {
     }
 
     /// Older formats kept no earlier memberships. But each needed the `fewest`, of whom at worst all the removed have gone.
-    /// And a member that no order has ever named was in them all. Both are safe, so this takes the better.
+    /// And a member that no order has ever named was in them all. Either may come to be the better bound.
     pub(in crate::views) fn reckon_veterans(&mut self, fewest: usize) {
         let members = ids(self.members());
         let unnamed = members.iter().copied().filter(|node| !self.orders.contains_key(node)).collect();
         let removed = self.seen_off().count();
         let spare = members.len().saturating_sub(fewest.saturating_sub(removed));
         let may_spare_one = (1..=members.len() + removed).any(|size| fewest_to_start(size) < size);
-        let both = (Veterans::at_least(members, spare), Veterans::at_least(unnamed, may_spare_one.into()));
-        self.growth.veterans = std::cmp::max_by_key(both.0, both.1, Veterans::fewest);
+        self.growth.veterans = Veterans::at_least([(members, spare), (unnamed, may_spare_one.into())]);
         self.await_witnesses();
         self.forget_settled_orders();
     }

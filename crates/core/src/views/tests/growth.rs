@@ -5,9 +5,9 @@ use super::harness::{Cluster, Disk, members, ms};
 use crate::types::NodeId;
 use crate::types::disk::File;
 use crate::types::membership::Command;
+use crate::types::messages::ClusterState;
 use crate::types::quorum::largest_minority;
 use crate::views::consensus::decode;
-use harbor_known_bugs::expect_failure;
 
 /// `size` machines, all running, of which the `first` are the members.
 fn founded(first: usize, size: usize) -> Cluster {
@@ -289,14 +289,36 @@ fn a_word_that_is_repeated_outlasts_the_leader_that_it_removes() {
     assert_eq!(cluster.status(cluster.leader()).growth, Default::default());
 }
 
-#[test]
-fn an_upgraded_cluster_may_remove_a_newcomer_while_all_its_founders_stay() {
-    let mut cluster = founded(3, 6);
-    assert_eq!(order(&mut cluster, add(3..6)).len(), 6);
+/// What node 0 knows, and the same after an upgrade. Of the history of three founders, format 29 kept only that number.
+fn before_and_after_an_upgrade(cluster: &Cluster) -> [ClusterState; 2] {
     let mut log = decode(NodeId(0), &cluster.machines[0].disk[&File::Views(0)]).unwrap().unwrap().log;
     while log.apply_next() {}
-    assert!(log.state.members().len() == 6 && log.state.may_remove(&[NodeId(5)]));
-    // Of this history, format 29 kept only that number.
+    let before = log.state.clone();
     log.state.reckon_veterans(3);
-    expect_failure(1081, "it is refused", || assert!(log.state.may_remove(&[NodeId(5)]), "it is refused"));
+    [before, log.state]
+}
+
+#[test]
+fn an_upgraded_cluster_of_five_may_remove_its_newcomers() {
+    let mut cluster = founded(3, 5);
+    assert_eq!(order(&mut cluster, add(3..5)).len(), 5);
+    for state in before_and_after_an_upgrade(&cluster) {
+        assert!(state.may_remove(&[NodeId(3), NodeId(4)]) && state.may_remove(&[NodeId(0)]));
+        assert!(!state.may_remove(&[NodeId(0), NodeId(1)]));
+    }
+}
+
+/// If it came first, it and two founders could start the four, and two of five are a minority.
+#[test]
+fn an_upgraded_cluster_of_six_keeps_a_newcomer_that_may_have_come_first() {
+    let [together, first] = [false, true].map(|comes_first| {
+        let mut cluster = founded(3, 6);
+        let late = if comes_first { 3..5 } else { 0..0 };
+        late.clone().for_each(|node| cluster.kill(node));
+        assert_eq!(order(&mut cluster, add(if comes_first { 5..6 } else { 3..6 })).len(), 6 - late.len());
+        late.for_each(|node| cluster.start(node));
+        assert_eq!(order(&mut cluster, add(3..6)).len(), 6);
+        before_and_after_an_upgrade(&cluster).map(|state| state.may_remove(&[NodeId(5)]))
+    });
+    assert_eq!([together, first], [[true, false], [false, false]]);
 }

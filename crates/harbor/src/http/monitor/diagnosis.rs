@@ -77,6 +77,7 @@ impl Diagnosis {
         problems.extend(growth::obstacle(poll, nodes));
         problems.extend(growth::stored_removal(poll));
         problems.extend(growth::stored_word(poll));
+        problems.extend(growth::kept_from_eviction(poll, config, nodes));
         problems.extend(recoding.then(unfinished_change));
         problems.extend(damaged_disks(poll));
         problems.extend(file_mismatches(poll, config, nodes));

@@ -1,8 +1,8 @@
 //! Why a change of members waits, or is refused.
 
 use super::{ClusterPoll, NodeStatus, Problem, State};
-use crate::NodeId;
 use crate::http::words::{self, count};
+use crate::{Config, NodeId};
 use harbor_core::inspect::ViewStatus;
 use harbor_core::quorum::most_members;
 use std::collections::BTreeSet;
@@ -98,5 +98,23 @@ pub(super) fn stored_word(poll: &ClusterPoll) -> Option<Problem> {
     (!growth.vouched_for.is_empty()).then(|| Problem {
         what: format!("Your word that old copies are destroyed still holds, for {nodes}."),
         advice: Some("Make no snapshot or copy of a data directory meanwhile.".into()),
+    })
+}
+
+/// The leader passes over such a member in silence.
+pub(super) fn kept_from_eviction(
+    poll: &ClusterPoll,
+    config: &Config,
+    nodes: &[NodeStatus],
+) -> Option<Problem> {
+    let views =
+        poll.leaders_views().filter(|_| config.settings.evict_after_s.is_some() && poll.serves(nodes))?;
+    let down = nodes.iter().filter(|node| node.state == State::Down).map(|node| node.id);
+    let kept = Vec::from_iter(
+        down.filter(|&id| refusal_to_remove(views, &views.membership.members, &[id]).is_some()),
+    );
+    (!kept.is_empty()).then(|| Problem {
+        what: format!("Will not be evicted, {}: {}.", words::nodes(kept), too_few_stay()),
+        advice: Some("Only then can it be removed, with --old-copies-destroyed.".into()),
     })
 }
