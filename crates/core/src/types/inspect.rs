@@ -187,7 +187,7 @@ pub struct ViewStatus {
     /// Those that have said that they count toward the majority. Only the leader knows.
     pub sound: Vec<NodeId>,
     /// Those two lists, as a follower has lately had them from its leader.
-    pub hearsay: Option<Roster>,
+    pub hearsay: Option<Standings>,
     /// A write to this node's disk has been out for seconds.
     pub disk_hangs: bool,
     /// It is about to stop.
@@ -205,7 +205,7 @@ pub struct ViewStatus {
 
 /// See [`ViewStatus::down`] and [`ViewStatus::sound`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Standings {
     pub down: Vec<NodeId>,
     pub sound: Vec<NodeId>,
 }

@@ -1,7 +1,7 @@
 //! What the leader has last said of the members. A follower keeps it for observers who cannot ask the leader.
 
 use super::context::ControlContext;
-use crate::types::inspect::Roster;
+use crate::types::inspect::Standings;
 use crate::types::messages::{ClusterState, Heartbeat, Unsound};
 use crate::types::{NodeId, Time};
 use std::sync::Arc;
@@ -25,11 +25,11 @@ impl Hearsay {
     }
 
     /// `None` if it is old, or from another leader.
-    pub fn roster(&self, leader: NodeId, now: Time) -> Option<Roster> {
+    pub fn standings(&self, leader: NodeId, now: Time) -> Option<Standings> {
         let Unsound { down, behind } = &*self.unsound;
         let sound =
             self.members.iter().copied().filter(|node| !down.contains(node) && !behind.contains(node));
         (leader == self.leader && now < self.until)
-            .then(|| Roster { down: down.iter().copied().collect(), sound: sound.collect() })
+            .then(|| Standings { down: down.iter().copied().collect(), sound: sound.collect() })
     }
 }

@@ -17,7 +17,7 @@ use super::prober::Prober;
 use super::requests::LeaderRequests;
 use super::stranded::Stranded;
 use crate::table::Map;
-use crate::types::inspect::Roster;
+use crate::types::inspect::Standings;
 use crate::types::membership::Member;
 use crate::types::messages::{ClusterState, Condition, RaftLog};
 use crate::types::packet::Lane;
@@ -126,8 +126,8 @@ impl Control {
         self.leader.as_ref().map_or(Vec::new(), |(_, leader)| leader.down())
     }
 
-    pub fn hearsay(&self, me: NodeId, now: Time) -> Option<Roster> {
-        self.hearsay.as_ref()?.roster(self.leader(me, now)?, now)
+    pub fn hearsay(&self, me: NodeId, now: Time) -> Option<Standings> {
+        self.hearsay.as_ref()?.standings(self.leader(me, now)?, now)
     }
 
     pub fn disk_hangs(&self) -> bool {

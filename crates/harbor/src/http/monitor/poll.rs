@@ -197,12 +197,12 @@ impl ClusterPoll {
                 listed.map(|node| node.member()).collect()
             }
         };
-        let roster = self.leaders_views().map(|views| match &views.hearsay {
-            Some(roster) => (&roster.down, &roster.sound),
+        let standings = self.leaders_views().map(|views| match &views.hearsay {
+            Some(standings) => (&standings.down, &standings.sound),
             None => (&views.down, &views.sound),
         });
-        let unheard = roster.map(|(down, _)| BTreeSet::from_iter(down));
-        let sound = BTreeSet::from_iter(roster.into_iter().flat_map(|(_, sound)| sound));
+        let unheard = standings.map(|(down, _)| BTreeSet::from_iter(down));
+        let sound = BTreeSet::from_iter(standings.into_iter().flat_map(|(_, sound)| sound));
         let runs =
             |id: &NodeId| self.reports.contains_key(id) || !self.asked.contains(id) && sound.contains(id);
         let too_few = 2 * members.iter().filter(|member| runs(&member.id)).count() <= members.len();
