@@ -10,7 +10,7 @@
 mod restoring;
 
 pub use restoring::WITHHELD;
-pub(crate) use restoring::{Restoring, withheld};
+pub(crate) use restoring::{Restoring, withhold};
 
 use super::stamp::{Stamp, Stamper};
 use crate::body::Tx;

@@ -12,7 +12,7 @@ use super::orphans::delete_orphans;
 use super::taken;
 use crate::api::ageing::undated;
 use crate::api::own_keys::{OWN_KEYS, RESTORED, TAKEN};
-use crate::api::receipts::{Restoring, holds_receipts};
+use crate::api::receipts::{Restoring, holds_receipts, withhold};
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::scan::Listing;
 use crate::api::stamp::Stamp;
@@ -117,10 +117,17 @@ pub(crate) fn take_roots(entries: &mut Vec<Entry>) -> Vec<Entry> {
     entries.extract_if(.., |entry| id_of(entry.envelope.kind, &entry.value).is_some()).collect()
 }
 
-/// Takes out the receipts. They are to be written [withheld](crate::api::receipts::withheld) before all else, and as they
+/// Takes out the receipts. They are to be written [`withheld`] before all else, and as they
 /// are after the roots.
 pub(crate) fn take_receipts(entries: &mut Vec<Entry>) -> Vec<Entry> {
     entries.extract_if(.., |entry| holds_receipts(entry.as_key())).collect()
+}
+
+pub(crate) fn withheld(entry: &Entry) -> Entry {
+    match withhold(entry.as_key(), entry.envelope, &entry.value) {
+        Some((envelope, value)) => Entry { key: entry.key.clone(), hidden: entry.hidden, envelope, value },
+        None => entry.clone(),
+    }
 }
 
 impl Attempt {

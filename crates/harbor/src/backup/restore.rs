@@ -1,9 +1,8 @@
 //! Loading a backup through one node.
 
-use super::attempt::{self, Attempt, Obstacle, take_receipts, take_roots};
+use super::attempt::{self, Attempt, Obstacle, take_receipts, take_roots, withheld};
 use super::file::{CheckedFile, Contents, check_rereadable, verify};
 use super::order::RestoreOrder;
-use crate::api::receipts::withheld;
 use crate::api::{Entry, Harbor};
 use crate::error::{Error, Result};
 use parking_lot::Mutex;

@@ -1,11 +1,10 @@
 //! How a restore writes receipts.
 //!
 //! Invariant: however a restore ends, a token of the backup gives its result only if all of the backup's keys were
-//! written. So each receipt is written twice: first [`withheld`], which keeps its token from being applied again, and as
+//! written. So each receipt is written twice: first [withheld](withhold), which keeps its token from being applied again, and as
 //! it is after all else.
 
 use super::{Receipt, ReceiptList, encode, is_of_one_token};
-use crate::api::Entry;
 use crate::api::stamp::Stamp;
 use crate::body::Tx;
 use crate::encoding::age::Age;
@@ -74,21 +73,18 @@ impl Use {
     }
 }
 
-/// An entry that [holds receipts](super::holds_receipts), with the same tokens and none of their results.
-pub(crate) fn withheld(entry: &Entry) -> Entry {
-    let withhold = |stamped: &(Receipt, Stamp)| Use::of(stamped).withheld().listed(stamped.0.digest);
-    let stored = match ReceiptList::at(entry.as_key()) {
-        Some(list) => (list.decode(&entry.value).ok())
-            .map(|receipts| (entry.envelope, encode(&Vec::from_iter(receipts.iter().map(withhold))))),
-        None => Use::stored(entry.envelope, &entry.value).map(|it| match entry.envelope.unix_expiry() {
-            Some(_) => (Envelope { kind: Kind::Typed, ..entry.envelope }, it.withheld().result),
-            None => it.withheld().into_stored(),
-        }),
-    };
-    // Only a forged list would grow by more, and it might then not fit.
-    let stored = stored.filter(|(_, value)| value.len() < entry.value.len() + 64 * MOST_MERGED);
-    let (envelope, value) = stored.unwrap_or_else(|| (entry.envelope, entry.value.clone()));
-    Entry { key: entry.key.clone(), hidden: entry.hidden, envelope, value }
+/// The same tokens with none of their results, for a key that [holds receipts](super::holds_receipts). `None` if they are forged.
+pub(crate) fn withhold(key: Key, envelope: Envelope, value: &[u8]) -> Option<(Envelope, Vec<u8>)> {
+    if let Some(list) = ReceiptList::at(key) {
+        let withheld = |stamped: &(Receipt, Stamp)| Use::of(stamped).withheld().listed(stamped.0.digest);
+        let receipts = list.decode(value).ok().filter(|receipts| receipts.len() <= MOST_MERGED)?;
+        return Some((envelope, encode(&Vec::from_iter(receipts.iter().map(withheld)))));
+    }
+    let withheld = Use::stored(envelope, value)?.withheld();
+    Some(match envelope.unix_expiry() {
+        Some(_) => (Envelope { kind: withheld.kind, ..envelope }, withheld.result),
+        None => withheld.into_stored(),
+    })
 }
 
 /// What stays of two uses of one token.

@@ -1,8 +1,7 @@
 //! Restoring a backup: the command's end, and the node's. The cluster itself keeps clients out meanwhile.
 
 use super::{RETRY_PAUSE, TIMEOUT};
-use crate::api::receipts::withheld;
-use crate::backup::attempt::{self, Attempt, take_roots};
+use crate::backup::attempt::{self, Attempt, take_roots, withheld};
 use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
 use crate::backup::{CheckedFile, Contents, Obstacle, check_rereadable};
