@@ -493,11 +493,11 @@ At e4d223f it was busy during the first two.
 | [878](878-watch-loop-loses-in-a-full-cluster.md) | In a full cluster a `WATCH` loop loses for ever | open |
 | [879](879-forked-child-freezes-on-a-map.md) | A forked child freezes on a `Map` that it inherited | open |
 | [880](880-forked-child-closes-the-wrong-files.md) | A forked child closes the wrong descriptors | open |
-| [881](881-leader-without-a-port-blocks-replace.md) | Under a leader with no HTTP port, a dead member can be neither replaced nor removed | open |
-| [882](882-status-calls-a-cut-off-node-up.md) | `status` calls a cut-off node up, and allows one failure too many | open |
-| [883](883-add-waits-for-a-member-just-cut-off.md) | An `add` that begins just after a member is cut off waits for minutes | open |
+| [881](881-leader-without-a-port-blocks-replace.md) | Under a leader with no HTTP port, a dead member can be neither replaced nor removed | fixed |
+| [882](882-status-calls-a-cut-off-node-up.md) | `status` calls a cut-off node up, and allows one failure too many | fixed |
+| [883](883-add-waits-for-a-member-just-cut-off.md) | An `add` that begins just after a member is cut off waits for minutes | fixed |
 | [884](884-restore-from-a-pipe-shuts-clients-out.md) | A restore from a pipe shuts all clients out | fixed |
-| [885](885-health-hangs-in-a-restore.md) | `/health` hangs on a node that is cut off during a restore | open |
+| [885](885-health-hangs-in-a-restore.md) | `/health` hangs on a node that is cut off during a restore | fixed |
 | [886](886-backup-gives-up-while-views-change.md) | A backup gives up while nodes are restarted gracefully | open |
 | [887](887-restart-under-tls-looks-like-a-partition.md) | Under TLS, a clean restart of one rack of 300 nodes is taken for a partition | open |
 | [888](888-waiter-outlasts-its-deadline.md) | A waiter on a busy key outlasts its deadline many times over | fixed |
@@ -557,18 +557,18 @@ At e4d223f it was busy during the first two.
 | [1071](1071-reading-script-stops-a-caches-writers.md) | One reading script on a cache stops the writers of its keys | fixed |
 | [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |
 | [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | fixed |
-| [1080](1080-word-outlasts-its-command.md) | The operator's word outlasts an interrupted command | open |
-| [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | open |
+| [1080](1080-word-outlasts-its-command.md) | The operator's word outlasts an interrupted command | fixed |
+| [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | limit |
 | [1082](1082-upgrade-steps-omit-old-copies.md) | The upgrade's steps omitted the condition on old copies | fixed |
 | [1090](1090-older-dict-takes-a-records-value.md) | An older `dict`'s upgrade runs on the values of the record after it | fixed |
-| [1091](1091-salvage-brings-back-popped-members.md) | A salvage with one lost write brings back a sorted set's popped members | open |
+| [1091](1091-salvage-brings-back-popped-members.md) | A salvage with one lost write brings back a sorted set's popped members | fixed |
 | [1120](1120-a-checkpoint-for-new-members-fills-the-disks.md) | The checkpoint after a change of members fills the disks | fixed |
 | [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |
 | [1150](1150-copy-written-over-a-running-node.md) | A lone node may still serve an older copy that was put under it | fixed |
 | [1200](1200-change-of-members-spends-the-spare-disk.md) | During a change of members, an even cluster has no disk to spare | open |
 | [1201](1201-flushall-is-not-atomic.md) | `FLUSHALL` is not atomic | open |
-| [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | open |
+| [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | fixed |
 | [1203](1203-idle-nodes-serve-though-large-writes-stall.md) | Idle nodes say that they serve though no large write can commit | open |
 | [1204](1204-idle-cluster-is-in-doubt.md) | `status` is in doubt of an idle cluster that can commit | open |
 | [1205](1205-guest-keeps-objects-for-ever.md) | A hostile guest can keep objects from everybody else | open |
@@ -604,10 +604,10 @@ At e4d223f it was busy during the first two.
 | [1305](1305-upgrade-misjudges-a-nodes-room.md) | An upgrade misjudges the room that a node needs | open |
 | [1306](1306-salvage-misses-a-trimmed-branch.md) | A salvage misses a branch that the history no longer records | fixed |
 | [1307](1307-salvage-does-not-name-a-lost-collection.md) | A salvage does not name a collection whose own key is lost | open |
-| [1308](1308-dbsize-counts-bad-objects.md) | `DBSIZE` counts the entries of bad objects | open |
-| [1309](1309-aborted-restore-leaves-tokens-without-writes.md) | An aborted restore leaves tokens without their writes | open |
+| [1308](1308-dbsize-counts-bad-objects.md) | `DBSIZE` counts the entries of bad objects | fixed |
+| [1309](1309-aborted-restore-leaves-tokens-without-writes.md) | An aborted restore leaves tokens without their writes | fixed |
 | [1310](1310-two-salvages-replace-each-other.md) | Of two salvages to one name, the later replaces the earlier | fixed |
-| [1311](1311-suspended-backup-does-not-start-over.md) | A backup that is suspended for a minute fails, and does not start over | open |
+| [1311](1311-suspended-backup-does-not-start-over.md) | A backup that is suspended for a minute fails, and does not start over | fixed |
 | [1312](1312-request-at-an-outages-start-counts-twice.md) | A Redis request at the start of an outage can count twice | open |
 | [1313](1313-rest-of-a-slow-pipeline-runs.md) | The rest of a refused pipeline runs if it comes slowly | open |
 | [1314](1314-refusal-fails-the-next-users-block.md) | A refusal can still fail the block of a pooled connection's next user | open |

@@ -11,12 +11,12 @@
 //! Disks are compared too. While most are slow, a new view would take long and mend nothing, so only a disk that hangs
 //! for twice the limit is given up.
 
-use super::heartbeat::{send_heartbeat, unsound};
+use super::heartbeat::send_heartbeat;
 use super::lag::{Lag, SUSPICION};
 use crate::types::Rare;
 use crate::types::membership::{Generation, Member};
 use crate::types::messages::{
-    ClusterState, Condition, ControlMessage, IndirectHeartbeat, Load, SuccessionRank, VoterId,
+    ClusterState, Condition, ControlMessage, IndirectHeartbeat, Load, SuccessionRank, Unsound, VoterId,
 };
 use crate::types::packet::Lane;
 use crate::types::{Incarnation, NodeId, Time};
@@ -24,6 +24,7 @@ use crate::views::breaks::Breaks;
 use crate::views::consensus::Group;
 use crate::views::context::{ControlContext, Timeouts};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Followers without a role who are made watched nodes, to be first in line for the leadership.
@@ -52,9 +53,9 @@ pub(super) struct Peer {
     pub requested_after: Generation,
     pub answered: Option<Time>,
     /// The first question since its last answer, by whatever way.
-    pub asked: Option<Time>,
+    asked: Option<Time>,
     /// The first since its last answer over its own link.
-    pub link_asked: Option<Time>,
+    link_asked: Option<Time>,
     /// A link to it has broken since its last answer.
     hinted: bool,
     breaks: Breaks,
@@ -396,7 +397,7 @@ impl FailureDetector {
             self.rank(cx.node.me, group.state());
             let unsound = unsound(&self.peers);
             for (&node, peer) in &mut self.peers {
-                send_heartbeat(cx, group, node, peer, unsound.clone());
+                ask(cx, group, node, peer, unsound.clone());
             }
         } else {
             self.heartbeat(cx, group, |_, peer| peer.rank.is_watched && !peer.is_down());
@@ -442,7 +443,7 @@ impl FailureDetector {
 
     pub fn heartbeat_one(&mut self, cx: &mut ControlContext, group: &Group, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            send_heartbeat(cx, group, node, peer, None);
+            ask(cx, group, node, peer, None);
         }
     }
 
@@ -453,7 +454,7 @@ impl FailureDetector {
         chosen: impl Fn(NodeId, &Peer) -> bool,
     ) {
         for (&node, peer) in self.peers.iter_mut().filter(|(node, peer)| chosen(**node, peer)) {
-            send_heartbeat(cx, group, node, peer, None);
+            ask(cx, group, node, peer, None);
         }
     }
 }
@@ -467,6 +468,24 @@ fn lower_median(mut spans: Vec<Duration>) -> Duration {
 
 fn holds_role(state: &ClusterState, node: NodeId) -> bool {
     state.placement().is_some_and(|placement| placement.holders.contains_key(&node))
+}
+
+fn ask(cx: &mut ControlContext, group: &Group, node: NodeId, peer: &mut Peer, unsound: Option<Arc<Unsound>>) {
+    if node != cx.node.me {
+        peer.asked.get_or_insert(cx.now);
+        peer.link_asked.get_or_insert(cx.now);
+        send_heartbeat(cx, group, node, peer.rank, unsound);
+    }
+}
+
+/// `None` while a new leader has yet to hear from most, and so knows nothing worth telling.
+fn unsound(peers: &BTreeMap<NodeId, Peer>) -> Option<Arc<Unsound>> {
+    let those = |is: fn(&Peer) -> bool| peers.iter().filter(move |(_, peer)| is(peer)).map(|(&node, _)| node);
+    (2 * those(|peer| peer.identity.is_none() && !peer.is_down()).count() < peers.len()).then(|| {
+        let is_down = |peer: &Peer| peer.is_down() || peer.has_hung_disk();
+        let is_behind = |peer: &Peer| !(peer.is_down() || peer.is_up() && peer.is_caught_up());
+        Arc::new(Unsound { down: those(is_down).collect(), behind: those(is_behind).collect() })
+    })
 }
 
 /// A sort key that puts the middle of `0..count` first, then the quarters, and so on, with 0 last.
