@@ -76,6 +76,3 @@ At the peak the time goes to the directory. The likely cause is that guests hand
 
 In the simulator 2,300 random runs with guests passed. In 21 of 2,000, all with few seats, a guest in doubt found its seat lent again.
 Mangled and replayed frames found [one bug](bugs/430-token-outlasts-a-hostile-guest.md). 11,000 mangled connections to a real port found none.
-
-## Not done
-- A sound guest's excused writes count against the 128 MB that guests may add beyond the memory limit. A cluster that stays full for long enough will refuse those too, until its next view.

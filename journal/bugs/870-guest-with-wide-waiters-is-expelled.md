@@ -1,13 +1,15 @@
 # 870. A guest with many wide waiters is expelled without end
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of guests.
 
-**How it shows.** 2,500 waiters declare 1,000 keys each. Their bodies run 60,000 times in 20 s, though nothing changes, and no caller gets an error.
+**How it showed.** 2,500 waiters declare 1,000 keys each. Their bodies run 60,000 times in 20 s, though nothing changes, and no caller gets an error.
 
-**Cause,** by reading. `check_memory` in `hub/guests/filter.rs` closes the line at 128 MB. The guest does not know the limit, so it dials again and asks for the same.
+**Cause.** `check_memory` in `hub/guests/filter.rs` closes the line at 128 MB. The guest does not know the limit, so it dials again and asks for the same.
 
-**Proposed fix,** not tried. Let the guest keep to the limit, and fail the waiter that would pass it.
+**Fix.** The hub refuses the request or the waiter that finds no room, which fails with `OutOfMemory`. The guest could not decide that, since it knows nothing of other guests. It does keep its narrow transactions to 65,536 objects at once, so that a burst waits and is not refused.
 
-**Test.** `a_guest_with_too_many_waiters_comes_to_rest` in `crates/sim/tests/open_bugs.rs`.
+**Test.** `a_guest_with_too_many_waiters_comes_to_rest`, `a_request_that_finds_no_room_fails_and_its_guest_stays` and `a_burst_of_a_guests_transactions_waits_at_the_guest_and_none_is_refused` in `crates/sim/tests/guest_bounds.rs`.
+
+**Cost.** That of [854](854-guests-waiters-take-a-gigabyte.md).

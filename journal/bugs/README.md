@@ -465,9 +465,9 @@ At e4d223f it was busy during the first two.
 | [850](850-guest-stops-the-cluster-for-good.md) | One record of a guest stops the whole cluster for good | fixed |
 | [851](851-one-byte-ends-all-backups.md) | One byte of a guest ends all backups, scans, sweeps and salvages | fixed |
 | [852](852-second-copy-of-a-key-spoils-backups.md) | A guest's second copy of a key replaces its value in every later backup | fixed |
-| [853](853-departed-guest-blocks-others.md) | A guest that has gone still blocks distant clients | open |
-| [854](854-guests-waiters-take-a-gigabyte.md) | One guest's waiters take a gigabyte of its hub | open |
-| [855](855-small-objects-pass-the-ceiling.md) | Small objects take a guest far past the memory ceiling | open |
+| [853](853-departed-guest-blocks-others.md) | A guest that has gone still blocks distant clients | fixed |
+| [854](854-guests-waiters-take-a-gigabyte.md) | One guest's waiters take a gigabyte of its hub | fixed |
+| [855](855-small-objects-pass-the-ceiling.md) | Small objects take a guest far past the memory ceiling | fixed |
 | [856](856-init-keeps-an-old-clusters-keys.md) | `init` gives a new cluster the old one's private keys | fixed |
 | [857](857-the-cluster-file-becomes-readable-by-all.md) | A change of members can make the cluster file readable by all | fixed |
 | [858](858-another-user-takes-the-ports-folder.md) | Another local user can take the folder of claimed ports | open |
@@ -478,11 +478,11 @@ At e4d223f it was busy during the first two.
 | [863](863-copy-of-the-disks-stops-the-original.md) | A copy of the disks, started on other hosts, stops the original cluster | open |
 | [864](864-commands-on-a-copy-act-on-the-original.md) | Commands on a copy of a local cluster's folder act on the original | open |
 | [865](865-moment-without-threads-does-lasting-harm.md) | A moment at the limit of threads ends the Redis port, the sweeper or the handling of signals | open |
-| [866](866-thawed-guest-starves-distant-clients.md) | A thawed guest makes distant clients starve | open |
-| [867](867-repeated-freezes-hold-others-longer.md) | Each further freeze holds others up for twice as long | open |
-| [868](868-frozen-waiters-stall-a-queue.md) | Frozen workers that only wait hold a queue up in turn | open |
-| [869](869-full-cluster-expels-sound-guests.md) | A full cluster expels guests that add nothing | open |
-| [870](870-guest-with-wide-waiters-is-expelled.md) | A guest with many wide waiters is expelled without end | open |
+| [866](866-thawed-guest-starves-distant-clients.md) | A thawed guest makes distant clients starve | fixed |
+| [867](867-repeated-freezes-hold-others-longer.md) | Each further freeze holds others up for twice as long | fixed |
+| [868](868-frozen-waiters-stall-a-queue.md) | Frozen workers that only wait hold a queue up in turn | fixed |
+| [869](869-full-cluster-expels-sound-guests.md) | A full cluster expels guests that add nothing | fixed |
+| [870](870-guest-with-wide-waiters-is-expelled.md) | A guest with many wide waiters is expelled without end | fixed |
 | [871](871-guest-keeps-its-old-role.md) | A guest keeps the role that it connected with | open |
 | [872](872-added-hub-locks-guests-out.md) | Embedded members lock guests out once an added node is the hub | open |
 | [873](873-guest-cut-off-from-hub-is-not-piped.md) | A guest that cannot reach the hub alone is never piped | open |
@@ -571,9 +571,9 @@ At e4d223f it was busy during the first two.
 | [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | fixed |
 | [1203](1203-idle-nodes-serve-though-large-writes-stall.md) | Idle nodes say that they serve though no large write can commit | open |
 | [1204](1204-idle-cluster-is-in-doubt.md) | `status` is in doubt of an idle cluster that can commit | open |
-| [1205](1205-guest-keeps-objects-for-ever.md) | A hostile guest can keep objects from everybody else | open |
-| [1206](1206-one-user-takes-all-seats.md) | One user's guests can take all of a hub's seats, snapshots and connections | open |
-| [1207](1207-guest-leaves-gigabytes-of-lists.md) | A hostile guest can leave 5 GB of logged lists | open |
+| [1205](1205-guest-keeps-objects-for-ever.md) | A hostile guest can keep objects from everybody else | fixed |
+| [1206](1206-one-user-takes-all-seats.md) | One user's guests can take all of a hub's seats, snapshots and connections | fixed |
+| [1207](1207-guest-leaves-gigabytes-of-lists.md) | A hostile guest can leave 5 GB of logged lists | fixed |
 | [1208](1208-removed-node-keeps-its-rights.md) | A removed node's file and key still operate the cluster | open |
 | [1209](1209-script-overruns-its-second.md) | A script can overrun its time limit | open |
 | [1210](1210-flood-pushes-out-a-slow-caller.md) | A flood of connections pushes out a caller that has not yet logged in | open |
@@ -593,7 +593,7 @@ At e4d223f it was busy during the first two.
 | [1224](1224-finalizer-guard-can-be-lost.md) | Python's guard against a finalizer that uses a `Tx` can be lost | open |
 | [1225](1225-waiter-woken-in-a-stall-gets-unknown.md) | A waiter that is woken late in a stall gets `Unknown` | open |
 | [1226](1226-starved-body-gets-the-time-limit.md) | A starved body gets the error of the time limit | open |
-| [1227](1227-full-cluster-refuses-a-guests-excused-writes.md) | A cluster that stays full comes to refuse a guest's excused writes | open |
+| [1227](1227-full-cluster-refuses-a-guests-excused-writes.md) | A cluster that stays full comes to refuse a guest's excused writes | fixed |
 | [1228](1228-memory-limit-can-be-passed.md) | The memory limit's ceiling can be passed | open |
 | [1229](1229-undeclared-keys-take-quadratic-time.md) | Undeclared keys can still take quadratic time | open |
 | [1300](1300-damage-to-the-logs-end-passes-for-torn.md) | Some damage to the log's end still passes for a torn write | fixed |

@@ -41,7 +41,7 @@ class TooLarge(Error):
 
 
 class OutOfMemory(Error):
-    """The cluster is at its memory limit."""
+    """The cluster is at its memory limit, or a guest has too many keys in open transactions."""
 
 
 class ReadOnly(Error):

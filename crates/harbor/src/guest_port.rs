@@ -4,6 +4,7 @@ use crate::api::Harbor;
 use crate::config::{Config, NodeConfig, Role, host_of};
 use crate::error::{Error, Result};
 use crate::lines::hello::{self, GuestHello, MAX_HELLO, Rebuff, Reply, Welcome};
+use crate::lines::passes::Passes;
 use crate::lines::{Caller, FarEnd, Opened};
 use crate::net::Socket;
 use crate::runtime::Input;
@@ -31,9 +32,7 @@ struct GuestPort {
     /// It may name members that have joined since this one started.
     config_file: Option<PathBuf>,
     tls: Option<(TlsAcceptor, TlsConnector)>,
-    /// Each descriptor of a guest that has shown its password holds a clone.
-    passes: Arc<()>,
-    most_passes: usize,
+    passes: Passes,
     most_strangers: usize,
 }
 
@@ -56,8 +55,7 @@ impl Harbor {
             harbor: Harbor::unowned(self.node().clone()),
             config_file,
             tls: tls.map(|(acceptor, connector)| (acceptor.into(), connector.into())),
-            passes: Arc::new(()),
-            most_passes: room.saturating_sub(most_strangers).max(2),
+            passes: Passes::new(room.saturating_sub(most_strangers).max(2)),
             most_strangers,
         };
         http::serve_until_stopped(self, "harbor-guests", address, |listener| Arc::new(port).serve(listener))
@@ -129,8 +127,8 @@ impl GuestPort {
             Some(Role::ReadOnly) => Rights::Read,
             None | Some(Role::ReadWrite | Role::Admin) => Rights::ReadWrite,
         };
-        let has_room = Arc::strong_count(&self.passes) <= self.most_passes;
-        has_room.then(|| (rights, self.passes.clone())).ok_or(Rebuff::Full)
+        let pass = self.passes.issue((config.users.len() > 1).then_some(&hello.user));
+        Ok((rights, pass.ok_or(Rebuff::Full)?))
     }
 
     fn welcome(&self, rights: Rights) -> Welcome {

@@ -313,16 +313,17 @@ fn a_hub_takes_no_write_from_a_guest_that_may_only_read() {
 }
 
 #[test]
-fn a_guest_whose_waiters_take_too_much_memory_is_expelled_and_all_of_that_is_freed() {
+fn a_guest_whose_waiters_take_too_much_memory_is_refused_and_all_of_that_is_freed() {
     let mut story = story(|settings| settings.limits.guest_bytes = 32 << 10);
     let (guest, hub) = new_guest(&mut story);
     let held = |story: &Story| story.node(hub).unwrap().guests().map(|guest| guest.held_bytes).sum::<usize>();
     let mut waiters = Vec::new();
-    while story.reached(Rare::GuestExpelled) == 0 {
+    while waiters.last().is_none_or(|&last| story.outcome(last).is_none()) {
         assert!(held(&story) <= 32 << 10 && waiters.len() < 200);
         waiters.push(story.submit(guest, txn().take("berth")));
         story.run_for(ms(5));
     }
+    assert_eq!(story.outcome(waiters.pop().unwrap()), Some(Outcome::Failed(Failure::OutOfMemory)));
     waiters.iter().for_each(|&waiter| story.cancel(guest, waiter));
     story.commit(guest, txn().add("crane", 1));
     story.run_for(ms(1000));

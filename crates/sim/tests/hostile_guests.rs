@@ -127,8 +127,8 @@ fn an_extension_cannot_pass_for_the_hubs_own_request() {
     }
 }
 
-/// Follows its first record with so many more, for a turn that it never had.
-fn add_refused_records(mut count: u64) -> impl FnMut(&mut Frame) + Send {
+/// Follows its first record with so many more, for a turn that it never had. Their numbers are `step` apart.
+fn add_refused_records(mut count: u64, step: u64) -> impl FnMut(&mut Frame) + Send {
     const MARK: u64 = 0x1122_3344_5566_7788;
     let with = |bytes: &[u8], at: usize, number: u64| {
         [&bytes[..at], &number.to_le_bytes(), &bytes[at + 8..]].concat()
@@ -142,7 +142,9 @@ fn add_refused_records(mut count: u64) -> impl FnMut(&mut Frame) + Send {
         };
         let (Some(turn), Some(number)) = (find("GrantId { turn"), find("Record { number")) else { return };
         let stray = with(&bytes, turn, MARK);
-        bytes.extend((0..std::mem::take(&mut count)).flat_map(|more| with(&stray, number, 1000 + more)));
+        bytes.extend(
+            (0..std::mem::take(&mut count)).flat_map(|more| with(&stray, number, 1000 + more * step)),
+        );
         *batch = Batch::from(&bytes[..]);
     }
 }
@@ -156,7 +158,7 @@ fn when_all_lists_of_refused_records_are_too_long_the_worst_are_erased_in_the_lo
         let guests = [Rights::ReadWrite, Rights::Read].map(|rights| story.start_guest(0, 0, rights));
         story.run_until("the guests serve", |story| guests.iter().all(|&guest| story.serves_newest(guest)));
         let [worst, viewer] = guests;
-        story.make_hostile(worst, add_refused_records(900));
+        story.make_hostile(worst, add_refused_records(900, 1));
         story.hold_from(hub, worst, MessageKind::Durable);
         let booking = story.submit(worst, txn().add("berth", 1));
         story.run_until("its list is logged", |story| story.is_holding(hub, worst));
@@ -164,7 +166,7 @@ fn when_all_lists_of_refused_records_are_too_long_the_worst_are_erased_in_the_lo
         story.run_for(ms(500));
         assert_eq!(story.reached(Rare::GuestExpelled), 0);
 
-        story.make_hostile(viewer, add_refused_records(300));
+        story.make_hostile(viewer, add_refused_records(300, 1));
         story.commit(viewer, txn().read("crane"));
         story.run_for(ms(1000));
         let seated = Vec::from_iter(story.node(hub).unwrap().guests().map(|guest| guest.seat));
@@ -180,5 +182,19 @@ fn when_all_lists_of_refused_records_are_too_long_the_worst_are_erased_in_the_lo
         story.resume(worst);
         assert_eq!(story.wait_for(booking).outcome, Outcome::Failed(Failure::Unknown));
         assert_eq!(story.read_on(worst, "berth"), 1);
+    }
+}
+
+#[test]
+fn a_seats_logged_list_of_refused_records_takes_8_kb_at_most() {
+    for (count, step) in [(16_000, 1), (16_000, 1 << 49), (500, 1 << 54)] {
+        let mut story = Story::new(3);
+        let (guest, home) = (story.start_guest(0, 0, Rights::ReadWrite), story.home_of("berth"));
+        story.run_until("the guest serves", |story| story.serves_newest(guest));
+        story.make_hostile(guest, add_refused_records(count, step));
+        story.submit(guest, txn().add("berth", 1));
+        story.run_for(ms(1000));
+        let logged = story.node(home).unwrap().status().log.object_bytes;
+        assert!(logged < 8 << 10, "{logged} bytes for {count} records");
     }
 }

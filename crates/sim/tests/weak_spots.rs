@@ -29,38 +29,11 @@ fn leave_between(story: &mut Story, node: NodeId) {
 }
 
 #[test]
-fn a_read_only_guest_that_ignores_its_time_limit_does_not_keep_a_key() {
-    let mut story = Story::with(Setup::new(3).with(|settings| settings.timing.body_limit = HOUR));
-    for member in story.nodes() {
-        story.change_timing(member, |timing| timing.body_limit = ms(5000));
-    }
-    let viewer = seated_guest(&mut story, Rights::Read);
-    // It loses runs until it has the priority token.
-    story.submit(viewer, txn().discover().read("berth").work(ms(60_000)).read("crane"));
-    let waits = (0..600).any(|_| {
-        story.run_for(ms(1000));
-        let booking = story.submit(NodeId(0), txn().add("berth", 1));
-        !story.happens_within(ms(30_000), |story| story.outcome(booking).is_some())
-    });
-    expect_failure(1205, "still waits", || assert!(!waits, "a writer still waits"));
-}
-
-#[test]
 fn an_epoch_that_keeps_its_code_outlasts_all_that_an_even_cluster_may_start_without() {
     let (old, new, k) = (5, 6, 2);
     let (lost, missing) = (largest_minority(new), 1);
     let is_readable = !may_keep_code(old, 0, new, 0) || write_quorum(old, k) - lost - missing >= k;
     expect_failure(1200, "too few", || assert!(is_readable, "too few fragments are left"));
-}
-
-#[test]
-fn the_guests_of_a_read_only_user_leave_a_seat_for_a_writer() {
-    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.seats = 8));
-    (0..8).for_each(|_| _ = story.start_guest(0, 0, Rights::Read));
-    story.run_for(ms(1000));
-    let writer = story.start_guest(0, 0, Rights::ReadWrite);
-    let is_seated = story.happens_within(ms(30_000), |story| story.serves_newest(writer));
-    expect_failure(1206, "no seat", || assert!(is_seated, "it gets no seat"));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! One poll asks for only a [quota](crate::quota) of objects, even when a new view needs all again. And the wide
 //! transactions have only a window of objects between them, from request to acknowledgement. That bounds what can come
 //! back at once, and what waits at the hub. The rest wait here, oldest first. Narrow ones never wait for wide ones.
+//! A guest's narrow ones have a window too, so that a burst waits here, and is not refused by its hub.
 //!
 //! Invariant: whoever waits here holds nothing that others can wait for. So the priority token's holder never does.
 
@@ -13,12 +14,16 @@ use crate::table::Map;
 use crate::types::Rare;
 use crate::types::client::TxnId;
 
+/// A guest's window for narrow transactions.
+const NARROW_OBJECTS: usize = 1 << 16;
+
 #[derive(Default)]
 pub(crate) struct Asking {
     quota: Quota,
-    /// The objects of each wide transaction in the window, and of all.
-    window: Map<TxnId, usize>,
-    in_window: usize,
+    pub bounds_narrow: bool,
+    /// The objects of each transaction in a window, and of all by width.
+    window: Map<TxnId, (Width, usize)>,
+    in_window: [usize; 2],
     /// By width. Some may have ended since.
     waiting: [DeadlineQueue<()>; 2],
     /// The one that [`Asking::next`] has just called.
@@ -41,8 +46,11 @@ impl Asking {
 
     pub fn note_asked(&mut self, cx: &mut Context, id: TxnId, objects: usize) {
         self.quota.spend(cx, objects);
-        if Width::of(cx, objects) == Width::Wide {
-            self.in_window = self.in_window + objects - self.window.insert(id, objects).unwrap_or(0);
+        let width = Width::of(cx, objects);
+        if width == Width::Wide || self.bounds_narrow {
+            self.release(id);
+            self.window.insert(id, (width, objects));
+            self.in_window[width as usize] += objects;
         }
     }
 
@@ -61,8 +69,10 @@ impl Asking {
 
     /// The transaction has ended, or has lost its objects.
     pub fn release(&mut self, id: TxnId) {
-        if !self.window.is_empty() {
-            self.in_window -= self.window.remove(&id).unwrap_or(0);
+        if !self.window.is_empty()
+            && let Some((width, objects)) = self.window.remove(&id)
+        {
+            self.in_window[width as usize] -= objects;
         }
     }
 
@@ -72,7 +82,7 @@ impl Asking {
     }
 
     fn has_room(&self, cx: &Context, width: Width) -> bool {
-        self.quota.has_room(cx, width)
-            && (width == Width::Narrow || self.in_window < cx.settings.limits.window_objects)
+        let window = if width == Width::Wide { cx.settings.limits.window_objects } else { NARROW_OBJECTS };
+        self.quota.has_room(cx, width) && self.in_window[width as usize] < window
     }
 }

@@ -56,8 +56,19 @@ impl Hub {
         for Waiting { member_index, request, .. } in self.admission_queue.remove_all(is_abandoned) {
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
         }
+        self.withdraw_from_directory(cx, is_abandoned);
+    }
+
+    pub(super) fn withdraw_from_directory(
+        &mut self,
+        cx: &mut Context,
+        is_unwanted: impl Fn(MemberIndex, &TurnRequest) -> bool,
+    ) {
         let ticket = |number| Ticket { cell: self.cell, number };
-        let mut tickets = Vec::from_iter(self.turns.not_yet_admitted(is_abandoned).map(ticket));
+        let mut tickets = Vec::from_iter(self.turns.not_yet_admitted(is_unwanted).map(ticket));
+        if tickets.is_empty() {
+            return;
+        }
         for ticket in self.gate.withdraw(cx.now, &mut tickets) {
             self.going_down(cx, Down::Withdrawn(ticket));
         }

@@ -30,11 +30,14 @@ impl Hub {
             return self.fence(cx, member_index);
         }
         let is_queued_for = wants.iter().any(|want| self.table.has_wait_queue(want.object));
-        if is_queued_for || !self.turns.may_extend(cx, grant, member_index, wants.len()) {
+        let charge = self.charge_extension(member_index, wants.len());
+        if is_queued_for
+            || !self.has_room_to_ask(cx, member_index)
+            || !self.turns.may_extend(cx, grant, member_index, wants.len())
+        {
             return cx.send_now(self.sessions.id(member_index), ToMember::Withdrawn(ask));
         }
         // As a retry it takes no handoffs, and so is ready only when nobody is ahead.
-        let charge = self.turns.turn(grant.turn).request.charge.clone();
         let request = TurnRequest { retries: 1, charge, ..TurnRequest::plain(ask, wants) };
         let request = self.open_turn(cx, self.waiting(cx, member_index, request));
         let number = request.ticket.number;

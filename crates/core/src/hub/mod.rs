@@ -8,7 +8,7 @@
 //! | [`waiters`] | requests that are kept until something that their body read is different |
 //! | [`roll_calls`] | acknowledging reads while nobody writes, with no sync |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
-//! | [`guests`] | the seats that it has lent, and what their tenants may say |
+//! | [`guests`] | the seats that it has lent, and what their tenants may say, hold and add |
 //! | [`tick`] | when a busy cell's members are sent their packets |
 //! | [`postponed`] | turns and records that wait for room in an epoch |
 //! | [`abandoned`] | requests whose transactions have given up |
@@ -65,7 +65,7 @@ use abandoned::AbandonedRequests;
 use eviction::Eviction;
 use fetch_queue::FetchQueue;
 use flow_control::FlowControl;
-use guests::Seats;
+use guests::{Holds, Overdraft, Seats};
 use object_table::ObjectTable;
 use postponed::Postponed;
 use procedures::Procedures;
@@ -93,6 +93,8 @@ pub(crate) struct Hub {
     head_count: HeadCount,
     sessions: SessionTable,
     seats: Seats,
+    holds: Holds,
+    overdraft: Overdraft,
     tick: Tick,
     epochs: Epochs,
     first_epoch: Epoch,
@@ -124,6 +126,8 @@ impl Hub {
             head_count: HeadCount::new(view.clone(), cell),
             sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
             seats: Seats::new(cx, view, cell.into()),
+            holds: Holds::default(),
+            overdraft: Overdraft::default(),
             tick: Tick::new(view.cells[usize::from(cell)].members.len()),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
             first_epoch,
@@ -187,6 +191,7 @@ impl Hub {
         if let ToHub::Attach { incarnation, attempt } = message {
             self.fence(cx, member_index);
             self.sessions.attach(cx, member_index, incarnation, attempt);
+            self.tell_if_overdrawn(cx, member_index);
             return self.head_count.note_attached(cx, member_index, &self.sessions);
         }
         if !self.sessions.is_attached(member_index) && !cx.planted(Bug::AcceptFencedRecord) {
@@ -205,6 +210,9 @@ impl Hub {
                     && request.ask.txn.0.is_multiple_of(2) =>
             {
                 cx.send(from, ToMember::Refused(request.ask, Failure::DeadlineMissed))
+            }
+            ToHub::Request(request) if request.is_for_client() && !self.has_room_to_ask(cx, member_index) => {
+                self.refuse_for_room(cx, member_index, request.ask)
             }
             ToHub::Request(request) if request.source != ValueSource::Turn => {
                 self.snapshots.enqueue(self.waiting(cx, member_index, *request), &self.sessions)
@@ -358,6 +366,7 @@ impl Hub {
     fn follow_memory(&mut self, cx: &mut Context, log: &Log) {
         if log.watermark() >= self.first_epoch || log.memory().is_full() {
             self.sessions.tell_memory(cx, log.memory());
+            self.review_overdraft(cx);
         } else if self.sessions.memory().is_none() && self.epochs.open() == self.first_epoch {
             self.epochs.want();
         }
@@ -413,10 +422,16 @@ impl Hub {
     /// Fences silent members, revokes the turns of those that answer but are late, and times the links of
     /// those that wait.
     fn check_timeouts(&mut self, cx: &mut Context) {
-        for member_index in self.sessions.find_silent(cx) {
+        let silent = self.sessions.find_silent(cx);
+        let has_held_up = silent.iter().any(|&member_index| self.sessions.owes(member_index));
+        for member_index in silent {
             cx.reached(Rare::SilentMemberFenced);
             self.fence(cx, member_index);
         }
+        if has_held_up {
+            self.sessions.doubt(cx.now, self.waiters.owners());
+        }
+        self.time_guests(cx);
         self.turns.revoke_overdue(cx, &mut self.sessions);
         self.turns.retry_visitors();
         self.stop_late_runs(cx);
@@ -444,7 +459,10 @@ impl Hub {
         self.snapshots.drop_all_of(member_index);
         self.waiters.drop_all_of(member_index);
         self.turns.drop_all_of(cx, member_index, &mut self.sessions);
-        for object in debts.recalls {
+        if self.sessions.is_guest(member_index) {
+            self.withdraw_from_directory(cx, |of, _| of == member_index);
+        }
+        for object in debts.recalls.into_keys() {
             self.table.mark_ready(object);
         }
         for token_id in debts.tokens.into_values() {

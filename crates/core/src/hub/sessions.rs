@@ -6,17 +6,19 @@
 
 use crate::context::Context;
 use crate::link::LinkSpeed;
-use crate::table::{Map, Set};
+use crate::table::Map;
 use crate::types::client::TxnId;
+use crate::types::line::Rights;
 use crate::types::memory::Memory;
 use crate::types::messages::{AcceptedRecords, Ticket, ToMember};
 use crate::types::seats::{Tenancy, Tenant};
 use crate::types::settings::Timing;
 use crate::types::{Incarnation, MemberIndex, NodeId, ObjectId, Time};
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 /// A member that was fenced for silence gets twice as long the next time, or a slow link would never get a
-/// turn. That is forgotten after this many turn deadlines without a fencing.
+/// turn. That is forgotten after a prompt turn, or this many turn deadlines without a fencing.
 const FORGIVE_AFTER: u32 = 100;
 const MAX_DOUBLINGS: u32 = 5;
 /// On a machine that is short of processor time, a sound member's round trip is often this many times the usual one.
@@ -48,6 +50,10 @@ struct MemberSession {
     durable: AcceptedRecords,
     debts: Debts,
     owes_since: Time,
+    /// Since when it must show that it lives, though it may owe nothing.
+    doubted_at: Option<Time>,
+    /// Whether it is a guest that may only read.
+    only_reads: bool,
     doublings: u32,
     /// The way by which it attached. Another has yet to show that it is slow.
     detour: Option<NodeId>,
@@ -66,7 +72,8 @@ struct MemberSession {
 #[derive(Default)]
 pub(super) struct Debts {
     turns: usize,
-    pub recalls: Set<ObjectId>,
+    /// Each with when it was made.
+    pub recalls: Map<ObjectId, Time>,
     pub tokens: Map<TxnId, Ticket>,
 }
 
@@ -137,7 +144,23 @@ impl SessionTable {
 
     /// Whether neither is a guest, which has no link but to its hub.
     pub fn are_members(&self, pair: [MemberIndex; 2]) -> bool {
-        pair.iter().all(|member_index| usize::from(member_index.0) < self.cell_size)
+        pair.iter().all(|&member_index| !self.is_guest(member_index))
+    }
+
+    pub fn is_guest(&self, member_index: MemberIndex) -> bool {
+        self.place_of_seat(member_index).is_some()
+    }
+
+    pub fn place_of_seat(&self, member_index: MemberIndex) -> Option<usize> {
+        usize::from(member_index.0).checked_sub(self.cell_size)
+    }
+
+    pub fn only_reads(&self, member_index: MemberIndex) -> bool {
+        self.is_guest(member_index) && self.at(member_index).only_reads
+    }
+
+    pub fn set_rights(&mut self, member_index: MemberIndex, rights: Rights) {
+        self.at_mut(member_index).only_reads = rights == Rights::Read;
     }
 
     pub fn id(&self, member_index: MemberIndex) -> NodeId {
@@ -209,7 +232,7 @@ impl SessionTable {
         cx.counters.fencings += u64::from(usize::from(member_index.0) < self.cell_size);
         let member = self.at_mut(member_index);
         cx.send(member.id, ToMember::Fenced);
-        member.session += 1;
+        (member.session, member.doubted_at) = (member.session + 1, None);
         let turns = member.debts.turns;
         Some(std::mem::replace(&mut member.debts, Debts { turns, ..Debts::default() }))
     }
@@ -258,11 +281,21 @@ impl SessionTable {
         self.at_mut(member_index).debts.turns -= 1;
     }
 
-    /// A round trip: of a probe, or from a grant to its report, less the time at the member.
+    /// A round trip: of a probe, or from a grant to its report, less the time at the member. It may span a freeze, or
+    /// rest on a guest's word, so this is where it is bounded.
     pub fn note_lag(&mut self, cx: &mut Context, member_index: MemberIndex, lag: Duration) {
         let member = self.at_mut(member_index);
-        member.link = cx.outbox.peers.note_round_trip(member.id, lag);
+        member.link =
+            cx.outbox.peers.note_round_trip(member.id, lag.min(cx.settings.timing.longest_round_trip()));
         member.timed = cx.now;
+    }
+
+    /// The same for a turn. One that was prompt shows that the member needs no more patience than any other.
+    pub fn note_turn(&mut self, cx: &mut Context, member_index: MemberIndex, lag: Duration) {
+        self.note_lag(cx, member_index, lag);
+        if lag <= longest_plain_lag(&cx.settings.timing) {
+            self.at_mut(member_index).doublings = 0;
+        }
     }
 
     /// Probes the links of members that wait. Otherwise slow members would be found one by one, each by the
@@ -326,9 +359,16 @@ impl SessionTable {
     }
 
     pub fn recall(&mut self, cx: &mut Context, member_index: MemberIndex, object: ObjectId) {
-        if self.debts(cx.now, member_index).recalls.insert(object) {
+        if let Entry::Vacant(recall) = self.debts(cx.now, member_index).recalls.entry(object) {
+            recall.insert(cx.now);
             cx.send(self.id(member_index), ToMember::Recall(object));
         }
+    }
+
+    pub fn guests_that_ignore_recalls(&self, cx: &Context) -> Vec<MemberIndex> {
+        let is_overdue = |&since: &Time| cx.now - since > cx.settings.timing.longest_hold();
+        let guests = self.watched.iter().copied().filter(|&index| self.is_guest(index));
+        guests.filter(|&index| self.at(index).debts.recalls.values().any(is_overdue)).collect()
     }
 
     pub fn returned(&mut self, member_index: MemberIndex, object: ObjectId) {
@@ -338,6 +378,10 @@ impl SessionTable {
     /// The name under which `txn` holds the priority token or queues for it.
     pub fn note_token(&mut self, now: Time, member_index: MemberIndex, txn: TxnId, ticket: Ticket) -> Ticket {
         *self.debts(now, member_index).tokens.entry(txn).or_insert(ticket)
+    }
+
+    pub fn token_of(&self, member_index: MemberIndex, txn: TxnId) -> Option<Ticket> {
+        self.at(member_index).debts.tokens.get(&txn).copied()
     }
 
     pub fn release_token(&mut self, member_index: MemberIndex, txn: TxnId) -> Option<Ticket> {
@@ -365,7 +409,7 @@ impl SessionTable {
         let mut needs = false;
         self.watched.retain(|index| {
             let member = &mut self.members[usize::from(index.0)];
-            let is_busy = member.debts.any() || member.waits();
+            let is_busy = member.debts.any() || member.waits() || member.doubted_at.is_some();
             (needs, member.is_watched) = (needs || is_busy, is_busy || member.may_rest);
             member.is_watched
         });
@@ -377,13 +421,24 @@ impl SessionTable {
         self.at_mut(member_index).doublings = 0;
     }
 
-    /// The members that owe something, and do not answer.
+    /// Somebody has fallen silent, and others may have with it. Those who have `waiters`, and guests that wait for turns,
+    /// must answer now. Otherwise each would be found out by a grant of its own, one after the other.
+    pub fn doubt(&mut self, now: Time, waiters: impl Iterator<Item = MemberIndex>) {
+        let waits = |&index: &MemberIndex| self.is_guest(index) && self.at(index).waits();
+        for index in waiters.chain(Vec::from_iter(self.watched.iter().copied().filter(waits))) {
+            self.keep_an_eye_on(index);
+            self.at_mut(index).doubted_at.get_or_insert(now);
+        }
+    }
+
+    /// The members that owe something or are doubted, and do not answer.
     pub fn find_silent(&mut self, cx: &mut Context) -> Vec<MemberIndex> {
         let deadline = cx.settings.timing.turn_deadline;
         let mut silent = Vec::new();
         for &index in &self.watched {
             let member = &mut self.members[usize::from(index.0)];
-            if !member.debts.any() {
+            member.doubted_at.take_if(|at| member.id == cx.me || cx.outbox.peers.heard_at(member.id) >= *at);
+            if !member.debts.any() && member.doubted_at.is_none() {
                 continue;
             }
             if cx.now - member.last_silence > deadline * FORGIVE_AFTER {

@@ -20,7 +20,7 @@ const SEAL_BYTES: usize = 4;
 
 /// About how many bytes an object with this value takes in a block.
 pub(super) fn weight(value: &Value) -> usize {
-    value.len() + 12
+    value.len() + crate::types::memory::OBJECT_OVERHEAD
 }
 
 /// Sorts the writes of one epoch by object, and keeps only the last to each.

@@ -3,7 +3,7 @@
 use super::LocalMember;
 use super::session::SessionStage;
 use crate::context::Context;
-use crate::types::client::Failure;
+use crate::types::client::{Failure, TxnId};
 use crate::types::messages::AcceptedRecords;
 use crate::types::planted::Bug;
 use crate::types::seats::{Tenancy, Tenant};
@@ -12,6 +12,7 @@ use crate::types::{Rare, Time};
 impl LocalMember {
     pub fn begin_as_guest(&mut self, tenant: Tenant) {
         self.session.tenant = Some(tenant);
+        self.asking.bounds_narrow = true;
         self.scans.count_from(tenant.0);
     }
 
@@ -39,6 +40,15 @@ impl LocalMember {
         self.fail_those_in_doubt(cx);
         self.void_offers(cx, &AcceptedRecords::default());
         self.resume_after(cx, &AcceptedRecords::default());
+    }
+
+    /// Otherwise it would take the priority token again, and lose it again, without end.
+    pub(super) fn end_overdue(&mut self, cx: &mut Context, id: TxnId) {
+        match self.txns.get_mut(id) {
+            Some(txn) if txn.is_in_doubt() => txn.is_cancelled = true,
+            Some(_) => self.fail(cx, id, Failure::TimeLimit),
+            None => {}
+        }
     }
 
     fn fail_those_in_doubt(&mut self, cx: &mut Context) {

@@ -75,7 +75,7 @@ impl LocalMember {
         if !cx.planted(Bug::SleepThroughLostSession) {
             self.suspended.ring_all_alarms();
         }
-        (self.cached, self.tick_by) = (Cache::default(), Time(0));
+        (self.cached, self.tick_by, self.is_overdrawn) = (Cache::default(), Time(0), false);
         self.asking.release_all();
         self.grants.clear();
         self.stray_handoffs.clear();

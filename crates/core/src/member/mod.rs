@@ -133,6 +133,8 @@ pub(crate) struct LocalMember {
     /// Transactions whose runs had long waited for their first thread, at the last check. Oldest first.
     threadless: BTreeSet<(Time, TxnId)>,
     pub memory: Memory,
+    /// See [`ToMember::Overdrawn`].
+    is_overdrawn: bool,
     /// When its hub last told it of a durable epoch.
     acknowledged_at: Option<Time>,
     /// Until when it counts on the tick that its hub has promised.
@@ -234,6 +236,8 @@ impl LocalMember {
             ToMember::Expired { grant, before, writes } => self.take_expiries(cx, grant, before, &writes),
             ToMember::Hush { asker, millis, only_reads } => self.hushes.hear(cx, asker, millis, only_reads),
             ToMember::Memory(memory) => self.memory = memory,
+            ToMember::Overdrawn(is_overdrawn) => self.is_overdrawn = is_overdrawn,
+            ToMember::Overdue(id) => self.end_overdue(cx, id),
             ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
             ToMember::Revoked(_)
             | ToMember::RunDiscarded(_)

@@ -9,6 +9,7 @@ use super::run::{Run, RunState};
 use crate::admission::BudgetVerdict;
 use crate::context::Context;
 use crate::types::client::{Call, Failure, MAX_OBJECT_BYTES, MAX_RECORD_BYTES, TxnId};
+use crate::types::memory::AddedBytes;
 use crate::types::messages::{AcceptedRecords, GrantId, Report, ToHub};
 use crate::types::prefetch::READ_AHEAD;
 use crate::types::{Effect, ObjectId, Rare, Value};
@@ -27,12 +28,14 @@ impl LocalMember {
         if bytes > MAX_RECORD_BYTES || writes.iter().any(|(_, value)| value.len() > MAX_OBJECT_BYTES) {
             return self.refuse(cx, id, Failure::TooLarge);
         }
-        let replaced =
-            writes.iter().filter_map(|&(object, _)| value_in(objects, object)).map(|value| value.len());
+        let size = |object| value_in(objects, object).map_or(0, |value| value.len());
+        let replaced = writes.iter().map(|&(object, _)| size(object));
+        let sizes = writes.iter().map(|(object, value)| (size(*object), value.len()));
         let confirms = matches!(state, Some(RunState::NeedsConfirmation(_)));
         let excuse = txn.run.as_ref().map(|run| run.excuse).unwrap_or_default();
-        if self.memory.is_full()
-            && !excuse.covers(bytes as isize - replaced.sum::<usize>() as isize, self.memory)
+        if self.is_overdrawn && AddedBytes::of(sizes).exceeds(0)
+            || self.memory.is_full()
+                && !excuse.covers(bytes as isize - replaced.sum::<usize>() as isize, self.memory)
         {
             return match confirms {
                 true => self.confirm(cx, id, true),

@@ -26,7 +26,7 @@ impl Asker {
         // Counted from the incarnation, so that an answer meant for an earlier one matches nothing.
         self.begun += 1;
         let id = ScanId((cx.incarnation.0 >> 1) + self.begun);
-        let question = Question { id, scan, max_objects, charge: Default::default() };
+        let question = Question { id, scan, max_objects, charge: Default::default(), user: None };
         self.send(cx, Scanning::Ask(question.clone()));
         self.open.insert(id, (cx.now, question));
         id

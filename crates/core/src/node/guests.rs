@@ -5,7 +5,7 @@ use crate::hub::{Breach, Hub, Seating, hub_for};
 use crate::link::Received;
 use crate::roles::Roles;
 use crate::table::Map;
-use crate::types::line::{Content, Frame, Knock, LineId, LineOp, News, Rights, SeatedGuest};
+use crate::types::line::{Content, Frame, Knock, LineId, LineOp, News, Rights, SeatedGuest, UserId};
 use crate::types::membership::Member;
 use crate::types::messages::ControlMessage;
 use crate::types::packet::{Body, Packet};
@@ -22,6 +22,7 @@ pub(super) struct Lobby {
 }
 
 struct OpenLine {
+    user: UserId,
     rights: Rights,
     stage: LineStage,
 }
@@ -37,9 +38,9 @@ enum LineStage {
 
 impl Node {
     /// A guest has shown a password that gives it these rights.
-    pub fn line_opened(&mut self, line: LineId, rights: Rights) {
+    pub fn line_opened(&mut self, line: LineId, user: UserId, rights: Rights) {
         self.lobby.has_had_guests = true;
-        self.lobby.lines.insert(line, OpenLine { rights, stage: LineStage::Standing });
+        self.lobby.lines.insert(line, OpenLine { user, rights, stage: LineStage::Standing });
     }
 
     pub fn line_closed(&mut self, now: Time, line: LineId) {
@@ -112,7 +113,8 @@ impl Node {
     }
 
     fn answer_knock(&mut self, id: LineId) {
-        let Some(&OpenLine { rights, stage: LineStage::Knocked(knock) }) = self.lobby.lines.get(&id) else {
+        let Some(&OpenLine { user, rights, stage: LineStage::Knocked(knock) }) = self.lobby.lines.get(&id)
+        else {
             return;
         };
         let (Some(view), Some(roles), false) = (&self.view, &mut self.roles, self.halted) else { return };
@@ -122,7 +124,7 @@ impl Node {
         let wanted = hub_for(cx, view, &knock).filter(|_| has_seats);
         let hub = roles.hub_mut().filter(|_| wanted == Some(cx.me));
         let Some(Seating { tenancy, is_resumed, displaced }) =
-            hub.and_then(|hub| hub.seat(cx, id, rights, &knock))
+            hub.and_then(|hub| hub.seat(cx, id, user, rights, &knock))
         else {
             cx.reached(if wanted == Some(cx.me) { Rare::GuestFindsNoSeat } else { Rare::GuestSentElsewhere });
             let other = wanted.filter(|&hub| hub != cx.me);
@@ -135,7 +137,7 @@ impl Node {
             self.on_line(line, LineOp::Close);
         }
         self.end_link(tenancy.seat);
-        self.lobby.lines.insert(id, OpenLine { rights, stage: LineStage::Seated(tenancy.seat) });
+        self.lobby.lines.insert(id, OpenLine { user, rights, stage: LineStage::Seated(tenancy.seat) });
         self.on_line(id, Content::Seated { tenancy, cluster_id, is_resumed, may_be_restore });
     }
 
@@ -164,6 +166,7 @@ impl Node {
             self.lobby.next_look_at_memory =
                 self.client.cx.now + self.client.cx.settings.timing.turn_deadline;
             self.expel_the_deaf();
+            self.expel_the_greedy();
             self.erase_long_lists();
         }
     }
@@ -175,6 +178,14 @@ impl Node {
             cx.outbox.peers.backlogs().filter_map(|(bytes, seat)| Some((bytes, hub?.line_to(seat)?)));
         for line in worst_offenders(unread, 4 * cx.settings.limits.guest_bytes) {
             self.expel(line, Breach::DEAF);
+        }
+    }
+
+    /// The filter leaves each guest an even share, but shares shrink as guests come, and the first keep theirs.
+    fn expel_the_greedy(&mut self) {
+        let held = self.guests().map(|guest| (guest.held_bytes, guest.line));
+        for line in worst_offenders(held, 4 * self.client.cx.settings.limits.guest_bytes) {
+            self.expel(line, Breach::GREEDY);
         }
     }
 
@@ -286,7 +297,7 @@ mod tests {
         let members = [NodeId(0), HIGH].map(|id| Member { id, site: 0, rack: 0, address: String::new() });
         let boot = Boot { incarnation: Incarnation(1), seed: 0, files: Vec::new(), borrowed: Vec::new() };
         let mut node = Node::new(NOW, Settings::new(NodeId(0), members.into()), boot);
-        node.line_opened(LineId(1), Rights::Read);
+        node.line_opened(LineId(1), UserId(0), Rights::Read);
         node
     }
 

@@ -6,15 +6,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Bytes that are held for one guest, or for all of a hub's.
+/// Bytes that are held for one guest's waiters, one guest, one user's guests, or all of a hub's.
 #[derive(Debug, Default)]
 pub(crate) struct Account {
     bytes: AtomicUsize,
     part_of: Option<Arc<Account>>,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Charge(Option<Box<Entry>>);
+/// It is lifted with the last of its clones.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Charge(Option<Arc<Entry>>);
 
 #[derive(Debug)]
 struct Entry(Arc<Account>, usize);
@@ -30,18 +31,20 @@ impl Account {
 
     pub fn charge(self: &Arc<Account>, bytes: usize) -> Charge {
         self.and_whole().for_each(|account| _ = account.bytes.fetch_add(bytes, Relaxed));
-        Charge(Some(Box::new(Entry(self.clone(), bytes))))
+        Charge(Some(Arc::new(Entry(self.clone(), bytes))))
     }
 
     fn and_whole(&self) -> impl Iterator<Item = &Account> {
-        [self].into_iter().chain(self.part_of.as_deref())
+        std::iter::successors(Some(self), |account| account.part_of.as_deref())
     }
 }
 
-/// A copy costs as much again.
-impl Clone for Charge {
-    fn clone(&self) -> Charge {
-        self.0.as_ref().map(|entry| entry.0.charge(entry.1)).unwrap_or_default()
+impl Charge {
+    /// Takes on the bytes of another of the same guest's.
+    pub fn add(&mut self, other: &Charge) {
+        if let (Some(own), Some(other)) = (&self.0, &other.0) {
+            *self = own.0.charge(own.1 + other.1);
+        }
     }
 }
 

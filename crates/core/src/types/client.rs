@@ -248,7 +248,9 @@ pub enum Failure {
         "the transaction is over a size limit (1 MiB an object; 10,000 objects, 64 MiB read, 16 MiB written)"
     )]
     TooLarge,
-    #[error("the cluster is at its memory limit; delete something, or raise the limit")]
+    #[error(
+        "the cluster is at its memory limit; delete something, or raise the limit (or else a guest has too many keys in open transactions)"
+    )]
     OutOfMemory,
 }
 

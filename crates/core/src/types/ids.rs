@@ -152,3 +152,7 @@ pub(crate) struct MemberIndex(pub u16);
 
 /// An index into `View::cells`.
 pub(crate) type CellId = u16;
+
+/// The guests of one user share what a hub has for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UserId(pub u64);

@@ -5,6 +5,7 @@
 //!
 //! A driver delivers a line's frames in order and once, and loses some only by closing it.
 
+pub use super::ids::UserId;
 use super::ids::{Incarnation, NodeId, ObjectId, ViewId};
 use super::packet::Packet;
 use super::seats::{Tenancy, Tenant};

@@ -147,6 +147,44 @@ impl Excuse {
     }
 }
 
+/// What the memory limit counts for an object, besides its value.
+pub(crate) const OBJECT_OVERHEAD: usize = 12;
+/// And what it takes in its home's process, at most.
+const REAL_OBJECT_OVERHEAD: usize = 160;
+
+/// The bytes that writes add, as the memory limit counts and as a process does. They may be negative.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct AddedBytes([isize; 2]);
+
+impl AddedBytes {
+    /// From the size of each value, before and after.
+    pub fn of(sizes: impl Iterator<Item = (usize, usize)>) -> AddedBytes {
+        let weight = |size, overhead| if size == 0 { 0 } else { (size + overhead) as isize };
+        sizes.fold(AddedBytes::default(), |sum, (old, new)| {
+            sum + AddedBytes(
+                [OBJECT_OVERHEAD, REAL_OBJECT_OVERHEAD].map(|each| weight(new, each) - weight(old, each)),
+            )
+        })
+    }
+
+    pub fn exceeds(self, bytes: usize) -> bool {
+        self.0.iter().any(|&added| added > bytes as isize)
+    }
+
+    /// What is above zero, and what is below.
+    pub fn split(self) -> (AddedBytes, AddedBytes) {
+        (AddedBytes(self.0.map(|bytes| bytes.max(0))), AddedBytes(self.0.map(|bytes| bytes.min(0))))
+    }
+}
+
+impl std::ops::Add for AddedBytes {
+    type Output = AddedBytes;
+
+    fn add(self, other: AddedBytes) -> AddedBytes {
+        AddedBytes([0, 1].map(|measure| self.0[measure] + other.0[measure]))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -190,6 +190,11 @@ impl Timing {
         Duration::from_millis(50) + self.widest_rtt * 3
     }
 
+    /// For how long a guest may keep from others a turn, a recalled object or the priority token, whatever its excuse.
+    pub(crate) fn longest_hold(&self) -> Duration {
+        self.longest_turn() * 2
+    }
+
     /// For how long listings may hold a transaction up. That is well within a lease.
     pub fn longest_hush(&self) -> Duration {
         self.give_up_after / 2

@@ -11,6 +11,7 @@
 
 mod dialer;
 pub(crate) mod hello;
+pub(crate) mod passes;
 mod url;
 
 pub(crate) use dialer::Dialer;
@@ -31,7 +32,7 @@ use std::time::Instant;
 pub(crate) const FIRST_TOKEN: u64 = 1 << 62;
 const READ_AT_ONCE: usize = 64 << 10;
 const MAX_FRAME: usize = Limits::frame_bytes(Limits::USUAL_WINDOW_BYTES);
-/// What one line's buffers may hold. When all together hold more than the second, it is an even share of that.
+/// What one line's buffers may hold. When all together hold more than the second, the fullest line is cut.
 const MOST_BUFFERED: usize = Limits::queue_bytes(Limits::USUAL_WINDOW_BYTES);
 const MOST_BUFFERED_IN_ALL: usize = 8 * MOST_BUFFERED;
 /// An empty buffer keeps no more room than this.
@@ -206,13 +207,16 @@ impl Lines {
 
     /// Cuts a line that has failed, or that holds too much.
     fn review(&mut self, id: LineId, result: io::Result<()>) {
-        let lines = self.open.len();
         let Some(line) = self.open.get_mut(&id) else { return };
         let bytes = line.backlog.len() + line.outgoing.len();
         self.buffered = self.buffered + bytes - std::mem::replace(&mut line.counted, bytes);
-        let is_unfair = self.buffered > MOST_BUFFERED_IN_ALL && bytes > MOST_BUFFERED_IN_ALL / lines;
-        if result.is_err() || bytes > MOST_BUFFERED || is_unfair {
+        if result.is_err() || bytes > MOST_BUFFERED {
             self.cut(id);
+        }
+        while self.buffered > MOST_BUFFERED_IN_ALL
+            && let Some((&fullest, _)) = self.open.iter().max_by_key(|(_, line)| line.counted)
+        {
+            self.cut(fullest);
         }
     }
 }
@@ -227,5 +231,27 @@ fn drop_front(buffer: &mut Vec<u8>, bytes: usize) {
     if bytes > 0 {
         buffer.drain(..bytes);
         buffer.shrink_to(KEPT_ROOM.max(buffer.len() * 2));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::{TcpListener, TcpStream};
+
+    #[test]
+    fn buffers_stay_within_their_bounds_though_each_newcomer_takes_only_an_even_share() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut lines = Lines::new(Arc::new(Epoll::new().unwrap()));
+        for number in 0..20 {
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (id, socket) = (lines.next_id(), Socket::adopt(stream.into(), None).unwrap());
+            lines.adopt(id, Opened { socket, far_end: FarEnd::Member(NodeId(0)) });
+            let share = MOST_BUFFERED.min(MOST_BUFFERED_IN_ALL / lines.count());
+            lines.open.get_mut(&id).unwrap().backlog = vec![0; share + usize::from(number == 0)];
+            lines.review(id, Ok(()));
+            assert!(lines.buffered <= MOST_BUFFERED_IN_ALL && lines.count() >= number.min(8));
+            assert!(lines.count() <= number, "the first holds too much");
+        }
     }
 }

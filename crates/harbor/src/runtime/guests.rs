@@ -3,9 +3,10 @@
 use super::driver::Driver;
 use crate::error::Result;
 use crate::lines::{FarEnd, Opened};
-use harbor_core::line::{LineId, LineOp};
+use harbor_core::line::{LineId, LineOp, UserId};
 use harbor_core::{NodeId, Party, Time};
 use serde::{Deserialize, Serialize};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 
 /// A guest, as its hub sees it.
@@ -50,7 +51,10 @@ impl Driver {
         };
         let Ok(opened) = opened else { return self.node_mut().line_closed(now, id) };
         match (&mut self.node, &opened.far_end) {
-            (Party::Member(node), FarEnd::Guest(caller)) => node.line_opened(id, caller.rights),
+            (Party::Member(node), FarEnd::Guest(caller)) => {
+                let user = UserId(BuildHasherDefault::<DefaultHasher>::new().hash_one(&caller.user));
+                node.line_opened(id, user, caller.rights)
+            }
             (Party::Guest(guest), &FarEnd::Member(member)) => guest.line_opened(now, id, member),
             _ => unreachable!("a line joins a guest and a member"),
         }

@@ -2,7 +2,7 @@
 
 use super::network::Ends;
 use super::{Body, Event, Input, World};
-use harbor_core::line::{Frame, LineId, LineOp, Rights};
+use harbor_core::line::{Frame, LineId, LineOp, Rights, UserId};
 use harbor_core::views::Member;
 use harbor_core::{Guest, Lane, MessageKind, NodeId, Packet, Party, Time, wire};
 use std::collections::BTreeMap;
@@ -229,7 +229,9 @@ impl<B: Body> World<B> {
         match (word, open.get_mut(&line)) {
             (LineWord::Hello(rights), _) => {
                 open.insert(line, LineEnd::new(from, line, true));
-                party.as_member_mut().expect("only a member is dialled").line_opened(line, rights);
+                // There is one user for each kind of rights.
+                let user = UserId(rights as u64);
+                party.as_member_mut().expect("only a member is dialled").line_opened(line, user, rights);
                 self.say_on_line(id, from, line, LineWord::Welcome);
             }
             (LineWord::Welcome, Some(end)) => {

@@ -4,6 +4,8 @@
 //! if it would meet anybody, its request *rests*. Now and then the resting requests have a *visit*: those that can all run
 //! within one round trip are admitted, the oldest first, and the others rest on. However many members are slow, and
 //! however much they ask for, an object so stops for a round trip or two at each visit.
+//!
+//! Invariant: a round trip delays others only while its request rests, or as far as its visit has borne it out.
 //! `journal/slow-nodes.md` has the measurements.
 
 use super::wait_queues::QueueEstimates;
@@ -28,7 +30,12 @@ pub(super) struct Resting {
     requests: BTreeMap<Seniority, Box<Request>>,
     /// The objects for which they rest, as of the last visit or since.
     wanted: Set<ObjectId>,
+    /// When the first of them began to rest, and its round trip. A link is found to be slow by turns that have just held
+    /// others up, so those count as a visit.
+    first: (Time, Duration),
     next_visit: Time,
+    /// When the last visit began, and how many members it left out.
+    visited: (Time, u32),
     /// The turns of the last visit that have not ended, and its longest round trip.
     visiting: Set<Ticket>,
     round_trip: Duration,
@@ -47,8 +54,7 @@ struct Use {
 impl Resting {
     pub fn rest(&mut self, now: Time, request: Box<Request>) {
         if self.requests.is_empty() {
-            // A link is found to be slow by turns that have just held others up.
-            self.next_visit = self.next_visit.max(now + request.lag() * SHORTEST_REST);
+            self.first = (now, request.lag());
         }
         self.wanted.extend(request.contended());
         self.requests.insert(request.seniority(now), request);
@@ -59,12 +65,20 @@ impl Resting {
             request.lag_us = 0;
             self.woken.push_back(request.aged(seniority, now));
         }
+        self.forget_those_gone();
+    }
+
+    fn forget_those_gone(&mut self) {
+        let longest = self.requests.values().map(|request| request.lag()).max();
+        self.first.1 = self.first.1.min(longest.unwrap_or_default());
     }
 
     /// Returns those of them that rested.
     pub fn withdraw(&mut self, tickets: &Set<Ticket>) -> Vec<Ticket> {
         let withdrawn = self.requests.extract_if(.., |_, request| tickets.contains(&request.ticket));
-        withdrawn.map(|(_, request)| request.ticket).collect()
+        let withdrawn = withdrawn.map(|(_, request)| request.ticket).collect();
+        self.forget_those_gone();
+        withdrawn
     }
 
     /// Whether anybody rests for it. A newcomer must not pass them whenever the object happens to be idle.
@@ -77,12 +91,18 @@ impl Resting {
     }
 
     pub fn next_visit(&self) -> Time {
-        if self.requests.is_empty() || !self.visiting.is_empty() { Time::NEVER } else { self.next_visit }
+        if self.requests.is_empty() || !self.visiting.is_empty() {
+            return Time::NEVER;
+        }
+        self.next_visit.max(self.first.0 + self.first.1 * SHORTEST_REST)
     }
 
     pub fn turn_ended(&mut self, now: Time, ticket: Ticket) {
         if !self.visiting.is_empty() && self.visiting.remove(&ticket) {
-            self.next_visit = self.next_visit.max(now + self.round_trip * SHORTEST_GAP);
+            let (began, left_out) = self.visited;
+            let round_trip = self.round_trip.min(now - began);
+            let rest = (LONGEST_REST.min(round_trip * REST) / (1 + left_out)).max(round_trip * SHORTEST_REST);
+            self.next_visit = (began + rest).max(now + round_trip * SHORTEST_GAP);
         }
     }
 
@@ -98,8 +118,7 @@ impl Resting {
         let visit = VecDeque::from_iter(visit.map(|(seniority, request)| request.aged(seniority, now)));
         self.wanted = self.requests.values().flat_map(|request| request.contended()).collect();
         let round_trip = visit.iter().map(|request| request.lag()).max().unwrap_or_default();
-        let rest = LONGEST_REST.min(round_trip * REST) / (1 + left_out.len() as u32);
-        self.next_visit = now + rest.max(round_trip * SHORTEST_REST);
+        self.visited = (now, left_out.len() as u32);
         (self.visiting, self.round_trip) = (visit.iter().map(|request| request.ticket).collect(), round_trip);
         visit
     }

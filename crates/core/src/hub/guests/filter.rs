@@ -5,6 +5,7 @@
 //! A breach closes the line, and concerns nobody else.
 //! `docs/guests.md` says what a hostile guest can still do.
 
+use super::room::turn_bytes;
 use crate::context::Context;
 use crate::hub::Hub;
 use crate::table::Set;
@@ -14,7 +15,7 @@ use crate::types::client::{
 };
 use crate::types::line::Rights;
 use crate::types::messages::{
-    LogMessage, Message, MessagePart, OWN_BUSINESS, Record, Scanning, ToHub, TurnRequest,
+    LogMessage, Message, MessagePart, OWN_BUSINESS, Record, Scanning, ToHub, TurnRequest, ValueSource,
 };
 use crate::types::seats::Tenancy;
 use crate::types::{NodeId, ObjectId, wire};
@@ -28,6 +29,9 @@ const LARGE_ANSWER_BYTES: usize = 512 << 10;
 const MOST_MESSAGE_BYTES: usize = MAX_RECORD_BYTES + MAX_WANTS * 16;
 /// A request that claims to be older ranks as if it were this old.
 const MOST_AGE_US: u64 = 60_000_000;
+
+/// So a seat's logged list of refused records is under 8 KB. A sound guest's records in doubt are close together.
+const MOST_STRETCHES: usize = 512;
 
 /// What a guest has done wrong.
 #[derive(Debug)]
@@ -94,7 +98,12 @@ impl Hub {
             }
             None => (None, 0),
         };
-        self.check_memory(cx, place, cost).map(|()| whole)
+        self.check_pace(cx, place, cost)?;
+        match &whole {
+            // If it finds no room it is refused.
+            Some(Message::Hub(ToHub::Request(request))) if request.is_for_client() => Ok(whole),
+            _ => self.check_memory(cx, place).map(|()| whole),
+        }
     }
 
     pub(in crate::hub) fn may_only_read(&self, party: NodeId) -> bool {
@@ -135,7 +144,7 @@ impl Hub {
             }
             Message::Hub(ToHub::ExpireCalls { .. } | ToHub::Hush { .. }) => return Ok(LARGE_ANSWER_BYTES),
             Message::Log(LogMessage::Scan(Scanning::Ask(question))) => {
-                question.charge = seat.account.charge(MESSAGE_BYTES)
+                (question.user, question.charge) = (Some(seat.user), seat.account.charge(MESSAGE_BYTES))
             }
             Message::Hub(ToHub::Abandoned(_)) => self.abandoned.keep(seat.account.charge(OBJECT_BYTES)),
             Message::Hub(ToHub::ReleaseToken(txn)) => _ = seat.conduct.tokens.remove(txn),
@@ -178,19 +187,23 @@ impl Hub {
         }
         // It gets a grant, and runs the call itself.
         request.offer.take_if(|offer| !seat.conduct.may_write || offer.call.args.len() > MAX_MOVED_BYTES);
-        cost += request.offer.as_ref().map_or(0, |offer| offer.call.args.len());
+        let args = request.offer.as_ref().map_or(0, |offer| offer.call.args.len());
+        let held = if request.source == ValueSource::Turn { turn_bytes(request.wants.len()) } else { cost };
         request.age_us = request.age_us.min(MOST_AGE_US);
         request.retries = request.retries.min(MAX_RETRIES);
-        request.charge = seat.account.charge(cost);
-        Ok(cost)
+        request.reserved &= self.holds.may_reserve(cx, (seat.member_index, request.ask.txn));
+        request.charge = seat.account.charge(held + args);
+        Ok(cost + args)
     }
 
     fn check_record(&mut self, cx: &Context, place: usize, record: &mut Record) -> Result<usize, Breach> {
         let (seat, limits) = (&mut self.seats.seats[place], &cx.settings.limits);
         let (writes, conduct) = (&record.writes, &mut seat.conduct);
         require(record.number > conduct.last_record, "guest: uses a record's number again")?;
-        let in_doubt = self.sessions.accepted(seat.member_index).excepted_from(record.settled_below);
-        require(in_doubt <= limits.records_in_doubt(), "guest: leaves too many records in doubt")?;
+        let accepted = self.sessions.accepted(seat.member_index);
+        let are_few = accepted.excepted_from(record.settled_below) <= limits.records_in_doubt()
+            && accepted.stretches_from(record.settled_below) <= MOST_STRETCHES;
+        require(are_few, "guest: leaves too many records in doubt")?;
         require(conduct.may_write || writes.is_empty(), "guest: writes, though its user may only read")?;
         let bytes: usize = writes.iter().map(|(_, value)| value.len()).sum();
         let fits = writes.iter().all(|(_, value)| value.len() <= MAX_OBJECT_BYTES);
@@ -198,39 +211,35 @@ impl Hub {
         require(writes.iter().all(|(object, _)| !object.is_internal()), "guest: writes an internal object")?;
         let are_sound = writes.iter().all(|(object, value)| cx.settings.guest_writes.allows(*object, value));
         require(are_sound, "guest: writes a bad object, or one of the cluster's own")?;
-        // A sound guest may not have heard yet, and some of its writes are excused. It earns nothing by a deletion, which
-        // the hub may yet refuse.
-        self.seats.overdraft = if self.sessions.memory().is_some_and(|memory| memory.is_at_ceiling()) {
-            let size = |object| self.table.size(object);
-            let added: usize =
-                writes.iter().map(|(object, value)| value.len().saturating_sub(size(*object))).sum();
-            let is_within = added == 0 || self.seats.overdraft + added <= limits.guest_bytes;
-            require(is_within, "guest: adds data beyond the memory limit")?;
-            self.seats.overdraft + added
-        } else {
-            0
-        };
         (conduct.last_record, conduct.records) = (record.number, conduct.records + 1);
         let cost = MESSAGE_BYTES + writes.len() * OBJECT_BYTES + bytes;
         record.charge = seat.account.charge(cost);
         Ok(cost)
     }
 
-    /// When all guests together hold too much, those go who hold more than an even share.
-    fn check_memory(&mut self, cx: &Context, place: usize, cost: usize) -> Result<(), Breach> {
-        let (most, lent) = (cx.settings.limits.guest_bytes, self.seats.seats.len());
+    fn check_pace(&mut self, cx: &Context, place: usize, cost: usize) -> Result<(), Breach> {
         let seat = &mut self.seats.seats[place];
         let is_behind =
             cx.outbox.backlog(seat.tenancy.seat) > 0 || self.postponed.holds_up(seat.member_index);
         seat.conduct.unserved = if is_behind { seat.conduct.unserved + cost } else { 0 };
-        require(seat.conduct.unserved <= most, "guest: sends faster than it is served")?;
+        require(
+            seat.conduct.unserved <= cx.settings.limits.guest_bytes,
+            "guest: sends faster than it is served",
+        )
+    }
+
+    /// When all guests together hold too much, those go who hold more than an even share.
+    fn check_memory(&self, cx: &Context, place: usize) -> Result<(), Breach> {
+        let (most, lent, seat) =
+            (cx.settings.limits.guest_bytes, self.seats.seats.len(), &self.seats.seats[place]);
         let (own, most_of_all) = (seat.account.bytes(), most * 4);
         let is_fair = self.seats.account.bytes() <= most_of_all || own <= most_of_all / lent;
-        require(own <= most && is_fair, "guest: takes too much memory")
+        require(own <= most && is_fair, Breach::GREEDY.0)
     }
 }
 
 impl Breach {
+    pub const GREEDY: Breach = Breach("guest: takes too much memory");
     pub const DEAF: Breach = Breach("guest: leaves too much unread");
     pub const OFTEN_REFUSED: Breach = Breach("guest: has too large a share of the refused records");
     pub const GARBLED: Breach = Breach("guest: sends bytes that are no message");

@@ -92,7 +92,8 @@ impl Turns {
             let followers = &mut self.get(grant.turn).followers;
             followers.extend((!followers.contains(&follower)).then_some(follower));
         }
-        let Turn { request: TurnRequest { wants, .. }, locks, extensions, .. } = self.get(grant.turn);
+        let Turn { request: TurnRequest { wants, charge, .. }, locks, extensions, .. } = self.get(grant.turn);
+        charge.add(&extension.request.charge);
         *extensions = extensions.saturating_add(1);
         wants.extend(&extension.request.wants);
         wants.sort_unstable_by_key(|want| want.object);

@@ -2,6 +2,7 @@
 //! here.
 
 use crate::context::Context;
+use crate::types::line::UserId;
 use crate::types::messages::{Answer, Question, Read, Scanning, Sought};
 use crate::types::planted::Bug;
 use crate::types::scan::{Page, Scan, Summary, snapshot_cursor, snapshot_of};
@@ -19,8 +20,8 @@ const SNAPSHOT_IDLE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(in crate::log) struct Walks {
     snapshots: BTreeMap<u32, OpenSnapshot>,
-    /// Questions that would begin a snapshot, oldest first.
-    starts: VecDeque<(NodeId, Question)>,
+    /// Questions that would begin a snapshot, by user and oldest first. The members' have no user.
+    starts: BTreeMap<Option<UserId>, VecDeque<(NodeId, Question)>>,
     /// All others, each with the epoch that was open when it came.
     pages: VecDeque<(NodeId, Question, Epoch, Sought)>,
     reads: usize,
@@ -30,6 +31,7 @@ pub(in crate::log) struct Walks {
 
 pub(in crate::log) struct OpenSnapshot {
     pub asker: NodeId,
+    user: Option<UserId>,
     epoch: Epoch,
     next: ObjectId,
     pages: u32,
@@ -39,7 +41,9 @@ pub(in crate::log) struct OpenSnapshot {
 impl Walks {
     pub(super) fn enqueue(&mut self, asker: NodeId, question: Question, closed: Epoch) {
         let sought = match question.scan {
-            Scan::Snapshot | Scan::Count | Scan::Survey => return self.starts.push_back((asker, question)),
+            Scan::Snapshot | Scan::Count | Scan::Survey => {
+                return self.starts.entry(question.user).or_default().push_back((asker, question));
+            }
             Scan::Ended { from, before } => Sought::Ended { from, before },
             Scan::Live { .. } | Scan::SnapshotFrom { .. } => Sought::All,
         };
@@ -49,10 +53,8 @@ impl Walks {
     pub(super) fn tick(&mut self, cx: &mut Context, view: &View, closed: Epoch) -> Time {
         let now = cx.now;
         self.end(cx, view, |_, snapshot| snapshot.expires <= now);
-        while self.snapshots.len() < MAX_SNAPSHOTS
-            && let Some((asker, question)) = self.starts.pop_front()
-        {
-            let cursor = self.begin(cx, view, asker, closed.next());
+        while let Some((asker, question)) = self.next_start() {
+            let cursor = self.begin(cx, view, asker, question.user, closed.next());
             let sought = match question.scan {
                 Scan::Snapshot => Sought::All,
                 _ => Sought::Summary {
@@ -71,15 +73,31 @@ impl Walks {
         self.snapshots.values().map(|snapshot| snapshot.expires).min().unwrap_or(Time::NEVER)
     }
 
+    /// Whoever has fewest goes first. A user's guests get half of what the others leave.
+    fn next_start(&mut self) -> Option<(NodeId, Question)> {
+        let free = MAX_SNAPSHOTS - self.snapshots.len();
+        let open = |user| self.snapshots.values().filter(|snapshot| snapshot.user == user).count();
+        let has_room = |user: Option<UserId>| free > user.map_or(0, |_| open(user));
+        let ready = self.starts.iter_mut().filter(|(user, queue)| !queue.is_empty() && has_room(**user));
+        ready.min_by_key(|(user, _)| open(**user))?.1.pop_front()
+    }
+
     /// Returns the new snapshot's first cursor.
-    fn begin(&mut self, cx: &mut Context, view: &View, asker: NodeId, epoch: Epoch) -> u64 {
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        asker: NodeId,
+        user: Option<UserId>,
+        epoch: Epoch,
+    ) -> u64 {
         // Random, so that a cursor from another view finds nothing.
         let mut ids = std::iter::repeat_with(|| cx.rng.u32(..));
         let snapshot_id =
             ids.find(|snapshot_id| !self.snapshots.contains_key(snapshot_id)).expect("the draws have no end");
         let expires = cx.now + SNAPSHOT_IDLE;
         self.snapshots
-            .insert(snapshot_id, OpenSnapshot { asker, epoch, next: ObjectId(0), pages: 0, expires });
+            .insert(snapshot_id, OpenSnapshot { asker, user, epoch, next: ObjectId(0), pages: 0, expires });
         view.hubs().for_each(|hub| cx.send(hub, Scanning::BeginSnapshot(snapshot_id, epoch)));
         snapshot_cursor(snapshot_id, 0)
     }
@@ -100,6 +118,7 @@ impl Walks {
             }
             Scan::Live { cursor } => Some((ObjectId(cursor), open, None)),
             Scan::SnapshotFrom { cursor } => (self.snapshots.get(&snapshot_of(cursor)))
+                .filter(|snapshot| question.user.is_none() || snapshot.user == question.user)
                 .filter(|snapshot| cursor == snapshot_cursor(snapshot_of(cursor), snapshot.pages))
                 .map(|snapshot| (snapshot.next, snapshot.epoch, Some(snapshot_of(cursor)))),
             Scan::Ended { .. } => Some((ObjectId(0), open, None)),
@@ -149,7 +168,7 @@ impl Walks {
 
     /// If the asker is still there, it asks again in its next session.
     pub fn drop_all_of(&mut self, cx: &mut Context, view: &View, asker: NodeId) {
-        self.starts.retain(|&(of, _)| of != asker);
+        self.starts.values_mut().for_each(|queue| queue.retain(|&(of, _)| of != asker));
         self.pages.retain(|&(of, ..)| of != asker);
         self.end(cx, view, |_, snapshot| snapshot.asker == asker);
     }

@@ -53,7 +53,9 @@ impl Scans {
                 self.home.enqueue(*read)
             }
             (Scanning::Found(read, page), _) => self.hub.answer(cx, view, &read, page),
-            (Scanning::Release(snapshot_id), _) => self.hub.end(cx, view, |number, _| number == snapshot_id),
+            (Scanning::Release(snapshot_id), _) => self.hub.end(cx, view, |number, snapshot| {
+                number == snapshot_id && (snapshot.asker == from || !from.is_seat())
+            }),
             (Scanning::BeginSnapshot(snapshot_id, epoch), _) => own_shards.for_each(|shard| {
                 let replica = replicas.get_mut(shard, shards);
                 replica

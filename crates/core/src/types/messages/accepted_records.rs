@@ -39,6 +39,18 @@ pub(crate) struct CallResult {
 /// What a result costs beyond its value, roughly.
 const RESULT_BYTES: usize = 16;
 
+/// Those of 64 consecutive numbers that are not accepted. A seat's list is logged in this form, since it stays until the
+/// seat's next tenant commits.
+#[derive(Serialize, Deserialize)]
+struct Stretch {
+    /// How many stretches after the one before it begins.
+    gap: u64,
+    #[serde(with = "postcard::fixint::le")]
+    bits: u64,
+}
+
+const STRETCH: u64 = u64::BITS as u64;
+
 impl AcceptedRecords {
     pub fn new(incarnation: Incarnation) -> AcceptedRecords {
         AcceptedRecords { incarnation, ..AcceptedRecords::default() }
@@ -58,6 +70,25 @@ impl AcceptedRecords {
     /// How many of the records from this one on have arrived, and are not accepted.
     pub fn excepted_from(&self, number: u64) -> usize {
         self.except.iter().filter(|&&excepted| excepted >= number).count()
+    }
+
+    /// Over how many [stretches](Stretch) they are spread.
+    pub fn stretches_from(&self, number: u64) -> usize {
+        self.by_stretch().filter(|numbers| numbers.last() >= Some(&number)).count()
+    }
+
+    fn by_stretch(&self) -> impl Iterator<Item = &[u64]> {
+        self.except.chunk_by(|a, b| a / STRETCH == b / STRETCH)
+    }
+
+    fn stretches(&self) -> Vec<Stretch> {
+        let mut last = 0;
+        let stretch = |numbers: &[u64]| {
+            let place = numbers[0] / STRETCH;
+            let bits = numbers.iter().fold(0, |bits, number| bits | 1 << (number % STRETCH));
+            Stretch { gap: place.wrapping_sub(std::mem::replace(&mut last, place)), bits }
+        };
+        self.by_stretch().map(stretch).collect()
     }
 
     /// The memory of those that are not accepted.
@@ -108,7 +139,10 @@ impl AcceptedRecords {
 
     pub fn to_value(&self) -> Value {
         let bytes = match self.tenant {
-            Some(tenant) => postcard::to_stdvec(&(self, tenant)),
+            Some(tenant) => {
+                let rest = AcceptedRecords { except: Vec::new(), results: self.results.clone(), ..*self };
+                postcard::to_stdvec(&(rest, tenant, self.stretches()))
+            }
             None => postcard::to_stdvec(self),
         };
         bytes.expect("a list of numbers always serializes").as_slice().into()
@@ -116,7 +150,33 @@ impl AcceptedRecords {
 
     /// An absent object covers nothing: no record of this member has ever been durable.
     pub fn from_value(value: &Value) -> AcceptedRecords {
-        let (list, rest) = postcard::take_from_bytes(value).unwrap_or_default();
-        AcceptedRecords { tenant: postcard::from_bytes(rest).ok(), ..list }
+        let (mut list, rest): (AcceptedRecords, _) = postcard::take_from_bytes(value).unwrap_or_default();
+        let Ok((tenant, rest)) = postcard::take_from_bytes(rest) else { return list };
+        // Before format 30 there were none.
+        let (stretches, mut place): (Vec<Stretch>, u64) = (postcard::from_bytes(rest).unwrap_or_default(), 0);
+        for Stretch { gap, bits } in stretches {
+            place = place.wrapping_add(gap);
+            let offsets = (0..STRETCH).filter(|offset| bits >> offset & 1 == 1);
+            list.except.extend(offsets.map(|offset| place.wrapping_mul(STRETCH) + offset));
+        }
+        AcceptedRecords { tenant: Some(tenant), ..list }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seats_list_is_read_as_it_was_logged_in_this_format_or_an_older_one() {
+        for except in [vec![], vec![1], vec![0, 63, 64, 65, 127, 9000, u64::MAX], vec![700, 3, 701]] {
+            let tenant = Some(Tenant(7));
+            let list =
+                AcceptedRecords { through: u64::MAX, except, tenant, ..AcceptedRecords::new(Incarnation(3)) };
+            let older = postcard::to_stdvec(&(&list, Tenant(7))).unwrap();
+            for value in [list.to_value(), older.as_slice().into()] {
+                assert_eq!(format!("{:?}", AcceptedRecords::from_value(&value)), format!("{list:?}"));
+            }
+        }
     }
 }

@@ -3,7 +3,7 @@
 use super::{HomeQuestion, Message, Writes};
 use crate::types::charge::Charge;
 use crate::types::disk::LoanId;
-use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, Value};
+use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, UserId, Value};
 use crate::types::memory::Memory;
 use crate::types::recovery_point::{LogPosition, Progress, Span, ViewTag};
 use crate::types::scan::{Page, Scan, ScanId, Summary};
@@ -308,6 +308,9 @@ pub(crate) struct Question {
     pub max_objects: usize,
     #[serde(skip)]
     pub charge: Charge,
+    /// If it is a guest's. The hub fills that in.
+    #[serde(skip)]
+    pub user: Option<UserId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -144,7 +144,8 @@ pub(crate) enum ToMember {
     },
     /// The turn ran past its deadline. Any record made under it is void.
     Revoked(Ask),
-    /// The request gets no turn: its deadline has passed, or its objects together are too large.
+    /// The request gets no turn: its deadline has passed, or its objects together are too large. Or it is a guest's, and
+    /// finds no room, or has had its turn for too long. Any record made under that is void.
     Refused(Ask, Failure),
     /// The request is gone: its transaction had ended, or its deadline had passed by the hub's clock. Or it has its turn,
     /// which is not extended.
@@ -179,6 +180,10 @@ pub(crate) enum ToMember {
         before: i64,
         writes: Box<[(ObjectId, Value)]>,
     },
+    /// To a guest, which is about to be fenced: this transaction has had the priority token for too long.
+    Overdue(TxnId),
+    /// To a guest: whether the hub takes no record that adds anything, whatever its excuse. It holds for the session.
+    Overdrawn(bool),
 }
 
 impl ToHub {

@@ -26,28 +26,26 @@ fn guest_of_another_process() -> (Harbor, Helper, String, TempDir) {
 
 #[test]
 fn a_guest_s_waiters_take_about_128_mb_of_its_hub_at_most() {
-    expect_failure(854, "the hub grew", || {
-        let (guest, member, _, _dir) = guest_of_another_process();
-        let resident_mb = || {
-            let sizes = std::fs::read_to_string(format!("/proc/{}/statm", member.0.id())).unwrap();
-            (sizes.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()) >> 20
-        };
-        let (before, mut waiters) = (resident_mb(), Vec::new());
-        scopeguard::defer!(guest.halt());
-        for waiter in 0..50 {
-            let keys = move || (0..9000).map(move |slot| format!("slot {waiter}.{slot}"));
-            let has_run = Arc::new(AtomicBool::new(false));
-            let note = has_run.clone();
-            waiters.push(guest.transaction().writes(keys()).run_async(move |tx| {
-                keys().try_for_each(|key| tx.get_raw(key).map(drop))?;
-                note.store(true, SeqCst);
-                tx.retry::<()>()
-            }));
-            eventually(|| has_run.load(SeqCst));
-            let grown = resident_mb().saturating_sub(before);
-            assert!(grown < 256, "the hub grew by {grown} MB");
-        }
-    });
+    let (guest, member, _, _dir) = guest_of_another_process();
+    let resident_mb = || {
+        let sizes = std::fs::read_to_string(format!("/proc/{}/statm", member.0.id())).unwrap();
+        (sizes.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()) >> 20
+    };
+    let (before, mut waiters) = (resident_mb(), Vec::new());
+    scopeguard::defer!(guest.halt());
+    for waiter in 0..50 {
+        let keys = move || (0..9000).map(move |slot| format!("slot {waiter}.{slot}"));
+        let has_run = Arc::new(AtomicBool::new(false));
+        let note = has_run.clone();
+        waiters.push(guest.transaction().writes(keys()).run_async(move |tx| {
+            keys().try_for_each(|key| tx.get_raw(key).map(drop))?;
+            note.store(true, SeqCst);
+            tx.retry::<()>()
+        }));
+        eventually(|| has_run.load(SeqCst));
+        let grown = resident_mb().saturating_sub(before);
+        assert!(grown < 256, "the hub grew by {grown} MB");
+    }
 }
 
 #[test]
