@@ -6,8 +6,6 @@ use std::env;
 use std::process::Command;
 
 fn main() {
-    // Code can lie in huge pages only if its place in the file agrees with its address. See `src/profile.rs`.
-    println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size=0x200000");
     println!("cargo::rerun-if-env-changed=HARBOR_COMMIT");
     let commit = env::var("HARBOR_COMMIT").ok().filter(|commit| !commit.is_empty()).or_else(ask_git);
     let suffix = commit.map(|commit| format!("+{commit}")).unwrap_or_default();

@@ -1,6 +1,6 @@
 # 1210. A flood of connections pushes out a caller that has not yet logged in
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the project's records at 370d2925. It is what [bug 51](51-stranger-hellos.md) left.
 
@@ -8,6 +8,6 @@
 
 **Cause.** All who have not yet shown who they are share one set of places, whatever their address.
 
-**Proposed fix.** Close a connection of the address that has most. A flood from many addresses would remain.
+**Fix.** All four ports ask `Strangers` who must go: the oldest from the address, or IPv6 subnet, that has most. A flood that shares the caller's address, or has as many addresses as the port has places, cannot be told from sound callers.
 
-**Test.** `many_connections_from_one_address_do_not_push_out_a_caller_from_another` in `crates/cli/tests/operate/open_bugs/security.rs` is expected to fail.
+**Test.** `many_connections_from_one_address_do_not_push_out_a_caller_from_another` and `the_largest_crowd_gives_way_and_then_the_oldest`.

@@ -1,6 +1,6 @@
 # 1212. The program's addresses are less random than usual
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the project's records at 370d2925. It came with [work on speed](../runtime-path.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** A linker flag in `crates/cli/build.rs`, and an aligned static in `crates/alloc/src/dense.rs`, both for huge pages.
 
-**Proposed fix.** Remove both. Members would be about 3% slower.
+**Fix.** The flag is gone, and with it the code's huge pages. The dense page is mapped at run time, apart from the code.
 
-**Test.** `the_program_may_be_loaded_at_any_page` in `crates/cli/tests/operate/open_bugs/security.rs` is expected to fail.
+**Test.** `the_program_may_be_loaded_at_any_page`.
+
+**Cost.** The code's huge pages had saved a plain member about 3% of its processor time.

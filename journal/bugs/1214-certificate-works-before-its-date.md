@@ -1,6 +1,6 @@
 # 1214. A certificate works before its first day
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the project's records at 370d2925. It is what [bug 307](307-clock-at-1970.md) left.
 
@@ -8,6 +8,8 @@
 
 **Cause.** So that a node whose clock is behind is not shut out, no certificate is refused as not yet valid.
 
-**Proposed fix.** Excuse an early certificate only up to a time that is known to have passed, or only while the clock is before the program's own date.
+**Fix.** Only a clock that is before the program's own year excuses an early certificate. Those that `harbor init` makes are valid from 1970, so they suit every clock.
 
-**Test.** `a_certificate_that_is_dated_centuries_ahead_is_refused` in `crates/harbor/src/tls/verifier.rs` is expected to fail.
+**Test.** `only_a_clock_that_cannot_be_right_excuses_an_early_certificate`. Its row for a certificate one year ahead replaces a test that went by the machine's clock.
+
+**Cost.** With the operator's own certificates, a clock that is a little behind refuses a new one until it has caught up.

@@ -1,6 +1,6 @@
 # 858. Another local user can take the folder of claimed ports
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the guards against bad input.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `lock` in `crates/admin/src/cluster/ports.rs` asks neither whose folder it is, nor whether it is one.
 
-**Proposed fix.** Make the folder private, follow no link, check its owner, and use a place that others cannot take.
+**Fix.** The folder is made private, and is used only if it is no link and this user owns it. Otherwise the next name is tried. The home directory was no option: services and containers often have none that they can write.
 
-**Test.** `a_link_in_the_folders_place_costs_no_file_behind_it` in `crates/admin/src/cluster/ports.rs` is expected to fail. It shows the link, and not the other user.
+**Test.** `a_link_in_the_folders_place_costs_no_file_behind_it` and `another_users_folder_is_passed_over_even_if_it_is_locked`.

@@ -1,6 +1,6 @@
 # 864. Commands on a copy of a local cluster's folder act on the original
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the manual.
 
@@ -8,6 +8,7 @@
 
 **Cause.** `LocalCluster::process` believes a pid file, and `wait_until_serving` whoever answers at the address. Neither asks which folder that process uses.
 
-**Proposed fix.** Count a process only if it runs on this folder.
+**Fix.** A pid file names the inode of its folder, and counts nowhere else. `cluster up` takes an answer only from the process that it started, or while another holds this folder's lock.
+Commands that go by the cluster file alone, such as `status`, still reach whoever has its addresses. That is what an operator's copy of the file is for.
 
-**Test.** `a_copied_folder_does_not_take_the_originals_nodes_for_its_own` in `crates/cli/tests/operate/open_bugs/copies.rs` is expected to fail. `cluster down` has none.
+**Test.** `a_copied_folder_does_not_take_the_originals_nodes_for_its_own` and `a_copy_of_the_pid_files_stops_no_node`.

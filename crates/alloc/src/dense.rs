@@ -4,10 +4,10 @@
 //! costs a walk of page tables that are not in the cache either. This page costs one. mimalloc spreads the same blocks
 //! over ten huge pages. `journal/runtime-path.md` has the measurements.
 
-use rustix::mm::{Advice, madvise};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::{NonNull, null_mut};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, Once, PoisonError};
 use talc::DefaultBinning;
 use talc::base::Talc;
@@ -16,12 +16,8 @@ use talc::source::Manual;
 const BYTES: usize = 2 << 20;
 const LARGEST_BLOCK: usize = BYTES / 8;
 
-/// This also has the program loaded at a random multiple of 2 MiB, so that its processes share more of a core's
-/// branch predictor.
-#[repr(align(0x20_0000))]
-struct Page([u8; BYTES]);
-
-static mut PAGE: Page = Page([0; BYTES]);
+/// Where the page is. Until there is one, an address that no block can have.
+static START: AtomicUsize = AtomicUsize::new(BYTES.wrapping_neg());
 static HEAP: Mutex<Talc<Manual, DefaultBinning>> = Mutex::new(Talc::new(Manual));
 static IS_PREFERRED: AtomicBool = AtomicBool::new(false);
 
@@ -32,7 +28,12 @@ pub fn prefer_dense_page(is_preferred: bool) {
     static MADE: Once = Once::new();
     // SAFETY: only `HEAP` ever gets the page, and only once. The advice changes none of its bytes.
     MADE.call_once(|| unsafe {
-        let start = (&raw mut PAGE.0).cast::<u8>();
+        // A static would lie at a fixed distance from the code, and its alignment would make the code's place less random.
+        let mapped =
+            mmap_anonymous(null_mut(), 2 * BYTES, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE);
+        let Ok(mapped) = mapped else { return };
+        let start = mapped.cast::<u8>().map_addr(|address| address.next_multiple_of(BYTES));
+        START.store(start.addr(), Relaxed);
         _ = madvise(start.cast(), BYTES, Advice::LinuxHugepage);
         HEAP.lock().unwrap_or_else(PoisonError::into_inner).claim(start, BYTES);
     });
@@ -43,7 +44,7 @@ pub(crate) struct DensePage;
 
 impl DensePage {
     pub fn contains(block: *mut u8) -> bool {
-        block.addr().wrapping_sub((&raw const PAGE).addr()) < BYTES
+        block.addr().wrapping_sub(START.load(Relaxed)) < BYTES
     }
 }
 

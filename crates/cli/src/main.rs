@@ -75,9 +75,7 @@ fn main() -> ExitCode {
     profile::set_memory(MemoryProfile::Small);
     let command = Cli::parse().command;
     let is_node = matches!(command, Command::Node(_));
-    if is_node {
-        profile::put_code_in_huge_pages();
-    } else {
+    if !is_node {
         profile::set_memory(MemoryProfile::Large);
     }
     let result = match command {

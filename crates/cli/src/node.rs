@@ -216,7 +216,11 @@ async fn stop_on_signal(harbor: Harbor, [mut terminate, mut interrupt]: [tokio::
     next_signal().await;
     tracing::info!("shutting down: finishing open transactions, and handing over roles");
     let leaving = harbor.clone();
-    thread::spawn(move || leaving.shutdown().inspect_err(|error| tracing::warn!("{error}")));
+    let leave = move || leaving.shutdown().inspect_err(|error| tracing::warn!("{error}"));
+    if let Err(error) = thread::Builder::new().spawn(leave) {
+        tracing::warn!(%error, "there is no thread for that, so the node stops at once");
+        return harbor.halt();
+    }
     next_signal().await;
     harbor.halt();
 }

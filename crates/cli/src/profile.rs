@@ -12,7 +12,6 @@ static ALLOCATOR: harbor_alloc::Allocator = harbor_alloc::Allocator;
 
 /// Steps of `nice` by which a role holder goes ahead of plain members: about fifteen times their weight.
 const ROLE_BOOST: i32 = 12;
-const HUGE_PAGE: usize = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum MemoryProfile {
@@ -60,28 +59,6 @@ fn move_to(Allotment { own, common }: Allotment) {
 fn threads() -> impl Iterator<Item = Pid> {
     let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
-}
-
-/// All processes of the program share those pages. They save a plain member 3%: see `journal/runtime-path.md`.
-///
-/// Call it while there is only one thread, for another might get huge pages meanwhile.
-pub fn put_code_in_huge_pages() {
-    const MADV_COLLAPSE: i32 = 25;
-    // The linker defines these.
-    unsafe extern "C" {
-        static __executable_start: u8;
-        static etext: u8;
-    }
-    let (start, end) = (&raw const __executable_start, &raw const etext);
-    let _ = rustix::thread::disable_transparent_huge_pages(false);
-    // One at a time, since a page that is refused would end the call.
-    for offset in (0..end.addr() - start.addr()).step_by(HUGE_PAGE) {
-        for advice in [libc::MADV_HUGEPAGE, MADV_COLLAPSE] {
-            // SAFETY: neither advice changes a byte.
-            unsafe { libc::madvise(start.wrapping_add(offset).cast_mut().cast(), HUGE_PAGE, advice) };
-        }
-    }
-    set_memory(MemoryProfile::Small);
 }
 
 pub fn set_memory(profile: MemoryProfile) {

@@ -6,7 +6,7 @@ use crate::error::{Error, Result};
 use crate::lines::hello::{self, GuestHello, MAX_HELLO, Rebuff, Reply, Welcome};
 use crate::lines::passes::Passes;
 use crate::lines::{Caller, FarEnd, Opened};
-use crate::net::Socket;
+use crate::net::{Socket, Strangers};
 use crate::runtime::Input;
 use crate::{http, tls};
 use harbor_core::NodeId;
@@ -78,11 +78,13 @@ impl GuestPort {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
                 continue;
             };
-            strangers.push_back(tokio::spawn(timeout(HELLO_TIMEOUT, self.clone().greet(stream, from))));
+            strangers
+                .push_back((tokio::spawn(timeout(HELLO_TIMEOUT, self.clone().greet(stream, from))), from));
             // A newcomer always gets in, or idle connections could keep every guest out.
-            strangers.retain(|stranger| !stranger.is_finished());
+            strangers.retain(|(greeting, _)| !greeting.is_finished());
             if strangers.len() > self.most_strangers {
-                strangers.pop_front().inspect(|oldest| oldest.abort());
+                let place = Strangers::choose(strangers.iter().map(|(_, from)| *from).enumerate());
+                place.and_then(|place| strangers.remove(place)).inspect(|(greeting, _)| greeting.abort());
             }
             tokio::task::yield_now().await;
         }

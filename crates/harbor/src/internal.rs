@@ -22,6 +22,7 @@ pub use crate::encoding::keys::{REDIS_RECEIPTS, REDIS_RESERVED};
 pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
+pub use crate::net::Strangers;
 pub use crate::os::fill_standard_streams;
 pub use crate::runtime::Pulse;
 pub use harbor_core::ObjectId;

@@ -7,11 +7,12 @@
 //! The folder goes with its last claim.
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{Mode, OFlags};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 const BLOCK: u16 = 30;
@@ -37,22 +38,46 @@ fn registry() -> PathBuf {
     PathBuf::from(format!("/tmp/harbor-ports-{}", rustix::process::getuid().as_raw()))
 }
 
-/// Creates the folder if need be, and holds it until the result is dropped.
-fn lock(registry: &Path) -> io::Result<File> {
-    let attempt = || {
-        fs::create_dir_all(registry)?;
-        let folder = File::open(registry)?;
-        folder.lock()?;
-        let is_same = folder.metadata()?.ino() == registry.metadata()?.ino();
-        if is_same { Ok(folder) } else { Err(ErrorKind::NotFound.into()) }
-    };
-    // Whoever holds it now may remove it, between any two of those steps.
-    (0..100).find_map(|_| attempt().ok()).map_or_else(attempt, Ok)
+/// Creates the folder if need be, and holds it until the file is dropped.
+///
+/// Anybody can take a name in `/tmp`. So the folder is the first of `registry`, `registry.1` and so on that is this user's.
+fn lock(registry: &Path) -> io::Result<(File, PathBuf)> {
+    let is_ours = |found: &fs::Metadata| found.is_dir() && found.uid() == rustix::process::geteuid().as_raw();
+    let (mut path, mut taken) = (registry.to_owned(), 0);
+    loop {
+        let made = fs::DirBuilder::new().mode(0o700).create(&path);
+        let attempt = || {
+            let found = path.symlink_metadata()?;
+            if !is_ours(&found) {
+                return Ok(None);
+            }
+            let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let folder = File::from(rustix::fs::open(&path, flags, Mode::empty())?);
+            if !is_ours(&folder.metadata()?) {
+                return Ok(None);
+            }
+            folder.lock()?;
+            let is_same = folder.metadata()?.ino() == path.symlink_metadata()?.ino();
+            if is_same { Ok(Some(folder)) } else { Err(io::Error::from(ErrorKind::NotFound)) }
+        };
+        match (made, attempt()) {
+            (Err(error), _) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            (_, Ok(Some(folder))) => return Ok((folder, path)),
+            (Ok(()), Ok(None)) => return Err(io::Error::other("a new folder there is another user's")),
+            (_, Ok(None)) => {
+                taken += 1;
+                path = registry.with_extension(taken.to_string());
+            }
+            // Whoever held it has removed it, between two of those steps.
+            (_, Err(error)) if error.kind() == ErrorKind::NotFound => {}
+            (_, Err(error)) => return Err(error),
+        }
+    }
 }
 
 fn release_in(registry: &Path, owner: &Path) -> io::Result<()> {
-    let _lock = lock(registry)?;
-    for entry in fs::read_dir(registry)? {
+    let (_lock, registry) = lock(registry)?;
+    for entry in fs::read_dir(&registry)? {
         let link = entry?.path();
         if !link.exists() || link.read_link()? == owner {
             fs::remove_file(link)?;
@@ -62,7 +87,7 @@ fn release_in(registry: &Path, owner: &Path) -> io::Result<()> {
 }
 
 fn claim_in(registry: &Path, mut blocks: Vec<u16>, owner: &Path, count: usize) -> Result<Vec<u16>> {
-    let _lock = lock(registry).with_context(|| format!("cannot use {}", registry.display()))?;
+    let (_lock, registry) = lock(registry).with_context(|| format!("cannot use {}", registry.display()))?;
 
     let link = |block: u16| registry.join(block.to_string());
     // Other users have registries of their own: a random order keeps us apart from them.
@@ -180,7 +205,22 @@ mod tests {
         let file = private.path().join(blocks.0[0].to_string());
         fs::write(&file, "invoice").unwrap();
         std::os::unix::fs::symlink(private.path(), &registry).unwrap();
-        let _ = claim_in(&registry, blocks.0.clone(), scratch.path(), 3);
-        harbor_known_bugs::expect_failure(858, "is gone", || assert!(file.is_file(), "the file is gone"));
+        claim_in(&registry, blocks.0.clone(), scratch.path(), 3).unwrap();
+        assert!(file.is_file(), "the file is gone");
+    }
+
+    #[test]
+    fn another_users_folder_is_passed_over_even_if_it_is_locked() {
+        let scratch = tempfile::tempdir().unwrap();
+        let registry = scratch.path().join("ports");
+        fs::create_dir(&registry).unwrap();
+        if std::os::unix::fs::chown(&registry, Some(65_534), None).is_err() {
+            return eprintln!("SKIPPED: only root can give a folder to another user");
+        }
+        let theirs = File::open(&registry).unwrap();
+        theirs.lock().unwrap();
+        let (ours, path) = lock(&registry).unwrap();
+        assert_ne!(path, registry);
+        assert_eq!(ours.metadata().unwrap().mode() & 0o777, 0o700);
     }
 }

@@ -182,7 +182,8 @@ impl LocalCluster {
     pub fn wait_until_serving(&self, timeout: Duration, progress: impl Fn(usize)) -> Result<Vec<NodeId>> {
         let founders = self.config().nodes.iter().filter(|node| !node.joiner).map(|node| node.id);
         let (founders, mut removed) = (Vec::from_iter(founders), BTreeSet::new());
-        self.wait_for(&founders, NodeReport::is_ready, timeout, |awaited| {
+        let is_ready = |report: &NodeReport| report.is_ready() && self.is_of_this_folder(report);
+        self.wait_for(&founders, is_ready, timeout, |awaited| {
             let ready = founders.iter().filter(|node| !awaited.contains(node) && !removed.contains(*node));
             let gone = self.removed_according_to(ready.copied().take(3).collect());
             // One that has yet to hear of its removal may have said that it serves.
@@ -192,6 +193,14 @@ impl LocalCluster {
             self.check_running(awaited)
         })?;
         Ok(Vec::from_iter(removed))
+    }
+
+    /// A copy of the folder has the same addresses and the same secret.
+    fn is_of_this_folder(&self, report: &NodeReport) -> bool {
+        let node = report.status.id;
+        !self.local.contains(&node)
+            || self.pid(node) == Some(report.pid)
+            || self.started_by_hand(&[node]) == [node]
     }
 
     /// A removal is for good, so the word of any of these nodes will do.

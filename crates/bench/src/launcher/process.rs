@@ -2,6 +2,7 @@
 //!
 //! Pids are recycled, so the file also says when the process started, and in which boot of the machine. We
 //! open a pidfd first and compare afterwards: a signal sent through it then reaches that process or none.
+//! It names its own folder too, so that a copy of the file names no process.
 
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -11,6 +12,7 @@ use rustix::process::{
 use std::ffi::OsStr;
 use std::io::Write;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, mpsc};
@@ -34,7 +36,8 @@ impl Process {
     pub fn spawn(command: Command, pid_file: &Path) -> Result<()> {
         let mut child = spawn_from_lasting_thread(command).context("cannot start a process")?;
         let identity = identity(child.id()).context("cannot read /proc; local clusters need Linux")?;
-        fs::write(pid_file, format!("{}\n{identity}\n", child.id()))
+        let folder = folder_of(pid_file).context("cannot find the folder for pid files")?;
+        fs::write(pid_file, format!("{}\n{identity}\n{folder}\n", child.id()))
             .with_context(|| format!("cannot write {}", pid_file.display()))?;
         Ok(child.stdin.take().context("it is not from `Process::command`")?.write_all(b"\n")?)
     }
@@ -42,7 +45,11 @@ impl Process {
     /// `None` unless the process that the file names is still there, running or paused.
     pub fn find(pid_file: &Path) -> Option<Process> {
         let text = fs::read_to_string(pid_file).ok()?;
-        let (pid, recorded) = text.trim_end().split_once('\n')?;
+        let mut lines = text.lines();
+        let (pid, recorded, folder) = (lines.next()?, lines.next()?, folder_of(pid_file)?);
+        if lines.any(|written_in| written_in != folder) {
+            return None;
+        }
         let pid: u32 = pid.parse().ok()?;
         let handle = pidfd_open(Pid::from_raw(pid.try_into().ok()?)?, PidfdFlags::empty()).ok()?;
         let process = Process { pid, handle };
@@ -102,6 +109,12 @@ impl Process {
 pub fn cpu_time(pid: u32) -> Option<Duration> {
     let ticks = |field| stat_field(pid, field)?.parse::<u64>().ok();
     Some(Duration::from_millis((ticks(14)? + ticks(15)?) * 1000 / rustix::param::clock_ticks_per_second()))
+}
+
+/// Unlike its path, this stays the same if the folder is renamed.
+fn folder_of(pid_file: &Path) -> Option<String> {
+    let folder = pid_file.parent()?.metadata().ok()?;
+    Some(format!("in folder {} of device {}", folder.ino(), folder.dev()))
 }
 
 fn identity(pid: u32) -> Option<String> {

@@ -22,8 +22,9 @@ impl Net {
         crate::os::fill_standard_streams();
         for _ in 0..ACCEPT_AT_ONCE {
             let Some(listener) = self.listeners.get(listener) else { return };
-            match listener.accept().map(|(stream, _)| self.open(now, stream, None)) {
-                Ok(opened) => self.unidentified.extend(opened),
+            match listener.accept().map(|(stream, from)| (self.open(now, stream, None), from)) {
+                Ok((Ok(token), from)) => self.unidentified.insert(token, from.as_socket()),
+                Ok((Err(_), _)) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) => {
                     tracing::warn!("cannot accept a peer: {error}");
@@ -32,10 +33,10 @@ impl Net {
                 }
             }
             // A newcomer always gets in, or idle connections could keep every peer out.
-            if self.unidentified.len() > self.most_unidentified
-                && let Some(&oldest) = self.unidentified.first()
+            if self.unidentified.count() > self.most_unidentified
+                && let Some(token) = self.unidentified.next_to_go()
             {
-                self.close_if_silent(now, oldest);
+                self.close_if_silent(now, token);
             }
         }
     }

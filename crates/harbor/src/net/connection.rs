@@ -355,7 +355,7 @@ impl Net {
         let connection = self.connections.get_mut(&token).ok_or(Hangup::Quietly)?;
         (connection.link, connection.greeted) = (Some(id), true);
         connection.preamble.extend(reply);
-        self.unidentified.remove(&token);
+        self.unidentified.remove(token);
         Ok(())
     }
 
@@ -399,7 +399,7 @@ impl Net {
             Hangup::Because(trouble) => Some(trouble),
         };
         let Some(id) = connection.link else {
-            self.unidentified.remove(&token);
+            self.unidentified.remove(token);
             if let Some(trouble) = trouble {
                 self.callers_refused += 1;
                 if self.callers_refused.is_power_of_two() {

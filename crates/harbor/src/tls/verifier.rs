@@ -2,8 +2,8 @@
 //!
 //! - A long chain is refused unread. A verifier tries every path through the certificates that the other end sends.
 //!   Through a dozen of one name, that takes seconds.
-//! - A certificate is never too new. If the authority has signed it, it is this host's clock that is behind, as after a
-//!   boot with a dead battery. Expiry still counts.
+//! - No certificate is too new for a clock that is known to be wrong, as after a boot with a dead battery. Expiry still
+//!   counts.
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 /// Four make at most 64 paths. The authority that [`generate`](super::generate) makes needs none.
 const MOST_INTERMEDIATES: usize = 4;
+/// The start of 2027, in Unix time. This program did not exist before it.
+const EARLIEST_TRUE_TIME: u64 = 1_798_761_600;
 
 #[derive(Debug)]
 pub(super) struct Verifier<V: ?Sized>(pub Arc<V>);
@@ -26,6 +28,9 @@ fn check<T>(
         return Err(Error::General(format!(
             "a chain has over {MOST_INTERMEDIATES} intermediate certificates"
         )));
+    }
+    if now.as_secs() >= EARLIEST_TRUE_TIME {
+        return verify_at(now);
     }
     // Each round passes the start of one more certificate.
     loop {
@@ -129,7 +134,7 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_that_is_behind_refuses_no_certificate_of_the_authority() {
+    fn only_a_clock_that_cannot_be_right_excuses_an_early_certificate() {
         let (ours, theirs, mut roots) = (authority(), authority(), RootCertStore::empty());
         roots.add(ours.der().clone()).unwrap();
         let of_clients = WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider());
@@ -140,6 +145,8 @@ mod tests {
             (&ours, 1975, 4096, 1970, true),
             (&ours, 2026, 2028, 1970, true),
             (&ours, 2026, 2028, 2030, false),
+            (&ours, 2031, 2033, 2030, false),
+            (&ours, 2029, 2033, 2030, true),
             (&theirs, 1975, 4096, 1970, false),
         ] {
             let mut params = CertificateParams::new(["quay".into()]).unwrap();
@@ -151,17 +158,5 @@ mod tests {
                 of_servers.verify_server_cert(own.der(), &[], &"quay".try_into().unwrap(), &[], now);
             assert_eq!([as_client.is_ok(), as_server.is_ok()], [is_valid; 2], "from {from}, in {clock}");
         }
-    }
-
-    #[test]
-    fn a_certificate_that_is_dated_centuries_ahead_is_refused() {
-        let (issuer, mut roots) = (authority(), RootCertStore::empty());
-        roots.add(issuer.der().clone()).unwrap();
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider());
-        let mut params = CertificateParams::new(["quay".into()]).unwrap();
-        params.not_before = date_time_ymd(3000, 1, 1);
-        let own = params.signed_by(&KeyPair::generate().unwrap(), &issuer).unwrap();
-        let verdict = Verifier(verifier.build().unwrap()).verify_client_cert(own.der(), &[], UnixTime::now());
-        harbor_known_bugs::expect_failure(1214, "accepted", || assert!(verdict.is_err(), "it is accepted"));
     }
 }

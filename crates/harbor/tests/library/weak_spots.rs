@@ -31,7 +31,7 @@ fn a_password_is_not_taken_in_the_clear_on_an_open_address() {
     // The library checks this address, but does not listen on it.
     config.nodes[0].resp = Some("0.0.0.0:6379".into());
     let started = Harbor::start(config, NodeId(0));
-    expect_failure(1211, "it starts", || assert!(started.is_err(), "it starts with no TLS"));
+    assert!(started.is_err(), "it starts with no TLS");
 }
 
 #[test]

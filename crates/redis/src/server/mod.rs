@@ -64,16 +64,11 @@ pub fn serve(harbor: &Harbor) -> harbor::Result<Server> {
     serve_on(harbor, harbor::listen(address).map_err(cannot)?)
 }
 
-/// The same on any listener. Beyond loopback, the configuration must have users, or say `insecure`.
+/// The same on any listener. Beyond loopback, the configuration must have users and TLS, or say `insecure`.
 pub fn serve_on(harbor: &Harbor, listener: TcpListener) -> harbor::Result<Server> {
     let cannot = |cause| Error::Io { action: "cannot serve Redis clients".into(), cause };
     let (config, address) = (harbor.config(), listener.local_addr().map_err(cannot)?);
-    if !address.ip().is_loopback() && config.users.is_empty() && !config.insecure {
-        return Err(Error::Config(format!(
-            "{address} is not loopback, and anyone could connect. \
-             Add a [[user]] with a password, or set `insecure = true` if the network is trusted"
-        )));
-    }
+    config.check_port(harbor.id(), "resp", &address.to_string())?;
     let shared = Arc::new(Shared {
         service: Service::new(harbor),
         tls: harbor::tls::acceptor(config, harbor.id())?,
@@ -112,6 +107,8 @@ impl Listener {
             let served = loops::runtime().and_then(|runtime| {
                 runtime.block_on(async {
                     let socket = tokio::net::TcpListener::from_std(socket)?;
+                    // The first timer starts their thread, and panics if the system has none to give. Better now than later.
+                    futures_timer::Delay::new(Duration::ZERO).await;
                     let _ = started.send(Ok(()));
                     let service = self.shared.service.clone();
                     service.watch_clients().or(self.run(socket, stopped)).await;
@@ -149,7 +146,7 @@ impl Listener {
 
     async fn admit(&mut self, mut stream: TcpStream) {
         if self.slots.taken() >= self.most_connections {
-            if !self.slots.evict_oldest_anonymous() {
+            if !self.slots.evict_a_stranger() {
                 let _ = stream.write_all(b"-ERR max number of clients reached\r\n");
                 return;
             }

@@ -1,7 +1,8 @@
 //! The connections that are open, and who must go when there is no room for another.
 
+use harbor::internal::Strangers;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use tokio::sync::Notify;
@@ -19,7 +20,7 @@ struct Table {
     last_number: u64,
     open: BTreeMap<u64, Arc<TcpStream>>,
     /// Those that have never logged in.
-    anonymous: BTreeSet<u64>,
+    anonymous: Strangers,
 }
 
 /// One connection's. It is given up however the connection ends.
@@ -38,16 +39,16 @@ impl Slots {
         let mut table = self.table.lock();
         table.last_number += 1;
         let number = table.last_number;
+        table.anonymous.insert(number, stream.peer_addr().ok());
         table.open.insert(number, stream);
-        table.anonymous.insert(number);
         Slot { slots: self.clone(), number }
     }
 
-    /// Hangs up on the oldest anonymous connection, if there is one. Its slot comes free a moment later.
-    pub fn evict_oldest_anonymous(&self) -> bool {
+    /// Hangs up on an anonymous connection, if there is one. Its slot comes free a moment later.
+    pub fn evict_a_stranger(&self) -> bool {
         let mut table = self.table.lock();
-        let oldest = table.anonymous.pop_first();
-        oldest.inspect(|number| drop(table.open[number].shutdown(Shutdown::Both))).is_some()
+        let next = table.anonymous.next_to_go().filter(|&number| table.anonymous.remove(number));
+        next.inspect(|number| drop(table.open[number].shutdown(Shutdown::Both))).is_some()
     }
 
     /// Lets each connection answer what it has read, and then end.
@@ -65,7 +66,7 @@ impl Slots {
 impl Slot {
     /// The client has logged in. False if it was evicted first.
     pub fn keep(&self) -> bool {
-        self.slots.table.lock().anonymous.remove(&self.number)
+        self.slots.table.lock().anonymous.remove(self.number)
     }
 }
 
@@ -73,7 +74,7 @@ impl Drop for Slot {
     fn drop(&mut self) {
         let mut table = self.slots.table.lock();
         table.open.remove(&self.number);
-        table.anonymous.remove(&self.number);
+        table.anonymous.remove(self.number);
         self.slots.freed.notify_one();
     }
 }

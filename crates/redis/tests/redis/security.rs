@@ -90,12 +90,12 @@ fn each_role_may_do_only_its_share() {
 }
 
 #[test]
-fn a_node_listens_beyond_loopback_only_with_users_or_when_told_to() {
+fn a_node_listens_beyond_loopback_without_tls_only_when_told_to() {
     let listens = |cluster: Cluster| {
         harbor_redis::serve_on(&cluster.nodes[0], TcpListener::bind("0.0.0.0:0").unwrap()).is_ok()
     };
     assert!(!listens(Cluster::start(1)));
-    assert!(listens(Cluster::start_with(1, |config, _| config.users = users())));
+    assert!(!listens(Cluster::start_with(1, |config, _| config.users = users())));
     assert!(listens(Cluster::start_with(1, |config, _| config.insecure = true)));
 }
 

@@ -41,5 +41,16 @@ fn a_copied_folder_does_not_take_the_originals_nodes_for_its_own() {
     copy_folder(&original.dir(), &copy.dir());
     original.run("cluster up");
     let (is_up, said) = attempt(&copy, "cluster up");
-    expect_failure(864, "its ports are taken", || assert!(!is_up, "its ports are taken, yet: {said}"));
+    assert!(!is_up, "its ports are taken, yet: {said}");
+}
+
+#[test]
+fn a_copy_of_the_pid_files_stops_no_node() {
+    let (original, copy) = (Cluster::up("--nodes 1"), Cluster::not_yet());
+    std::fs::create_dir_all(copy.dir()).unwrap();
+    for name in ["cluster.toml", "run"] {
+        copy_folder(&original.dir().join(name), &copy.dir().join(name));
+    }
+    copy.run("cluster down");
+    original.redis::<()>(0, "SET berth 1").unwrap();
 }

@@ -35,7 +35,7 @@ fn many_connections_from_one_address_do_not_push_out_a_caller_from_another() {
         caller.write_all(b"GET /health HTTP/1.0\r\n\r\n")?;
         caller.read_exact(&mut [0])
     };
-    expect_failure(1210, "it was pushed out", || ask().expect("it was pushed out"));
+    ask().expect("it was pushed out");
 }
 
 /// The kernel loads a program at a multiple of the largest alignment in its ELF program headers.
@@ -49,5 +49,5 @@ fn the_program_may_be_loaded_at_any_page() {
     };
     let (first, size, count) = (field(32, 8), field(54, 2), field(56, 2));
     let alignment = (0..count).map(|header| field(first + header * size + 48, 8)).max().unwrap();
-    expect_failure(1212, "aligned", || assert!(alignment <= 64 << 10, "it is aligned to {alignment} bytes"));
+    assert!(alignment <= 64 << 10, "it is aligned to {alignment} bytes");
 }

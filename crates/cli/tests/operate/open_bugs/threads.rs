@@ -2,7 +2,6 @@
 
 use super::{Process, happens_within};
 use crate::support::{Cluster, signal};
-use harbor_known_bugs::expect_failure;
 use rustix::process::Signal;
 use std::fs;
 use std::io::Write;
@@ -50,7 +49,7 @@ fn the_redis_port_outlasts_a_first_client_at_the_limit_of_threads() {
         clients.iter_mut().for_each(|client| _ = client.write_all(b"INCR visits\r\n"));
     });
     let answers = happens_within(3, || cluster.redis::<()>(0, "INCR visits").is_ok());
-    expect_failure(865, "the port is dead", || assert!(answers, "the port is dead"));
+    assert!(answers, "the port is dead");
 }
 
 #[test]
@@ -59,5 +58,5 @@ fn a_second_signal_stops_a_node_that_had_the_first_at_the_limit_of_threads() {
     let terminate = |node: &Process| signal(node.0.id().into(), Signal::TERM);
     let mut node = at_the_limit(&cluster, terminate);
     terminate(&node);
-    expect_failure(865, "it runs on", || assert!(node.ends_within(3), "it runs on"));
+    assert!(node.ends_within(3), "it runs on");
 }

@@ -9,6 +9,7 @@ mod routes;
 use crate::Harbor;
 use crate::http::access::{Access, access_of};
 use crate::http::monitor::Sampler;
+use crate::net::Strangers;
 use anyhow::Result;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -16,6 +17,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -44,6 +46,7 @@ pub type Hook = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>, String> + Send + Sync>;
 
 struct OpenConnection {
     task: JoinHandle<Result<()>>,
+    from: SocketAddr,
     auth: Arc<Mutex<AuthState>>,
 }
 
@@ -86,7 +89,8 @@ impl Endpoint {
                 listener.poll_accept(cx)
             })
             .await;
-            let Ok((stream, _)) = accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept HTTP"))
+            let Ok((stream, from)) =
+                accepted.inspect_err(|error| tracing::warn!(%error, "cannot accept HTTP"))
             else {
                 tokio::time::sleep(Duration::from_secs(1)).await;
                 continue;
@@ -103,6 +107,7 @@ impl Endpoint {
             }));
             open.push(OpenConnection {
                 task: tokio::spawn(endpoint.clone().serve_connection(stream, auth.clone())),
+                from,
                 auth,
             });
             tokio::task::yield_now().await;
@@ -142,15 +147,13 @@ impl Endpoint {
     }
 }
 
-/// The oldest of the least trusted. But every newcomer is a stranger at first, so readers may keep only half the places.
+/// One of the least trusted. But every newcomer is a stranger at first, so readers may keep only half the places.
 fn to_evict(open: &[OpenConnection]) -> usize {
     let access = Vec::from_iter(open.iter().map(|connection| connection.auth.lock().access));
-    let readers = Vec::from_iter((0..open.len()).filter(|&at| access[at] == Access::Reader));
-    if 2 * readers.len() > open.len() {
-        readers[0]
-    } else {
-        (0..open.len()).min_by_key(|&at| access[at]).unwrap_or(0)
-    }
+    let readers = access.iter().filter(|&&access| access == Access::Reader).count();
+    let least = if 2 * readers > open.len() { Some(&Access::Reader) } else { access.iter().min() };
+    let places = (0..open.len()).filter(|&at| Some(&access[at]) == least);
+    Strangers::choose(places.map(|at| (at, open[at].from))).unwrap_or(0)
 }
 
 #[cfg(test)]
