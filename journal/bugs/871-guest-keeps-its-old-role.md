@@ -1,6 +1,6 @@
 # 871. A guest keeps the role that it connected with
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of guests.
 
@@ -8,6 +8,6 @@
 
 **Cause,** by reading. `connect_with` in `api/connect.rs` takes the rights, and the settings, from the first welcome alone.
 
-**Proposed fix,** not tried. Take them from each welcome.
+**Fix.** Each welcome sets the guest's rights, and each run reads them as it begins. The settings are still those of the first welcome, as a member's are those of its start.
 
-**Test.** `a_guest_has_the_role_that_its_user_has_now` in `crates/harbor/tests/library/open_bugs/guests.rs`. It promotes the user, since the other way would use up the machine's ports.
+**Test.** `a_guest_has_the_role_that_its_user_has_now` and `a_guest_whose_user_was_made_read_only_is_told_so`.

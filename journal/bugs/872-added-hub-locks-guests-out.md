@@ -1,6 +1,6 @@
 # 872. Embedded members lock guests out once an added node is the hub
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of guests.
 
@@ -8,6 +8,6 @@
 
 **Cause,** by reading. `addresses_of` in `guest_port.rs` finds a newcomer's `guest` address by reading the cluster file again. An embedded member has no file to read.
 
-**Proposed fix,** not tried. Carry the `guest` address in the membership, like the `peer` address.
+**Fix.** A node says its `guest` address in its hello to each peer. A member sends guests to its own hub, and so has always heard from it. To put the address in the membership would have changed stored data.
 
-**Test.** `embedded_members_send_a_guest_to_a_hub_that_was_added_after_they_started` in `crates/harbor/tests/library/open_bugs/guests.rs`.
+**Test.** `embedded_members_send_a_guest_to_a_hub_that_was_added_after_they_started`.

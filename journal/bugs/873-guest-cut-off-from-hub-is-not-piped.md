@@ -1,6 +1,6 @@
 # 873. A guest that cannot reach the hub alone is never piped
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of guests.
 
@@ -8,6 +8,6 @@
 
 **Cause,** by reading. `Dialer::dial` forgets a hub's address once it has tried it, so that the next line is piped. But the guest first asks any member, whose welcome names that address again.
 
-**Proposed fix,** not tried. Remember for a while that the hub's own address has failed.
+**Fix.** The dialer remembers that the hub's own address has failed. Its next line to that hub goes through the member that gave the last welcome.
 
-**Test.** `a_guest_that_has_no_way_to_the_hub_is_piped_by_another_member` in `crates/harbor/tests/library/open_bugs/names.rs`. In place of a firewall, only the members can resolve the hub's name.
+**Test.** `a_guest_that_has_no_way_to_the_hub_is_piped_by_another_member`.

@@ -1,6 +1,6 @@
 # 874. A guest never tries a member that its URL lacks
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of guests.
 
@@ -8,6 +8,6 @@
 
 **Cause,** by reading. When any member will do, `Dialer::dial` goes round the URL's addresses only.
 
-**Proposed fix,** not tried. Have the welcome name the members, and go round those too.
+**Fix.** A welcome names up to 32 members. Once each address of the URL has failed, every other try goes to one of those. A guest behind a load balancer or NAT keeps to its URL, as before.
 
-**Test.** `a_guest_finds_a_member_that_its_url_lacks` in `crates/harbor/tests/library/open_bugs/guests.rs`.
+**Test.** `a_guest_finds_a_member_that_its_url_lacks`.

@@ -1,6 +1,6 @@
 # 875. One slow name makes guests fail beside a working cluster
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of networks and names.
 
@@ -8,6 +8,6 @@
 
 **Cause,** by reading. `Dialer::connect` resolves with no time limit, on the only thread that dials, and keeps no earlier answer.
 
-**Proposed fix,** not tried. Use `os::Resolver`, count the look-up against the step's time, and keep the addresses that last worked.
+**Fix.** The guest uses `os::Resolver`, and waits for it no longer than for any other step. Then it takes the name's last answer, or the next address. Only a first connection that has found no quick address waits a look-up out, so that a slow name server still does.
 
-**Test.** `a_guest_passes_over_a_name_whose_look_up_gets_no_answer` in `crates/harbor/tests/library/open_bugs/names.rs`.
+**Test.** `a_guest_passes_over_a_name_whose_look_up_gets_no_answer`.

@@ -1,20 +1,22 @@
 //! The guest port: it checks passwords, hands lines to the event loop, and pipes those that are for another member.
 
 use crate::api::Harbor;
-use crate::config::{Config, NodeConfig, Role, host_of};
+use crate::config::{Config, Role};
 use crate::error::{Error, Result};
 use crate::lines::hello::{self, GuestHello, MAX_HELLO, Rebuff, Reply, Welcome};
 use crate::lines::passes::Passes;
 use crate::lines::{Caller, FarEnd, Opened};
 use crate::net::{Socket, Strangers};
+use crate::os::Resolver;
 use crate::runtime::Input;
 use crate::{http, tls};
 use harbor_core::NodeId;
 use harbor_core::line::Rights;
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,6 +28,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long callers are left in the kernel's queue when the process has no descriptor for them.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// So many members that a welcome all but surely names one of any working majority.
+const MOST_NAMED: usize = 32;
 
 struct GuestPort {
     harbor: Harbor,
@@ -34,6 +38,7 @@ struct GuestPort {
     tls: Option<(TlsAcceptor, TlsConnector)>,
     passes: Passes,
     most_strangers: usize,
+    resolver: Resolver,
 }
 
 /// A connection, with or without TLS.
@@ -57,6 +62,7 @@ impl Harbor {
             tls: tls.map(|(acceptor, connector)| (acceptor.into(), connector.into())),
             passes: Passes::new(room.saturating_sub(most_strangers).max(2)),
             most_strangers,
+            resolver: Resolver::new(),
         };
         http::serve_until_stopped(self, "harbor-guests", address, |listener| Arc::new(port).serve(listener))
             .map_err(Error::io(format!(
@@ -136,25 +142,45 @@ impl GuestPort {
     fn welcome(&self, rights: Rights) -> Welcome {
         let (runtime, config) = (self.harbor.runtime(), self.harbor.config());
         let hubs = Vec::from_iter(runtime.view().iter().flat_map(|view| view.hubs()));
+        let ids = runtime.view().map_or(Vec::new(), |view| {
+            fastrand::choose_multiple(view.members.iter().map(|member| member.id), MOST_NAMED)
+        });
         Welcome {
             cluster: config.cluster,
             member: runtime.id,
             address: self.addresses_of(&[runtime.id]).pop().unwrap_or_default().1,
             hubs: self.addresses_of(&hubs),
+            others: ids.into_iter().filter_map(|id| Some((id, self.known_address(id)?))).collect(),
             rights,
             hash_keys: runtime.hasher.keys(),
             settings: config.settings.clone(),
         }
     }
 
+    /// As the file had it when this node started, or else as that member has said.
+    fn known_address(&self, member: NodeId) -> Option<String> {
+        let filed = self.harbor.config().node(member).ok().and_then(|node| node.address_for_guests());
+        filed.or_else(|| {
+            self.harbor
+                .runtime()
+                .driver
+                .lock()
+                .resources
+                .as_ref()
+                .ok()?
+                .net
+                .guest_addresses
+                .get(&member)
+                .cloned()
+        })
+    }
+
     /// Of those that have one.
     fn addresses_of(&self, members: &[NodeId]) -> Vec<(NodeId, String)> {
-        let at_start = self.harbor.config();
-        let has_grown = members.iter().any(|&id| at_start.node(id).is_err());
-        let on_disk =
-            self.config_file.as_ref().filter(|_| has_grown).and_then(|file| Config::load(file).ok());
-        let config = on_disk.as_ref().unwrap_or(at_start);
-        members.iter().filter_map(|&id| Some((id, address_to_dial(config.node(id).ok()?)?))).collect()
+        let on_disk = LazyCell::new(|| Config::load(self.config_file.as_ref()?).ok());
+        let find =
+            |id| self.known_address(id).or_else(|| on_disk.as_ref()?.node(id).ok()?.address_for_guests());
+        members.iter().filter_map(|&id| Some((id, find(id)?))).collect()
     }
 
     /// Says the guest's hello to that hub, whose answer is then for the guest.
@@ -165,7 +191,7 @@ impl GuestPort {
         }
         let (_, address) = self.addresses_of(&[hub]).pop().ok_or(Rebuff::NoAddress(hub))?;
         let call = async {
-            let stream = TcpStream::connect(address).await?;
+            let stream = crate::net::connect(&self.resolver, &address).await?;
             stream.set_nodelay(true)?;
             let mut stream: Box<dyn Stream> = match &self.tls {
                 Some((_, tls)) => {
@@ -177,14 +203,6 @@ impl GuestPort {
         };
         call.await.map_err(|_| Rebuff::Unreachable(hub))
     }
-}
-
-/// A node that listens on all its machine's addresses is reached where its peers reach it.
-fn address_to_dial(node: &NodeConfig) -> Option<String> {
-    let guest = node.guest.as_ref()?;
-    let is_any = host_of(guest)?.parse().is_ok_and(|ip: IpAddr| ip.is_unspecified());
-    let host = node.peer.as_ref().filter(|_| is_any).unwrap_or(guest).rsplit_once(':')?.0;
-    Some(format!("{host}:{}", guest.rsplit_once(':')?.1))
 }
 
 async fn say(stream: &mut Box<dyn Stream>, message: &impl serde::Serialize) -> io::Result<()> {

@@ -10,7 +10,6 @@ use crate::lines::{Dialer, Url};
 use crate::os::ProcessMark;
 use crate::runtime::{self, Dialling, Footing};
 use harbor_core::NodeId;
-use harbor_core::line::Rights;
 use std::sync::Arc;
 
 impl Harbor {
@@ -54,8 +53,7 @@ impl Harbor {
         nesting::may_block()?;
         let (first, welcome) = dialer.dial_first()?;
         let config = Config { cluster: welcome.cluster, settings: welcome.settings, ..config };
-        let terms =
-            GuestTerms { process: ProcessMark::of_this(), may_write: welcome.rights == Rights::ReadWrite };
+        let terms = GuestTerms { process: ProcessMark::of_this(), may_write: dialer.may_write.clone() };
         let (settings, hasher) = (config.settings_for_guest(id)?, Hasher::with_keys(welcome.hash_keys));
         let runtime = runtime::start(config, settings, Footing::Guest(Dialling::new(dialer, first), hasher))?;
         let patience = runtime.timing.give_up_after;

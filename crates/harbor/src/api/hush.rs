@@ -60,7 +60,7 @@ impl Hush<'_> {
             self.ask(span);
         } else {
             // The members ration those of a guest that may only read.
-            let rests = self.harbor.node().guest.is_none_or(|terms| terms.may_write);
+            let rests = self.harbor.node().may_write();
             (self.spent, self.rests_until) = (Duration::ZERO, rests.then(|| Instant::now() + 2 * longest));
         }
     }

@@ -8,6 +8,7 @@ use crate::os::{Mutex, ProcessMark};
 use crate::runtime::{Capacity, Runtime};
 use harbor_core::ObjectId;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub(crate) struct LocalNode {
     pub runtime: Arc<Runtime>,
@@ -23,11 +24,11 @@ pub(crate) struct LocalNode {
 /// A transaction may need a [lull](super::lull), which is itself made with transactions.
 type BeginInLull = fn(Arc<LocalNode>, &mut Tx) -> Result<()>;
 
-#[derive(Clone, Copy)]
 pub(crate) struct GuestTerms {
     /// The one that connected.
     pub process: ProcessMark,
-    pub may_write: bool,
+    /// As its last welcome said.
+    pub may_write: Arc<AtomicBool>,
 }
 
 impl LocalNode {
@@ -45,9 +46,17 @@ impl LocalNode {
         }
     }
 
+    pub fn may_write(&self) -> bool {
+        self.guest.as_ref().is_none_or(|terms| terms.may_write.load(Relaxed))
+    }
+
     /// A forked child has none of the runtime's threads, and perhaps locks that they held. So it must touch nothing.
     #[inline]
     pub fn check_process(&self) -> Result<()> {
-        if self.guest.is_none_or(|terms| terms.process.is_of_this()) { Ok(()) } else { Err(Error::Forked) }
+        if self.guest.as_ref().is_none_or(|terms| terms.process.is_of_this()) {
+            Ok(())
+        } else {
+            Err(Error::Forked)
+        }
     }
 }

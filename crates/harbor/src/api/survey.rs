@@ -75,7 +75,7 @@ impl Harbor {
 
     /// Deletes the keys that expire before `time`. Returns that, or the earlier time by which a run has judged them.
     pub(super) fn delete_expired(&self, mut time: i64, mut hush: Option<&mut Hush>) -> Result<i64> {
-        let may_write = self.node().guest.is_none_or(|terms| terms.may_write);
+        let may_write = self.node().may_write();
         // A guest that may only read leaves the roots of large collections to the sweeper.
         let (from, mut last) = (if may_write { i64::MIN } else { LONG_PAST + 1 }, Vec::new());
         loop {

@@ -15,6 +15,7 @@ use harbor_core::ObjectId;
 use harbor_core::client::{
     Failure, MAX_KEYS, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants,
 };
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -272,7 +273,7 @@ impl<'a> Transaction<'a> {
         if reads_marker {
             self.declare(MARKER, Mode::Read);
         }
-        let only_reads = self.node.guest.is_some_and(|terms| !terms.may_write);
+        let may_write = self.node.guest.as_ref().map(|terms| terms.may_write.clone());
         let most_objects = MAX_OBJECTS + self.hidden + self.excused;
         let (waits_until, hidden, losses) = (self.waits_until, self.hidden, Losses::default());
         let node = Arc::downgrade(self.node);
@@ -295,7 +296,7 @@ impl<'a> Transaction<'a> {
             is_rationed: self.is_rationed,
             shares_thread: self.shares_thread,
             body: Arc::new(move |tx| {
-                tx.only_reads = only_reads;
+                tx.only_reads = may_write.as_ref().is_some_and(|may_write| !may_write.load(Relaxed));
                 if losses.call_for_lull(tx)
                     && let Some(node) = node.upgrade()
                 {

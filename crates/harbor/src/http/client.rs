@@ -5,7 +5,7 @@ use crate::http::access::{
 };
 use crate::os::Resolver;
 use crate::{Config, Format, NodeId};
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
 use http_body_util::{BodyExt, Full};
@@ -16,11 +16,9 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 /// Reaches any node of one cluster, with the authority of whoever can read that cluster's file.
@@ -126,24 +124,12 @@ impl Client {
     }
 
     async fn connect(&self, node: NodeId) -> Result<HttpConnection> {
-        let stream = TcpStream::connect(&*self.look_up(self.address_of(node)?).await?).await?;
+        let stream = crate::net::connect(&self.resolver, self.address_of(node)?).await?;
         stream.set_nodelay(true)?;
         match &self.tls {
             Some(tls) => start_http(tls.connect(crate::tls::server_name(node), stream).await?).await,
             None => start_http(stream).await,
         }
-    }
-
-    /// Not on the runtime's few blocking threads: calls into the node need those, and its end waits for them.
-    async fn look_up(&self, address: &str) -> Result<Vec<SocketAddr>> {
-        if let Ok(address) = address.parse() {
-            return Ok(vec![address]);
-        }
-        let (answer, answered) = tokio::sync::oneshot::channel();
-        self.resolver.look_up(address.to_owned(), move |found| _ = answer.send(found));
-        let found = answered.await?;
-        ensure!(!found.is_empty(), "its host name does not resolve");
-        Ok(found)
     }
 
     fn request(&self, node: NodeId, method: Method, path: &str, body: Bytes) -> Result<Request<Full<Bytes>>> {

@@ -8,15 +8,18 @@ use super::url::Url;
 use super::{FarEnd, Opened};
 use crate::config::{ClusterId, host_of};
 use crate::error::{Error, Result};
-use crate::net::Socket;
+use crate::net::{Socket, connect_any};
+use crate::os::Resolver;
 use crate::tls;
 use harbor_core::NodeId;
+use harbor_core::line::Rights;
 use rustc_hash::FxHashMap;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// For each step. It doubles with each round of the addresses in vain, so that a slow network will do in the end.
@@ -32,7 +35,20 @@ pub(crate) struct Dialer {
     turn: usize,
     /// In a row.
     timeouts: usize,
+    /// Tries for any member that have failed in a row.
+    misses: usize,
     hubs: FxHashMap<NodeId, String>,
+    /// Members that the URL lacks.
+    others: Vec<(NodeId, String)>,
+    /// A hub whose own address has just failed.
+    out_of_reach: Option<NodeId>,
+    /// The address that gave the last welcome, and the name in its certificate.
+    last_welcome: Option<(String, String)>,
+    resolver: Resolver,
+    /// Whether a look-up may take as long as it likes. `None` until one has been too slow.
+    waits_for_names: Option<bool>,
+    /// As the last welcome said.
+    pub may_write: Arc<AtomicBool>,
     /// That of the first welcome, with its hash keys. The same name may be founded again, with another secret.
     cluster: Option<(ClusterId, [[u8; 16]; 2])>,
 }
@@ -42,7 +58,21 @@ impl Dialer {
     pub fn new(url: Url, first: usize) -> Result<Dialer> {
         let tls = url.tls.as_ref().map(|options| tls::connector_trusting(&options.ca)).transpose()?;
         let turn = first + url.addresses.len() - 1;
-        Ok(Dialer { url, tls, turn, timeouts: 0, hubs: FxHashMap::default(), cluster: None })
+        Ok(Dialer {
+            url,
+            tls,
+            turn,
+            timeouts: 0,
+            misses: 0,
+            hubs: FxHashMap::default(),
+            others: Vec::new(),
+            out_of_reach: None,
+            last_welcome: None,
+            resolver: Resolver::new(),
+            waits_for_names: None,
+            may_write: Arc::default(),
+            cluster: None,
+        })
     }
 
     /// Tries every address, until one welcomes this guest or refuses its password.
@@ -51,25 +81,50 @@ impl Dialer {
         loop {
             match self.dial(None) {
                 Err(Error::Io { .. }) if left > 1 => left -= 1,
-                result => return result,
+                // No address is quick, so a slow name is better than none.
+                Err(Error::Io { .. }) if self.waits_for_names == Some(false) => {
+                    (self.waits_for_names, left) = (Some(true), self.url.addresses.len())
+                }
+                result => {
+                    self.waits_for_names = None;
+                    return result;
+                }
             }
         }
     }
 
+    /// The next address to try, and the name in its certificate.
+    fn choose(&mut self, wants: Option<NodeId>) -> (String, String) {
+        let own = |(member, address)| (address, tls::server_name(member).to_str().into_owned());
+        if let Some(hub) = wants {
+            if self.out_of_reach.take() == Some(hub)
+                && let Some(pipe) = self.last_welcome.clone()
+            {
+                return pipe;
+            }
+            if let Some(direct) = self.hubs.remove_entry(&hub) {
+                self.out_of_reach = Some(hub);
+                return own(direct);
+            }
+        } else if let Some(beyond) = self.misses.checked_sub(self.url.addresses.len())
+            // The URL keeps every other try, since a firewall may admit the guest nowhere else.
+            && beyond.is_multiple_of(2)
+            && !self.others.is_empty()
+        {
+            return own(self.others[beyond / 2 % self.others.len()].clone());
+        }
+        self.turn += 1;
+        let address = self.url.addresses[self.turn % self.url.addresses.len()].clone();
+        let given = self.url.tls.as_ref().and_then(|options| options.server_name.as_deref());
+        let name = given.or(host_of(&address)).unwrap_or_default().to_owned();
+        (address, name)
+    }
+
     /// One try, for that member or for any.
     pub fn dial(&mut self, wants: Option<NodeId>) -> Result<(Opened, Welcome)> {
-        // If that fails, the next line to it is piped, unless a welcome has named it again.
-        let (address, name) = match wants.and_then(|hub| self.hubs.remove_entry(&hub)) {
-            Some((hub, address)) => (address, tls::server_name(hub).to_str().into_owned()),
-            None => {
-                self.turn += 1;
-                let address = self.url.addresses[self.turn % self.url.addresses.len()].clone();
-                let given = self.url.tls.as_ref().and_then(|options| options.server_name.as_deref());
-                let name = given.or(host_of(&address)).unwrap_or_default().to_owned();
-                (address, name)
-            }
-        };
-        let result = self.open(&address, name, wants).map_err(|error| match error.kind() {
+        let (address, name) = self.choose(wants);
+        self.misses += usize::from(wants.is_none());
+        let result = self.open(&address, name.clone(), wants).map_err(|error| match error.kind() {
             ErrorKind::WouldBlock | ErrorKind::TimedOut => {
                 self.timeouts += 1;
                 io::Error::new(ErrorKind::TimedOut, "it does not answer")
@@ -83,6 +138,9 @@ impl Dialer {
         let cannot = Error::io(format!("cannot connect to {address}"));
         match result {
             Ok((socket, Ok(welcome))) => {
+                self.out_of_reach.take_if(|hub| *hub == welcome.member);
+                (self.misses, self.last_welcome) = (0, Some((address, name)));
+                self.may_write.store(welcome.rights == Rights::ReadWrite, Relaxed);
                 Ok((Opened { socket, far_end: FarEnd::Member(welcome.member) }, welcome))
             }
             Ok((_, Err(rebuff @ Rebuff::WrongPassword))) => {
@@ -124,22 +182,28 @@ impl Dialer {
             }
             if welcome.address == address || welcome.address.parse() == Ok(reached) {
                 self.hubs = welcome.hubs.iter().cloned().collect();
+                // A member that has no view yet knows of none.
+                if !welcome.others.is_empty() {
+                    self.others.clone_from(&welcome.others);
+                    self.others.retain(|(_, address)| !self.url.addresses.contains(address));
+                }
             }
         }
         Ok((Socket::adopt(stream.into(), session.map(Into::into))?, reply))
     }
 
     /// A name may stand for several members, or for one by IPv4 and IPv6.
-    fn connect(&self, address: &str, timeout: Duration) -> io::Result<(TcpStream, SocketAddr)> {
-        crate::os::fill_standard_streams();
-        let all = Vec::from_iter(address.to_socket_addrs()?);
-        let mut result = Err(ErrorKind::AddrNotAvailable.into());
-        for step in 0..all.len() {
-            let next = all[(self.turn / self.url.addresses.len() + step) % all.len()];
-            result =
-                result.or_else(|_| TcpStream::connect_timeout(&next, timeout).map(|stream| (stream, next)));
-        }
-        result
+    fn connect(&mut self, address: &str, timeout: Duration) -> io::Result<(TcpStream, SocketAddr)> {
+        let patience = if self.waits_for_names == Some(true) { Duration::MAX } else { timeout };
+        let Some(mut all) = self.resolver.look_up_within(address, patience) else {
+            self.waits_for_names = Some(false);
+            return Err(io::Error::other("the look-up of its host name gets no answer"));
+        };
+        let first = self.turn / self.url.addresses.len() % all.len().max(1);
+        all.rotate_left(first);
+        let stream = connect_any(&all, timeout)?;
+        stream.set_nonblocking(false)?;
+        stream.peer_addr().map(|reached| (stream, reached))
     }
 }
 

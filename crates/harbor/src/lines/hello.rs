@@ -30,6 +30,8 @@ pub(crate) struct Welcome {
     /// A guest that has dialled this very address can reach the hubs by theirs too.
     pub address: String,
     pub hubs: Vec<(NodeId, String)>,
+    /// Some members, for the day when those of its URL are down.
+    pub others: Vec<(NodeId, String)>,
     pub rights: Rights,
     pub hash_keys: [[u8; 16]; 2],
     pub settings: Tuning,

@@ -1,7 +1,7 @@
 //! The life of one connection: opened, greeted, read and written, closed.
 
 use super::frame;
-use super::greeting::{Challenge, Greeting, Hello, MAX_GREETING};
+use super::greeting::{Challenge, Greeting, Hello, MAX_ADDRESS, MAX_GREETING, filed_at};
 use super::link::{LinkId, MAX_FRAME, PacketFrame, Route, Token, resting_capacity};
 use super::socket::Socket;
 use super::{Event, FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer, READ_AT_ONCE};
@@ -115,7 +115,16 @@ impl Net {
 
     fn hello(&mut self, (to, lane): LinkId, sending: bool, challenge: Option<Challenge>) -> Vec<u8> {
         self.last_token += 1;
-        let hello = Hello { speaker: self.me, to, lane, stream: sending.then_some(self.last_token) };
+        let guest = self.config.node(self.me.id).ok().and_then(|me| me.address_for_guests());
+        let may_be_a_copy = self.links.get(&(to, lane)).is_some_and(|link| link.may_lead_to_the_original);
+        let hello = Hello {
+            speaker: self.me,
+            to,
+            lane,
+            stream: sending.then_some(self.last_token),
+            guest: guest.filter(|address| address.len() <= MAX_ADDRESS),
+            only_if_filed_at: filed_at(&self.config, self.me.id).filter(|_| may_be_a_copy),
+        };
         Greeting::signed(hello, &self.config.secret, challenge).encode()
     }
 
@@ -308,6 +317,10 @@ impl Net {
                 peer if connection.link.is_some_and(|id| id != (peer, hello.lane)) => {
                     "the wrong node answered".into()
                 }
+                _ if connection.link.is_none() && hello.is_of_a_copy(&self.config) => format!(
+                    "the files of nodes {} and {} lack each other's `peer` address; is one a copy of the cluster?",
+                    self.me.id, hello.speaker.id
+                ),
                 _ => return self.take_hello(now, token, &hello),
             },
             Ok(Greeting::Refusal(reason)) | Err(reason) => reason,
@@ -346,6 +359,7 @@ impl Net {
         self.note_stream(now, token, id, hello)?;
         let link = self.links.entry(id).or_default();
         (link.place, link.same_machine, link.failures) = (hello.speaker.place, same_machine, 0);
+        self.guest_addresses.extend(hello.guest.clone().map(|address| (id.0, address)));
         self.refusal.take_if(|(peer, _)| *peer == id.0);
         let adopted = !dialled && link.route.connection().is_none();
         if adopted {

@@ -1,32 +1,44 @@
 //! Making a link's connection: finding the peer's address, and choosing between a Unix socket and TCP.
 
+use super::call::{CONNECT_LIMIT, connect_any};
 use super::greeting::Place;
 use super::link::{LinkId, Route};
 use super::{Net, NetTimer, transport};
 use crate::config::NodeConfig;
 use harbor_core::views::Member;
-use harbor_core::{Lane, Time};
+use harbor_core::{Lane, NodeId, Time};
 use std::cmp::Reverse;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 /// How long a hub waits for one with a lower id to dial first.
 const GIVE_WAY: Duration = Duration::from_millis(25);
 
 /// The answer to a look-up of a host name, on its way back to [`Net::resolved`].
-pub(crate) struct Resolved(LinkId, Vec<SocketAddr>);
+pub(crate) enum Resolved {
+    Addresses(LinkId, Vec<SocketAddr>),
+    /// To the first of several addresses that answered.
+    Connected(LinkId, io::Result<TcpStream>),
+}
 
 impl Net {
     /// Has the link dialled, unless it has a connection or is about to.
-    pub(super) fn ensure_route<'a>(&mut self, id: LinkId, member: impl FnOnce() -> Option<&'a Member>) {
+    pub(super) fn ensure_route<'a>(&mut self, id: LinkId, member: impl Fn(NodeId) -> Option<&'a Member>) {
         let link = self.links.entry(id).or_default();
         if link.route != Route::None {
             return;
         }
+        let (listed, filed) = (member(id.0).cloned(), self.config.node(id.0).ok().map(NodeConfig::member));
+        let has_moved = |node| {
+            let both = member(node).zip(self.config.node(node).ok());
+            both.is_some_and(|(listed, filed)| filed.peer.as_ref() != Some(&listed.address))
+        };
+        let (we_moved, it_moved) = (has_moved(self.me.id), has_moved(id.0));
         // Either may be out of date, so failed dials take turns between the membership and the file.
-        let (listed, filed) = (member().cloned(), self.config.node(id.0).ok().map(NodeConfig::member));
-        let member = if link.failures.is_multiple_of(2) { listed.or(filed) } else { filed.or(listed) };
+        let goes_by_file = filed.is_some() && (we_moved && it_moved || !link.failures.is_multiple_of(2));
+        link.may_lead_to_the_original = !goes_by_file && (it_moved || we_moved && filed.is_none());
+        let member = if goes_by_file { filed } else { listed.or(filed) };
         link.place =
             member.as_ref().map_or(link.place, |member| Place { site: member.site, rack: member.rack });
         link.address = member.map(|member| member.address);
@@ -59,11 +71,11 @@ impl Net {
             return self.timers.push(Reverse((link.no_dial_before, NetTimer::Dial(id))));
         }
         if let Ok(address) = address.parse() {
-            return self.dial_tcp(now, id, address);
+            return self.dialled(now, id, transport::dial(address));
         }
         link.route = Route::Resolving;
         let on_resolved = self.on_resolved.clone();
-        self.resolver.look_up(address, move |found| on_resolved(Resolved(id, found)));
+        self.resolver.look_up(address, move |found| on_resolved(Resolved::Addresses(id, found)));
     }
 
     fn connect(&mut self, now: Time, id: LinkId, stream: socket2::Socket) -> io::Result<()> {
@@ -73,23 +85,29 @@ impl Net {
         Ok(())
     }
 
-    fn dial_tcp(&mut self, now: Time, id: LinkId, address: SocketAddr) {
-        match transport::dial(address).and_then(|stream| self.connect(now, id, stream)) {
+    fn dialled(&mut self, now: Time, id: LinkId, stream: io::Result<socket2::Socket>) {
+        match stream.and_then(|stream| self.connect(now, id, stream)) {
             Ok(()) => {}
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => self.break_link(now, id, None),
-            Err(error) => self.break_link(now, id, Some(&format!("cannot dial {address}: {error}"))),
+            Err(error) => self.break_link(now, id, Some(&format!("cannot dial it: {error}"))),
         }
     }
 
-    pub fn resolved(&mut self, now: Time, Resolved(id, addresses): Resolved) {
-        let link = self.links.entry(id).or_default();
-        if link.route != Route::Resolving {
+    pub fn resolved(&mut self, now: Time, answer: Resolved) {
+        let (Resolved::Addresses(id, _) | Resolved::Connected(id, _)) = answer;
+        if self.links.entry(id).or_default().route != Route::Resolving {
             return;
         }
-        let turn = link.failures as usize / 2;
-        match addresses.len() {
-            0 => self.break_link(now, id, Some("its host name does not resolve")),
-            count => self.dial_tcp(now, id, addresses[turn % count]),
+        match answer {
+            Resolved::Connected(_, stream) => self.dialled(now, id, stream.map(Into::into)),
+            Resolved::Addresses(_, found) if found.len() == 1 => {
+                self.dialled(now, id, transport::dial(found[0]))
+            }
+            Resolved::Addresses(_, found) => {
+                let on_resolved = self.on_resolved.clone();
+                self.resolver
+                    .run(move || on_resolved(Resolved::Connected(id, connect_any(&found, CONNECT_LIMIT))));
+            }
         }
     }
 }

@@ -13,11 +13,13 @@
 //! never changes, so that builds of any two formats can say why they will not talk.
 
 use super::frame;
-use crate::config::{ClusterId, Secret};
+use crate::config::{ClusterId, Config, Secret};
 use harbor_core::{Format, Incarnation, Lane, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub(super) const MAX_GREETING: usize = 1024;
+/// No longer address could be looked up.
+pub(super) const MAX_ADDRESS: usize = 300;
 const MAGIC: [u8; 6] = *b"harbor";
 const PURPOSE: &str = "hello between nodes";
 
@@ -28,6 +30,11 @@ pub(super) struct Hello {
     pub lane: Lane,
     /// Set if the speaker will send its packets over this connection. Each new choice has a higher number.
     pub stream: Option<u64>,
+    /// Where the speaker takes guests. The other's cluster file may be too old to say.
+    pub guest: Option<String>,
+    /// The checksum of the caller's address, if it may be a copy that calls the original cluster. It is answered only
+    /// by a node whose file has it at that address.
+    pub only_if_filed_at: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -112,7 +119,15 @@ impl Greeting {
     }
 }
 
+pub(super) fn filed_at(config: &Config, node: NodeId) -> Option<u32> {
+    Some(crc32fast::hash(config.node(node).ok()?.peer.as_ref()?.as_bytes()))
+}
+
 impl Hello {
+    pub fn is_of_a_copy(&self, config: &Config) -> bool {
+        self.only_if_filed_at.is_some() && self.only_if_filed_at != filed_at(config, self.speaker.id)
+    }
+
     /// What its signature covers.
     fn with(&self, challenge: Option<Challenge>) -> Vec<u8> {
         postcard::to_stdvec(&(self, challenge)).expect("it is plain data")
@@ -134,7 +149,14 @@ mod tests {
             device: None,
         };
         let (secret, challenge) = (Secret::random(), Some([2; 16]));
-        let hello = Hello { speaker: identity(0), to: NodeId(1), lane: Lane::Data, stream: Some(300) };
+        let hello = Hello {
+            speaker: identity(0),
+            to: NodeId(1),
+            lane: Lane::Data,
+            stream: Some(300),
+            guest: None,
+            only_if_filed_at: None,
+        };
         let seeds = [
             Greeting::signed(hello.clone(), &secret, challenge),
             Greeting::Refusal("no".into()),

@@ -88,7 +88,7 @@ impl Net {
         now: Time,
         id: LinkId,
         packet: Packet,
-        member: impl FnOnce() -> Option<&'a Member>,
+        member: impl Fn(NodeId) -> Option<&'a Member>,
     ) {
         if self.swallows(id) {
             return;

@@ -48,6 +48,8 @@ pub(super) struct Link {
     pub newest_stream: Option<(Incarnation, u64)>,
     /// Breaks since the peer last greeted us.
     pub failures: u32,
+    /// It is dialled at a stored address on which the cluster file casts doubt: this disk may be a copy.
+    pub may_lead_to_the_original: bool,
     pub no_dial_before: Time,
     /// It has waited once for the peer to dial first.
     pub gave_way: bool,

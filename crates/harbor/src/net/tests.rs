@@ -82,7 +82,7 @@ impl End {
     }
 
     fn send(&mut self, number: u64) {
-        self.net.send(self.clock.now(), self.peer(), packet(number), || None);
+        self.net.send(self.clock.now(), self.peer(), packet(number), |_| None);
         self.net.flush(self.clock.now());
     }
 
@@ -160,8 +160,8 @@ fn backlogs_arrive_whole_and_in_order_when_both_dial_at_once() {
         // Several times what the kernel will buffer.
         let count = 500_000;
         for number in 0..count {
-            a.net.send(Time(0), NodeId(1), packet(number), || None);
-            b.net.send(Time(0), NodeId(0), packet(number), || None);
+            a.net.send(Time(0), NodeId(1), packet(number), |_| None);
+            b.net.send(Time(0), NodeId(0), packet(number), |_| None);
         }
         run_until(&mut a, &mut b, |a, b| a.heard.len().min(b.heard.len()) as u64 >= count);
         assert!([a, b].iter().all(|end| end.heard.iter().copied().eq((0..count).map(Some))));
@@ -182,7 +182,7 @@ fn messages_of_any_length_arrive_unchanged_and_no_later_read_overwrites_them() {
             rng.fill(&mut messages);
             *packet.batch_mut().unwrap() = messages[..].into();
             sent.push(messages);
-            a.net.send(Time(0), NodeId(1), packet, || None);
+            a.net.send(Time(0), NodeId(1), packet, |_| None);
             // The first come alone or in twos and threes, and the rest are more than the socket takes at once.
             if number < 150 && rng.bool() || number == 299 {
                 run_until(&mut a, &mut b, |_, b| b.batches.len() == sent.len());
@@ -260,10 +260,10 @@ fn a_link_whose_queue_overflows_breaks_and_is_dialled_afresh() {
     run_until(&mut a, &mut b, |a, b| b.heard == [Some(1)] && a.was_greeted());
     let (lost, encoded) = (packet(2), link::PacketFrame::new(packet(2), None).unwrap().head);
     for _ in 0..link::MAX_QUEUE / encoded.len() {
-        a.net.send(Time(0), NodeId(1), lost.clone(), || None);
+        a.net.send(Time(0), NodeId(1), lost.clone(), |_| None);
     }
     assert_eq!(a.net.traffic.links_broken, 0);
-    a.net.send(Time(0), NodeId(1), lost.clone(), || None);
+    a.net.send(Time(0), NodeId(1), lost.clone(), |_| None);
     run_until(&mut a, &mut b, |a, b| a.heard == [None] && b.heard == [Some(1), None]);
     a.send(3);
     run_until(&mut a, &mut b, |_, b| b.heard == [Some(1), None, Some(3)]);
@@ -556,8 +556,14 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
     let (a, mut b) = (End::new(&config, 0), End::new(&config, 1));
     let mut rng = fastrand::Rng::with_seed(1);
     for stream in 1..=200 {
-        let hello =
-            greeting::Hello { speaker: a.net.me, to: NodeId(1), lane: Lane::Data, stream: Some(stream) };
+        let hello = greeting::Hello {
+            speaker: a.net.me,
+            to: NodeId(1),
+            lane: Lane::Data,
+            stream: Some(stream),
+            guest: None,
+            only_if_filed_at: None,
+        };
         let mut bytes = greeting::Greeting::signed(hello, &config.secret, None).encode();
         bytes.extend(link::PacketFrame::new(packet(stream), None).unwrap().head);
         let damaged = rng.usize(..bytes.len());
@@ -571,7 +577,7 @@ fn rubbish_from_a_peer_breaks_its_link_and_nothing_else() {
         }
     }
     assert!(b.heard.iter().all(Option::is_none));
-    assert!(b.net.unidentified.is_empty());
+    assert_eq!(b.net.unidentified.count(), 0);
 }
 
 /// The figures of `journal/injected-delay.md`: `cargo test --release -p harbor-stm -- --ignored --nocapture`.

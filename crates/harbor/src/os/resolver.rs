@@ -4,7 +4,8 @@ use super::BlockingPool;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 type Asker = Box<dyn FnOnce(Vec<SocketAddr>) + Send>;
 type Find = dyn Fn(&str) -> Vec<SocketAddr> + Send + Sync;
@@ -13,6 +14,8 @@ type Find = dyn Fn(&str) -> Vec<SocketAddr> + Send + Sync;
 pub(crate) struct Resolver {
     threads: BlockingPool,
     askers: Arc<Mutex<BTreeMap<String, Vec<Asker>>>>,
+    /// Each name's last answer that was not empty.
+    known: Arc<Mutex<BTreeMap<String, Vec<SocketAddr>>>>,
     find: Arc<Find>,
 }
 
@@ -23,11 +26,14 @@ impl Resolver {
 
     pub fn with(find: impl Fn(&str) -> Vec<SocketAddr> + Send + Sync + 'static) -> Resolver {
         let threads = BlockingPool::new("harbor-dns", usize::MAX);
-        Resolver { threads, askers: Arc::default(), find: Arc::new(find) }
+        Resolver { threads, askers: Arc::default(), known: Arc::default(), find: Arc::new(find) }
     }
 
     /// `address` is `host:port`. The answer is empty if it does not resolve.
     pub fn look_up(&self, address: String, asker: impl FnOnce(Vec<SocketAddr>) + Send + 'static) {
+        if let Ok(numeric) = address.parse() {
+            return asker(vec![numeric]);
+        }
         let mut askers = self.askers.lock();
         let waiting = askers.entry(address.clone()).or_default();
         waiting.push(Box::new(asker));
@@ -35,12 +41,27 @@ impl Resolver {
             return;
         }
         drop(askers);
-        let (askers, find) = (self.askers.clone(), self.find.clone());
+        let (askers, known, find) = (self.askers.clone(), self.known.clone(), self.find.clone());
         self.threads.run(move || {
             let found = find(&address);
+            if !found.is_empty() {
+                known.lock().insert(address.clone(), found.clone());
+            }
             let waiting = askers.lock().remove(&address);
             waiting.into_iter().flatten().for_each(|asker| asker(found.clone()));
         });
+    }
+
+    /// Blocks for `patience` at most. Past that it gives the name's last answer, if there has been one.
+    pub fn look_up_within(&self, address: &str, patience: Duration) -> Option<Vec<SocketAddr>> {
+        let (answer, found) = mpsc::channel();
+        self.look_up(address.to_owned(), move |found| _ = answer.send(found));
+        found.recv_timeout(patience).ok().or_else(|| self.known.lock().get(address).cloned())
+    }
+
+    /// For another wait on a host that may be dead.
+    pub fn run(&self, task: impl FnOnce() + Send + 'static) {
+        self.threads.run(task);
     }
 }
 
@@ -48,8 +69,6 @@ impl Resolver {
 mod tests {
     use super::*;
     use parking_lot::RwLock;
-    use std::sync::mpsc;
-    use std::time::Duration;
 
     #[test]
     fn no_name_waits_behind_those_of_dead_hosts() {

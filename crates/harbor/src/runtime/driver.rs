@@ -342,7 +342,7 @@ impl Driver {
 
     fn send(&mut self, now: Time, to: NodeId, packet: Packet) {
         if let Ok(resources) = &mut self.resources {
-            resources.net.send(now, to, packet, || self.node.as_member()?.member(to));
+            resources.net.send(now, to, packet, |id| self.node.as_member()?.member(id));
         }
     }
 

@@ -3,7 +3,6 @@
 use super::{attempt, edit_file, happens_within};
 use crate::support::Cluster;
 use harbor::Config;
-use harbor_known_bugs::expect_failure;
 use std::path::Path;
 use std::process::Command;
 
@@ -13,6 +12,16 @@ fn copy_folder(from: &Path, to: &Path) {
 
 #[test]
 fn copied_disks_whose_file_has_other_addresses_leave_the_original_alone() {
+    start_a_copy(3);
+}
+
+#[test]
+fn copied_disks_whose_file_lacks_a_member_leave_the_original_alone() {
+    start_a_copy(2);
+}
+
+/// Of three disks, with a file that names so many of their nodes.
+fn start_a_copy(named: usize) {
     let (original, copy) = (Cluster::up("--nodes 3"), Cluster::unfounded(3));
     original.run("cluster down");
     for disk in ["node-0", "node-1", "node-2"] {
@@ -20,18 +29,18 @@ fn copied_disks_whose_file_has_other_addresses_leave_the_original_alone() {
     }
     edit_file(&copy, |config| {
         let nodes = std::mem::replace::<Config>(config, original.config()).nodes;
-        config.nodes = nodes;
+        config.nodes = nodes[..named].to_vec();
     });
     original.run("cluster up");
     let pids = Vec::from_iter(original.nodes().iter().filter_map(|node| node["pid"].as_u64()));
     let one_has_ended = || pids.iter().any(|pid| std::fs::read_link(format!("/proc/{pid}/exe")).is_err());
 
-    let has_stopped_one = (0..3).any(|node| {
+    let has_stopped_one = (0..named).any(|node| {
         // To refuse the start would be right too.
         attempt(&copy, &format!("cluster start --node {node}"));
         happens_within(5, one_has_ended)
     });
-    expect_failure(863, "has stopped", || assert!(!has_stopped_one, "a node of the original has stopped"));
+    assert!(!has_stopped_one, "a node of the original has stopped");
 }
 
 #[test]

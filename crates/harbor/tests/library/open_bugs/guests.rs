@@ -50,7 +50,7 @@ fn a_guest_s_waiters_take_about_128_mb_of_its_hub_at_most() {
 
 #[test]
 fn a_guest_has_the_role_that_its_user_has_now() {
-    expect_failure(871, "is not served", || {
+    crate::alone(|| {
         let user = |role| vec![User::new("app", "sesame", role)];
         let mut cluster = cluster_for_guests(1, |config| config.users = user(Role::ReadOnly));
         let guest =
@@ -63,8 +63,24 @@ fn a_guest_has_the_role_that_its_user_has_now() {
 }
 
 #[test]
+fn a_guest_whose_user_was_made_read_only_is_told_so() {
+    crate::alone(|| {
+        let user = |role| vec![User::new("app", "sesame", role)];
+        let mut cluster = cluster_for_guests(1, |config| config.users = user(Role::ReadWrite));
+        let guest =
+            Harbor::connect(&format!("harbor://app:sesame@{}", addresses(&cluster.config)[0])).unwrap();
+        cluster.config.users = user(Role::ReadOnly);
+        cluster.nodes[0].halt();
+        let begun_before = guest.transaction().run_async(|tx| crate::add(tx, "berth", 1));
+        cluster.restart_all();
+        let outcome = pollster::block_on(begun_before);
+        assert!(matches!(outcome, Err(harbor::Error::ReadOnly)), "{outcome:?}");
+    });
+}
+
+#[test]
 fn embedded_members_send_a_guest_to_a_hub_that_was_added_after_they_started() {
-    expect_failure(872, "is not served", || {
+    crate::alone(|| {
         let cluster = cluster_for_guests(3, |_| {});
         let (guest, mut config) = (Harbor::connect(&url(&cluster.config)).unwrap(), cluster.config.clone());
         let fourth = |address: &Option<String>| address.as_ref().map(|first| first.replace(".1:", ".4:"));
@@ -91,7 +107,7 @@ fn embedded_members_send_a_guest_to_a_hub_that_was_added_after_they_started() {
 
 #[test]
 fn a_guest_finds_a_member_that_its_url_lacks() {
-    expect_failure(874, "is not served", || {
+    crate::alone(|| {
         let cluster = cluster_for_guests(3, |config| config.settings.cell_size = Some(1));
         let guest = Harbor::connect(&format!("harbor://{}", addresses(&cluster.config)[0])).unwrap();
         scopeguard::defer!(cluster.nodes.iter().for_each(Harbor::halt));

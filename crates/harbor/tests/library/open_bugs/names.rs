@@ -1,6 +1,6 @@
 //! Host names that are slow, or lead nowhere. Each test has a network and a `/etc/hosts` of its own, which takes root.
 
-use super::{cluster_for_guests, expect_failure, hub_of, in_time};
+use super::{cluster_for_guests, hub_of, in_time};
 use crate::guests::addresses;
 use harbor::{Harbor, http};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
@@ -59,7 +59,7 @@ fn cover(path: &str, text: &str) -> io::Result<()> {
 
 #[test]
 fn a_guest_that_has_no_way_to_the_hub_is_piped_by_another_member() {
-    expect_failure(873, "cannot connect", || {
+    crate::alone(|| {
         in_own_network(|| {
             let hosts =
                 |ids: &[u16]| String::from_iter(ids.iter().map(|id| format!("127.0.0.1 node{id}.test\n")));
@@ -87,7 +87,7 @@ fn a_guest_that_has_no_way_to_the_hub_is_piped_by_another_member() {
 
 #[test]
 fn a_guest_passes_over_a_name_whose_look_up_gets_no_answer() {
-    expect_failure(875, "cannot connect", || {
+    crate::alone(|| {
         in_own_network(|| {
             let _silent = UdpSocket::bind("127.0.0.1:53").unwrap();
             let cluster = cluster_for_guests(1, |_| {});
@@ -103,7 +103,7 @@ fn a_guest_passes_over_a_name_whose_look_up_gets_no_answer() {
 
 #[test]
 fn an_operator_reaches_a_node_whose_first_address_is_dead() {
-    expect_failure(876, "is not found", || {
+    crate::alone(|| {
         in_own_network(|| {
             let cluster =
                 cluster_for_guests(1, |config| config.nodes[0].metrics = Some("127.9.9.9:9100".into()));
