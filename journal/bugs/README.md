@@ -470,25 +470,25 @@ At e4d223f it was busy during the first two.
 | [855](855-small-objects-pass-the-ceiling.md) | Small objects take a guest far past the memory ceiling | fixed |
 | [856](856-init-keeps-an-old-clusters-keys.md) | `init` gives a new cluster the old one's private keys | fixed |
 | [857](857-the-cluster-file-becomes-readable-by-all.md) | A change of members can make the cluster file readable by all | fixed |
-| [858](858-another-user-takes-the-ports-folder.md) | Another local user can take the folder of claimed ports | open |
+| [858](858-another-user-takes-the-ports-folder.md) | Another local user can take the folder of claimed ports | fixed |
 | [859](859-stored-removal-onto-an-emptied-member.md) | A stored `remove` is carried out onto an emptied member, and the cluster never serves again | fixed |
 | [860](860-an-interrupted-rewrite-leaves-a-dead-copy.md) | An interrupted upgrade or removal leaves a dead copy on each disk | fixed |
 | [861](861-an-upgrade-finds-out-too-late-that-it-cannot-fit.md) | An upgrade needs more room than is said, and finds out when there is no way back | fixed |
 | [862](862-open-fails-after-add-nodes.md) | `Harbor::open` fails for good after two calls of `add_nodes`, which also pass the bound on growth | fixed |
-| [863](863-copy-of-the-disks-stops-the-original.md) | A copy of the disks, started on other hosts, stops the original cluster | open |
-| [864](864-commands-on-a-copy-act-on-the-original.md) | Commands on a copy of a local cluster's folder act on the original | open |
-| [865](865-moment-without-threads-does-lasting-harm.md) | A moment at the limit of threads ends the Redis port, the sweeper or the handling of signals | open |
+| [863](863-copy-of-the-disks-stops-the-original.md) | A copy of the disks, started on other hosts, stops the original cluster | fixed |
+| [864](864-commands-on-a-copy-act-on-the-original.md) | Commands on a copy of a local cluster's folder act on the original | fixed |
+| [865](865-moment-without-threads-does-lasting-harm.md) | A moment at the limit of threads ends the Redis port, the sweeper or the handling of signals | fixed |
 | [866](866-thawed-guest-starves-distant-clients.md) | A thawed guest makes distant clients starve | fixed |
 | [867](867-repeated-freezes-hold-others-longer.md) | Each further freeze holds others up for twice as long | fixed |
 | [868](868-frozen-waiters-stall-a-queue.md) | Frozen workers that only wait hold a queue up in turn | fixed |
 | [869](869-full-cluster-expels-sound-guests.md) | A full cluster expels guests that add nothing | fixed |
 | [870](870-guest-with-wide-waiters-is-expelled.md) | A guest with many wide waiters is expelled without end | fixed |
-| [871](871-guest-keeps-its-old-role.md) | A guest keeps the role that it connected with | open |
-| [872](872-added-hub-locks-guests-out.md) | Embedded members lock guests out once an added node is the hub | open |
-| [873](873-guest-cut-off-from-hub-is-not-piped.md) | A guest that cannot reach the hub alone is never piped | open |
-| [874](874-guest-keeps-to-its-url.md) | A guest never tries a member that its URL lacks | open |
-| [875](875-slow-name-stops-guests.md) | One slow name makes guests fail beside a working cluster | open |
-| [876](876-dead-first-address.md) | A name whose first address is dead stops the operator's commands | open |
+| [871](871-guest-keeps-its-old-role.md) | A guest keeps the role that it connected with | fixed |
+| [872](872-added-hub-locks-guests-out.md) | Embedded members lock guests out once an added node is the hub | fixed |
+| [873](873-guest-cut-off-from-hub-is-not-piped.md) | A guest that cannot reach the hub alone is never piped | fixed |
+| [874](874-guest-keeps-to-its-url.md) | A guest never tries a member that its URL lacks | fixed |
+| [875](875-slow-name-stops-guests.md) | One slow name makes guests fail beside a working cluster | fixed |
+| [876](876-dead-first-address.md) | A name whose first address is dead stops the operator's commands | fixed |
 | [877](877-signals-keep-connect-waiting.md) | `connect` hangs in a program that has an interval timer | fixed |
 | [878](878-watch-loop-loses-in-a-full-cluster.md) | In a full cluster a `WATCH` loop loses for ever | open |
 | [879](879-forked-child-freezes-on-a-map.md) | A forked child freezes on a `Map` that it inherited | open |
@@ -576,11 +576,11 @@ At e4d223f it was busy during the first two.
 | [1207](1207-guest-leaves-gigabytes-of-lists.md) | A hostile guest can leave 5 GB of logged lists | fixed |
 | [1208](1208-removed-node-keeps-its-rights.md) | A removed node's file and key still operate the cluster | open |
 | [1209](1209-script-overruns-its-second.md) | A script can overrun its time limit | open |
-| [1210](1210-flood-pushes-out-a-slow-caller.md) | A flood of connections pushes out a caller that has not yet logged in | open |
-| [1211](1211-passwords-in-the-clear.md) | A node takes passwords in the clear on an open address | open |
-| [1212](1212-weak-address-randomization.md) | The program's addresses are less random than usual | open |
+| [1210](1210-flood-pushes-out-a-slow-caller.md) | A flood of connections pushes out a caller that has not yet logged in | fixed |
+| [1211](1211-passwords-in-the-clear.md) | A node takes passwords in the clear on an open address | fixed |
+| [1212](1212-weak-address-randomization.md) | The program's addresses are less random than usual | fixed |
 | [1213](1213-indirect-heartbeats-are-unsigned.md) | Indirect heartbeats and requests for copies are not signed | open |
-| [1214](1214-certificate-works-before-its-date.md) | A certificate works before its first day | open |
+| [1214](1214-certificate-works-before-its-date.md) | A certificate works before its first day | fixed |
 | [1215](1215-read-only-watcher-delays-writers.md) | A read-only Redis user can make writers wait | open |
 | [1216](1216-recursive-enum-overflows-a-small-stack.md) | A recursive untagged enum can still end the process | open |
 | [1217](1217-procedure-ends-its-hub.md) | A procedure that ends its process takes a hub with it | open |

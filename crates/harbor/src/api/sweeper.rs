@@ -17,6 +17,7 @@ use crate::config::random_bytes;
 use crate::encoding::envelope::unix_millis;
 use crate::encoding::keys::{Key, unless_spoiled};
 use crate::error::{Error, Result};
+use crate::runtime::Input;
 use harbor_core::client::{Failure, Mode};
 use harbor_core::scan::Scan;
 use harbor_core::views::View;
@@ -57,11 +58,7 @@ impl Harbor {
         let watcher = move |view: &View, _| {
             let Some(harbor) = node.upgrade().map(Harbor::unowned) else { return };
             if view.root == harbor.id() && last.fetch_max(view.id.0, Relaxed) < view.id.0 {
-                let sweeper = Sweeper::new(harbor, view.clone());
-                let thread = std::thread::Builder::new().name("harbor-sweep".into()).spawn(|| sweeper.run());
-                thread
-                    .err()
-                    .inspect(|error| tracing::warn!(%error, "cannot sweep expired keys in this view"));
+                Sweeper::start(harbor, view.clone());
             }
         };
         self.runtime().with_driver(|driver, _| {
@@ -71,6 +68,25 @@ impl Harbor {
 }
 
 impl Sweeper {
+    /// If the system has no thread to give, it tries again for as long as the view lasts.
+    fn start(harbor: Harbor, view: View) {
+        let sweeper = Sweeper::new(harbor.clone(), view.clone());
+        let Err(error) = std::thread::Builder::new().name("harbor-sweep".into()).spawn(|| sweeper.run())
+        else {
+            return;
+        };
+        tracing::warn!(%error, "cannot sweep expired keys for now");
+        let (node, runtime) = (Arc::downgrade(harbor.node()), harbor.runtime());
+        let again = move || {
+            if let Some(node) = node.upgrade()
+                && node.runtime.view().is_some_and(|now| now.id == view.id)
+            {
+                Sweeper::start(Harbor::unowned(node), view);
+            }
+        };
+        runtime.inbox.post(Input::Timer(runtime.clock.now() + PAUSE_AFTER_PAGE, Box::new(again)));
+    }
+
     fn new(harbor: Harbor, view: View) -> Sweeper {
         let was_down = view.members.len() == 1;
         // Anywhere, or views that are shorter than a pass would all sweep the same keys.

@@ -1,7 +1,7 @@
 //! A moment in which the system gives a node no new thread.
 
 use super::{Process, happens_within};
-use crate::support::{Cluster, signal};
+use crate::support::{Cluster, eventually, signal};
 use rustix::process::Signal;
 use std::fs;
 use std::io::Write;
@@ -21,17 +21,23 @@ int pthread_create(void *thread, void *attributes, void *start, void *argument) 
     return access(getenv("NO_THREADS_IF"), F_OK) ? create(thread, attributes, start, argument) : EAGAIN;
 }"#;
 
-/// Starts a lone node, and refuses it threads for a second from the `event` on.
-fn at_the_limit(cluster: &Cluster, event: impl FnOnce(&Process)) -> Process {
+/// Returns the file that refuses the command and its children threads while it exists.
+fn limit(cluster: &Cluster, command: &mut Command) -> String {
     let [source, library, switch] = ["limit.c", "limit.so", "no-threads"].map(|name| cluster.scratch(name));
     fs::write(&source, LIMIT).unwrap();
     let compiled = Command::new("cc").args(["-shared", "-fPIC", "-o", &library, &source, "-ldl"]).status();
     assert!(compiled.unwrap().success());
+    command.env("LD_PRELOAD", library).env("NO_THREADS_IF", &switch);
+    switch
+}
+
+/// Starts a lone node, and refuses it threads for a second from the `event` on.
+fn at_the_limit(cluster: &Cluster, event: impl FnOnce(&Process)) -> Process {
     let mut node = Command::new(env!("CARGO_BIN_EXE_harbor"));
     node.args(["node", "--id", "0", "--config"]).arg(cluster.dir().join("cluster.toml"));
-    node.env("LD_PRELOAD", library).env("NO_THREADS_IF", &switch).stdout(Stdio::null()).stderr(Stdio::null());
+    let switch = limit(cluster, node.stdout(Stdio::null()).stderr(Stdio::null()));
     let node = Process(node.spawn().unwrap());
-    crate::support::eventually(|| TcpStream::connect(cluster.http_address(0)));
+    eventually(|| TcpStream::connect(cluster.http_address(0)));
     cluster.wait_until_healthy();
 
     fs::write(&switch, "").unwrap();
@@ -59,4 +65,24 @@ fn a_second_signal_stops_a_node_that_had_the_first_at_the_limit_of_threads() {
     let mut node = at_the_limit(&cluster, terminate);
     terminate(&node);
     assert!(node.ends_within(3), "it runs on");
+}
+
+#[test]
+fn sweeping_resumes_after_a_failover_at_the_limit_of_threads() {
+    let cluster = Cluster::not_yet();
+    let mut up = cluster.command("cluster up --nodes 3");
+    let switch = limit(&cluster, &mut up);
+    assert!(up.output().unwrap().status.success());
+    let pids = Vec::from_iter(cluster.nodes().iter().filter_map(|node| node["pid"].as_u64()));
+    let sweeps = |pid: &&u64| {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        threads.any(|thread| fs::read(thread.path().join("comm")).is_ok_and(|name| name == b"harbor-sweep\n"))
+    };
+    let sweeper = || *eventually(|| pids.iter().find(sweeps).ok_or("nobody sweeps"));
+    let root = sweeper();
+    fs::write(&switch, "").unwrap();
+    signal(root, Signal::KILL);
+    eventually(|| (0..3).find(|&node| cluster.log(node).contains("cannot sweep")).ok_or("nobody has tried"));
+    fs::remove_file(switch).unwrap();
+    assert_ne!(sweeper(), root);
 }
