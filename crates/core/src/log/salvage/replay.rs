@@ -248,3 +248,20 @@ impl Replayed {
         objects.into_iter().map(|(object, (moment, value))| ((object, value), moment)).unzip()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_is_known_up_to_the_next_gap_and_never_across_one() {
+        let mut latest = Latest { log: 1, objects: Map::default() };
+        (1..=10).for_each(|epoch| latest.note(ObjectId(epoch), Moment { log: 1, epoch }, Value::default()));
+        let gaps = vec![Gap { first: 5, last: 6, shards: (1, 2) }];
+        let mut replayed =
+            Replayed { gaps, last: Epoch(9), latest, beginnings: Vec::new(), accounted_from: Epoch(3) };
+        replayed.extend_to_gaps();
+        let known = Vec::from_iter((1..=10).map(|object| replayed.latest.objects[&ObjectId(object)].0.epoch));
+        assert_eq!(known, [1, 2, 5, 5, 5, 6, 10, 10, 10, 10]);
+    }
+}
