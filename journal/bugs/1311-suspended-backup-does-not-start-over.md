@@ -10,4 +10,4 @@
 
 **Fix.** If any bytes could not be sent, the body ends with an error, so the connection breaks and the command starts over. That holds for saved tables too.
 
-**Test.** `the_stream_of_a_node_that_has_given_up_on_its_reader_ends_with_an_error` in `crates/harbor/src/http/backup/save.rs` failed before. It has only the node's end, and does not wait the minute.
+**Test.** `the_stream_of_a_node_that_has_given_up_on_its_reader_ends_with_an_error` in `crates/harbor/src/http/backup/save.rs` failed before. It has only the node's end, and does not wait the minute. A real command that was stopped for 70 s failed before, and now starts over and ends.

@@ -95,7 +95,8 @@ fn diagnose_after(nodes: &[Node], is_led: bool, adjust: impl Fn(&mut Status)) ->
         };
         poll.reports.insert(id, report);
     }
-    let config = Config::new(ids(nodes, &NODES).into_iter().map(|id| NodeConfig::new(id, "")).collect());
+    let mut config = Config::new(ids(nodes, &NODES).into_iter().map(|id| NodeConfig::new(id, "")).collect());
+    config.settings.evict_after_s = Some(60.0);
     poll.status(&config).diagnosis
 }
 
@@ -203,4 +204,17 @@ fn a_node_that_has_caught_up_and_does_not_serve_is_not_said_to_mend_by_itself() 
     let said =
         diagnose_after(&[Sound; 2], true, |status| status.serving = status.id == NodeId(0)).to_string();
     assert!(said.contains("nothing may commit") && !said.contains("ends by itself"), "{said}");
+}
+
+#[test]
+fn a_member_that_the_bound_keeps_from_eviction_is_named() {
+    for (founder, is_kept) in [(0, false), (1, true)] {
+        let said = diagnose_after(&[Sound, Stopped, Sound, Sound], true, |status| {
+            let (views, members) = (&mut status.views, [0, 1, 2, 3].map(NodeId));
+            views.membership.members = members.into();
+            views.growth.veterans =
+                views.growth.veterans.after(&[founder, 2].map(NodeId).into(), &members.into());
+        });
+        assert_eq!(said.to_string().contains("Will not be evicted, node 1"), is_kept, "{said}");
+    }
 }
