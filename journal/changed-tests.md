@@ -424,3 +424,14 @@ A tester who had not written them accepted both. The first is slightly weaker, s
 
 - The fuzzer of stored values answers one pause, in which a body verifies an expiry. It answered none.
 - `the_tokens_that_an_aborted_restore_has_left_are_part_of_another_backup` ends by demanding an obstacle, where it demanded none.
+
+## With marks at every size
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_lone_transaction_waits_for_two_syncs_and_no_timer` | Every size may take two syncs | Weaker, by the cost of [1300's fix](bugs/1300-damage-to-the-logs-end-passes-for-torn.md) |
+| `a_disk_that_feigns_its_flushes_loses_acknowledged_writes` | It empties the marks outside the directory, which would tell of the loss | The same verdict |
+| `an_older_copy_that_is_written_over_a_running_nodes_files_is_not_served` | It knows a second wording of the refusal, since its copy is of an earlier view | The same verdict |
+
+Two tests hold only on most seeds, and failed on their own during this work, until a start's order of writes changed again. Of 24 seeds, `a_body_in_a_storm_loses_one_run_at_most_if_its_third_object_is_its_own` failed on 2 before the marks and 3 after.
+`a_busy_ring_waits_out_a_short_stall_and_starts_no_second_lap` failed on 1 in both. Neither was changed.

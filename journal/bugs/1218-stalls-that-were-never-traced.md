@@ -16,6 +16,6 @@
 
 **Proposed fix.** None. Keep the nodes' logs when one returns.
 
-**Seen since.** Once, at a load of over 100, the last wait of `a_caller_that_only_leaves_callbacks_is_held_back` ran out after 60 s.
+**Seen since.** Once, at a load of over 100, the last wait of `a_caller_that_only_leaves_callbacks_is_held_back` ran out after 60 s. It did so again at a load of about 50. By itself, at a load of 30, it takes 38 s, with one sync for a commit or with two.
 
 **Test.** None, since none can be repeated.

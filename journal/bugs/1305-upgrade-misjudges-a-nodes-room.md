@@ -10,4 +10,4 @@
 
 **Proposed fix,** not tried. Learn the copy's size before any directory is marked, and leave a short member out until it has room.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `an_upgrade_does_not_fill_the_disk_of_an_emptied_node` in `crates/cli/tests/operate/old_directories.rs` is expected to fail. It runs real processes. The fall of k was only read.

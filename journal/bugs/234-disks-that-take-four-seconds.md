@@ -11,7 +11,8 @@ One slow disk can be enough in an odd cluster, as a tester saw. With 3 or 5 simu
 **Cause.** By reading, a leader gives up once its own write has taken 4 s (`views/leader/mod.rs`), and a node keeps out of a cold start from 4.8 s.
 With one slow disk a group is founded every half minute, but elects nobody. A founding begins the 20 s of [bug 216](216-slow-disks-block-a-cold-start.md) anew, so that node keeps out again. Why the others elect nobody was not traced.
 
-**Tried.** No fix was built. Limits that grow while there is no leader would end the start. But a commit may wait for two writes, which outlasts the 8 s after which a node that is cut off must refuse, and a node cannot tell the two apart.
+**Tried.** Both limits were doubled for each minute that a process had not served. Three nodes at 4.2 s then started. But the odd cluster still did not, and nine nodes at 3 s failed the test of bug 216, so it was taken out. Neither cause was traced.
+Besides, a commit waits for at least two writes, which outlasts the 8 s after which a node that is cut off must refuse, and a node cannot tell the two apart.
 So such a cluster needs longer timeouts in any case. With `suspect_after_ms = 2000` and `give_up_after_ms = 40000` it starts, and commits.
 
 **Test.** `a_cold_start_goes_on_though_every_write_takes_over_four_seconds` in `crates/sim/tests/health.rs` is expected to fail. `a_cold_start_on_disks_that_take_over_four_seconds_ends_if_the_timeouts_are_raised` shows the remedy.
