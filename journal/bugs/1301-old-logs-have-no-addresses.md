@@ -16,6 +16,7 @@ Failing that, exactly one reading must leave at most f fragments wrong, each of 
 | Blocks that are not coded | A neighbour's copy is the same |
 | An epoch that just k disks show | Nothing can check it. If one of them has a misplaced page, the epoch was never acknowledged, or more than f disks have failed. Two equal fragments prove nothing, since a long run of one byte gives those too |
 
-**Test.** `a_neighbours_records_change_no_value_in_an_upgrade` in `crates/cli/tests/operate/old_directories.rs`, on real processes, and `a_neighbours_fragment_changes_no_unsealed_block`.
+**Test.** `a_neighbours_records_change_no_value_in_a_salvage_of_an_old_format` in `crates/cli/tests/operate/salvage.rs`, on real processes, and `a_neighbours_fragment_changes_no_unsealed_block` fail without the fix.
+`a_neighbours_records_change_no_value_in_an_upgrade` passed before it too. It shows only that such an upgrade still ends.
 
 **Cost.** An upgrade reads all N logs, where it read about k. If a holder finds damage as it reads and too few others are left, the upgrade begins again in a new view.

@@ -46,7 +46,7 @@ fn the_first_start_does_without_the_disks_of_a_minority() {
 fn a_neighbours_records_change_no_value_in_an_upgrade() {
     for victim in 1..7 {
         let (cluster, manifest) = Cluster::old("29-seven");
-        let segment_of = |node| cluster.dir().join(format!("node-{node}/segment-0"));
+        let segment_of = |node| cluster.dir().join(format!("node-{node}/segment-2"));
         fs::copy(segment_of(victim - 1), segment_of(victim)).unwrap();
         cluster.run("cluster up");
         manifest.check(&cluster.resp_address(0));

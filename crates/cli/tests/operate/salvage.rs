@@ -133,6 +133,15 @@ fn the_directories_of_every_older_format_are_salvaged_whole() {
 }
 
 #[test]
+fn a_neighbours_records_change_no_value_in_a_salvage_of_an_old_format() {
+    let (old, manifest) = Cluster::old("29-seven");
+    let disks = all_disks(&old);
+    fs::copy(disks[0].join("segment-2"), disks[1].join("segment-2")).unwrap();
+    let (new, _) = salvage_and_restore(&old, &disks, "");
+    manifest.check(&new.resp_address(0));
+}
+
+#[test]
 fn disks_from_both_sides_of_a_forced_start_are_never_mixed_and_each_side_can_be_had() {
     for name in ["27-split", "28-split"] {
         let (old, manifest) = Cluster::old(name);

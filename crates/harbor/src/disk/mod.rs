@@ -255,10 +255,12 @@ impl Disk {
     pub fn close(&self, in_order: bool) {
         self.directory.check_path();
         let is_writing = self.files.get(&File::Marks).is_some_and(|it| it.busy || !it.waiting.is_empty());
-        let found = std::fs::read(self.directory.path_of(File::Marks)).unwrap_or_default();
         let mut ours = self.last_marks[..=usize::from(is_writing)].iter().flatten();
-        if in_order && self.directory.must_be_in_place().is_ok() && ours.any(|slot| found.starts_with(slot)) {
-            self.directory.outer_marks.close();
+        if in_order && self.directory.must_be_in_place().is_ok() {
+            self.directory.outer_marks.close(|| {
+                std::fs::read(self.directory.path_of(File::Marks))
+                    .is_ok_and(|found| ours.any(|slot| found.starts_with(slot)))
+            });
         }
     }
 

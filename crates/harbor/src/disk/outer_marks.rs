@@ -12,6 +12,7 @@ use std::fs::{self, DirBuilder};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 pub(super) const HANDED_MARKS: &str = "handed-marks";
 const KEPT_MARKS: &str = "kept-marks";
@@ -76,12 +77,15 @@ impl OuterMarks {
         }
     }
 
-    /// The node has stopped, and its directory has all that it acknowledged. A copy may now be put back on purpose.
-    pub fn close(&self) {
-        if matches!(
-            std::mem::replace(&mut *self.kept.lock(), KeptMarks::Closed),
+    /// The node has stopped. If its directory `has_all` that it acknowledged, a copy may now be put back on purpose.
+    pub fn close(&self, has_all: impl FnOnce() -> bool) {
+        // A stop does not wait for a disk that hangs.
+        let Some(mut kept) = self.kept.try_lock_for(Duration::from_secs(1)) else { return };
+        let were_kept = matches!(
+            std::mem::replace(&mut *kept, KeptMarks::Closed),
             KeptMarks::In(..) | KeptMarks::Nowhere
-        ) {
+        );
+        if were_kept && has_all() {
             self.found().for_each(|place| _ = fs::remove_file(place));
         }
     }
