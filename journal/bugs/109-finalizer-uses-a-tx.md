@@ -15,4 +15,4 @@
 **Review.** Read, and its test run. Every way out of a body's greenlet passes the check. Finalizers that give up the GIL also ran in the attack on [bug 110](110-thread-ends-without-the-gil.md). Nothing was found.
 A later reader switched the fix off, and saw its test fail.
 
-**Cost.** One native call for each call on a `Tx`, and two for each collection in the process. That was not measured. A program that empties `gc.callbacks` loses the guard.
+**Cost.** One native call for each call on a `Tx`, and two for each collection in the process. That was not measured. A program that emptied `gc.callbacks` lost the guard, which was bug 1224.

@@ -1,6 +1,6 @@
 # 880. A forked child closes the wrong descriptors
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the Python package.
 
@@ -8,6 +8,8 @@
 
 **Cause,** by reading. `_Holdings.close` in `_process.py` guesses which descriptors are the node's, from port numbers and the data directory.
 
-**Proposed fix,** not tried. Have the node list its descriptors.
+**Fix.** The library lists each of its sockets and locked files as it gets them, by number and inode (`os/withheld.rs`). In a child, before any other code, those become `/dev/null`. That holds for Rust programs too, and `_Holdings` is gone.
 
-**Test.** `test_a_forked_child_keeps_a_socket_that_only_shares_a_port_number` in `python/tests/test_open_bugs.py`. The locks have no test.
+**Cost.** One `fstat` for each connection, and two system calls for each in a child. A fork in the moment between a connection's opening and its listing leaves the child a copy.
+
+**Test.** `test_a_forked_child_keeps_a_socket_that_only_shares_a_port_number` in `python/tests/test_open_bugs.py`, and `a_child_loses_what_is_withheld_and_nothing_that_has_since_taken_a_number` beside the code.

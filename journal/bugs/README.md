@@ -491,8 +491,8 @@ At e4d223f it was busy during the first two.
 | [876](876-dead-first-address.md) | A name whose first address is dead stops the operator's commands | fixed |
 | [877](877-signals-keep-connect-waiting.md) | `connect` hangs in a program that has an interval timer | fixed |
 | [878](878-watch-loop-loses-in-a-full-cluster.md) | In a full cluster a `WATCH` loop loses for ever | open |
-| [879](879-forked-child-freezes-on-a-map.md) | A forked child freezes on a `Map` that it inherited | open |
-| [880](880-forked-child-closes-the-wrong-files.md) | A forked child closes the wrong descriptors | open |
+| [879](879-forked-child-freezes-on-a-map.md) | A forked child freezes on a `Map` that it inherited | fixed |
+| [880](880-forked-child-closes-the-wrong-files.md) | A forked child closes the wrong descriptors | fixed |
 | [881](881-leader-without-a-port-blocks-replace.md) | Under a leader with no HTTP port, a dead member can be neither replaced nor removed | fixed |
 | [882](882-status-calls-a-cut-off-node-up.md) | `status` calls a cut-off node up, and allows one failure too many | fixed |
 | [883](883-add-waits-for-a-member-just-cut-off.md) | An `add` that begins just after a member is cut off waits for minutes | fixed |
@@ -590,7 +590,7 @@ At e4d223f it was busy during the first two.
 | [1221](1221-wrong-mtu-pauses-again-and-again.md) | A link that loses large packets pauses commits again and again | open |
 | [1222](1222-rebuild-waits-for-a-hung-read.md) | A rebuild waits for a member whose read hangs while its link is busy | fixed |
 | [1223](1223-script-by-the-time-holds-its-keys.md) | A script that names its keys by the time can hold them for long, and then be refused | open |
-| [1224](1224-finalizer-guard-can-be-lost.md) | Python's guard against a finalizer that uses a `Tx` can be lost | open |
+| [1224](1224-finalizer-guard-can-be-lost.md) | Python's guard against a finalizer that uses a `Tx` can be lost | fixed |
 | [1225](1225-waiter-woken-in-a-stall-gets-unknown.md) | A waiter that is woken late in a stall gets `Unknown` | open |
 | [1226](1226-starved-body-gets-the-time-limit.md) | A starved body gets the error of the time limit | open |
 | [1227](1227-full-cluster-refuses-a-guests-excused-writes.md) | A cluster that stays full comes to refuse a guest's excused writes | fixed |

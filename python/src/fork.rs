@@ -1,40 +1,22 @@
 //! A forked child has a copy of a node's memory, but none of its threads, and perhaps locks that they held.
 //! So it must touch nothing of its parent's, not even to drop it. It may connect as a guest of its own.
 
+use harbor::internal::ProcessMark;
 use pyo3::prelude::*;
-use std::net::SocketAddr;
-use std::os::fd::{BorrowedFd, RawFd};
-use std::sync::Once;
-use std::sync::atomic::{
-    AtomicPtr, AtomicU32,
-    Ordering::{AcqRel, Acquire, Relaxed},
-};
+use std::sync::OnceLock;
 
 pyo3::import_exception!(harbor._errors, UsageError);
 
-/// How many forks lie between this process and the first that used Harbor.
-static FORKS: AtomicU32 = AtomicU32::new(0);
+/// The first process that used Harbor. It is set with the GIL, so no fork comes in between.
+static FIRST: OnceLock<ProcessMark> = OnceLock::new();
 
 /// From now on, a child knows that it is one. It does so before any Python runs there, such as the garbage collector.
 pub fn watch_for_forks() {
-    extern "C" fn in_child() {
-        FORKS.fetch_add(1, Relaxed);
-    }
-    static WATCH: Once = Once::new();
-    // SAFETY: the handler only counts, and CPython never unloads the module that holds it.
-    WATCH.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(in_child)) });
-}
-
-/// The port of an open descriptor, if it is an IP socket. Python's `socket` would change the descriptor's flags.
-#[pyfunction]
-pub fn local_port(descriptor: RawFd) -> Option<u16> {
-    // SAFETY: the caller has found it open, and is its process's only thread.
-    let address = rustix::net::getsockname(unsafe { BorrowedFd::borrow_raw(descriptor) }).ok()?;
-    Some(SocketAddr::try_from(address).ok()?.port())
+    FIRST.get_or_init(ProcessMark::of_this);
 }
 
 pub fn refuse_in_child() -> PyResult<()> {
-    if FORKS.load(Relaxed) > 0 { Err(forked()) } else { Ok(()) }
+    if FIRST.get().is_none_or(|first| first.is_of_this()) { Ok(()) } else { Err(forked()) }
 }
 
 fn forked() -> PyErr {
@@ -44,37 +26,16 @@ fn forked() -> PyErr {
     )
 }
 
-/// A static of which each child gets a fresh one. Its parent's is never looked at, and never freed.
-pub struct PerProcess<T>(AtomicPtr<ParentOnly<T>>);
-
-impl<T: Default + Sync> PerProcess<T> {
-    pub const fn new() -> PerProcess<T> {
-        PerProcess(AtomicPtr::new(std::ptr::null_mut()))
-    }
-
-    pub fn get(&'static self) -> &'static T {
-        loop {
-            let last = self.0.load(Acquire);
-            // SAFETY: it is null, or has been leaked below.
-            if let Some(own) = unsafe { last.as_ref() }.and_then(ParentOnly::in_parent) {
-                return own;
-            }
-            let fresh = Box::leak(Box::new(ParentOnly::new(T::default())));
-            _ = self.0.compare_exchange(last, fresh, AcqRel, Acquire);
-        }
-    }
-}
-
 /// Something that a child can neither use nor drop.
-pub struct ParentOnly<T>(Option<T>, u32);
+pub struct ParentOnly<T>(Option<T>, ProcessMark);
 
 impl<T> ParentOnly<T> {
     pub fn new(value: T) -> ParentOnly<T> {
-        ParentOnly(Some(value), FORKS.load(Relaxed))
+        ParentOnly(Some(value), ProcessMark::of_this())
     }
 
     pub fn in_parent(&self) -> Option<&T> {
-        self.0.as_ref().filter(|_| self.1 == FORKS.load(Relaxed))
+        self.0.as_ref().filter(|_| self.1.is_of_this())
     }
 
     pub fn get(&self) -> PyResult<&T> {

@@ -3,8 +3,7 @@
 //! PyO3 would put those on a list, which it locks in any later call. A fork can copy that lock while it is held, and
 //! the child then hangs. So PyO3's list stays empty, and they go on one of our own, which a child never looks at.
 
-use crate::fork::PerProcess;
-use parking_lot::Mutex;
+use harbor::internal::{Mutex, PerProcess};
 use pyo3::prelude::*;
 
 static DROPPED: PerProcess<Mutex<Vec<Py<PyAny>>>> = PerProcess::new();

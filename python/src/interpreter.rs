@@ -6,9 +6,10 @@
 //!   of recursion, the exception that it is handling and its context variables.
 //! - A thread keeps the GIL from one request to the next, and from one body to the next, but never while it waits.
 
-use crate::fork::{PerProcess, UsageError};
+use crate::fork::UsageError;
 use crate::held::{Held, free_dropped};
 use harbor::Tx;
+use harbor::internal::PerProcess;
 use parking_lot::{RwLock, RwLockReadGuard};
 use pyo3::ffi;
 use pyo3::prelude::*;

@@ -26,8 +26,6 @@ mod native {
     #[pymodule_export]
     use crate::collections::{MapHandle, QueueHandle};
     #[pymodule_export]
-    use crate::fork::local_port;
-    #[pymodule_export]
     use crate::interpreter::{is_collecting, is_in_body, note_collection, prepare_for_exit};
     #[pymodule_export]
     use crate::node::{Node, Walk, log_to_stderr};

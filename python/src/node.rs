@@ -8,12 +8,11 @@ use crate::held::{Held, free_dropped};
 use crate::interpreter::{is_in_body, refuse_at_exit};
 use crate::values::{duration, from_python};
 use crate::walks::Walker;
+use harbor::internal::Mutex;
 use harbor::{Config, Error, Failure, Harbor, NodeId, Object, QueuedStderr, Result};
-use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -60,14 +59,6 @@ impl Node {
 
     fn id(&self) -> PyResult<u16> {
         Ok(self.0.get()?.id().0)
-    }
-
-    /// How a forked child can find this node's descriptors: its `epoll`, the addresses that other threads serve, and its data directory.
-    fn holdings(&self) -> PyResult<(RawFd, Vec<String>, Option<PathBuf>)> {
-        let harbor = self.0.get()?;
-        let own = harbor.config().node(harbor.id()).ok();
-        let addresses = own.iter().flat_map(|own| own.metrics.iter().chain(&own.guest)).cloned().collect();
-        Ok((harbor.internal().epoll_descriptor(), addresses, own.map(|own| own.data_dir.clone())))
     }
 
     fn wait_until_serving(&self, py: Python, timeout: f64) -> PyResult<()> {

@@ -1,7 +1,6 @@
 """Promises of the package that are not kept yet. Each test is expected to fail."""
 
 import os
-import re
 import subprocess
 from pathlib import Path
 
@@ -26,23 +25,6 @@ def expect_line(process: "subprocess.Popen[str]", promised: str, symptom: str) -
     if (line := read_line(process)) == symptom:
         raise Symptom(line)
     assert line == promised
-
-
-@known_bug(880)
-def test_a_forked_child_keeps_a_socket_that_only_shares_a_port_number(script: Spawn, tmp_path: Path) -> None:
-    source = """
-        import socket, warnings
-        warnings.simplefilter("ignore", DeprecationWarning)
-        node, own = Harbor.start(sys.argv[1], 0), socket.socket(type=socket.SOCK_DGRAM)
-        own.bind((sys.argv[2], int(sys.argv[3])))
-        if os.fork() == 0:
-            print("open" if os.path.exists(f"/proc/self/fd/{own.fileno()}") else "closed")
-            os._exit(0)
-        os.wait()
-    """
-    file = write_cluster_file(tmp_path, 1)
-    host, port = re.findall('metrics = "(.*):(.*)"', file.read_text())[0]
-    expect_line(script(source, file, host, port), "open", symptom="closed")
 
 
 # Lets a program spend time without taking it.
@@ -137,26 +119,3 @@ def test_a_wait_for_the_gil_is_not_a_bodys_time_after_a_change_of_user(script: S
 def test_a_whole_float_is_read_as_an_int(node: Harbor) -> None:
     node.atomically(lambda tx: tx.set("hours", 14.0))
     assert node.atomically(lambda tx: tx.get(Object("hours", int))) == 14
-
-
-@known_bug(1224)
-def test_a_finalizer_cannot_use_a_tx_though_the_program_has_emptied_gc_callbacks(script: Spawn) -> None:
-    source = """
-        import gc
-        class Pass:
-            def __del__(self):
-                try:
-                    print(self.tx.get("gate", "let through"))
-                except UsageError:
-                    print("refused")
-        def body(tx):
-            tx.get("gate")
-            cycle = Pass()
-            cycle.tx, cycle.itself = tx, cycle
-            del cycle
-            gc.callbacks.clear()
-            gc.collect()
-        gc.disable()
-        Harbor.open("data").atomically(body)
-    """
-    expect_line(script(source), "refused", symptom="let through")

@@ -78,7 +78,9 @@ impl GuestPort {
         loop {
             let accepted = std::future::poll_fn(|cx| {
                 crate::os::fill_standard_streams();
-                listener.poll_accept(cx)
+                listener
+                    .poll_accept(cx)
+                    .map(|it| it.inspect(|(stream, _)| crate::os::withhold_socket(stream)))
             });
             let Ok((stream, from)) = accepted.await else {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
@@ -192,6 +194,7 @@ impl GuestPort {
         let (_, address) = self.addresses_of(&[hub]).pop().ok_or(Rebuff::NoAddress(hub))?;
         let call = async {
             let stream = crate::net::connect(&self.resolver, &address).await?;
+            crate::os::withhold_socket(&stream);
             stream.set_nodelay(true)?;
             let mut stream: Box<dyn Stream> = match &self.tls {
                 Some((_, tls)) => {

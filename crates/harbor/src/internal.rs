@@ -7,7 +7,6 @@ use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
 use crate::os::MutexGuard;
 use crate::runtime::Input;
-use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,7 +22,7 @@ pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use crate::net::Strangers;
-pub use crate::os::fill_standard_streams;
+pub use crate::os::{Mutex, PerProcess, ProcessMark, fill_standard_streams};
 pub use crate::runtime::Pulse;
 pub use harbor_core::ObjectId;
 pub use harbor_core::client::Reads;
@@ -241,14 +240,6 @@ impl Internal<'_> {
         self.0.runtime().with_driver(|driver, _| {
             driver.watchers.add(watcher.clone(), &driver.node, &mut driver.workers);
         });
-    }
-}
-
-/// For a process that forks.
-impl Internal<'_> {
-    /// The `epoll` descriptor that watches all of this node's sockets, which a child must close.
-    pub fn epoll_descriptor(self) -> RawFd {
-        self.0.runtime().epoll.as_raw_fd()
     }
 }
 

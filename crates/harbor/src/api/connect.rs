@@ -7,7 +7,6 @@ use crate::config::{Config, random_bytes};
 use crate::encoding::keys::Hasher;
 use crate::error::Result;
 use crate::lines::{Dialer, Url};
-use crate::os::ProcessMark;
 use crate::runtime::{self, Dialling, Footing};
 use harbor_core::NodeId;
 use std::sync::Arc;
@@ -53,7 +52,7 @@ impl Harbor {
         nesting::may_block()?;
         let (first, welcome) = dialer.dial_first()?;
         let config = Config { cluster: welcome.cluster, settings: welcome.settings, ..config };
-        let terms = GuestTerms { process: ProcessMark::of_this(), may_write: dialer.may_write.clone() };
+        let terms = GuestTerms { may_write: dialer.may_write.clone() };
         let (settings, hasher) = (config.settings_for_guest(id)?, Hasher::with_keys(welcome.hash_keys));
         let runtime = runtime::start(config, settings, Footing::Guest(Dialling::new(dialer, first), hasher))?;
         let patience = runtime.timing.give_up_after;

@@ -19,14 +19,14 @@ pub(crate) struct LocalNode {
     pub bad_object: Mutex<Option<ObjectId>>,
     pub guest: Option<GuestTerms>,
     pub begin_in_lull: BeginInLull,
+    /// The one that started it.
+    pub process: ProcessMark,
 }
 
 /// A transaction may need a [lull](super::lull), which is itself made with transactions.
 type BeginInLull = fn(Arc<LocalNode>, &mut Tx) -> Result<()>;
 
 pub(crate) struct GuestTerms {
-    /// The one that connected.
-    pub process: ProcessMark,
     /// As its last welcome said.
     pub may_write: Arc<AtomicBool>,
 }
@@ -43,6 +43,7 @@ impl LocalNode {
             bad_object: Mutex::new(None),
             guest: None,
             begin_in_lull,
+            process: ProcessMark::of_this(),
         }
     }
 
@@ -53,10 +54,6 @@ impl LocalNode {
     /// A forked child has none of the runtime's threads, and perhaps locks that they held. So it must touch nothing.
     #[inline]
     pub fn check_process(&self) -> Result<()> {
-        if self.guest.as_ref().is_none_or(|terms| terms.process.is_of_this()) {
-            Ok(())
-        } else {
-            Err(Error::Forked)
-        }
+        if self.process.is_of_this() { Ok(()) } else { Err(Error::Forked) }
     }
 }

@@ -163,6 +163,7 @@ impl Harbor {
             }
             has_passed
         };
+        self.node().check_process()?;
         may_host();
         let registered = Registered::new(TypeId::of::<(A, R)>(), Box::new(code), may_host);
         let is_new = self.runtime().procedures.register(procedure.id(self.node()), registered)?;
@@ -224,6 +225,7 @@ impl Transaction<'_> {
         args: &A,
         token: Option<[u8; 32]>,
     ) -> Result<impl Fn(&mut Tx) -> Result<Value> + Send + Sync + use<A, R>> {
+        self.node.check_process()?;
         let id = procedure.id(self.node);
         let registered = self.node.runtime.procedures.find(id)?;
         let registered = registered.ok_or_else(|| procedure.error("it is not registered on this node"))?;

@@ -7,7 +7,7 @@ use super::directory::inode_in;
 use super::extents::Extents;
 use super::file::Aligned;
 use super::loans::{Terms, address_of, mark_of, new_socket};
-use crate::os::{EACH_SIGNAL, Epoll, Mutex, count_system_call, is_own_user};
+use crate::os::{EACH_SIGNAL, Epoll, Mutex, WithheldFile, count_system_call, is_own_user};
 use harbor_core::Incarnation;
 use harbor_core::disk::{File, LentWrite, LoanId, YES};
 use rustc_hash::FxHashMap;
@@ -39,9 +39,9 @@ pub(super) struct Borrowed {
 pub(super) struct Segment {
     terms: Terms,
     lender: Socket,
-    file: fs::File,
+    file: WithheldFile,
     inode: u64,
-    directory: fs::File,
+    directory: WithheldFile,
 }
 
 /// What one round keeps for the next.
@@ -77,6 +77,7 @@ impl Borrowed {
         for lender in std::mem::take(&mut self.callers) {
             match receive(&lender) {
                 Ok((terms, [file, directory])) if self.device.covers(&file) => {
+                    let (file, directory) = (WithheldFile::from(file), directory.into());
                     let inode = file.metadata().map_or(0, |metadata| metadata.ino());
                     self.segments
                         .insert(terms.loan, Arc::new(Segment { terms, lender, file, inode, directory }));
@@ -137,7 +138,7 @@ impl Writer {
                 segments.iter_mut().zip(writes.iter().zip(pages)).filter(|(segment, _)| segment.is_some());
             for some in Vec::from_iter(all).chunks_mut(DEPTH) {
                 let requests = some.iter().filter_map(|(segment, (write, pages))| {
-                    Some((&segment.as_ref()?.file, write.offset, *pages))
+                    Some((&*segment.as_ref()?.file, write.offset, *pages))
                 });
                 let are_written = aio.write_all(requests);
                 for ((segment, _), is_written) in some.iter_mut().zip(are_written) {

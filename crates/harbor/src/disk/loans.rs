@@ -75,6 +75,7 @@ impl Lent {
 
 pub(super) fn send(directory: &Directory, terms: &Terms, hub: &Socket) -> io::Result<()> {
     let segment = directory.open(File::Segment(terms.segment), OFlags::RDWR | OFlags::DIRECT)?;
+    let segment = crate::os::WithheldFile::from(segment);
     lock(&segment, BORROWED)?;
     let directory = directory.reopen_marked(mark_of(terms.loan))?;
     let descriptors = [segment.as_fd(), directory.as_fd()];
@@ -89,6 +90,7 @@ pub(super) fn send(directory: &Directory, terms: &Terms, hub: &Socket) -> io::Re
 pub(super) fn new_socket() -> io::Result<Socket> {
     crate::os::fill_standard_streams();
     Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)
+        .inspect(|socket| crate::os::withhold_socket(socket))
 }
 
 pub(super) fn address_of(hub: Incarnation) -> io::Result<SockAddr> {

@@ -125,6 +125,7 @@ impl Client {
 
     async fn connect(&self, node: NodeId) -> Result<HttpConnection> {
         let stream = crate::net::connect(&self.resolver, self.address_of(node)?).await?;
+        crate::os::withhold_socket(&stream);
         stream.set_nodelay(true)?;
         match &self.tls {
             Some(tls) => start_http(tls.connect(crate::tls::server_name(node), stream).await?).await,

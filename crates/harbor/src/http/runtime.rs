@@ -35,6 +35,8 @@ pub(crate) fn serve_until_stopped<F: Future<Output = Result<Infallible>>>(
     // `halt` waits for this to be dropped, so the port is then free too.
     let directory = harbor.runtime().directory.upgrade();
     let port = socket2::Socket::from(listener.try_clone()?);
+    crate::os::withhold_socket(&listener);
+    crate::os::withhold_socket(&port);
     let serve = move || {
         runtime.block_on(async {
             if let Either::Left((Err(error), _)) = select(std::pin::pin!(serve(listener)), stopped).await {

@@ -4,8 +4,8 @@
 //! The loop reads what has come, and lends the session to a thread. It does not watch the socket until it has the
 //! session back. So a connection has one step under way at most, and a closed one costs nothing more.
 
+use crate::os::Mutex;
 use crate::os::{BlockingPool, EACH_SIGNAL, Epoll, EventFd};
-use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
 

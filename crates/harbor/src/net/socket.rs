@@ -2,9 +2,9 @@
 
 use super::greeting::MAX_GREETING;
 use super::transport;
+use crate::os::Mutex;
 use crate::tls;
 use harbor_core::{LinkPath, NodeId};
-use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;

@@ -27,7 +27,9 @@ impl Epoll {
         Ok(Epoll(epoll::create(CreateFlags::CLOEXEC)?))
     }
 
+    /// A socket is also [withheld](super::withheld) from children.
     pub fn add(&self, source: impl AsFd, token: u64, interest: Readiness) -> io::Result<()> {
+        super::withheld::withhold_socket(&source);
         Ok(epoll::add(&self.0, source, EventData::new_u64(token), interest)?)
     }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::time::{Duration, Instant};
 
-pub(crate) type Mutex<T> = parking_lot::lock_api::Mutex<Futex, T>;
+pub type Mutex<T> = parking_lot::lock_api::Mutex<Futex, T>;
 pub(crate) type MutexGuard<'a, T> = parking_lot::lock_api::MutexGuard<'a, Futex, T>;
 
 const FREE: u32 = 0;
@@ -24,7 +24,7 @@ const RESERVED: u32 = 4;
 const PATIENCE: Duration = Duration::from_micros(500);
 const SPINS: u32 = 40;
 
-pub(crate) struct Futex(AtomicU32);
+pub struct Futex(AtomicU32);
 
 // SAFETY: only a change from `FREE` or `RESERVED` takes the lock, and only its holder sets either.
 unsafe impl parking_lot::lock_api::RawMutex for Futex {

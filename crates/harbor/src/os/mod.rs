@@ -17,6 +17,7 @@ mod syncs;
 mod system_calls;
 mod thread;
 mod wakeup;
+mod withheld;
 
 pub(crate) use boot::{boot_name, millis_since_boot};
 #[cfg(feature = "faults")]
@@ -25,8 +26,9 @@ pub(crate) use clock::{Clock, sharpen_timers};
 pub(crate) use cpu_load::CpuLoad;
 pub(crate) use descriptor_table::reserve_descriptors;
 pub(crate) use epoll::{EACH_SIGNAL, Epoll, Events, READABLE, Readiness, WRITABLE};
-pub(crate) use forks::ProcessMark;
-pub(crate) use locks::{Condvar, Mutex, MutexGuard};
+pub use forks::{PerProcess, ProcessMark};
+pub use locks::Mutex;
+pub(crate) use locks::{Condvar, MutexGuard};
 pub(crate) use own_user::is_own_user;
 pub(crate) use pool::BlockingPool;
 pub(crate) use private_file::{is_file_or_draft, open_in, write_private, write_private_in};
@@ -37,3 +39,4 @@ pub(crate) use syncs::{Syncs, may_be_on_ext4, sync_all, touch};
 pub(crate) use system_calls::{count_system_call, system_calls};
 pub(crate) use thread::{Activity, OsThread};
 pub(crate) use wakeup::{EventFd, TimerFd};
+pub(crate) use withheld::{WithheldFile, withhold_socket};

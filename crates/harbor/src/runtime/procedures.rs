@@ -6,9 +6,9 @@
 use super::submission::Body;
 use crate::body::Tx;
 use crate::error::{Error, Result};
+use crate::os::Mutex;
 use harbor_core::Value;
 use harbor_core::client::{Failure, MAX_BUSY_BODIES, ProcedureCall, ProcedureId};
-use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use std::any::TypeId;
 use std::collections::hash_map::Entry;
@@ -20,7 +20,7 @@ const HOSTING_THREADS: usize = MAX_BUSY_BODIES / 4;
 
 pub(crate) struct Procedures {
     /// `None` once the node has stopped.
-    known: RwLock<Option<FxHashMap<ProcedureId, Arc<Registered>>>>,
+    known: Mutex<Option<FxHashMap<ProcedureId, Arc<Registered>>>>,
     threads: Arc<AtomicUsize>,
 }
 
@@ -51,12 +51,12 @@ impl Registered {
 
 impl Procedures {
     pub fn new() -> Procedures {
-        Procedures { known: RwLock::new(Some(FxHashMap::default())), threads: Arc::default() }
+        Procedures { known: Mutex::new(Some(FxHashMap::default())), threads: Arc::default() }
     }
 
     /// Returns false if there is one with that id already.
     pub fn register(&self, id: ProcedureId, procedure: Registered) -> Result<bool> {
-        let mut known = self.known.write();
+        let mut known = self.known.lock();
         let Entry::Vacant(entry) = known.as_mut().ok_or(Failure::Unavailable)?.entry(id) else {
             return Ok(false);
         };
@@ -65,7 +65,7 @@ impl Procedures {
     }
 
     pub fn find(&self, id: ProcedureId) -> Result<Option<Arc<Registered>>> {
-        Ok(self.known.read().as_ref().ok_or(Failure::Unavailable)?.get(&id).cloned())
+        Ok(self.known.lock().as_ref().ok_or(Failure::Unavailable)?.get(&id).cloned())
     }
 
     /// The body of another node's call, if this node will run it.
@@ -84,7 +84,7 @@ impl Procedures {
 
     /// A procedure may hold a handle to its own node, which would then never be freed.
     pub(super) fn forget_all(&self) -> impl Send + use<> {
-        self.known.write().take()
+        self.known.lock().take()
     }
 }
 

@@ -6,9 +6,10 @@ use super::node::Node;
 use super::parts::{PartId, TALLIES, TOP, fresh_number};
 use super::path::{End, Path, Shape, Target};
 use crate::encoding::envelope::Kind;
+use crate::os::PerProcess;
 use harbor_core::client::Mode;
-use parking_lot::RwLock;
 use std::collections::HashMap;
+use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// Beyond this, all is forgotten. Inner nodes are about a hundredth of a collection.
 const MOST_BYTES: usize = 32 << 20;
@@ -18,7 +19,7 @@ const LEAVES_AHEAD: u32 = 3;
 
 /// The large collections that have been seen, and their inner nodes.
 #[derive(Default)]
-pub struct Hints(RwLock<Known>);
+pub struct Hints(PerProcess<RwLock<Known>>);
 
 #[derive(Default)]
 struct Known {
@@ -97,23 +98,23 @@ impl Hints {
             // By this it tells which names are stale.
             wanted.extend(lowest.wanted(id, Mode::Write, Mode::Write));
         }
-        if let Some(&(leaf, named)) = self.0.read().growing.get(&id).filter(|(leaf, _)| *leaf == path.leaf) {
+        if let Some(&(leaf, named)) = self.read().growing.get(&id).filter(|(leaf, _)| *leaf == path.leaf) {
             wanted.extend((0..=LEAVES_AHEAD).map(|nth| part(fresh_number(leaf, named.wrapping_add(nth)))));
         }
     }
 
     pub(super) fn learn_growing(&self, leaf: PartId, named: u32) {
         let (id, growing) = (leaf.collection(), (leaf.number(), named));
-        let old = self.0.read().growing.get(&id).copied();
+        let old = self.read().growing.get(&id).copied();
         match old {
             Some(old) if old == growing => {}
-            Some(_) => _ = self.0.write().growing.insert(id, growing),
-            None => _ = self.0.write().add(0).growing.insert(id, growing),
+            Some(_) => _ = self.write().growing.insert(id, growing),
+            None => _ = self.write().add(0).growing.insert(id, growing),
         }
     }
 
     pub(super) fn path(&self, id: u64, place: Target) -> Option<Path> {
-        let (known, mut path) = (self.0.read(), Path::default());
+        let (known, mut path) = (self.read(), Path::default());
         while path.steps.last().is_none_or(|step| step.node.header.height > 1) {
             path.descend(known.nodes.get(&PartId::new(id, path.leaf))?.clone(), place).ok()?;
         }
@@ -122,7 +123,7 @@ impl Hints {
 
     pub(super) fn learn_root(&self, key: &[u8], id: Option<(u64, Kind)>) {
         if self.id(key) != id {
-            let mut known = self.0.write();
+            let mut known = self.write();
             match id {
                 Some(id) => known.add(key.len()).ids.insert(key.to_vec(), id),
                 None => known.ids.remove(key),
@@ -131,17 +132,25 @@ impl Hints {
     }
 
     pub(super) fn learn(&self, id: PartId, node: &Node) {
-        if node.is_leaf() || self.0.read().nodes.get(&id).is_some_and(|old| old.bytes == node.bytes) {
+        if node.is_leaf() || self.read().nodes.get(&id).is_some_and(|old| old.bytes == node.bytes) {
             return;
         }
-        let mut known = self.0.write();
+        let mut known = self.write();
         let old = known.nodes.remove(&id).map_or(0, |old| old.bytes.len() + OVERHEAD);
         known.bytes -= old;
         known.add(node.bytes.len()).nodes.insert(id, node.clone());
     }
 
+    fn read(&self) -> RwLockReadGuard<'_, Known> {
+        self.0.get().read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn write(&self) -> RwLockWriteGuard<'_, Known> {
+        self.0.get().write().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn id(&self, key: &[u8]) -> Option<(u64, Kind)> {
-        self.0.read().ids.get(key).copied()
+        self.read().ids.get(key).copied()
     }
 }
 

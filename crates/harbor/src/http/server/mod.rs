@@ -86,7 +86,9 @@ impl Endpoint {
         loop {
             let accepted = std::future::poll_fn(|cx| {
                 crate::os::fill_standard_streams();
-                listener.poll_accept(cx)
+                listener
+                    .poll_accept(cx)
+                    .map(|it| it.inspect(|(stream, _)| crate::os::withhold_socket(stream)))
             })
             .await;
             let Ok((stream, from)) =

@@ -1,6 +1,6 @@
 //! Guests that lose their hub, change their role, fork, or take too much.
 
-use super::{PATIENCE, cluster_for_guests, expect_failure, expect_service, hub_of};
+use super::{PATIENCE, cluster_for_guests, expect_service, hub_of};
 use crate::guest_faults::Helper;
 use crate::guests::{addresses, url, with_guest_ports};
 use crate::{TIMEOUT, describe, eventually};
@@ -120,35 +120,51 @@ fn a_guest_finds_a_member_that_its_url_lacks() {
 fn a_forked_child_may_use_a_map_that_its_parent_was_reading() {
     // The handle looks its name up under a lock, so a long one makes it likelier that a fork copies that as taken.
     static SHIPS: LazyLock<Map<u32, u32>> = LazyLock::new(|| Map::new("ships".repeat(10_000)));
-    expect_failure(879, "children got stuck", || {
-        let (parent, _member, url, _dir) = guest_of_another_process();
-        let register =
-            |first| move |tx: &mut Tx| SHIPS.extend(tx, (first..first + 3000).map(|ship| (ship, 0)));
-        parent.atomically(register(0)).unwrap();
-        let is_over = AtomicBool::new(false);
-        let children = std::thread::scope(|scope| {
-            scope.spawn(|| {
-                while !is_over.load(SeqCst) {
-                    _ = parent.atomically(|tx| (0..1000).try_for_each(|_| SHIPS.get(tx, &0).map(drop)));
-                }
-            });
-            scopeguard::defer!(is_over.store(true, SeqCst));
-            Vec::from_iter((1..=20).map(|number| {
-                std::thread::sleep(Duration::from_millis(20));
-                let work = || Harbor::connect(&url).unwrap().atomically(register(3000 * number)).unwrap();
-                // SAFETY: this is what is tested. The child never returns, and an alarm ends it if it hangs.
-                unsafe {
-                    let child = libc::fork();
-                    if child == 0 {
-                        libc::alarm(PATIENCE.as_secs() as u32);
-                        libc::_exit(std::panic::catch_unwind(work).is_err().into());
-                    }
-                    Pid::from_raw(child)
-                }
-            }))
+    let (parent, _member, url, _dir) = guest_of_another_process();
+    let register = |first| move |tx: &mut Tx| SHIPS.extend(tx, (first..first + 3000).map(|ship| (ship, 0)));
+    parent.atomically(register(0)).unwrap();
+    let is_over = AtomicBool::new(false);
+    let children = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(SeqCst) {
+                _ = parent.atomically(|tx| (0..1000).try_for_each(|_| SHIPS.get(tx, &0).map(drop)));
+            }
         });
-        let ends = children.into_iter().map(|child| waitpid(child, WaitOptions::empty()).unwrap().unwrap().1);
-        let stuck = Vec::from_iter(ends.filter(|end| end.exit_status() != Some(0)));
-        assert!(stuck.is_empty(), "children got stuck: {stuck:?}");
+        scopeguard::defer!(is_over.store(true, SeqCst));
+        Vec::from_iter((1..=20).map(|number| {
+            std::thread::sleep(Duration::from_millis(20));
+            let work = || Harbor::connect(&url).unwrap().atomically(register(3000 * number)).unwrap();
+            // SAFETY: this is what is tested. The child never returns, and an alarm ends it if it hangs.
+            unsafe {
+                let child = libc::fork();
+                if child == 0 {
+                    libc::alarm(PATIENCE.as_secs() as u32);
+                    libc::_exit(std::panic::catch_unwind(work).is_err().into());
+                }
+                Pid::from_raw(child)
+            }
+        }))
     });
+    let ends = children.into_iter().map(|child| waitpid(child, WaitOptions::empty()).unwrap().unwrap().1);
+    let stuck = Vec::from_iter(ends.filter(|end| end.exit_status() != Some(0)));
+    assert!(stuck.is_empty(), "children got stuck: {stuck:?}");
+}
+
+#[test]
+fn a_members_forked_child_is_refused_its_handle_and_may_drop_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let member = Harbor::open(dir.path()).unwrap();
+    // SAFETY: this is what is tested. The child never returns, and an alarm ends it if it hangs.
+    let child = unsafe {
+        let child = libc::fork();
+        if child == 0 {
+            libc::alarm(PATIENCE.as_secs() as u32);
+            let is_refused = matches!(member.atomically(|_| Ok(())), Err(harbor::Error::Forked));
+            drop(member);
+            libc::_exit((!is_refused).into());
+        }
+        Pid::from_raw(child)
+    };
+    assert_eq!(waitpid(child, WaitOptions::empty()).unwrap().unwrap().1.exit_status(), Some(0));
+    member.atomically(|tx| tx.set_raw("berth", "Aurora")).unwrap();
 }
