@@ -1,7 +1,7 @@
 # Requests whose client has hung up
 
 **Decision.** A Redis connection that is found closed while its node is out of service runs nothing more. On a node that serves, a close changes nothing.
-No write begins without proof that the node works, and nothing runs behind a refusal.
+No write begins without proof that the node works, and a connection that has been refused runs nothing more.
 
 ## The problem
 Stock clients time out, hang up and send the request again. A cut-off node [kept every try](bugs/313-abandoned-request-runs-later.md), and committed them all when the cut ended.
@@ -23,7 +23,7 @@ Only the last was built (`crates/redis/src/session/presence.rs`).
 - The task then asks the kernel every 20 ms which connections are closed (`POLLRDHUP`). That sees a close behind unread input, and under TLS. It cancels those connections' transactions, and their `WATCH` turns.
   The cancelling is for a run that has ended, whose record would be sent again in the next session.
 - Each run checks the connection as its last step. That is for a transaction that had no place yet, and for the rest of a pipeline. `FLUSHALL` checks before each page.
-- **A write needs proof** ([835](bugs/835-abandoned-requests-commit-after-an-outage.md)): an answer of the cluster under 500 ms old, or else a read of its own. A closed connection always needs the read.
+- **A write needs proof** ([835](bugs/835-abandoned-requests-commit-after-an-outage.md)): an answer of the cluster, under 500 ms old, to something that its connection asked [after the request had come](bugs/1312-request-at-an-outages-start-counts-twice.md). As a rule that is a read of no key. A closed connection always needs the read.
 - **A pause** shows as a gap of 500 ms in the driver's own loop (`runtime/pulse.rs`), or in what other nodes say (`views/absences.rs`). On waking, a run may end before anything else has run, so its check reads the driver's last beat, and asks the kernel itself if that is old.
   The node stays out of service for 500 ms more, since connections wait in the listener's queue.
 - **A close that came before the outage** [does not count](bugs/732-stall-drops-what-was-sent-before.md), if the node has answered a read in between.
@@ -62,17 +62,23 @@ A cut-off node [answered `PING`](bugs/572-cut-off-node-looks-sound.md), so no po
 | In the core, as each record leaves | It also covers a request that was queued when the fault began. But that is one of the outage's first moment too, and the core would need a new state for runs that wait without their turns. Not built |
 | **Before the batch is submitted** | Chosen. It holds nothing, and can always be withdrawn |
 
-A proof is dated by its answer, and not by its request. Otherwise a `WATCH` that had waited long for its turn would spend that turn on another read, and an overloaded node would double its own queue.
+A proof is dated by its answer, and not by its request. In a `WATCH` turn the proof is a confirmation of that turn, for another transaction could queue behind those who wait for it.
 
 ## The end of a refused pipeline
 | Option | Verdict |
 |---|---|
-| Refuse for ever, and close | A client that has read `TRYAGAIN` is told to send again |
 | Refuse what has been read | A pipeline comes in several reads |
 | Refuse until the input pauses | A prompt retry falls within the pause, again and again |
-| **The same, and keep the last replies back until then** | Chosen. Each refusal is 50 ms later |
+| The same, and keep the last replies back until then | Built first. [A slow pipeline's rest ran](bugs/1313-rest-of-a-slow-pipeline-runs.md), and [guards met other users](bugs/1314-refusal-fails-the-next-users-block.md) |
+| Then serve only a repeat of what was refused | The rest of 60,000 `INCR`s is a repeat, and a pool's next user is none |
+| Close at once | Stock clients send a broken pipeline again, with the part that had run |
+| **Refuse for ever, and close when the input pauses** | Chosen. No guess decides what runs |
 
-A client that stalls for longer exactly between two requests of one pipeline, or sends one for over a second, can still have its rest run.
+We had wanted a client that has read `TRYAGAIN` to send again on the same connection. That cannot be had. One client sends `INCR`, reads the refusal, and repeats it. Another sends `INCR`, stalls as long, and sends the second `INCR` of its pipeline.
+The node gets the same bytes at the same times, and TCP does not tell what a program has read. To serve the first is to run the rest of the second.
+
+The pause now only times the close. If it comes too early, the client has a broken connection, as after any fault of the network, and a stock client sends all again.
+That does harm only if the pipeline's start had run, so there the node waits for a pause of 1 s, and 10 s in all.
 
 ## When the close came
 The kernel can tell whether a close followed the last byte at once, which might [spare those who only send](bugs/732-stall-drops-what-was-sent-before.md). It tells when they arrived, though, and not when they left.

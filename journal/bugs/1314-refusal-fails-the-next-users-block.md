@@ -1,6 +1,6 @@
 # 1314. A refusal can still fail the block of a pooled connection's next user
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The author of the fix of [838](838-refused-watch-spoils-the-next-user.md), by reading.
 
@@ -8,6 +8,11 @@
 
 **Cause.** The guard is kept for a client that sends its block again, and the next user sends the same bytes.
 
-**Proposed fix,** not tried. Close the connection after such a refusal, so that no pool hands it on.
+**Fix.** [A refusal closes the connection](1313-rest-of-a-slow-pipeline-runs.md), in the packet of its last reply, so no pool hands it on. The guesses at whose block it is are deleted.
 
-**Test.** `no_guard_that_a_refusal_has_left_fails_the_next_user_of_the_connection` in `crates/redis/tests/redis/refusals.rs` is expected to fail. It was seen only there. The wrong `WATCH` was only read.
+**Elsewhere.** A `WATCH` that is itself wrong, as for a reserved key, closes nothing: a client that reconnects by itself would [run its block unguarded](17-refused-watch.md).
+The next `EXEC` still gets one `TRYAGAIN`, whoever sends it. That is true, and it can no longer be followed by nil.
+
+**Test.** `a_refusal_ends_the_connection_and_no_later_block_runs_on_it` in `crates/redis/tests/redis/refusals.rs`. It has the cases of five tests that went on with a refused connection.
+
+**Cost.** A refused block cannot be sent again without its `WATCH`. A client that reconnects by itself must begin again from `WATCH`, as after any broken connection.

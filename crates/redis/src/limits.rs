@@ -44,10 +44,10 @@ pub const OWN_BUFFER_BYTES: usize = 128 << 10;
 pub const SHARED_BUFFER_BYTES: usize = 1024 * MIB;
 /// ...which makes way for the next after this long, if it can.
 pub const PASS_TIME: Duration = Duration::from_secs(1);
-/// After a refusal, a connection's requests are refused until it has sent nothing for this long...
-pub const PIPELINE_PAUSE: Duration = Duration::from_millis(50);
-/// ...and after this long, until all that has come is answered.
-pub const REFUSING_TIME: Duration = Duration::from_secs(1);
+/// For a connection that has been refused...
+pub const PATIENCE: Patience = Patience { pause: Duration::from_millis(50), in_all: Duration::from_secs(1) };
+/// ...and for one that may be within a pipeline whose start has run.
+pub const HALF_RUN_PATIENCE: Patience = Patience { pause: Duration::from_secs(1), in_all: Duration::from_secs(10) };
 /// A `MATCH` or `KEYS` pattern.
 pub const GLOB_BYTES: usize = 1024;
 
@@ -103,3 +103,10 @@ pub const BULKY_BLOCK_ARGS: usize = 1024;
 pub const BULKY_BLOCK_BYTES: usize = 128 << 10;
 /// The keys that one connection watches.
 pub const WATCH_BYTES: usize = MIB;
+
+/// When the input is taken to have ended: after a `pause`, or once `in_all` is over and all that has come is answered.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub pause: Duration,
+    pub in_all: Duration,
+}

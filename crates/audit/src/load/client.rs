@@ -235,7 +235,8 @@ impl<'a> Client<'a> {
         let answered = load.now();
         let (retries, moved) = reply.as_ref().and_then(|reply| trace(txn, reply)).unwrap_or_default();
         let answer = reply.as_ref().map_or(Answer::Broken, |reply| interpret(txn, reply));
-        if answer == Answer::Broken {
+        // A node closes a connection that it has refused.
+        if matches!(answer, Answer::Broken | Answer::TryAgain(_) | Answer::Unknown(_)) {
             self.connection = None;
         }
         Some((Request { retries, moved, ..self.request(txn, sent, answered, answer) }, reply))

@@ -14,13 +14,13 @@ fn promtool(arguments: &str, configure: impl FnOnce(&mut Command) -> &mut Comman
 fn metrics_count_what_happened_and_logs_are_json() {
     let cluster = Cluster::up("--nodes 3");
     let series = ["harbor_commits_total", "harbor_commit_duration_seconds_bucket{le=\"+Inf\"}"];
-    // A write on an idle node follows a read of the node's own.
+    // Each write follows an empty transaction of the node's own. The collector's looks are snapshots.
     let writes = || {
         series.map(|series| cluster.metric(0, series) - cluster.metric(0, "harbor_snapshot_commits_total"))
     };
     let before = writes();
     (0..25).for_each(|_| cluster.redis::<()>(0, "INCR moves").unwrap());
-    assert_eq!(writes(), before.map(|count| count + 25.0));
+    assert_eq!(writes(), before.map(|count| count + 2.0 * 25.0));
     assert_eq!(cluster.metric(0, "harbor_members"), 3.0);
 
     let lines =

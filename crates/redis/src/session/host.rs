@@ -4,7 +4,8 @@
 
 use crate::error::Outcome;
 pub use crate::keyspace::Declared;
-use crate::keyspace::{KeySet, holds_script, is_reserved, reserved_key};
+use crate::keyspace::{KeySet, holds_script, is_reserved};
+pub use crate::limits::Patience;
 use async_lock::Semaphore;
 use futures_channel::oneshot;
 use futures_lite::future::or;
@@ -101,7 +102,7 @@ pub trait Output: Write {
     }
 
     /// Finds out, before it sends the buffered replies, whether the client has sent all that it will without them.
-    fn has_paused(&mut self) -> impl Future<Output = bool> {
+    fn has_paused(&mut self, _: Patience) -> impl Future<Output = bool> {
         async { true }
     }
 
@@ -186,11 +187,9 @@ impl dyn Host {
         }
     }
 
-    /// A read, which only a node that is in touch with its cluster can answer.
+    /// A read of no key, which only a node that is in touch with its cluster can answer.
     pub(super) async fn probe(&self, cancel: Option<Cancel>) -> harbor::Result<()> {
-        let key = reserved_key("probe", b"");
-        let keys = KeySet::from_iter([(&key[..], Mode::Read)]);
-        self.commit(&keys, Reads::Snapshot, cancel, move |tx| tx.get_stored(&key).map(drop)).await.0
+        self.commit(&KeySet::default(), Reads::Snapshot, cancel, |_| Ok(())).await.0
     }
 
     /// Runs `walk`, which blocks, on a thread that serves no connection.

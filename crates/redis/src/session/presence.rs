@@ -5,8 +5,8 @@
 //!
 //! - **A connection that is found closed while the node is out of service runs nothing more,** unless the node has been
 //!   seen to work since the close.
-//! - **No write begins without proof that the node works,** for its record could not be taken back. For an open
-//!   connection, any recent answer of the cluster is proof. A closed one needs a read that began after the close.
+//! - **No write begins without proof that the node works,** for its record could not be taken back. Proof is the
+//!   cluster's recent answer to something that was asked after the request had come, and after the close if there is one.
 //!
 //! `journal/abandoned-requests.md` has the reasons.
 
@@ -33,8 +33,6 @@ pub(super) struct Clients {
     has_come: Event,
     /// Whether the node had long been unable to commit, when it last looked at itself.
     is_out: Arc<AtomicBool>,
-    /// By the clock, in microseconds: until when the cluster's last answer is proof.
-    proved_until: AtomicU64,
 }
 
 /// Whether one client still wants its requests run.
@@ -44,6 +42,8 @@ pub struct Presence {
     is_out: Arc<AtomicBool>,
     /// It closed while the node worked, so no later outage is its reason.
     only_sends: AtomicBool,
+    /// By the clock, in microseconds: until when there is proof for the requests that have come.
+    proved_until: AtomicU64,
     /// Ends the session's own transactions, unless they have committed. It is cancelled once the client is gone.
     pub(super) gone: Cancel,
     /// Ends the `WATCH` turn that it last used.
@@ -62,6 +62,7 @@ impl Clients {
             clock,
             is_out: self.is_out.clone(),
             only_sends: false.into(),
+            proved_until: 0.into(),
             gone: Cancel::new(),
             turn: None.into(),
         });
@@ -105,21 +106,16 @@ impl Service {
         }
     }
 
-    /// The cluster has just answered a transaction.
-    pub(super) fn note_proof(&self) {
-        self.clients.proved_until.fetch_max((self.clock.now() + OUTAGE).as_micros() as u64, SeqCst);
-    }
-
     /// Waits until a write of this client may begin. It holds no key meanwhile, and a failure has changed nothing.
     pub(super) async fn admit_write(&self, client: &Presence) -> harbor::Result<()> {
         client.check()?;
-        let has_closed = !client.only_sends.load(SeqCst) && (client.is_closed)();
-        if !has_closed && self.clock.now() < Duration::from_micros(self.clients.proved_until.load(SeqCst)) {
+        if client.has_proof() {
             return Ok(());
         }
+        let has_closed = client.may_have_given_up();
         let probe = self.host.probe(Some(client.gone.clone())).await;
         probe.map_err(|error| if error.is_unknown() { Failure::Unavailable.into() } else { error })?;
-        self.note_proof();
+        client.note_proof();
         // The read may have waited out an outage, or revealed a pause.
         client.check()?;
         client.only_sends.fetch_or(has_closed, SeqCst);
@@ -141,6 +137,24 @@ impl Session {
 }
 
 impl Presence {
+    /// An outage may have begun since the last answer.
+    pub(super) fn note_requests(&self) {
+        self.proved_until.store(0, SeqCst);
+    }
+
+    /// The cluster has just answered what was asked for the latest requests.
+    pub(super) fn note_proof(&self) {
+        self.proved_until.store((self.clock.now() + OUTAGE).as_micros() as u64, SeqCst);
+    }
+
+    pub(super) fn has_proof(&self) -> bool {
+        self.clock.now() < Duration::from_micros(self.proved_until.load(SeqCst)) && !self.may_have_given_up()
+    }
+
+    fn may_have_given_up(&self) -> bool {
+        !self.only_sends.load(SeqCst) && (self.is_closed)()
+    }
+
     /// Fails if the client is gone. Whatever writes must ask this last, for after a pause it may run before the sweep does.
     pub fn check(&self) -> harbor::Result<()> {
         if self.is_out.load(SeqCst) || self.clock.was_paused() {
@@ -155,7 +169,7 @@ impl Presence {
     }
 
     fn give_up_if_closed(&self) {
-        if self.gone.is_cancelled() || !self.only_sends.load(SeqCst) && (self.is_closed)() {
+        if self.gone.is_cancelled() || self.may_have_given_up() {
             self.gone.cancel();
             self.turn.lock().take().inspect(Cancel::cancel);
         }

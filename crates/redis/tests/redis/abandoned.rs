@@ -189,10 +189,9 @@ fn a_healthy_server_that_stops_takes_no_client_for_gone() {
 #[test]
 fn health_checks_tell_an_idle_node_that_is_cut_off() {
     let cluster = Cluster::start_with(3, |_, _| {});
-    let mut client = cluster.client(2);
-    let mut says = |words: [&str; 4]| {
+    let says = |words: [&str; 4]| {
         let checks = ["PING", "ROLE", "INFO replication", "HELLO"];
-        checks.into_iter().zip(words).all(|(check, word)| client.ask(check).contains(word))
+        checks.into_iter().zip(words).all(|(check, word)| cluster.client(2).ask(check).contains(word))
     };
     let sound = ["+PONG", "master", "role:master", "master"];
     eventually("it looks sound", || says(sound));

@@ -1,6 +1,5 @@
 //! What a node may say while it is cut off: nothing that it has not made sure of.
 
-use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
 use harbor::NodeId;
 use harbor::internal::Fault;
@@ -21,10 +20,10 @@ pub fn is_refusal(reply: &str) -> bool {
 }
 
 /// Repeats a command that is harmless to repeat until the cluster has recovered.
-fn insist(client: &mut Client, line: &str) -> String {
+fn insist(cluster: &Cluster, node: usize, line: &str) -> String {
     let mut reply = String::new();
     eventually(line, || {
-        reply = client.ask(line);
+        reply = cluster.client(node).ask(line);
         !is_refusal(&reply)
     });
     reply
@@ -119,28 +118,31 @@ fn an_exec_does_not_run_unguarded_when_its_watch_was_refused() {
     let cluster = cluster();
     let mut client = cluster.client(4);
     isolate(&cluster, 4);
-    assert!(is_refusal(&client.ask("WATCH berth")));
+    // An unfinished request keeps the connection open.
+    client.send(b"WATCH berth\r\nPING");
+    assert!(is_refusal(&client.reply()));
     cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
-    insist(&mut client, "GET berth");
-    assert!(client.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
-    assert_eq!(insist(&mut client, "GET berth"), "$-1");
+    insist(&cluster, 4, "GET berth");
+    client.send(b"\r\nMULTI\r\nSET berth mine\r\nEXEC\r\n");
+    assert!([(); 4].map(|()| client.reply())[3].starts_with("-TRYAGAIN "));
+    assert_eq!(insist(&cluster, 4, "GET berth"), "$-1");
 }
 
 #[test]
 fn an_exec_does_not_run_unguarded_when_it_is_sent_again_after_a_refusal() {
     let cluster = cluster();
-    let (mut watcher, mut refused, mut rival) = (cluster.client(4), cluster.client(4), cluster.client(0));
+    let (mut watcher, mut refused) = (cluster.client(4), cluster.client(4));
     assert_eq!(watcher.ask("WATCH berth"), "+OK");
     isolate(&cluster, 4);
     let replies = refused.pipeline(&["WATCH berth", "MULTI", "SET berth mine", "EXEC"]);
     assert!(is_refusal(&replies[0]) && replies[3].starts_with("-TRYAGAIN "));
     assert!(watcher.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
-    insist(&mut rival, "SET berth taken");
+    insist(&cluster, 0, "SET berth taken");
     cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
     for client in [&mut watcher, &mut refused] {
-        insist(client, "GET berth");
-        assert_eq!(client.exec(&["SET berth mine"]), "*-1");
-        assert_eq!(client.exec(&["GET berth"]), "*[\"taken\"]");
+        insist(&cluster, 4, "GET berth");
+        assert_eq!(client.exec(&["SET berth mine"]), "closed");
+        assert_eq!(insist(&cluster, 4, "GET berth"), "\"taken\"");
     }
 }
 
@@ -156,9 +158,11 @@ fn clients_that_resend_their_tokens_elsewhere_count_exactly() {
                     let mut node = client_number + step;
                     eventually("some node answers", || {
                         node += 1;
-                        !is_refusal(
-                            &clients[node % 5].ask(&format!("ONCE {client_number}-{step} INCR moves")),
-                        )
+                        let reply = clients[node % 5].ask(&format!("ONCE {client_number}-{step} INCR moves"));
+                        if is_refusal(&reply) {
+                            clients[node % 5] = cluster.client(node);
+                        }
+                        !is_refusal(&reply)
                     });
                     if (client_number, step) == (0, 10) {
                         isolate(cluster, cluster.nodes[0].internal().view().unwrap().root.0.into());
@@ -170,7 +174,7 @@ fn clients_that_resend_their_tokens_elsewhere_count_exactly() {
             });
         }
     });
-    assert_eq!(insist(&mut cluster.client(0), "GET moves"), "\"500\"");
+    assert_eq!(insist(&cluster, 0, "GET moves"), "\"500\"");
 }
 
 #[test]

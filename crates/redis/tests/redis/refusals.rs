@@ -6,8 +6,8 @@ use crate::faults::{is_refusal, isolate};
 use crate::tampered::{self, say};
 use harbor::internal::Fault;
 use harbor::{Failure, Harbor, NodeId, Trace};
-use harbor_known_bugs::expect_failure;
 use harbor_redis::Session;
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -34,70 +34,44 @@ fn nothing_that_was_sent_behind_a_refusal_runs() {
     refuses.store(true, SeqCst);
     let pipeline = "INCR fees; ".repeat(2000) + "BLPOP jobs 0; MULTI; INCR fees; EXEC; FLUSHALL";
     assert_eq!(say(&mut session, &pipeline).matches("-TRYAGAIN ").count(), 2003);
-    assert_eq!(say(&mut session, "INCR fees; LLEN jobs"), ":1 :1 ");
+    cluster.client(0).converse("INCR fees -> :1\nLLEN jobs -> :1");
 }
 
+/// So a pool has nothing to lend, and neither a guard nor the lack of one can meet a later block.
 #[test]
-fn a_refusal_spoils_no_block_of_the_next_user_of_the_connection() {
+fn a_refusal_ends_the_connection_and_no_later_block_runs_on_it() {
     let cluster = Cluster::start(1);
     let cases = [
         ("PING", "WATCH berth"),
         ("PING", "WATCH berth; MULTI; INCR berth; EXEC"),
-        ("WATCH berth", "MULTI; INCR berth; EXEC"),
+        ("WATCH berth", "GET berth"),
+        ("WATCH berth", "MULTI; SET copy 1; EXEC"),
     ];
     for (before, refused) in cases {
-        for next in ["PING", "WATCH other"] {
+        for behind in ["PING", "MULTI; INCR audit; EXEC", "WATCH crane", "UNWATCH", "MULTI; DISCARD", "RESET"] {
             let (mut session, refuses) = fickle_session(&cluster);
             say(&mut session, before);
             refuses.store(true, SeqCst);
-            assert!(say(&mut session, refused).contains("-TRYAGAIN "));
-            cluster.client(0).pipeline(&["INCR berth", "SET orders 0"]);
-            say(&mut session, next);
-            assert_eq!(
-                say(&mut session, "MULTI; INCR orders; EXEC"),
-                "+OK +QUEUED *1 :1 ",
-                "after {refused}"
-            );
+            let said = say(&mut session, &format!("{refused}; {behind}"));
+            assert!(said.ends_with(" closed"), "{refused}; {behind} got {said}");
+            refuses.store(false, SeqCst);
+            for block in ["MULTI; SET copy 1; EXEC", "MULTI; INCR berth; EXEC"] {
+                assert!(say(&mut session, block).starts_with("+OK +QUEUED -TRYAGAIN "));
+            }
         }
     }
-}
-
-/// It may be a careless watcher's, or a next user's. So it must neither run nor get nil.
-#[test]
-fn a_block_on_the_key_of_a_refused_watch_gets_an_error() {
-    let cluster = Cluster::start(1);
-    let (mut session, refuses) = fickle_session(&cluster);
-    refuses.store(true, SeqCst);
-    assert!(say(&mut session, "WATCH berth").contains("-TRYAGAIN "));
-    for reply in ["-TRYAGAIN ", "-EXECABORT ", "*1 :1 "] {
-        let said = say(&mut session, "MULTI; INCR berth; EXEC");
-        assert!(said.contains(reply), "{said}");
-    }
+    cluster.client(0).converse("EXISTS berth copy audit -> :0");
 }
 
 #[test]
-fn a_refused_block_stays_guarded_if_it_is_sent_again_or_worked_out_anew() {
-    let cluster = Cluster::start(1);
-    for again in ["MULTI; SET copy 1; EXEC", "MULTI; SET berth 2; EXEC"] {
-        let (mut session, refuses) = fickle_session(&cluster);
-        say(&mut session, "WATCH berth");
-        refuses.store(true, SeqCst);
-        assert!(say(&mut session, "MULTI; SET copy 1; EXEC").contains("-TRYAGAIN "));
-        cluster.client(0).ask("INCR berth");
-        assert_eq!(say(&mut session, again), "+OK +QUEUED *-1 ");
-    }
-}
-
-#[test]
-fn nothing_that_was_sent_behind_a_refused_block_takes_its_guard_away() {
-    let cluster = Cluster::start(1);
-    for behind in ["MULTI; INCR audit; EXEC", "WATCH crane", "UNWATCH", "MULTI; DISCARD"] {
-        let (mut session, refuses) = fickle_session(&cluster);
-        say(&mut session, "WATCH berth");
-        refuses.store(true, SeqCst);
-        assert!(say(&mut session, &format!("MULTI; SET berth 9; EXEC; {behind}")).contains("-TRYAGAIN "));
-        cluster.client(0).ask("INCR berth");
-        assert_eq!(say(&mut session, "MULTI; SET berth 9; EXEC"), "+OK +QUEUED *-1 ", "after {behind}");
+fn nothing_runs_behind_the_exec_of_a_watch_that_was_wrong() {
+    let cluster = Cluster::start_with(1, |config, _| config.users = crate::security::users());
+    let login = "AUTH default-secret";
+    for start in [[login, "ONCE token WATCH berth"], ["WATCH berth", login]] {
+        let mut client = cluster.client(0);
+        let replies = client.pipeline(&[&start[..], &["MULTI", "INCR berth", "EXEC", "INCR fees"]].concat());
+        assert!(replies[4..].iter().all(|reply| is_refusal(reply)), "{replies:?}");
+        assert_eq!(client.reply(), "closed");
     }
 }
 
@@ -107,14 +81,14 @@ fn a_refusal_covers_the_rest_of_a_pipeline_that_is_still_on_its_way() {
     let cluster = Cluster::start(3);
     let mut client = cluster.client(2);
     isolate(&cluster, 2);
-    eventually("it is cut off", || is_refusal(&client.ask("PING")));
+    eventually("it is cut off", || is_refusal(&cluster.client(2).ask("PING")));
     client.send(b"PING\r\nINCR ");
     assert!(is_refusal(&client.reply()));
     cluster.nodes[2].internal().inject(Fault::Heal).unwrap();
     eventually("it serves", || cluster.client(2).ask("SET fees 0") == "+OK");
     client.send(b"fees\r\n");
     assert!(is_refusal(&client.reply()));
-    assert_eq!(client.ask("INCR fees"), ":1");
+    assert_eq!(cluster.client(2).ask("INCR fees"), ":1");
 }
 
 #[test]
@@ -124,7 +98,7 @@ fn a_hub_without_its_majority_takes_no_write_that_its_client_could_not_withdraw(
     let mut witness = cluster.client(hub);
     witness.converse("RPUSH jobs a -> :1");
     (0..3).for_each(|node| isolate(&cluster, node));
-    eventually("it is cut off", || is_refusal(&witness.ask("PING")));
+    eventually("it is cut off", || is_refusal(&cluster.client(hub).ask("PING")));
     let clients = ["INCR fees\r\n", "BLPOP jobs 0\r\n"].map(|line| {
         let mut client = cluster.client(hub);
         client.send(line.as_bytes());
@@ -150,9 +124,8 @@ fn a_node_that_has_yet_to_join_fails_its_health_checks() {
     config.settings.suspect_after_ms = Some(5000.0);
     let node = Harbor::start(config, NodeId(0)).unwrap();
     let server = harbor_redis::serve(&node).unwrap();
-    let mut client = Client::connect(server.address());
     for _ in 0..10 {
-        client.converse("PING -> -TRYAGAIN ...\nROLE -> *[\"slave\"...");
+        Client::connect(server.address()).converse("ROLE -> *[\"slave\"...\nPING -> -TRYAGAIN ...");
         std::thread::sleep(Duration::from_millis(100));
     }
     node.halt();
@@ -171,7 +144,7 @@ fn a_write_that_is_sent_just_after_an_outage_has_begun_and_then_again_counts_onc
     is_out.store(true, SeqCst);
     say(&mut session, "INCR fees");
     let retry = cluster.client(0).ask("INCR fees");
-    expect_failure(1312, "twice", || assert_ne!(retry, ":2", "it counts twice"));
+    assert_ne!(retry, ":2", "it counts twice");
 }
 
 #[test]
@@ -186,25 +159,27 @@ fn a_refusal_covers_the_rest_of_a_pipeline_whose_client_stalls_between_two_reque
     let others = [1, 2].map(|id| Harbor::start(config.clone(), NodeId(id)).unwrap());
     eventually("it serves", || Client::connect(server.address()).ask("SET fees 0") == "+OK");
     client.send(b"INCR fees\r\n");
-    let replies = [client.reply(), client.reply()];
+    let replies = [client.reply(), client.reply(), Client::connect(server.address()).ask("INCR fees")];
     others.iter().chain([&first]).for_each(Harbor::halt);
-    expect_failure(1313, "the rest ran", || {
-        assert!(!is_refusal(&replies[0]) || is_refusal(&replies[1]), "the rest ran: {replies:?}")
-    });
+    assert!(is_refusal(&replies[0]) && replies[1..] == ["closed", ":1"], "the rest ran: {replies:?}");
 }
 
 #[test]
-fn no_guard_that_a_refusal_has_left_fails_the_next_user_of_the_connection() {
-    let cluster = Cluster::start(1);
-    for (before, refused) in [("WATCH berth", "MULTI; SET copy 1; EXEC"), ("PING", "WATCH berth")] {
-        let (mut session, refuses) = fickle_session(&cluster);
-        say(&mut session, before);
-        refuses.store(true, SeqCst);
-        say(&mut session, refused);
-        cluster.client(0).ask("SET berth 0");
-        let said = say(&mut session, "MULTI; INCR berth; EXEC");
-        expect_failure(1314, "it got", || assert!(said.ends_with("*1 :1 "), "it got {said}"));
+fn a_refusal_covers_the_rest_of_a_pipeline_that_never_pauses() {
+    let (config, _dir) = Cluster::configure(3);
+    let first = Harbor::start(config.clone(), NodeId(0)).unwrap();
+    let server = harbor_redis::serve(&first).unwrap();
+    let mut client = Client::connect(server.address());
+    client.send(b"PING\r\nINCR ");
+    assert!(is_refusal(&client.reply()));
+    let others = [1, 2].map(|id| Harbor::start(config.clone(), NodeId(id)).unwrap());
+    eventually("it serves", || Client::connect(server.address()).ask("SET fees 0") == "+OK");
+    let mut witness = Client::connect(server.address());
+    while client.0.get_mut().write_all(b"fees\r\n").is_ok() {
+        assert_eq!(witness.ask("INCRBY fees 0"), ":0", "the rest ran");
+        _ = client.0.get_mut().write_all(b"INCR ");
     }
+    others.iter().chain([&first]).for_each(Harbor::halt);
 }
 
 /// As while the shard of every other key is rebuilt.
@@ -220,5 +195,5 @@ fn a_write_needs_no_key_but_its_own() {
         ))
     });
     let reply = say(&mut session, "SET berth Aurora");
-    expect_failure(1062, "another key", || assert_eq!(reply, "+OK ", "it needed another key"));
+    assert_eq!(reply, "+OK ", "it needed another key");
 }

@@ -55,8 +55,9 @@ pub fn session(
     Session::new(&Service::on(Tampered(cluster.nodes[0].clone(), Box::new(tamper))))
 }
 
+/// The replies, and then `closed` if the session hangs up.
 pub fn say(session: &mut Session, commands: &str) -> String {
     let (bytes, mut replies) = (commands.replace("; ", "\r\n") + "\r\n", Vec::new());
-    _ = block_on(session.receive(bytes.as_bytes(), &mut replies)).unwrap();
-    String::from_utf8(replies).unwrap().replace("\r\n", " ")
+    let flow = block_on(session.receive(bytes.as_bytes(), &mut replies)).unwrap();
+    String::from_utf8(replies).unwrap().replace("\r\n", " ") + if flow.is_break() { "closed" } else { "" }
 }

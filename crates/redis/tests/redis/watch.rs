@@ -268,6 +268,8 @@ fn no_block_runs_after_a_watch_that_was_refused_for_any_reason() {
         assert!(refusal.starts_with('-'));
         client.ask(login);
         assert!(client.exec(&["SET balance 0"]).starts_with("-TRYAGAIN"), "after {refusal}");
+        let mut client = cluster.client(0);
+        client.ask(login);
         client.converse("EXISTS balance -> :0\nWATCH balance -> +OK");
         assert_eq!(client.exec(&["PING"]), "*[+PONG]");
     }

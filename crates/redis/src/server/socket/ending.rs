@@ -5,7 +5,7 @@
 
 use super::{Socket, TICK};
 use crate::server::room::Side;
-use rustix::net::{RecvFlags, recv};
+use rustix::net::{RecvFlags, recv, sockopt};
 use std::io;
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::AsRawFd;
@@ -17,6 +17,8 @@ impl Socket<'_> {
         self.ahead.clear();
         self.room.keep_pass(false);
         self.room.hold(Side::Input, 0);
+        // The end goes in the packet of the last reply, so a pool that has read that finds the connection closed.
+        sockopt::set_tcp_cork(self.stream, true)?;
         self.send_all().await?;
         self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
         self.send_all().await?;

@@ -358,8 +358,8 @@ impl Output for Socket<'_> {
         !self.ahead.is_empty() || self.arrived().is_ok_and(|bytes| bytes > 0)
     }
 
-    async fn has_paused(&mut self) -> bool {
-        self.look_for_pause().await
+    async fn has_paused(&mut self, patience: limits::Patience) -> bool {
+        self.look_for_pause(patience).await
     }
 }
 

@@ -1,11 +1,11 @@
 //! Finding the end of what a client sent before it could read a refusal.
 //!
-//! The last replies are kept back until no more has come for a while. So whatever comes after them is no part of the
-//! pipeline that was refused, and a client that has read them is served at once.
+//! The last replies are kept back until no more has come for a while. Then they leave together with the close, so that
+//! each request has its reply, and no pool lends the connection again.
 
 use super::Socket;
 use crate::host::Output;
-use crate::limits;
+use crate::limits::Patience;
 use std::net::TcpStream;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -14,16 +14,14 @@ use tokio::time::{Instant, timeout_at};
 
 impl Socket<'_> {
     /// A connection that many callers share may never pause. But it reads as it sends, so it has seen the refusal in the end.
-    pub(super) async fn look_for_pause(&mut self) -> bool {
+    pub(super) async fn look_for_pause(&mut self, patience: Patience) -> bool {
         let (now, trips) = (Instant::now(), 2 * round_trip(self.stream));
-        let latest = *self.pause_wanted_at.get_or_insert(now) + limits::REFUSING_TIME;
-        let until = latest.min(now + limits::PIPELINE_PAUSE) + trips;
+        let latest = *self.pause_wanted_at.get_or_insert(now) + patience.in_all;
+        let until = latest.min(now + patience.pause) + trips;
         while !self.has_input()
             && matches!(timeout_at(until, self.wait(Interest::READABLE)).await, Ok(Ok(false)))
         {}
-        let has_paused = !self.has_input();
-        self.pause_wanted_at.take_if(|_| has_paused);
-        has_paused
+        !self.has_input()
     }
 }
 

@@ -18,6 +18,8 @@ pub(super) struct RedisConnection {
     pub server: Rc<Server>,
     session: Session,
     is_closed: Arc<AtomicBool>,
+    /// The session has hung up, after a refusal.
+    pub has_ended: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -45,6 +47,7 @@ impl RedisConnection {
             session: Session::over(&server.service, move || seen.load(SeqCst)),
             server,
             is_closed,
+            has_ended: false,
         }
     }
 
@@ -67,8 +70,7 @@ impl RedisConnection {
         runtime.spawn(async move {
             let mut socket = Socket { replies: Vec::new(), client };
             let flow = self.session.receive(bytes.as_bytes(), &mut socket).await;
-            let is_in_order = flow.is_ok_and(|flow| flow.is_continue() || socket.client.is_canceled());
-            assert!(is_in_order, "the session hung up on {bytes:?}");
+            self.has_ended = flow.expect("this socket never fails").is_break();
             _ = socket.client.send((self, socket.replies));
         });
         let timed_out = async {
@@ -81,7 +83,8 @@ impl RedisConnection {
         };
         let (connection, bytes) = or(async { answered.await.ok() }, timed_out).await?;
         let mut text = str::from_utf8(&bytes).expect("all that is stored is text").split("\r\n");
-        let replies = lines.iter().map(|_| Reply::parse(&mut text)).collect();
+        let replies = Vec::from_iter(lines.iter().map(|_| Reply::parse(&mut text)));
+        assert!(!connection.has_ended || replies.iter().any(Reply::is_refusal), "it hung up on {lines:?}");
         (!connection.server.is_closed.get()).then_some((connection, replies))
     }
 }

@@ -304,7 +304,7 @@ impl Client {
         self.history.borrow().say(self.runtime.now(), format_args!("n{node} <- {lines:?}"));
         let (connection, replies) = connection.ask(&self.runtime, &lines, self.timeout).await.unzip();
         self.history.borrow().say(self.runtime.now(), format_args!("n{node} {lines:?} -> {replies:?}"));
-        self.connection = connection;
+        self.connection = connection.filter(|connection| !connection.has_ended);
         replies.unwrap_or_default()
     }
 
