@@ -66,5 +66,4 @@ command, a script's memory beyond 256 KiB is charged to 1 GiB that all share, an
 for room, because it holds keys that the others may need.
 
 ## Still open
-- The time limit is checked every 100 instructions. One instruction on a string of many megabytes is slow, so such a script can overrun its second.
 - Lua is C, and 5.1 is no longer maintained. A bug that nobody has published would corrupt the node's memory. Only users who have logged in can run scripts.

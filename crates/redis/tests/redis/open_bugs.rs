@@ -1,4 +1,4 @@
-//! Commands that are refused, or lose, though they should not. Each test is expected to fail.
+//! Commands that are refused, or lose, though they should not.
 
 use crate::client::{Client, encode, strings};
 use crate::cluster::Cluster;
@@ -21,7 +21,7 @@ fn a_watch_loop_that_adds_data_to_a_full_cluster_is_soon_told_so() {
         rival.reply();
         reply != "*-1"
     };
-    expect_failure(878, "it lost", || assert!((101..=109).any(is_answered), "it lost nine times"));
+    assert!((101..=109).any(is_answered), "it lost nine times");
 }
 
 #[test]

@@ -2,8 +2,11 @@
 
 use crate::client::encode;
 use crate::cluster::Cluster;
+use crate::tampered;
 use harbor::config::{Role, User};
 use harbor_known_bugs::expect_failure;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 #[test]
@@ -26,11 +29,22 @@ fn no_reader_sees_half_of_a_flushall() {
 fn a_script_of_slow_instructions_is_stopped_soon_after_its_second() {
     let cluster = Cluster::start(1);
     // Lua compares such a string piece by piece, from one zero to the next.
-    let script = r"local zeros = string.rep(string.rep('\0', 4096), 4096) while zeros <= zeros do end";
-    let start = Instant::now();
-    let reply = cluster.client(0).call(&["EVAL_RO", script, "0"]);
-    let took = start.elapsed();
-    expect_failure(1209, "it took", || assert!(took < Duration::from_secs(2), "it took {took:?}: {reply}"));
+    let script = r#"EVAL_RO "local z = string.rep(string.rep(string.char(0), 4096), 4096) repeat until COMPARE" 0"#;
+    let script = script.replace("COMPARE", &["z < z"; 200].join(" or "));
+    let longest = Arc::<AtomicU64>::default();
+    let noted = longest.clone();
+    let mut session = tampered::session(&cluster, move |body, done| {
+        let noted = noted.clone();
+        let timed = move |tx: &mut harbor::Tx| {
+            let returned = body(tx);
+            noted.fetch_max(tx.handle().processor_time().as_millis() as u64, SeqCst);
+            returned
+        };
+        Some((Box::new(timed), done))
+    });
+    let reply = tampered::say(&mut session, &script);
+    assert!(reply.contains("time limit"), "{reply}");
+    assert!(longest.load(SeqCst) < 2000, "it computed for {longest:?} ms");
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod cmsgpack;
 mod convert;
 mod dry_run;
 mod guard;
+mod hook;
 mod json_decoder;
 mod json_settings;
 mod number_hash;
