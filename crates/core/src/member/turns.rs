@@ -149,9 +149,12 @@ impl LocalMember {
     pub(super) fn stop_slow_borrowers(&mut self, cx: &mut Context) {
         let timing = &cx.settings.timing;
         let outstayed = self.cached.overdue_borrowers(cx.now, timing.longest_turn());
+        let past_deadline = self.cached.overdue_borrowers(cx.now, timing.turn_deadline);
         for id in self.cached.overdue_borrowers(cx.now, timing.turn_deadline / 2) {
             let txn = &mut self.txns[id];
-            if !txn.keeps_its_objects() || outstayed.contains(&id) {
+            // One that has offered to be revoked counts on a whole turn, as the hub would give it.
+            let has_time_left = txn.place.is_revocable && !past_deadline.contains(&id);
+            if !(txn.keeps_its_objects() || has_time_left) || outstayed.contains(&id) {
                 cx.reached(Rare::SlowBodyLosesCachedObjects);
                 self.let_go(cx, id);
                 self.txns[id].count_revocation(cx);

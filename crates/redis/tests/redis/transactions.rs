@@ -111,7 +111,10 @@ fn a_used_token_gets_its_first_reply_after_a_watch_that_was_refused() {
     assert_eq!(client.exec(&used), "*[+OK, :1]");
     for refusals in 0..2 {
         refuse_watch(&mut client);
-        (0..refusals).for_each(|_| assert!(client.exec(&new).starts_with("-TRYAGAIN")));
+        for _ in 0..refusals {
+            assert!(client.exec(&new).starts_with("-TRYAGAIN"));
+            client = cluster.client(0);
+        }
         assert_eq!(client.exec(&used), "*[+OK, :1]");
         assert_eq!(client.exec(&["PING"]), "*[+PONG]", "that ends the attempt");
     }
@@ -119,7 +122,8 @@ fn a_used_token_gets_its_first_reply_after_a_watch_that_was_refused() {
     refuse_watch(&mut client);
     let block = ["MULTI", new[0], new[1], "EXEC"].map(String::from);
     let replies = client.pipeline(&[block.clone(), block].concat());
-    assert!(replies[3].starts_with("-TRYAGAIN") && replies[7] == "*-1", "{replies:?}");
+    assert!(replies[3].starts_with("-TRYAGAIN") && replies[7].starts_with("-TRYAGAIN"), "{replies:?}");
+    client = cluster.client(0);
     assert_eq!(client.exec(&new), "*[+OK, :2]");
 }
 
