@@ -1,6 +1,6 @@
 # 1315. A lone node does not notice a pause in which its clock stood still
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The author of the fix of [836](836-paused-node-runs-abandoned-requests.md), by reading.
 
@@ -8,8 +8,12 @@
 
 **Cause.** A pause shows in the monotonic clock or in what other nodes say, and here in neither. The clients pass for those that send and close.
 
-**Proposed fix,** not tried. Take a step of the wall clock for a pause. That helps only where the clock is put right before the requests are read.
+**Seen on real processes** by a tester of the Redis gate, on the leader of a cluster of two: eight abandoned `INCR`s of eight counted twice. A leader learned of its pause only by being replaced, and its follower has no majority.
 
-**Test.** None. It was only read, and has not been seen.
+**Fix.** Followers put their clock on their answers and on Raft's messages, so the calls for votes that waited out the pause tell the leader of it (`views/absences.rs`). A node that is alone goes by its wall clock too (`runtime/pulse.rs`).
 
-**Seen on real processes** by a tester of the Redis gate, as its 1064, on the leader of a cluster of two: eight abandoned `INCR`s of eight counted twice. A leader learns of its pause only by being replaced, and its follower has no majority.
+**What only a token can help.** A lone node all of whose clocks stood still gets the same input, at the same times, as a sound one whose clients send and close. It must serve those.
+
+**Test.** `the_leader_of_two_learns_that_its_clock_stood_still` in `crates/sim/tests/views.rs`, and `a_pause_that_only_the_wall_clock_shows_counts_on_a_node_that_is_alone`.
+
+**Cost.** A few bytes on each of those messages. If a lone node's wall clock is stepped forward, it drops the requests of closed connections for half a second.

@@ -311,3 +311,17 @@ fn a_follower_learns_that_its_clock_stood_still_however_often_the_leader_has_sta
     story.resume(follower);
     story.run_until("it knows that it was away", |story| story.node(follower).unwrap().absences() > 0);
 }
+
+#[test]
+fn the_leader_of_two_learns_that_its_clock_stood_still() {
+    let mut story = Story::new(2);
+    let leader = story.leader().unwrap();
+    story.run_for(ms(2000));
+    assert_eq!(story.node(leader).unwrap().absences(), 0);
+    story.pause(leader);
+    story.run_for(ms(2000));
+    story.jump_clock(leader, -2_000_000);
+    story.resume(leader);
+    story.run_until("it knows that it was away", |story| story.node(leader).unwrap().absences() > 0);
+    assert_eq!(story.leader(), Some(leader));
+}

@@ -1,8 +1,9 @@
 //! Learning from other nodes that this one was away. A paused machine's own clock may stand still, and show nothing.
 //!
-//! A follower sees the leader's clock leap ahead of its own. A leader finds that it has been replaced.
+//! A follower sees the leader's clock leap ahead of its own, and a leader a follower's. Or it finds that it has been replaced.
 
-use crate::types::{Incarnation, Time};
+use crate::types::{Incarnation, NodeId, Time};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const LEAP: Duration = Duration::from_millis(500);
@@ -10,30 +11,47 @@ const LEAP: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Absences {
     pub count: u64,
-    last: Option<LeadersClock>,
+    leader: PeersClock,
+    followers: BTreeMap<NodeId, PeersClock>,
 }
 
-struct LeadersClock {
-    leader: Incarnation,
+#[derive(Default)]
+struct PeersClock {
+    peer: Option<Incarnation>,
     at: Time,
-    /// By how many microseconds the leader's clock is taken to be ahead.
+    /// By how many microseconds it is taken to be ahead.
     lead: i64,
 }
 
 impl Absences {
-    /// The heartbeats of a pause come all at once, each a little ahead of the last. So the lead follows them only as
-    /// time passes here. It falls slowly, since a heartbeat that is late says nothing of the clocks.
     pub fn hear_heartbeat(&mut self, now: Time, leader: Incarnation, sent: Time) {
-        let mut lead = sent.0.wrapping_sub(now.0) as i64;
-        if let Some(last) = self.last.as_ref().filter(|last| last.leader == leader) {
-            let (passed, gain) = ((now - last.at).as_micros() as i64, lead.saturating_sub(last.lead));
-            if gain > LEAP.as_micros() as i64 {
-                self.count += 1;
-            } else {
-                lead = last.lead.saturating_add(gain.clamp(-passed / 100, passed / 2));
+        self.count += u64::from(self.leader.leaps(now, leader, sent));
+    }
+
+    pub fn hear_follower(&mut self, now: Time, node: NodeId, follower: Incarnation, sent: Time) {
+        self.count += u64::from(self.followers.entry(node).or_default().leaps(now, follower, sent));
+    }
+
+    pub fn end_lead(&mut self, is_willing: bool) {
+        self.count += u64::from(!is_willing);
+        self.followers.clear();
+    }
+}
+
+impl PeersClock {
+    /// The messages of a pause come all at once, each a little ahead of the last. So the lead follows them only as
+    /// time passes here. It falls slowly, since a message that is late says nothing of the clocks.
+    fn leaps(&mut self, now: Time, peer: Incarnation, sent: Time) -> bool {
+        let (mut lead, mut has_leapt) = (sent.0.wrapping_sub(now.0) as i64, false);
+        if self.peer == Some(peer) {
+            let (passed, gain) = ((now - self.at).as_micros() as i64, lead.saturating_sub(self.lead));
+            has_leapt = gain > LEAP.as_micros() as i64;
+            if !has_leapt {
+                lead = self.lead.saturating_add(gain.clamp(-passed / 100, passed / 2));
             }
         }
-        self.last = Some(LeadersClock { leader, at: now, lead });
+        *self = PeersClock { peer: Some(peer), at: now, lead };
+        has_leapt
     }
 }
 

@@ -320,7 +320,8 @@ impl Driver {
 
     fn carry_out_effects(&mut self, now: Time) {
         let mut effects = std::mem::take(&mut self.effects);
-        self.pulse.beat(now, self.node.as_member().map_or(0, Node::absences));
+        let is_alone = self.node.view().is_some_and(|view| view.members.len() == 1);
+        self.pulse.beat(now, self.node.as_member().map_or(0, Node::absences), is_alone);
         self.note_view();
         self.mark_directory(&effects);
         for effect in effects.drain(..) {

@@ -14,7 +14,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ControlMessage {
     /// A candidate adds its address: a voter that has missed its joining must still be able to answer.
-    Raft(RaftMessage, Option<Member>),
+    /// Last comes the sender's clock, as in a heartbeat.
+    Raft(RaftMessage, Option<Member>, u64),
 
     // From the leader.
     Heartbeat(Heartbeat),
@@ -191,6 +192,8 @@ pub(crate) struct Ack {
     pub prefers_roles: bool,
     /// Of the heartbeat that this answers, if it answers one.
     pub heartbeat_sent_us: Option<u64>,
+    /// The sender's own clock, as in a heartbeat.
+    pub outside_us: u64,
     pub load: Load,
     /// Its transactions have waited for a whole lease, and nothing has become durable.
     pub waits_in_vain: bool,

@@ -293,6 +293,6 @@ impl Group {
 fn send(cx: &mut ControlContext, messages: &[eraftpb::Message]) {
     for message in messages.iter().filter_map(RaftMessage::from_library) {
         let address = matches!(message.kind, RaftKind::PreVote | RaftKind::Vote).then(|| cx.me());
-        cx.send(message.to.node(), ControlMessage::Raft(message, address));
+        cx.send(message.to.node(), ControlMessage::Raft(message, address, cx.node.now.0));
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Control;
 use crate::types::messages::{
-    ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog, RaftMessage,
+    Ack, ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog, RaftMessage,
     VoterId,
 };
 use crate::types::{Incarnation, NodeId, Time};
@@ -24,9 +24,14 @@ impl Control {
     ) {
         self.check_self(cx, store);
         self.report_if_stranded(cx, from, &message);
+        if let ControlMessage::Raft(.., outside_us) | ControlMessage::Ack(Ack { outside_us, .. }) = message
+            && self.leader.is_some()
+        {
+            self.absences.hear_follower(cx.node.now, from, sender, Time(outside_us));
+        }
         match message {
             _ if self.leader.is_none() && self.is_electoral(from, &message) && self.joining.abstains(cx) => {}
-            ControlMessage::Raft(message, address) if message.from.node() == from => {
+            ControlMessage::Raft(message, address, _) if message.from.node() == from => {
                 if let Some(candidate) = address.filter(|candidate| candidate.id == from) {
                     self.remember(&candidate);
                 }
@@ -114,7 +119,7 @@ impl Control {
     fn report_if_stranded(&mut self, cx: &mut ControlContext, from: NodeId, message: &ControlMessage) {
         let is_ping = matches!(message, ControlMessage::Ping) && from != cx.node.me;
         let is_leaderless = match message {
-            ControlMessage::Raft(message, _) => message.kind == RaftKind::PreVote,
+            ControlMessage::Raft(message, ..) => message.kind == RaftKind::PreVote,
             ControlMessage::ColdStart(ColdMessage::Present(_) | ColdMessage::Census(_)) => true,
             ControlMessage::Reply { nonce: stranded::NONCE, .. } => true,
             _ => is_ping,
@@ -135,7 +140,7 @@ impl Control {
     /// Whether it asks this node to vote or to stand, and may be ignored.
     fn is_electoral(&self, from: NodeId, message: &ControlMessage) -> bool {
         match message {
-            ControlMessage::Raft(message, _) => matches!(message.kind, RaftKind::PreVote | RaftKind::Vote),
+            ControlMessage::Raft(message, ..) => matches!(message.kind, RaftKind::PreVote | RaftKind::Vote),
             // A leader that has been removed opens no view. If all who stay are behind, one of them must take over.
             ControlMessage::TakeOver { .. } => self.state().is_member(from),
             _ => matches!(message, ControlMessage::Nominate),

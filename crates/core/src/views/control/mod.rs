@@ -184,7 +184,7 @@ impl Control {
             }
             if let Some((_, leader)) = &self.leader {
                 self.times_stuck = leader.times_stuck;
-                self.absences.count += u64::from(!leader.has_asked_successor());
+                self.absences.end_lead(leader.has_asked_successor());
             }
             let ousted = self.follower.leader.filter(|_| !self.follower.is_led(cx.now));
             self.leader = group.map(|group| {
