@@ -22,7 +22,7 @@ Only the last was built (`crates/redis/src/session/presence.rs`).
   That is a guess: a brief change of view should cost a client that sends and closes nothing, and most clients wait for seconds.
 - The task then asks the kernel every 20 ms which connections are closed (`POLLRDHUP`). That sees a close behind unread input, and under TLS. It cancels those connections' transactions, and their `WATCH` turns.
   The cancelling is for a run that has ended, whose record would be sent again in the next session.
-- Each run checks the connection as its last step. That is for a transaction that had no place yet, and for the rest of a pipeline. `FLUSHALL` checks before each page.
+- Each run checks the connection as its last step. That is for a transaction that had no place yet, and for the rest of a pipeline. `FLUSHALL` checks at its commit point.
 - **A write needs proof** ([835](bugs/835-abandoned-requests-commit-after-an-outage.md)): an answer of the cluster, under 500 ms old, to something that its connection asked [after the request had come](bugs/1312-request-at-an-outages-start-counts-twice.md). As a rule that is a read of no key. A closed connection always needs the read.
 - **A pause** shows as a gap of 500 ms in the driver's own loop (`runtime/pulse.rs`), or in what other nodes say (`views/absences.rs`). On waking, a run may end before anything else has run, so its check reads the driver's last beat, and asks the kernel itself if that is old.
   The node stays out of service for 500 ms more, since connections wait in the listener's queue.

@@ -1,6 +1,6 @@
 # 1201. `FLUSHALL` is not atomic
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the project's records at 370d2925. It is F13 of [the fine print](../fine-print.md).
 
@@ -8,6 +8,10 @@
 
 **Cause.** It deletes a few hundred keys to a transaction, since one transaction has 10,000 objects at most.
 
-**Proposed fix.** Hold clients back until it has ended, as a restore shuts them out, and finish it after a failure.
+**Fix.** [Clients wait until it has ended](../flushing.md). One write decides it, and after a failure the root finishes it or calls it off.
 
-**Test.** `no_reader_sees_half_of_a_flushall` in `crates/redis/tests/redis/weak_spots.rs` is expected to fail.
+**Elsewhere.** `FLUSHDB` is the same command. A salvage leaves out the keys of a flush that was decided. `SCRIPT FLUSH` still goes by pages: it deletes no data, and a client must always be ready for `NOSCRIPT`.
+
+**Test.** `no_reader_sees_half_of_a_flushall` in `crates/redis/tests/redis/weak_spots.rs`, and those of `crates/harbor/src/backup/flush.rs`.
+
+**Cost.** Each flush is a change of view, and all clients wait while it deletes.

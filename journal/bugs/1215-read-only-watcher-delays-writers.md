@@ -1,6 +1,6 @@
 # 1215. A read-only Redis user can make writers wait
 
-**Status:** open
+**Status:** limit
 
 **Found by.** A reader of the project's records at 370d2925. It is what [bug 18](18-read-only-watch.md) and [bug 70](70-watch-loops-lose-for-ever.md) left.
 
@@ -8,6 +8,9 @@
 
 **Cause.** A turn is what bounds a loop's retries, and it is given whatever the user's rights.
 
-**Proposed fix.** Give a read-only loop a snapshot in place of a turn.
+**Why no design mends it.** `EXEC` must fail if a watched key was written since `WATCH`. Let a writer that never waits write between each `WATCH` and its `EXEC`. Then the loop fails for ever, but every transaction is promised a bound on its retries.
+So some writer must wait for some attempt. A snapshot would pass an `EXEC` whose key was written, with values older than a write that was acknowledged before the `EXEC` was sent.
+
+The wait is bounded, and writers have half of the time. A block with no `WATCH` reads a snapshot, and delays nobody.
 
 **Test.** `the_watch_loop_of_a_read_only_user_delays_no_writer` in `crates/redis/tests/redis/weak_spots.rs` is expected to fail.

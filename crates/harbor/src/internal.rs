@@ -202,7 +202,7 @@ impl Internal<'_> {
 impl Internal<'_> {
     /// Whether the node could commit just now, for all that it knows.
     pub fn is_in_touch(self) -> bool {
-        self.0.runtime().driver.lock().node.is_in_touch()
+        !self.0.node().restore_check.holds_any() && self.0.runtime().driver.lock().node.is_in_touch()
     }
 
     /// What tells of its pauses.
@@ -218,6 +218,15 @@ impl Internal<'_> {
     /// How many keys there are in one consistent state, without the library's own or the Redis layer's.
     pub fn count_keys(self) -> Result<u64> {
         self.0.count_keys()
+    }
+
+    /// Deletes all of the user's keys, atomically. `is_wanted` is asked last before that is decided.
+    pub fn flush(
+        self,
+        cancel: &crate::Cancel,
+        is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        crate::backup::flush::flush(self.0, cancel, is_wanted)
     }
 
     /// Like [`Harbor::scan`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.

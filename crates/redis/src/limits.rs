@@ -47,7 +47,8 @@ pub const PASS_TIME: Duration = Duration::from_secs(1);
 /// For a connection that has been refused...
 pub const PATIENCE: Patience = Patience { pause: Duration::from_millis(50), in_all: Duration::from_secs(1) };
 /// ...and for one that may be within a pipeline whose start has run.
-pub const HALF_RUN_PATIENCE: Patience = Patience { pause: Duration::from_secs(1), in_all: Duration::from_secs(10) };
+pub const HALF_RUN_PATIENCE: Patience =
+    Patience { pause: Duration::from_secs(1), in_all: Duration::from_secs(10) };
 /// A `MATCH` or `KEYS` pattern.
 pub const GLOB_BYTES: usize = 1024;
 

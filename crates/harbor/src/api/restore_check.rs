@@ -25,11 +25,13 @@ pub(crate) struct RestoreCheck {
     required: Arc<AtomicU64>,
     /// One more than `required` was, when the latest transaction that found no marker was submitted.
     passed: AtomicU64,
+    /// Each open transaction that has met a flush has a clone.
+    pub held: Arc<()>,
 }
 
 impl RestoreCheck {
     pub fn new(required: Arc<AtomicU64>) -> RestoreCheck {
-        RestoreCheck { required, passed: AtomicU64::new(0) }
+        RestoreCheck { required, passed: AtomicU64::new(0), held: Arc::default() }
     }
 
     /// It is raised when the next check is required.
@@ -41,6 +43,11 @@ impl RestoreCheck {
         self.passed.load(SeqCst) > self.required.load(SeqCst)
     }
 
+    /// Whether transactions wait for a flush to end.
+    pub fn holds_any(&self) -> bool {
+        Arc::strong_count(&self.held) > 1 && !self.has_passed()
+    }
+
     /// Begins a check, and returns what to call if it finds no marker. That counts for nothing if another check has
     /// been required meanwhile.
     pub fn begin(self: &Arc<RestoreCheck>) -> impl FnOnce() + use<> {
@@ -49,6 +56,14 @@ impl RestoreCheck {
     }
 }
 
+/// That of a restore. It waits out a flush.
 pub(crate) fn read_marker(tx: &mut Tx) -> Result<Option<Marker>> {
+    match read_any_marker(tx)? {
+        Some(marker) if marker.is_flush() => tx.retry(),
+        marker => Ok(marker),
+    }
+}
+
+pub(crate) fn read_any_marker(tx: &mut Tx) -> Result<Option<Marker>> {
     Ok(unless_spoiled(tx.read(MARKER, Mode::Read))?.and_then(|(_, bytes)| Marker::decode(&bytes)))
 }

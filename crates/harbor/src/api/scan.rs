@@ -86,7 +86,7 @@ impl Listing {
         for (key @ Key { name, hidden }, envelope, place) in hasher.sound_entries(object, bucket) {
             if key == MARKER
                 && !matches!(self, Listing::Everything)
-                && Marker::decode(&bucket[place.clone()]).is_some()
+                && Marker::decode(&bucket[place.clone()]).is_some_and(|marker| !marker.is_flush())
             {
                 return Err(Error::Restoring);
             }

@@ -276,7 +276,7 @@ impl<'a> Transaction<'a> {
         let may_write = self.node.guest.as_ref().map(|terms| terms.may_write.clone());
         let most_objects = MAX_OBJECTS + self.hidden + self.excused;
         let (waits_until, hidden, losses) = (self.waits_until, self.hidden, Losses::default());
-        let node = Arc::downgrade(self.node);
+        let (node, held) = (Arc::downgrade(self.node), OnceLock::new());
         let submission = Submission {
             restore_alert: self.call.as_ref().and_then(|_| alert.clone()),
             // A hub makes none of the checks below for this node, and does not know its timeout.
@@ -302,12 +302,20 @@ impl<'a> Transaction<'a> {
                 {
                     (node.begin_in_lull)(node, tx)?;
                 }
+                let check_marker = |tx: &mut Tx| match read_marker(tx) {
+                    Ok(Some(_)) => Err(Error::Restoring),
+                    Err(Error::Retry) => {
+                        held.get_or_init(|| node.upgrade().map(|node| node.restore_check.held.clone()));
+                        Err(Error::Retry)
+                    }
+                    other => other.map(drop),
+                };
                 tx.at_one_moment(&losses, |tx| {
                     // It may have waited for long, and a restore may have begun since it was submitted.
                     let is_alerted = || alert.as_ref().is_some_and(Alert::is_raised);
                     let late = usize::from(!reads_marker && is_alerted());
-                    if (reads_marker || late > 0) && read_marker(tx)?.is_some() {
-                        return Err(Error::Restoring);
+                    if reads_marker || late > 0 {
+                        check_marker(tx)?;
                     }
                     tx.most_keys = most_objects + late;
                     tx.body_type = std::any::Any::type_id(&body);
@@ -316,8 +324,8 @@ impl<'a> Transaction<'a> {
                     let result = tx.with_patience(left, hidden + late, &body);
                     tx.restore_alert = None;
                     tx.check_keys(tx.most_keys)?;
-                    if is_alerted() && read_marker(tx)?.is_some() {
-                        return Err(Error::Restoring);
+                    if is_alerted() {
+                        check_marker(tx)?;
                     }
                     let value = result?;
                     tx.check_written_bytes()?;

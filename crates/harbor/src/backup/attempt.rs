@@ -170,7 +170,7 @@ impl Attempt {
             Phase::Closing if !overwrite => obstacle = stored_obstacle(harbor, backup)?,
             Phase::Closing | Phase::Loading => {}
             Phase::Replacing => delete_orphans(harbor, marker)?,
-            Phase::Aborting => return Err(Error::RestoreEnded),
+            Phase::Aborting | Phase::ClosingToFlush | Phase::Flushing => return Err(Error::RestoreEnded),
         }
         match marker.advance(harbor, obstacle.is_none().then_some(Phase::Loading))? {
             Some(now) if (now.salt, now.phase) == (salt, Phase::Loading) => Ok(Ok(Attempt(salt))),
@@ -259,7 +259,7 @@ impl Attempt {
 }
 
 /// For after the marker is written. Returns in a view in which no node or guest serves before it has looked for the marker.
-fn announce(harbor: &Harbor) -> Result<()> {
+pub(super) fn announce(harbor: &Harbor) -> Result<()> {
     let (runtime, start) = (harbor.runtime(), Instant::now());
     let first = runtime.view().ok_or(Failure::Unavailable)?;
     while start.elapsed() < ANNOUNCING_LIMIT {

@@ -159,19 +159,21 @@ fn entries_of(
     hasher: &Hasher,
     objects: impl Iterator<Item = ((ObjectId, Value), Moment)>,
 ) -> Result<(Vec<(Entry, Moment)>, bool)> {
-    let (mut entries, mut of_bucket, mut was_restoring) = (Vec::new(), Vec::new(), false);
+    let (mut entries, mut of_bucket, mut phase) = (Vec::new(), Vec::new(), None);
     let markers_object = hasher.id(MARKER);
     for ((object, mut bucket), moment) in objects {
         if object == markers_object
             && let Ok(Some((_, place))) = keys::find(&bucket, MARKER)
         {
-            was_restoring = Marker::decode(&bucket[place]).is_some_and(|it| it.phase != Phase::Closing);
+            phase = Marker::decode(&bucket[place]).map(|marker| marker.phase);
             bucket = hasher.replace(&bucket, MARKER, None)?;
         }
         Listing::Backup.add_entries(hasher, object, &bucket, &mut of_bucket)?;
         entries.extend(of_bucket.drain(..).map(|entry| (entry, moment)));
     }
-    Ok((entries, was_restoring))
+    // A flush that has committed has deleted them all.
+    entries.retain(|(entry, _)| phase != Some(Phase::Flushing) || !entry.is_users());
+    Ok((entries, matches!(phase, Some(Phase::Replacing | Phase::Loading | Phase::Aborting))))
 }
 
 fn parts_of(entries: &[(Entry, Moment)]) -> OldParts {

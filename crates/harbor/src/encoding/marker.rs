@@ -1,4 +1,4 @@
-//! What a cluster stores while a restore is unfinished.
+//! What a cluster stores while a restore or a [flush](crate::backup::flush) is unfinished.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Marker {
@@ -22,9 +22,17 @@ pub(crate) enum Phase {
     Loading = 2,
     /// It writes no more, and its orphans must be deleted.
     Aborting = 3,
+    /// Clients may still be served, and the flush may yet be given up.
+    ClosingToFlush = 4,
+    /// All of the user's keys count as deleted.
+    Flushing = 5,
 }
 
 impl Marker {
+    pub fn is_flush(&self) -> bool {
+        matches!(self.phase, Phase::ClosingToFlush | Phase::Flushing)
+    }
+
     /// `None` if no restore wrote these bytes.
     pub fn decode(bytes: &[u8]) -> Option<Marker> {
         let (backup, rest) = bytes.split_first_chunk()?;
@@ -36,6 +44,8 @@ impl Marker {
             [1] => Phase::Replacing,
             [2] | [] => Phase::Loading,
             [3] => Phase::Aborting,
+            [4] => Phase::ClosingToFlush,
+            [5] => Phase::Flushing,
             _ => return None,
         };
         Some(Marker {

@@ -23,7 +23,13 @@ pub struct Pulse {
 
 impl Pulse {
     pub(super) fn new(clock: Clock) -> Pulse {
-        Pulse { clock, beat_at: clock.now().0.into(), steady_from: 0.into(), absences: 0.into(), overdue_at: i64::MAX.into() }
+        Pulse {
+            clock,
+            beat_at: clock.now().0.into(),
+            steady_from: 0.into(),
+            absences: 0.into(),
+            overdue_at: i64::MAX.into(),
+        }
     }
 
     /// A paused machine's clock may show no gap. So this also takes the count of pauses that other nodes have revealed.
@@ -46,7 +52,9 @@ impl Pulse {
     /// Whether a pause has ended within the last half second, or the driver has yet to come out of one.
     pub fn has_just_stopped(&self) -> bool {
         let now = self.clock.now();
-        now > Time(self.beat_at.load(SeqCst)) + PAUSE || unix_millis() > self.overdue_at.load(SeqCst) || now < Time(self.steady_from.load(SeqCst))
+        now > Time(self.beat_at.load(SeqCst)) + PAUSE
+            || unix_millis() > self.overdue_at.load(SeqCst)
+            || now < Time(self.steady_from.load(SeqCst))
     }
 }
 

@@ -4,7 +4,7 @@ use super::args::is;
 use super::filter::{Filter, Glob, page, parse_cursor};
 use super::script;
 use crate::error::{Error, GONE, Outcome, REPLY_TOO_LARGE, SYNTAX};
-use crate::keyspace::{Keyspace, is_reserved, type_name};
+use crate::keyspace::{Keyspace, type_name};
 use crate::limits;
 use crate::resp::{Arg, Reply};
 use harbor::{Cancel, Failure, Harbor};
@@ -77,7 +77,11 @@ fn fold_all_keys<T: Clone>(
 
 pub fn flushall(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[1..]).then_some(()).ok_or(SYNTAX)?;
-    delete_all(harbor, asker, |key| !is_reserved(key))
+    let check = asker.check.clone();
+    match harbor.internal().flush(&asker.gone, move || check()) {
+        Err(harbor::Error::Cancelled) => Err(GONE.into()),
+        flushed => Ok(flushed.map(|()| Reply::OK)?),
+    }
 }
 
 pub fn flush_scripts(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {

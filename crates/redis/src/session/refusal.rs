@@ -52,7 +52,8 @@ impl Session {
             return false;
         }
         // A client whose connection breaks within a pipeline may send all of it again, also the part that has run.
-        let patience = if has_written && jobs_together > 1 { limits::HALF_RUN_PATIENCE } else { limits::PATIENCE };
+        let patience =
+            if has_written && jobs_together > 1 { limits::HALF_RUN_PATIENCE } else { limits::PATIENCE };
         out.has_paused(patience).await
     }
 }

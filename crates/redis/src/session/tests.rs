@@ -293,19 +293,21 @@ fn paused_at(nth: u64, harbor: &Harbor, closes_at: u64) -> Session {
 }
 
 #[test]
-fn a_flushall_whose_client_has_left_in_a_pause_deletes_no_further_page() {
+fn a_flushall_whose_client_has_left_in_a_pause_deletes_all_or_nothing() {
     let (harbor, _dir) = node();
     let mut witness = Session::new(&Service::new(&harbor));
     let fill =
         format!("MSET{}", String::from_iter((0..4 * limits::BATCH_SIZE).map(|key| format!(" {key} 1"))));
     say(&mut witness, &fill);
     let all = say(&mut witness, "DBSIZE");
-    // The pause comes ever later, until a page is gone.
-    let left = (1..100).find_map(|nth| {
-        say(&mut paused_at(nth, &harbor, nth), "FLUSHALL");
-        Some(say(&mut witness, "DBSIZE")).filter(|left| *left != all)
-    });
-    assert_ne!(left.unwrap(), ":0\r\n");
+    // The pause comes ever later, until the flush has committed before it.
+    let is_done = |nth| {
+        let reply = say(&mut paused_at(nth, &harbor, nth), "FLUSHALL");
+        let is_refused = reply.starts_with("-TRYAGAIN ");
+        assert_eq!(say(&mut witness, "DBSIZE"), if is_refused { &all } else { ":0\r\n" }, "after {reply}");
+        !is_refused
+    };
+    assert!((1..100).position(is_done).is_some_and(|refused| refused > 0));
 }
 
 #[test]

@@ -48,7 +48,8 @@ fn a_refusal_ends_the_connection_and_no_later_block_runs_on_it() {
         ("WATCH berth", "MULTI; SET copy 1; EXEC"),
     ];
     for (before, refused) in cases {
-        for behind in ["PING", "MULTI; INCR audit; EXEC", "WATCH crane", "UNWATCH", "MULTI; DISCARD", "RESET"] {
+        for behind in ["PING", "MULTI; INCR audit; EXEC", "WATCH crane", "UNWATCH", "MULTI; DISCARD", "RESET"]
+        {
             let (mut session, refuses) = fickle_session(&cluster);
             say(&mut session, before);
             refuses.store(true, SeqCst);

@@ -1,4 +1,4 @@
-//! Where one client can still do more to others than it should. Each test is expected to fail.
+//! Where one client could do more to others than it should.
 
 use crate::client::encode;
 use crate::cluster::Cluster;
@@ -22,14 +22,15 @@ fn no_reader_sees_half_of_a_flushall() {
         left = reader.ask(&some).matches("\"full\"").count();
     }
     admin.reply();
-    expect_failure(1201, "were left", || assert_eq!(left, 0, "{left} of 50 were left"));
+    assert_eq!(left, 0, "{left} of 50 were left");
 }
 
 #[test]
 fn a_script_of_slow_instructions_is_stopped_soon_after_its_second() {
     let cluster = Cluster::start(1);
     // Lua compares such a string piece by piece, from one zero to the next.
-    let script = r#"EVAL_RO "local z = string.rep(string.rep(string.char(0), 4096), 4096) repeat until COMPARE" 0"#;
+    let script =
+        r#"EVAL_RO "local z = string.rep(string.rep(string.char(0), 4096), 4096) repeat until COMPARE" 0"#;
     let script = script.replace("COMPARE", &["z < z"; 200].join(" or "));
     let longest = Arc::<AtomicU64>::default();
     let noted = longest.clone();

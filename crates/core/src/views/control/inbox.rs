@@ -2,8 +2,8 @@
 
 use super::Control;
 use crate::types::messages::{
-    Ack, ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog, RaftMessage,
-    VoterId,
+    Ack, ColdMessage, Complaint, Condition, ControlMessage, IndirectHeartbeat, RaftKind, RaftLog,
+    RaftMessage, VoterId,
 };
 use crate::types::{Incarnation, NodeId, Time};
 use crate::views::consensus::RaftStore;

@@ -53,7 +53,9 @@ impl Hook {
     /// Its state must be alive.
     unsafe fn call_after(self, instructions: u16) {
         // SAFETY: the caller's promise. Only the count changes, and any count is sound.
-        unsafe { ffi::lua_sethook(self.0, ffi::lua_gethook(self.0), ffi::LUA_MASKCOUNT, instructions.into()) };
+        unsafe {
+            ffi::lua_sethook(self.0, ffi::lua_gethook(self.0), ffi::LUA_MASKCOUNT, instructions.into())
+        };
     }
 }
 

@@ -1,0 +1,166 @@
+//! Deletes all of the user's keys at what every client takes for one moment.
+//!
+//! That is far too much for one transaction, so a flush [shuts clients out](crate::api::restore_check) as a restore does.
+//! But they wait, and are not refused, since a flush ends by itself.
+//!
+//! Invariant: no key is deleted before the marker says [`Phase::Flushing`], and then it stays until all are gone. So that
+//! write is the commit point. If the flush's own node fails, the root [settles](settle) it. `journal/flushing.md` has the reasons.
+
+use super::attempt::announce;
+use crate::Cancel;
+use crate::api::restore_check::{MARKER, read_any_marker, read_marker};
+use crate::api::scan::Listing;
+use crate::api::{Harbor, in_batches};
+use crate::body::Tx;
+use crate::encoding::envelope::Kind;
+use crate::encoding::keys::{Key, unless_spoiled};
+use crate::encoding::marker::{Marker, Phase};
+use crate::error::{Error, Result};
+use crate::tree::{garbage, id_of};
+use harbor_core::client::{Failure, Mode};
+
+const PAGE: usize = 4000;
+
+/// `is_wanted` is asked last before the commit point, and `cancel` counts until then.
+pub(crate) fn flush(
+    harbor: &Harbor,
+    cancel: &Cancel,
+    is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static,
+) -> Result<()> {
+    // A marker alone deletes nothing.
+    let certainly = |error: Error| if error.is_unknown() { Failure::Unavailable.into() } else { error };
+    let closing = close(harbor, cancel).map_err(certainly)?;
+    let committed = announce(harbor).and_then(|()| commit(harbor, closing, cancel, is_wanted));
+    let flushing = committed.inspect_err(|_| {
+        Marker::transaction(harbor, Mode::Write).submit(move |tx| remove(tx, closing), |_, _| {})
+    })?;
+    // From now on nobody can see a key, whoever deletes it.
+    _ = finish(harbor, flushing);
+    Ok(())
+}
+
+/// Ends a flush whose own node may have failed. It does no harm if that is still at work.
+pub(crate) fn settle(harbor: &Harbor, marker: Marker) -> Result<()> {
+    if marker.phase == Phase::Flushing {
+        return finish(harbor, marker);
+    }
+    let transaction = Marker::transaction(harbor, Mode::Write).timeout(harbor.runtime().timing.give_up_after);
+    transaction.run(move |tx| match read_any_marker(tx)? == Some(marker) && tx.may_wait() {
+        true => tx.retry(),
+        false => remove(tx, marker),
+    })
+}
+
+fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
+    Marker::transaction(harbor, Mode::Write).withdraw_with(cancel).run(|tx| match read_marker(tx)? {
+        Some(_) => Err(Error::Restoring),
+        None => Marker { backup: 0, salt: tx.random(), phase: Phase::ClosingToFlush, time: 0 }.write(tx),
+    })
+}
+
+/// Once this has committed, the views before the announcement are over.
+fn commit(
+    harbor: &Harbor,
+    closing: Marker,
+    cancel: &Cancel,
+    is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static,
+) -> Result<Marker> {
+    Marker::transaction(harbor, Mode::Write).withdraw_with(cancel).run(move |tx| {
+        if read_any_marker(tx)? != Some(closing) {
+            return Err(Failure::Unavailable.into());
+        }
+        let flushing = Marker { phase: Phase::Flushing, ..closing }.write(tx)?;
+        is_wanted().map(|()| flushing)
+    })
+}
+
+fn remove(tx: &mut Tx, marker: Marker) -> Result<()> {
+    if read_any_marker(tx)? == Some(marker) { tx.write(MARKER, None) } else { Ok(()) }
+}
+
+/// Each step checks the marker, so that one who is late deletes nothing that was written since.
+fn finish(harbor: &Harbor, flushing: Marker) -> Result<()> {
+    let mut next = Some(0);
+    while let Some(cursor) = next {
+        let page = harbor.live_page(cursor, PAGE, Listing::Everything)?;
+        let keys =
+            page.entries.into_iter().filter(|it| it.is_users() && it.envelope.kind != Kind::Placeholder);
+        in_batches(&Vec::from_iter(keys.map(|entry| entry.key)), |batch| {
+            Marker::transaction(harbor, Mode::Read).writes(&batch).run(move |tx| {
+                if read_any_marker(tx)? != Some(flushing) {
+                    return Err(Error::RestoreEnded);
+                }
+                batch.iter().map(|key| delete(tx, Key::plain(key))).collect()
+            })
+        })?;
+        next = page.cursor;
+    }
+    Marker::transaction(harbor, Mode::Write).run(move |tx| remove(tx, flushing))
+}
+
+fn delete(tx: &mut Tx, key: Key) -> Result<()> {
+    let stored = unless_spoiled(tx.read(key, Mode::Write))?;
+    if let Some(id) = stored.and_then(|(envelope, value)| id_of(envelope.kind, &value)) {
+        garbage::add_collection(tx, id)?;
+    }
+    tx.write(key, None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_keys() -> (Harbor, tempfile::TempDir) {
+        let dir = tempfile::tempdir().unwrap();
+        let harbor = Harbor::open(dir.path()).unwrap();
+        harbor.atomically(|tx| tx.set_raw("north", "Aurora").and(tx.set_raw("south", "Borealis"))).unwrap();
+        (harbor, dir)
+    }
+
+    fn half_done(harbor: &Harbor) -> Marker {
+        let closing = close(harbor, &Cancel::new()).unwrap();
+        announce(harbor).unwrap();
+        let flushing = commit(harbor, closing, &Cancel::new(), || Ok(())).unwrap();
+        Marker::transaction(harbor, Mode::Read).run(|tx| delete(tx, Key::plain(&"north"))).unwrap();
+        flushing
+    }
+
+    #[test]
+    fn a_flush_that_has_committed_is_finished_after_a_crash() {
+        let (harbor, dir) = with_keys();
+        half_done(&harbor);
+        harbor.halt();
+        drop(harbor);
+        let harbor = Harbor::open(dir.path()).unwrap();
+        assert_eq!(harbor.atomically(|tx| tx.get_raw("south")).unwrap(), None);
+    }
+
+    #[test]
+    fn transactions_and_listings_wait_for_a_flush_that_was_left_and_its_late_steps_delete_nothing() {
+        let (harbor, _dir) = with_keys();
+        let flushing = half_done(&harbor);
+        let reader = harbor.transaction().reads(["south"]).run_async(|tx| tx.get_raw("south"));
+        assert_eq!(harbor.scan(0, 100).unwrap().entries, []);
+        assert_eq!(reader.wait().unwrap(), None);
+        harbor.atomically(|tx| tx.set_raw("south", "new")).unwrap();
+        assert!(finish(&harbor, flushing).is_err());
+        assert_eq!(harbor.count_keys().unwrap(), 1);
+    }
+
+    #[test]
+    fn a_flush_that_was_left_before_its_commit_is_an_outage_and_then_never_happens() {
+        let (harbor, _dir) = with_keys();
+        let closing = close(&harbor, &Cancel::new()).unwrap();
+        announce(&harbor).unwrap();
+        let (began, reader) =
+            (std::time::Instant::now(), harbor.transaction().run_async(|tx| tx.get_raw("south")));
+        while !harbor.node().restore_check.holds_any() {
+            assert!(began.elapsed().as_secs() < 60);
+            std::thread::yield_now();
+        }
+        assert!(!harbor.internal().is_in_touch());
+        assert!(reader.wait().unwrap().is_some());
+        assert!(commit(&harbor, closing, &Cancel::new(), || Ok(())).is_err());
+        assert_eq!(harbor.count_keys().unwrap(), 2);
+    }
+}
