@@ -1,6 +1,6 @@
 # An atomic `FLUSHALL`
 
-**Decision.** A flush uses the marker of a restore, and clients wait while it is there (`crates/harbor/src/backup/flush.rs`).
+**Decision.** A flush uses the marker of a restore, and clients wait while it is there (`crates/harbor/src/api/flush.rs`).
 
 ## The problem
 A transaction has 10,000 keys at most, so [readers saw half of a flush](bugs/1201-flushall-is-not-atomic.md), and a failure left it so.

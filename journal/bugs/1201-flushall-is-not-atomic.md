@@ -12,6 +12,6 @@
 
 **Elsewhere.** `FLUSHDB` is the same command. A salvage leaves out the keys of a flush that was decided. `SCRIPT FLUSH` still goes by pages: it deletes no data, and a client must always be ready for `NOSCRIPT`.
 
-**Test.** `no_reader_sees_half_of_a_flushall` in `crates/redis/tests/redis/weak_spots.rs`, and those of `crates/harbor/src/backup/flush.rs`.
+**Test.** `no_reader_sees_half_of_a_flushall` in `crates/redis/tests/redis/weak_spots.rs`, and those of `crates/harbor/src/api/flush.rs`.
 
 **Cost.** Each flush is a change of view, and all clients wait while it deletes.

@@ -490,7 +490,7 @@ At e4d223f it was busy during the first two.
 | [875](875-slow-name-stops-guests.md) | One slow name makes guests fail beside a working cluster | fixed |
 | [876](876-dead-first-address.md) | A name whose first address is dead stops the operator's commands | fixed |
 | [877](877-signals-keep-connect-waiting.md) | `connect` hangs in a program that has an interval timer | fixed |
-| [878](878-watch-loop-loses-in-a-full-cluster.md) | In a full cluster a `WATCH` loop loses for ever | open |
+| [878](878-watch-loop-loses-in-a-full-cluster.md) | In a full cluster a `WATCH` loop loses for ever | fixed |
 | [879](879-forked-child-freezes-on-a-map.md) | A forked child freezes on a `Map` that it inherited | fixed |
 | [880](880-forked-child-closes-the-wrong-files.md) | A forked child closes the wrong descriptors | fixed |
 | [881](881-leader-without-a-port-blocks-replace.md) | Under a leader with no HTTP port, a dead member can be neither replaced nor removed | fixed |
@@ -552,7 +552,7 @@ At e4d223f it was busy during the first two.
 | [1057](1057-python-bodies-take-longer.md) | Large Python bodies take longer, and may pass their time limit | open |
 | [1060](1060-refused-block-loses-its-guard.md) | What is sent behind a refused `EXEC` takes its guard away | fixed |
 | [1061](1061-stalled-leader-hides-a-pause.md) | A leader's stalls hide a follower's pause from it | fixed |
-| [1062](1062-gate-waits-for-one-shard.md) | While one shard is rebuilt, a quiet node's Redis writes to all others wait | open |
+| [1062](1062-gate-waits-for-one-shard.md) | While one shard is rebuilt, a quiet node's Redis writes to all others wait | fixed |
 | [1070](1070-listing-keeps-keys-that-expired-together.md) | A listing shows most of the keys that expired together | fixed |
 | [1071](1071-reading-script-stops-a-caches-writers.md) | One reading script on a cache stops the writers of its keys | fixed |
 | [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |
@@ -567,7 +567,7 @@ At e4d223f it was busy during the first two.
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |
 | [1150](1150-copy-written-over-a-running-node.md) | A lone node may still serve an older copy that was put under it | fixed |
 | [1200](1200-change-of-members-spends-the-spare-disk.md) | During a change of members, an even cluster has no disk to spare | open |
-| [1201](1201-flushall-is-not-atomic.md) | `FLUSHALL` is not atomic | open |
+| [1201](1201-flushall-is-not-atomic.md) | `FLUSHALL` is not atomic | fixed |
 | [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | fixed |
 | [1203](1203-idle-nodes-serve-though-large-writes-stall.md) | Idle nodes say that they serve though no large write can commit | open |
 | [1204](1204-idle-cluster-is-in-doubt.md) | `status` is in doubt of an idle cluster that can commit | open |
@@ -575,13 +575,13 @@ At e4d223f it was busy during the first two.
 | [1206](1206-one-user-takes-all-seats.md) | One user's guests can take all of a hub's seats, snapshots and connections | fixed |
 | [1207](1207-guest-leaves-gigabytes-of-lists.md) | A hostile guest can leave 5 GB of logged lists | fixed |
 | [1208](1208-removed-node-keeps-its-rights.md) | A removed node's file and key still operate the cluster | open |
-| [1209](1209-script-overruns-its-second.md) | A script can overrun its time limit | open |
+| [1209](1209-script-overruns-its-second.md) | A script can overrun its time limit | fixed |
 | [1210](1210-flood-pushes-out-a-slow-caller.md) | A flood of connections pushes out a caller that has not yet logged in | fixed |
 | [1211](1211-passwords-in-the-clear.md) | A node takes passwords in the clear on an open address | fixed |
 | [1212](1212-weak-address-randomization.md) | The program's addresses are less random than usual | fixed |
 | [1213](1213-indirect-heartbeats-are-unsigned.md) | Indirect heartbeats and requests for copies are not signed | open |
 | [1214](1214-certificate-works-before-its-date.md) | A certificate works before its first day | fixed |
-| [1215](1215-read-only-watcher-delays-writers.md) | A read-only Redis user can make writers wait | open |
+| [1215](1215-read-only-watcher-delays-writers.md) | A read-only Redis user can make writers wait | limit |
 | [1216](1216-recursive-enum-overflows-a-small-stack.md) | A recursive untagged enum can still end the process | open |
 | [1217](1217-procedure-ends-its-hub.md) | A procedure that ends its process takes a hub with it | open |
 | [1218](1218-stalls-that-were-never-traced.md) | Stalls and deaths that were never traced | open |
@@ -608,10 +608,10 @@ At e4d223f it was busy during the first two.
 | [1309](1309-aborted-restore-leaves-tokens-without-writes.md) | An aborted restore leaves tokens without their writes | fixed |
 | [1310](1310-two-salvages-replace-each-other.md) | Of two salvages to one name, the later replaces the earlier | fixed |
 | [1311](1311-suspended-backup-does-not-start-over.md) | A backup that is suspended for a minute fails, and does not start over | fixed |
-| [1312](1312-request-at-an-outages-start-counts-twice.md) | A Redis request at the start of an outage can count twice | open |
-| [1313](1313-rest-of-a-slow-pipeline-runs.md) | The rest of a refused pipeline runs if it comes slowly | open |
-| [1314](1314-refusal-fails-the-next-users-block.md) | A refusal can still fail the block of a pooled connection's next user | open |
-| [1315](1315-lone-node-misses-a-pause.md) | A lone node does not notice a pause in which its clock stood still | open |
+| [1312](1312-request-at-an-outages-start-counts-twice.md) | A Redis request at the start of an outage can count twice | fixed |
+| [1313](1313-rest-of-a-slow-pipeline-runs.md) | The rest of a refused pipeline runs if it comes slowly | fixed |
+| [1314](1314-refusal-fails-the-next-users-block.md) | A refusal can still fail the block of a pooled connection's next user | fixed |
+| [1315](1315-lone-node-misses-a-pause.md) | A lone node does not notice a pause in which its clock stood still | fixed |
 | [1316](1316-outage-drops-a-client-that-only-sends.md) | An outage drops the requests of a client that has just sent them and closed | open |
 | [1317](1317-time-to-live-on-a-snapshot-is-short.md) | After a pause, a reader can be told too short a time to live | fixed |
 | [1318](1318-flushall-goes-on-after-a-pause.md) | After a pause, an abandoned `FLUSHALL` deletes a further page | fixed |
@@ -619,3 +619,4 @@ At e4d223f it was busy during the first two.
 | [1320](1320-too-large-weighs-later-objects.md) | `TooLarge` may rest on objects that came after the run's time | fixed |
 | [1520](1520-listing-starves-beside-very-slow-bodies.md) | A listing can starve beside bodies of over four seconds | open |
 | [1500](1500-lenders-have-no-marks-of-their-own.md) | Members whose hub writes for them have no marks of their own | open |
+| [1530](1530-turn-on-cached-keys-ends-early.md) | A `WATCH` turn on cached keys ends in half its time | fixed |

@@ -226,7 +226,7 @@ impl Internal<'_> {
         cancel: &crate::Cancel,
         is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
-        crate::backup::flush::flush(self.0, cancel, is_wanted)
+        crate::api::flush::flush(self.0, cancel, is_wanted)
     }
 
     /// Like [`Harbor::scan`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.

@@ -4,11 +4,11 @@
 //! It keeps no state, so nothing is lost with it, and two at once do no harm. No answer depends on it.
 //! The same look finds a [flush] that has been left unfinished.
 
+use super::flush;
 use super::handle::Harbor;
 use super::local_node::LocalNode;
 use super::restore_check::{MARKER, read_any_marker};
 use super::transaction::Transaction;
-use crate::backup::flush;
 use crate::body::Tx;
 use crate::error::Error;
 use crate::runtime::Input;
@@ -22,7 +22,13 @@ const PAUSE: Duration = Duration::from_secs(5);
 /// Under a memory limit, the sweeper and the collector look so often whether they are needed. That takes no message.
 pub(super) const MEMORY_LOOK: Duration = Duration::from_millis(50);
 
-pub(super) fn schedule(node: &Arc<LocalNode>) {
+impl Harbor {
+    pub(super) fn start_collector(&self) {
+        schedule(self.node());
+    }
+}
+
+fn schedule(node: &Arc<LocalNode>) {
     rest(node, PAUSE);
 }
 

@@ -87,8 +87,8 @@ impl Harbor {
             runtime::start(config, settings, Footing::Member(Arc::new(directory)))?,
             Harbor::begin_in_lull,
         ));
-        super::collector::schedule(&node);
         let harbor = Harbor::owning(node);
+        harbor.start_collector();
         harbor.start_sweeper();
         Ok(harbor)
     }

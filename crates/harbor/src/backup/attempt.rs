@@ -15,6 +15,7 @@ use crate::api::own_keys::{OWN_KEYS, RESTORED, TAKEN};
 use crate::api::receipts::{Restoring, holds_receipts, withhold};
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::scan::Listing;
+use crate::api::shutting_out::announce;
 use crate::api::stamp::Stamp;
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
@@ -26,11 +27,6 @@ use crate::tree::{garbage, id_of};
 use harbor_core::client::{Failure, Mode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
-
-/// How long the cluster gets to begin the view that announces a restore.
-const ANNOUNCING_LIMIT: Duration = Duration::from_secs(60);
-const ANNOUNCING_PAUSE: Duration = Duration::from_millis(10);
 
 /// Its number is its marker's salt.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -256,27 +252,6 @@ impl Attempt {
             false => transaction.run(finish),
         }
     }
-}
-
-/// For after the marker is written. Returns in a view in which no node or guest serves before it has looked for the marker.
-pub(super) fn announce(harbor: &Harbor) -> Result<()> {
-    let (runtime, start) = (harbor.runtime(), Instant::now());
-    let first = runtime.view().ok_or(Failure::Unavailable)?;
-    while start.elapsed() < ANNOUNCING_LIMIT {
-        let has_come = runtime.with_driver(|driver, _| {
-            let has_come =
-                driver.node.view().is_some_and(|it| it.id > first.id && it.reason.may_be_restore());
-            if !has_come {
-                driver.node_mut().as_member_mut().expect("it has a view").announce_restore();
-            }
-            has_come
-        });
-        if has_come.ok_or(Failure::Unavailable)? {
-            return Ok(());
-        }
-        std::thread::sleep(ANNOUNCING_PAUSE);
-    }
-    Err(Failure::Unavailable.into())
 }
 
 /// Only the backup counts. How much of the present data it would replace is not known until it has.

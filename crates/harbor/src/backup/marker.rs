@@ -1,8 +1,8 @@
 //! The marker of an unfinished restore, as the restore itself changes it.
 
+use crate::api::Harbor;
 use crate::api::own_keys::RESTORED;
 use crate::api::restore_check::{MARKER, read_marker};
-use crate::api::{Harbor, Transaction};
 use crate::body::Tx;
 use crate::encoding::envelope::Envelope;
 use crate::encoding::marker::{Marker, Phase};
@@ -11,21 +11,10 @@ use crate::tree::garbage;
 use harbor_core::client::Mode;
 
 impl Marker {
-    /// One of the restore's own transactions, which skip the check for the marker and the memory limit.
-    pub fn transaction(harbor: &Harbor, mode: Mode) -> Transaction<'_> {
-        let mut transaction = harbor.transaction().exempt();
-        transaction.declare(MARKER, mode);
-        transaction
-    }
-
     /// Fails unless this attempt is loading.
     pub fn loading(tx: &mut Tx, salt: u64) -> Result<Marker> {
         let is_ours = |marker: &Marker| marker.salt == salt && marker.phase == Phase::Loading;
         read_marker(tx)?.filter(is_ours).ok_or(Error::RestoreEnded)
-    }
-
-    pub fn write(self, tx: &mut Tx) -> Result<Marker> {
-        tx.write(MARKER, Some((Envelope::default(), &self.encode()))).map(|()| self)
     }
 
     /// Whoever ends the loading hands the backup's own garbage to the collector.

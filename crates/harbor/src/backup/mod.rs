@@ -21,7 +21,6 @@
 pub(crate) mod attempt;
 mod draft;
 mod file;
-pub(crate) mod flush;
 mod format;
 mod marker;
 pub(crate) mod order;

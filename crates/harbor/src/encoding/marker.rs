@@ -1,4 +1,4 @@
-//! What a cluster stores while a restore or a [flush](crate::backup::flush) is unfinished.
+//! What a cluster stores while a restore or a [flush](crate::api::flush) is unfinished.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Marker {

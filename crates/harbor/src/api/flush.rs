@@ -6,11 +6,12 @@
 //! Invariant: no key is deleted before the marker says [`Phase::Flushing`], and then it stays until all are gone. So that
 //! write is the commit point. If the flush's own node fails, the root [settles](settle) it. `journal/flushing.md` has the reasons.
 
-use super::attempt::announce;
+use super::batches::in_batches;
+use super::handle::Harbor;
+use super::restore_check::{MARKER, read_any_marker, read_marker};
+use super::scan::Listing;
+use super::shutting_out::announce;
 use crate::Cancel;
-use crate::api::restore_check::{MARKER, read_any_marker, read_marker};
-use crate::api::scan::Listing;
-use crate::api::{Harbor, in_batches};
 use crate::body::Tx;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::{Key, unless_spoiled};
