@@ -620,3 +620,6 @@ At e4d223f it was busy during the first two.
 | [1520](1520-listing-starves-beside-very-slow-bodies.md) | A listing can starve beside bodies of over four seconds | open |
 | [1500](1500-lenders-have-no-marks-of-their-own.md) | Members whose hub writes for them have no marks of their own | open |
 | [1530](1530-turn-on-cached-keys-ends-early.md) | A `WATCH` turn on cached keys ends in half its time | fixed |
+| [1420](1420-rewrite-skips-a-late-report.md) | A removal that lacks room goes on if the short member reports late | open |
+| [1421](1421-catching-up-fills-other-disks.md) | One node's catching up fills the disks of sound nodes | open |
+| [1422](1422-waiting-node-marks-its-directory.md) | A waiting node shuts the old release out, merely to delete a spare segment | fixed |

@@ -98,6 +98,8 @@ fn a_minority_may_lose_its_disks_in_the_first_start() {
 fn a_node_that_meets_no_other_changes_nothing() {
     let (cluster, _) = Cluster::old("28-seven");
     let disk = cluster.dir().join("node-0");
+    // A free segment that is too large to be used again.
+    fs::write(disk.join("segment-20"), vec![0; 6 << 20]).unwrap();
     let before = files_in(&disk);
     cluster.run("cluster start --node 0");
     eventually(|| expect(cluster.log(0).contains("started"), || cluster.log(0)));

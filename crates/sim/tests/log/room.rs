@@ -156,3 +156,28 @@ fn bug_1031_a_home_on_an_empty_disk_does_not_fill_the_others() {
     power_cycle(&mut story);
     ends_with_three_sound_members(&mut story);
 }
+
+#[test]
+fn a_rewrite_fills_no_disk_of_a_member_that_reports_late() {
+    expect_failure(1420, "has filled", || {
+        for late in STAYERS {
+            let (mut story, _) = shrinking(3, [2 * COPY; 3]);
+            leave_free(&mut story, late, COPY / 2);
+            story.pause(late);
+            story.run_for(ms(20));
+            story.resume(late);
+            expect_no_disk_to_fill(&mut story, ms(120_000));
+        }
+    });
+}
+
+#[test]
+fn one_nodes_catching_up_fills_no_other_disk() {
+    let mut story = filled(Setup::new(3));
+    let (_, others) = hub_and_others(&story);
+    leave_free(&mut story, others[0], COPY / 2);
+    story.kill(others[1]);
+    story.wipe(others[1]);
+    story.start(others[1]);
+    expect_failure(1421, "has filled", || expect_no_disk_to_fill(&mut story, ms(60_000)));
+}

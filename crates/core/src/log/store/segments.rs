@@ -12,6 +12,8 @@ use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Segments {
+    /// No file is removed meanwhile.
+    pub are_kept: bool,
     files: BTreeMap<u32, Segment>,
     /// Where the next record goes.
     end: Option<(u32, u64)>,
@@ -165,6 +167,9 @@ impl Segments {
     /// Call it when segments may have become free. Oversized ones go at once, and a surplus by
     /// [`Segments::tick`].
     pub fn shed(&mut self, cx: &mut Context) {
+        if self.are_kept {
+            return;
+        }
         for segment in self.free() {
             let file = self.file(segment);
             if file.len > 2 * cx.settings.limits.segment_bytes || file.is_given_up {
