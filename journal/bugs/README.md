@@ -623,3 +623,10 @@ At e4d223f it was busy during the first two.
 | [1420](1420-rewrite-skips-a-late-report.md) | A removal that lacks room goes on if the short member reports late | open |
 | [1421](1421-catching-up-fills-other-disks.md) | One node's catching up fills the disks of sound nodes | open |
 | [1422](1422-waiting-node-marks-its-directory.md) | A waiting node shuts the old release out, merely to delete a spare segment | fixed |
+| [1400](1400-timeout-comes-late.md) | A waiter's timeout comes late by as long as its run took | fixed |
+| [1410](1410-spoiled-receipts-refuse-new-tokens.md) | One forged byte in a list of receipts fails new tokens for good | fixed |
+| [1411](1411-invisible-keys-keep-the-cluster-full.md) | A guest's invisible keys keep the cluster full for good | open |
+| [1412](1412-forged-stamp-ends-later-tokens.md) | A forged stamp makes other clients' later tokens apply twice | fixed |
+| [1413](1413-follow-repeats-an-equal-value.md) | `follow` gives an equal value again | open |
+| [1414](1414-guest-plants-a-script.md) | `EVALSHA` runs text that a guest has planted | open |
+| [1423](1423-add-waits-beyond-the-bound.md) | `cluster add` waits for minutes if the bound on growth falls meanwhile | fixed |

@@ -107,7 +107,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Gives an order to add until it is `done`. It fails if a member that has yet to store it stays down.
+    /// Gives an order to add until it is `done`. It fails if a member that has yet to store it stays down, or if
+    /// the bound on growth has come to forbid it.
     fn repeat_while_all_are_up(
         &self,
         command: &Command,
@@ -119,21 +120,28 @@ impl Cluster {
             let stays = |id: &NodeId| Some(*id) != how.replaces && !views.membership.leaving.contains(id);
             let unaware = views.growth.unaware.iter().copied().filter(stays);
             let down = Vec::from_iter(unaware.filter(|&id| is_member(status, id) && is_down(status, id)));
-            Some(down).filter(|down| !down.is_empty())
+            (!down.is_empty()).then(|| format!("every member must store the order, and not all are up. Bring back or remove {}, and then run the \
+                     command again", words::nodes(down)))
+        };
+        let forbidden = |poll: &ClusterPoll, status: &ClusterStatus| {
+            let views =
+                poll.leaders_views().filter(|_| !how.old_copies_destroyed && how.replaces.is_none())?;
+            let joining = Vec::from_iter(views.membership.joining.iter().copied());
+            let refusal =
+                refusal_to_grow(views, &member_ids(status), &joining).filter(|_| !joining.is_empty())?;
+            Some(format!("{refusal}. Then run the command again, with --old-copies-destroyed"))
+        };
+        let obstacle = |poll: &ClusterPoll, status: &ClusterStatus| {
+            awaited(poll, status).or_else(|| forbidden(poll, status))
         };
         let since = Cell::new(None::<Instant>);
         let poll = self.repeat_until(command, |poll, status| {
-            since.set(awaited(poll, status).map(|_| since.get().unwrap_or_else(Instant::now)));
+            since.set(obstacle(poll, status).map(|_| since.get().unwrap_or_else(Instant::now)));
             done(poll, status) || since.get().is_some_and(|since| since.elapsed() >= PATIENCE)
         })?;
         let status = poll.status(self.config());
-        match awaited(&poll, &status).filter(|_| !done(&poll, &status)) {
-            Some(down) => bail!(
-                "not added yet: every member must store the order, and not all are up. Bring back or remove {}, and then \
-                 run the command again.\n{}",
-                words::nodes(down),
-                status.diagnosis
-            ),
+        match obstacle(&poll, &status).filter(|_| !done(&poll, &status)) {
+            Some(obstacle) => bail!("not added yet: {obstacle}.\n{}", status.diagnosis),
             None => Ok(poll),
         }
     }

@@ -1,5 +1,6 @@
 //! The keys that belong to the cluster itself, and what that leaves for guests to write.
 
+use super::receipts::spoiled_list;
 use super::restore_check::{LAST_ORDER, MARKER};
 use crate::config::Secret;
 use crate::encoding::keys::{Hasher, Key};
@@ -17,5 +18,7 @@ pub(crate) const OWN_KEYS: [Key; 5] = [MARKER, RESTORED, TAKEN, LAST_ORDER, TALL
 pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {
     let hasher = Hasher::new(secret);
     let own = OWN_KEYS.map(|key| hasher.id(key));
-    WriteCheck::new(move |object, bucket| !own.contains(&object) && hasher.is_sound(object, bucket))
+    WriteCheck::new(move |object, bucket| {
+        !own.contains(&object) && hasher.is_sound(object, bucket) && spoiled_list(bucket).is_none()
+    })
 }

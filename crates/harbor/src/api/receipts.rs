@@ -16,7 +16,7 @@ use super::stamp::{Stamp, Stamper};
 use crate::body::Tx;
 use crate::encoding::age::Age;
 use crate::encoding::envelope::{Envelope, Kind};
-use crate::encoding::keys::{Key, REDIS_RECEIPTS};
+use crate::encoding::keys::{self, Key, REDIS_RECEIPTS};
 use crate::error::{Error, Result};
 use harbor_core::client::{Failure, Mode};
 use ring::digest::SHA256_OUTPUT_LEN;
@@ -186,6 +186,17 @@ pub(super) fn write_spilling(tx: &mut Tx, key: Key, envelope: Envelope, value: &
         }
         (outcome, _) => outcome,
     }
+}
+
+/// A list that cannot be read would fail every token that falls into it.
+pub(super) fn is_spoiled_list(key: Key, value: &[u8]) -> bool {
+    ReceiptList::at(key).is_some_and(|list| list.decode(value).is_err())
+}
+
+pub(super) fn spoiled_list(bucket: &[u8]) -> Option<Key<'_>> {
+    keys::entries(bucket)
+        .flatten()
+        .find_map(|(key, _, place)| is_spoiled_list(key, &bucket[place]).then_some(key))
 }
 
 pub(crate) fn holds_receipts(key: Key) -> bool {

@@ -4,6 +4,7 @@ use super::ageing::undated;
 use super::batches::in_batches;
 use super::handle::Harbor;
 use super::own_keys::OWN_KEYS;
+use super::receipts::is_spoiled_list;
 use super::restore_check::MARKER;
 use crate::body::appraisal::is_listed;
 use crate::body::nesting;
@@ -90,7 +91,7 @@ impl Listing {
             {
                 return Err(Error::Restoring);
             }
-            if self.shows(key, envelope) {
+            if self.shows(key, envelope) && !is_spoiled_list(key, &bucket[place.clone()]) {
                 let (envelope, value) = match self {
                     Listing::Backup => undated(key, Envelope { mark: None, ..envelope }, &bucket[place]),
                     _ => (envelope, bucket[place].into()),

@@ -319,9 +319,8 @@ impl<'a> Transaction<'a> {
                     }
                     tx.most_keys = most_objects + late;
                     tx.body_type = std::any::Any::type_id(&body);
-                    let left = waits_until.map(|until| until.saturating_duration_since(Instant::now()));
                     tx.restore_alert = if reads_marker || late > 0 { None } else { alert.clone() };
-                    let result = tx.with_patience(left, hidden + late, &body);
+                    let result = tx.with_patience(waits_until, hidden + late, &body);
                     tx.restore_alert = None;
                     tx.check_keys(tx.most_keys)?;
                     if is_alerted() {

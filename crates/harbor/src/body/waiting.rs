@@ -2,7 +2,7 @@
 
 use super::tx::{Patience, Tx};
 use crate::error::{Error, Result, catching};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 impl Tx {
     /// Gives this run up, and waits until something that it has read is different. The body then runs again.
@@ -76,15 +76,19 @@ impl Tx {
         !self.patience.is_over
     }
 
-    /// Runs a whole body, which may wait for so much longer. `own` of the objects that it has read are the library's.
+    /// Runs a whole body, which may wait until then. `own` of the objects that it has read are the library's.
     pub(crate) fn with_patience<T>(
         &mut self,
-        left: Option<Duration>,
+        until: Option<Instant>,
         own: usize,
         body: impl FnOnce(&mut Tx) -> Result<T>,
     ) -> Result<T> {
-        self.patience = Patience { is_over: left == Some(Duration::ZERO), at_most: left };
-        match catching(|| body(self)) {
+        let left = || until.map(|until| until.saturating_duration_since(Instant::now()));
+        self.patience = Patience { is_over: left() == Some(Duration::ZERO), at_most: None };
+        let result = catching(|| body(self));
+        // Only now, since the wait is counted from the run's end.
+        left().inspect(|&left| self.wake_after(left));
+        match result {
             Err(Error::Retry) if self.patience.is_over => Err(Error::TimedOut),
             Err(Error::Retry) if self.patience.at_most.is_none() && !self.has_read_more_than(own) => {
                 Err(Error::abort("the body retried before it had read anything, so nothing could wake it"))

@@ -35,6 +35,47 @@ fn a_password_is_not_taken_in_the_clear_on_an_open_address() {
 }
 
 #[test]
+fn a_timeout_counts_the_time_that_the_run_took() {
+    const WAIT: Duration = Duration::from_secs(10);
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = describe(1, &dir);
+    config.settings.body_limit_ms = Some(60_000.0);
+    Harbor::found(&config, NodeId(0)).unwrap();
+    let harbor = Harbor::start(config, NodeId(0)).unwrap();
+    harbor.wait_until_serving(TIMEOUT).unwrap();
+    let began = Instant::now();
+    let outcome = harbor.transaction().writes(["berth"]).timeout(WAIT).run(move |tx| {
+        tx.get_raw("berth")?;
+        std::thread::sleep(WAIT.saturating_sub(began.elapsed()));
+        tx.retry::<()>()
+    });
+    assert!(matches!(outcome, Err(harbor::Error::TimedOut)), "{outcome:?}");
+    assert!(began.elapsed() < WAIT * 19 / 10, "it waited twice");
+}
+
+#[test]
+fn a_follower_is_not_given_the_same_number_in_another_form() {
+    let dir = tempfile::tempdir().unwrap();
+    let (harbor, tide) = (Harbor::open(dir.path()).unwrap(), || harbor::Object::<u32>::new("tide"));
+    harbor.atomically(move |tx| tx.set(&tide(), &5)).unwrap();
+    let mut tides = harbor.follow(&tide());
+    assert_eq!(tides.next().unwrap().unwrap(), Some(5));
+    harbor.atomically(|tx| tx.set_raw("tide", "5")).unwrap();
+    let next = tides.next_within(Duration::ZERO).unwrap();
+    expect_failure(1413, "came again", || assert!(next.is_err(), "it came again: {next:?}"));
+}
+
+#[test]
+fn a_guest_cannot_write_the_keys_of_the_redis_layer() {
+    let cluster = Cluster::start(1, crate::guests::with_guest_ports);
+    let guest = Harbor::connect(&crate::guests::url(&cluster.config)).unwrap();
+    for (bug, key) in [(1411, &b"\xffharbor:junk"[..]), (1414, b"\xffharbor:script:forged")] {
+        let outcome = guest.atomically(move |tx| tx.set_raw(key, "return 1"));
+        expect_failure(bug, "is stored", || assert!(outcome.is_err(), "it is stored"));
+    }
+}
+
+#[test]
 fn an_argument_that_a_recursive_enum_cannot_read_back_is_refused_on_a_small_stack() {
     let dir = tempfile::tempdir().unwrap();
     let status = child("send_an_argument_on_a_small_stack", dir.path()).status().unwrap();

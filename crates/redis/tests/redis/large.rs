@@ -5,7 +5,6 @@ use crate::cluster::{Cluster, eventually};
 use crate::security::users;
 use crate::tools::RealRedis;
 use fastrand::Rng;
-use harbor::backup::{Draft, Reader};
 use harbor_core::Rare;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -28,15 +27,7 @@ fn fill(client: &mut Client, key: &str, numbers: Range<usize>, bytes: usize) {
 
 /// Only a backup shows them.
 fn parts(cluster: &Cluster) -> usize {
-    let dir = tempfile::tempdir().unwrap();
-    let mut draft = Draft::create(dir.path().join("backup")).unwrap();
-    cluster.nodes[0].admin().write_backup(|bytes| draft.append(&bytes)).unwrap();
-    draft.commit().unwrap();
-    Reader::open(dir.path().join("backup"))
-        .unwrap()
-        .flat_map(Result::unwrap)
-        .filter(|entry| entry.hidden)
-        .count()
+    cluster.nodes[0].admin().backup().flat_map(Result::unwrap).filter(|entry| entry.hidden).count()
 }
 
 #[test]

@@ -57,6 +57,20 @@ fn an_add_that_begins_just_after_a_cut_is_refused() {
 }
 
 #[test]
+fn an_order_that_meets_the_bound_on_growth_after_its_first_check_is_refused() {
+    let cluster = Cluster::up("--nodes 1");
+    let ids = [1, 2, 3].map(NodeId);
+    let joiners = on_free_ports(&cluster.dir(), &ids).unwrap();
+    edit_file(&cluster, |config| {
+        config.nodes.extend(joiners.into_iter().map(|node| harbor::NodeConfig { joiner: true, ..node }))
+    });
+    ids.iter().for_each(|id| _ = cluster.run(&format!("cluster start --node {id}")));
+    let mut operated = harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap();
+    let refusal = operated.admit_joiners(&ids, Default::default()).unwrap_err().to_string();
+    assert!(refusal.starts_with("not added yet") && refusal.contains("--old-copies-destroyed"), "{refusal}");
+}
+
+#[test]
 fn an_add_of_two_hosts_can_be_repeated_once_the_first_has_joined() {
     let cluster = Cluster::up("--nodes 3");
     let spare = on_free_ports(&cluster.dir(), &[NodeId(3), NodeId(4)]).unwrap();

@@ -6,6 +6,7 @@
 use super::batches::in_batches;
 use super::handle::Harbor;
 use super::own_keys::OWN_KEYS;
+use super::receipts::spoiled_list;
 use super::restore_check::MARKER;
 use super::scan::Listing;
 use crate::encoding::keys::{self, Hasher};
@@ -18,6 +19,13 @@ const PAGE: usize = 4096;
 
 /// What a bad object is to hold instead. `None` if it is not bad.
 pub(crate) fn mended(hasher: &Hasher, object: ObjectId, bucket: &[u8]) -> Option<Value> {
+    if spoiled_list(bucket).is_some() {
+        let sound = hasher.mended(object, bucket);
+        return match spoiled_list(&sound) {
+            Some(list) => keys::replace(&sound, list, None).ok(),
+            None => Some(sound),
+        };
+    }
     match keys::find(bucket, MARKER) {
         Ok(Some((_, place))) if Marker::decode(&bucket[place.clone()]).is_none() => {
             keys::replace(&hasher.mended(object, bucket), MARKER, None).ok()

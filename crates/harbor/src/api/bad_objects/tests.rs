@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
+const RECEIPTS: Key = Key { name: &[0; 4], hidden: true };
 const EXPIRED: Envelope = Envelope { kind: crate::Kind::String, expires: Some(1), mark: None };
 
 fn eventually(holds: impl Fn() -> bool) {
@@ -58,6 +59,7 @@ fn bad(hasher: &Hasher) -> Vec<(ObjectId, Vec<u8>)> {
         after("tide", vec![0xff]),
         (hasher.id(MARKER), entry(MARKER, Envelope::default(), "x")),
         (hasher.id(LAST_ORDER), vec![0xff]),
+        (hasher.id(RECEIPTS), entry(RECEIPTS, Envelope::default(), "x")),
         (hasher.id(garbage::LIST.key()), vec![0xff]),
     ]
 }
@@ -111,7 +113,7 @@ fn scans_backups_and_salvages_have_just_the_keys_that_can_be_read() {
     node.admin().save_backup(path("backup")).unwrap();
     node.shutdown().unwrap();
     let salvage = crate::salvage(&config, [path("node")]).unwrap();
-    assert_eq!(salvage.bad_objects, 10);
+    assert_eq!(salvage.bad_objects, 11);
     salvage.save(path("salvaged"), false).unwrap();
     for file in ["backup", "salvaged"] {
         expect_sound_keys(
@@ -157,7 +159,7 @@ fn bad_objects_are_reported_until_they_are_mended() {
     let dir = tempfile::tempdir().unwrap();
     let node = spoiled(&describe(&dir));
     eventually(|| node.knows_of_bad_objects());
-    assert_eq!([(); 2].map(|()| node.admin().mend().unwrap()), [10, 0]);
+    assert_eq!([(); 2].map(|()| node.admin().mend().unwrap()), [11, 0]);
     expect_sound_keys(node.scan(0, 100).unwrap().entries);
     assert_eq!(node.count_keys().unwrap(), 3);
     eventually(|| !node.knows_of_bad_objects());
