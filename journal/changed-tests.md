@@ -435,3 +435,23 @@ A tester who had not written them accepted both. The first is slightly weaker, s
 
 Two tests hold only on most seeds, and failed on their own during this work, until a start's order of writes changed again. Of 24 seeds, `a_body_in_a_storm_loses_one_run_at_most_if_its_third_object_is_its_own` failed on 2 before the marks and 3 after.
 `a_busy_ring_waits_out_a_short_stall_and_starts_no_second_lap` failed on 1 in both. Neither was changed.
+
+## From 181be7a7 to 9301a9ee
+
+A reader who had written none of them read every change to an older test, and accepts the three above. Those not listed only moved, followed a signature, lost their mark of an expected failure, or grew stricter.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_token_is_forgotten_by_a_node_that_is_nearly_always_down` | It allows 40 restarts, where it allowed one | Weaker, by the cost of [the tally](ageing.md). No promise says when a token goes |
+| The six of `api/retention.rs` | Random runs of the new rule replace them | Broader. But they excuse 4 s for each leap of a clock, which is [1558](bugs/1558-leaps-of-a-clock-shorten-tokens.md) |
+| Five in `refusals.rs`, and others that went on with a refused Redis connection | They demand its close, or connect again | As strict on that connection. None now demands a guard for a block that is sent again, which is [1551](bugs/1551-block-runs-on-a-new-connection.md) |
+| The audit's client, and the simulator's | They connect again after a refusal | As strict: the judges are the same, and the simulator fails a close with no refusal |
+| `an_upgraded_cluster_may_remove_a_newcomer_while_all_its_founders_stay` | One that demands the refusal replaces it | It follows [the proof](bugs/1081-upgraded-cluster-keeps-a-dead-member.md) |
+| `a_view_from_before_the_cluster_grew_is_not_believed` | Its second `add` gives the word again | The same fault and verdict |
+| `a_guest_whose_waiters_take_too_much_memory_is_refused_and_all_of_that_is_freed` | It demands `OutOfMemory`, and not an expulsion | As strict, with the same bound |
+| `a_script_of_slow_instructions_is_stopped_soon_after_its_second` | A denser script, and 2 s of processor time in place of wall time | As strict about the limit, and it checks the error |
+| `a_flushall_whose_client_has_left_in_a_pause_deletes_all_or_nothing` | Each reply must agree with what is left | Stricter |
+| `a_certificate_that_is_dated_centuries_ahead_is_refused` | A row for one year ahead replaces it | Stricter |
+| `metrics_count_what_happened_and_logs_are_json` | Two commits for each write | Still exact |
+| `a_guest_s_waiters_take_about_128_mb_of_its_hub_at_most`, `a_forked_child_may_use_a_map_that_its_parent_was_reading` | With their marks they lost their own processes | Put back, since a fork could copy other tests' locks |
+| `parts`, in `large.rs` | It counts them in a backup's pages, with no file | As strict about parts |

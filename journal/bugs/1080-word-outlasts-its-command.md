@@ -15,3 +15,5 @@
 **Test.** `an_order_without_the_word_does_not_inherit_that_of_an_interrupted_one` in `crates/core/src/views/tests/growth.rs` failed before. The three tests after it cover the lapse.
 
 **Cost.** No cluster can see at once that a command was killed, so the word outlasts it by 10 s, or by longer if its last order is delayed. A change with the word waits up to 3 s for each new leader.
+
+**What is left** is in [1550](1550-word-outlasts-its-command-briefly.md).

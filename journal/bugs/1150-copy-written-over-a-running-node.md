@@ -24,3 +24,5 @@ If nothing can be written beside the directory, they go to the user's own folder
 `an_older_copy_is_not_served_though_nothing_can_be_written_beside_the_directory` and `an_older_copy_that_follows_starts_on_the_emptied_directory_is_not_served`.
 
 **Cost.** One more sync for each commit of a lone node, side by side with that of `marks`, and perhaps on another file system. A kill leaves a file of 8 KiB, which must be deleted to go back to a copy.
+
+**What is left** is in [1557](1557-disks-that-look-sound.md).

@@ -17,3 +17,5 @@
 **Test.** `a_restore_keeps_the_reply_of_a_token_that_was_used_again_at_another_node` in `crates/redis/tests/redis/library.rs` fails without the listing. `a_restore_gives_no_result_of_a_token_that_may_be_the_earlier_one` covers the library, and now restores another backup before it demands the error.
 
 **Cost.** A backup makes one read and one small write. It waits at most 5 s for each, and succeeds without them.
+
+**What is left** is in [1559](1559-three-needless-errors.md).

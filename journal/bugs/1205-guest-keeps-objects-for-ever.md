@@ -19,3 +19,5 @@
 **Test.** `a_read_only_guest_that_ignores_its_time_limit_does_not_keep_a_key`, `a_guest_that_answers_and_ignores_a_recall_loses_the_object`, `a_guest_whose_line_stays_busy_loses_a_turn_only_if_others_wait_and_is_told` and `a_writer_does_not_wait_for_all_the_long_turns_that_read_only_guests_have_queued` in `crates/sim/tests/guest_bounds.rs`. The end of reservations has no test.
 
 **Cost.** A sound guest gets `TimeLimit` if its line or its processor is so slow that it keeps others waiting for 24 s. A read-only guest takes no handoffs from itself. A busy hub with guests looks at all its turns five times a second.
+
+**What is left** is in [1556](1556-hostile-guest-still-delays-others.md).

@@ -17,3 +17,5 @@
 **Test.** `the_guests_of_a_read_only_user_leave_a_seat_for_a_writer` and `one_users_guests_leave_snapshots_for_others_and_cannot_touch_theirs` in `crates/sim/tests/guest_bounds.rs`, and the test in `crates/harbor/src/lines/passes.rs`.
 
 **Cost.** One user's guests have 8 snapshots at a hub at once, not 16. More wait. At a full hub a guest may still lose its seat, and so get `Unknown`.
+
+**What is left** is in [1556](1556-hostile-guest-still-delays-others.md).

@@ -13,4 +13,4 @@ Refusing whenever the entry is gone would break every body of such a program.
 
 **Cost.** A search of that list in each call on a `Tx`. Just after it was emptied, a call may be refused because another thread is in a finalizer.
 
-**Test.** `test_a_finalizer_cannot_use_a_tx_though_the_program_has_emptied_gc_callbacks` and `test_a_body_can_use_its_tx_though_the_program_has_emptied_gc_callbacks` in `python/tests/test_open_bugs.py`.
+**Test.** `test_a_finalizer_cannot_use_a_tx_though_the_program_has_emptied_gc_callbacks` and `test_a_body_can_use_its_tx_though_the_program_has_emptied_gc_callbacks` in `python/tests/test_host_program.py`.

@@ -20,3 +20,5 @@ Failing that, exactly one reading must leave at most f fragments wrong, each of 
 `a_neighbours_records_change_no_value_in_an_upgrade` passed before it too. It shows only that such an upgrade still ends.
 
 **Cost.** An upgrade reads all N logs, where it read about k. If a holder finds damage as it reads and too few others are left, the upgrade begins again in a new view.
+
+**What is left** is in [1557](1557-disks-that-look-sound.md).

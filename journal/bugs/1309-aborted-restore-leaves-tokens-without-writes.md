@@ -17,3 +17,5 @@
 **Test.** `a_token_that_is_acknowledged_after_an_aborted_restore_has_its_write` in `crates/harbor/tests/library/backups.rs` failed before. `wherever_a_restore_is_aborted_an_acknowledged_token_has_been_applied_once` stops the command after each step, and `a_token_of_an_aborted_restore_is_neither_acknowledged_nor_applied` covers Redis.
 
 **Cost.** A file that has tokens is read twice more, and its receipts are written twice. The library holds them in memory until `finish`.
+
+**What is left** is in [1555](1555-own-restore-writes-keys-before-tokens.md).

@@ -17,3 +17,5 @@ Likewise a client whose close has not arrived looks like one that still waits. A
 **Test.** `a_write_that_is_sent_just_after_an_outage_has_begun_and_then_again_counts_once` in `crates/redis/tests/redis/refusals.rs`.
 
 **Cost.** One read before each write, or each pipeline of writes. In a `WATCH` turn it counts among the 8 free replies.
+
+**What is left** is in [1552](1552-retried-redis-write-that-could-be-spared.md) and [1553](1553-retry-without-a-token.md).

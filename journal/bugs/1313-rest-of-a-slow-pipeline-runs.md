@@ -16,3 +16,5 @@ The same tester found a third way: commands ran behind the `TRYAGAIN` that an `E
 **Test.** In `crates/redis/tests/redis/refusals.rs`: `a_refusal_covers_the_rest_of_a_pipeline_whose_client_stalls_between_two_requests`, `a_refusal_covers_the_rest_of_a_pipeline_that_never_pauses` and `nothing_runs_behind_the_exec_of_a_watch_that_was_wrong`.
 
 **Cost.** A client must connect again after `TRYAGAIN` or `UNKNOWN`, also after a failed `PING`. The last refusals of a pipeline may come a second later. A shared connection that never pauses is refused for up to 10 s.
+
+**What is left** is in [1552](1552-retried-redis-write-that-could-be-spared.md).

@@ -16,3 +16,5 @@ The next `EXEC` still gets one `TRYAGAIN`, whoever sends it. That is true, and i
 **Test.** `a_refusal_ends_the_connection_and_no_later_block_runs_on_it` in `crates/redis/tests/redis/refusals.rs`. It has the cases of five tests that went on with a refused connection.
 
 **Cost.** A refused block cannot be sent again without its `WATCH`. A client that reconnects by itself must begin again from `WATCH`, as after any broken connection.
+
+**What is left** is in [1551](1551-block-runs-on-a-new-connection.md) and [1559](1559-three-needless-errors.md).

@@ -17,3 +17,5 @@
 **Test.** `the_leader_of_two_learns_that_its_clock_stood_still` in `crates/sim/tests/views.rs`, and `a_pause_that_only_the_wall_clock_shows_counts_on_a_node_that_is_alone`.
 
 **Cost.** A few bytes on each of those messages. If a lone node's wall clock is stepped forward, it drops the requests of closed connections for half a second.
+
+**What is left** is in [1553](1553-retry-without-a-token.md).

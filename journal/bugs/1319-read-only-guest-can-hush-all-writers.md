@@ -16,3 +16,5 @@ It then doubles, up to 4 s, so that a listing on a slow cluster still ends. So t
 **Cost.** A read-only guest's listing of a busy cache may wait up to 32 s for the ration, if others have used it up.
 
 **Test.** `a_read_only_guest_does_not_hush_the_writers_for_seconds` and `read_only_guests_that_keep_asking_get_a_long_hush_in_the_end_but_little_of_the_time` in `crates/sim/tests/weak_spots.rs`.
+
+**What is left** is in [1556](1556-hostile-guest-still-delays-others.md).

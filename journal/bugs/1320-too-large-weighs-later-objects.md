@@ -14,3 +14,5 @@ Under the priority token it does not, since retries are bounded. It has then bee
 **Cost.** A body that is always too large, and uses a time that keeps passing, is refused only after several runs.
 
 **Test.** `a_body_is_not_refused_for_what_has_grown_too_large_after_its_time` in `crates/harbor/tests/library/one_time.rs`.
+
+**What is left** is in [1559](1559-three-needless-errors.md).

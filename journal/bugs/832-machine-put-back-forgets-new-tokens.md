@@ -11,3 +11,5 @@
 **Fix.** [No writer's clock ages a token](../ageing.md). A sweeper's clock that goes back only loses time.
 
 **Test.** `nothing_goes_within_its_term_whatever_the_clocks_do` in `crates/harbor/src/api/ageing/tests.rs`. It replaces a test that gave such stamps to the old rule, which is gone.
+
+**What is left** is in [1558](1558-leaps-of-a-clock-shorten-tokens.md).

@@ -12,4 +12,4 @@
 
 **Cost.** One `fstat` for each connection, and two system calls for each in a child. A fork in the moment between a connection's opening and its listing leaves the child a copy.
 
-**Test.** `test_a_forked_child_keeps_a_socket_that_only_shares_a_port_number` in `python/tests/test_open_bugs.py`, and `a_child_loses_what_is_withheld_and_nothing_that_has_since_taken_a_number` beside the code.
+**Test.** `test_a_forked_child_keeps_a_socket_that_only_shares_a_port_number` in `python/tests/test_host_program.py`, and `a_child_loses_what_is_withheld_and_nothing_that_has_since_taken_a_number` beside the code.

@@ -630,3 +630,13 @@ At e4d223f it was busy during the first two.
 | [1413](1413-follow-repeats-an-equal-value.md) | `follow` gives an equal value again | open |
 | [1414](1414-guest-plants-a-script.md) | `EVALSHA` runs text that a guest has planted | open |
 | [1423](1423-add-waits-beyond-the-bound.md) | `cluster add` waits for minutes if the bound on growth falls meanwhile | fixed |
+| [1550](1550-word-outlasts-its-command-briefly.md) | The operator's word outlasts a killed command by ten seconds | open |
+| [1551](1551-block-runs-on-a-new-connection.md) | After a refused `WATCH`, a client that reconnects by itself runs its block unguarded | open |
+| [1552](1552-retried-redis-write-that-could-be-spared.md) | Two kinds of retried Redis write still count twice, though they need not | open |
+| [1553](1553-retry-without-a-token.md) | A Redis write that is sent again without a token can count twice | limit |
+| [1554](1554-time-to-live-is-short-by-a-read.md) | A time to live can be short by as long as its read took | open |
+| [1555](1555-own-restore-writes-keys-before-tokens.md) | A program's own restore, if aborted, can leave writes without their tokens | open |
+| [1556](1556-hostile-guest-still-delays-others.md) | A hostile guest can still hold others up, again and again | open |
+| [1557](1557-disks-that-look-sound.md) | Some wrong disks look just like sound ones | limit |
+| [1558](1558-leaps-of-a-clock-shorten-tokens.md) | Leaps of the sweeper's monotonic clock shorten a token's time | open |
+| [1559](1559-three-needless-errors.md) | Three errors where an answer could be had | open |

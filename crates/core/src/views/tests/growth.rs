@@ -257,6 +257,20 @@ fn joiners_that_come_late_do_not_join_on_the_word_of_an_interrupted_command() {
 }
 
 #[test]
+fn copies_made_just_after_a_command_was_killed_do_not_serve_alone() {
+    let mut cluster = founded(2, 6);
+    cluster.kill(2);
+    assert_eq!(order(&mut cluster, Command::AddVouchedBriefly(members(3, 1, 1).split_off(2))), [0, 1]);
+    let old = disks(&cluster);
+    cluster.start(2);
+    cluster.run(ms(20_000));
+    order(&mut cluster, add(3..6));
+    harbor_known_bugs::expect_failure(1550, "two views with one id", || {
+        put_back_a_minority(&mut cluster, old, 2, false)
+    });
+}
+
+#[test]
 fn a_removal_that_needs_the_word_ends_with_it() {
     for is_taken_back in [false, true] {
         let mut cluster = founded(2, 4);

@@ -26,26 +26,28 @@ fn guest_of_another_process() -> (Harbor, Helper, String, TempDir) {
 
 #[test]
 fn a_guest_s_waiters_take_about_128_mb_of_its_hub_at_most() {
-    let (guest, member, _, _dir) = guest_of_another_process();
-    let resident_mb = || {
-        let sizes = std::fs::read_to_string(format!("/proc/{}/statm", member.0.id())).unwrap();
-        (sizes.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()) >> 20
-    };
-    let (before, mut waiters) = (resident_mb(), Vec::new());
-    scopeguard::defer!(guest.halt());
-    for waiter in 0..50 {
-        let keys = move || (0..9000).map(move |slot| format!("slot {waiter}.{slot}"));
-        let has_run = Arc::new(AtomicBool::new(false));
-        let note = has_run.clone();
-        waiters.push(guest.transaction().writes(keys()).run_async(move |tx| {
-            keys().try_for_each(|key| tx.get_raw(key).map(drop))?;
-            note.store(true, SeqCst);
-            tx.retry::<()>()
-        }));
-        eventually(|| has_run.load(SeqCst));
-        let grown = resident_mb().saturating_sub(before);
-        assert!(grown < 256, "the hub grew by {grown} MB");
-    }
+    crate::alone(|| {
+        let (guest, member, _, _dir) = guest_of_another_process();
+        let resident_mb = || {
+            let sizes = std::fs::read_to_string(format!("/proc/{}/statm", member.0.id())).unwrap();
+            (sizes.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()) >> 20
+        };
+        let (before, mut waiters) = (resident_mb(), Vec::new());
+        scopeguard::defer!(guest.halt());
+        for waiter in 0..50 {
+            let keys = move || (0..9000).map(move |slot| format!("slot {waiter}.{slot}"));
+            let has_run = Arc::new(AtomicBool::new(false));
+            let note = has_run.clone();
+            waiters.push(guest.transaction().writes(keys()).run_async(move |tx| {
+                keys().try_for_each(|key| tx.get_raw(key).map(drop))?;
+                note.store(true, SeqCst);
+                tx.retry::<()>()
+            }));
+            eventually(|| has_run.load(SeqCst));
+            let grown = resident_mb().saturating_sub(before);
+            assert!(grown < 256, "the hub grew by {grown} MB");
+        }
+    });
 }
 
 #[test]
@@ -120,34 +122,37 @@ fn a_guest_finds_a_member_that_its_url_lacks() {
 fn a_forked_child_may_use_a_map_that_its_parent_was_reading() {
     // The handle looks its name up under a lock, so a long one makes it likelier that a fork copies that as taken.
     static SHIPS: LazyLock<Map<u32, u32>> = LazyLock::new(|| Map::new("ships".repeat(10_000)));
-    let (parent, _member, url, _dir) = guest_of_another_process();
-    let register = |first| move |tx: &mut Tx| SHIPS.extend(tx, (first..first + 3000).map(|ship| (ship, 0)));
-    parent.atomically(register(0)).unwrap();
-    let is_over = AtomicBool::new(false);
-    let children = std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_over.load(SeqCst) {
-                _ = parent.atomically(|tx| (0..1000).try_for_each(|_| SHIPS.get(tx, &0).map(drop)));
-            }
-        });
-        scopeguard::defer!(is_over.store(true, SeqCst));
-        Vec::from_iter((1..=20).map(|number| {
-            std::thread::sleep(Duration::from_millis(20));
-            let work = || Harbor::connect(&url).unwrap().atomically(register(3000 * number)).unwrap();
-            // SAFETY: this is what is tested. The child never returns, and an alarm ends it if it hangs.
-            unsafe {
-                let child = libc::fork();
-                if child == 0 {
-                    libc::alarm(PATIENCE.as_secs() as u32);
-                    libc::_exit(std::panic::catch_unwind(work).is_err().into());
+    crate::alone(|| {
+        let (parent, _member, url, _dir) = guest_of_another_process();
+        let register =
+            |first| move |tx: &mut Tx| SHIPS.extend(tx, (first..first + 3000).map(|ship| (ship, 0)));
+        parent.atomically(register(0)).unwrap();
+        let is_over = AtomicBool::new(false);
+        let children = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) {
+                    _ = parent.atomically(|tx| (0..1000).try_for_each(|_| SHIPS.get(tx, &0).map(drop)));
                 }
-                Pid::from_raw(child)
-            }
-        }))
+            });
+            scopeguard::defer!(is_over.store(true, SeqCst));
+            Vec::from_iter((1..=20).map(|number| {
+                std::thread::sleep(Duration::from_millis(20));
+                let work = || Harbor::connect(&url).unwrap().atomically(register(3000 * number)).unwrap();
+                // SAFETY: this is what is tested. The child never returns, and an alarm ends it if it hangs.
+                unsafe {
+                    let child = libc::fork();
+                    if child == 0 {
+                        libc::alarm(PATIENCE.as_secs() as u32);
+                        libc::_exit(std::panic::catch_unwind(work).is_err().into());
+                    }
+                    Pid::from_raw(child)
+                }
+            }))
+        });
+        let ends = children.into_iter().map(|child| waitpid(child, WaitOptions::empty()).unwrap().unwrap().1);
+        let stuck = Vec::from_iter(ends.filter(|end| end.exit_status() != Some(0)));
+        assert!(stuck.is_empty(), "children got stuck: {stuck:?}");
     });
-    let ends = children.into_iter().map(|child| waitpid(child, WaitOptions::empty()).unwrap().unwrap().1);
-    let stuck = Vec::from_iter(ends.filter(|end| end.exit_status() != Some(0)));
-    assert!(stuck.is_empty(), "children got stuck: {stuck:?}");
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# 1556. A hostile guest can still hold others up, again and again
+
+**Status:** open
+
+**Found by.** A second reader, in what the fixes of [1205](1205-guest-keeps-objects-for-ever.md), [1206](1206-one-user-takes-all-seats.md) and [1319](1319-read-only-guest-can-hush-all-writers.md) left.
+
+**How it shows.** [The manual](../../docs/guests.md#what-remains) lists the ways. Any user can make each writer of a key wait for about 30 s at each hub, hush all writers for 4 s, flood its hub, or use up the shares of its user's other guests.
+One that may write can also queue slow transactions that claim to be a minute old, and its hushes are not rationed.
+
+**Cause.** The hub bounds each hold, but not how often a user takes one, nor its rate of messages. It believes the age that a writer claims.
+
+**Proposed fix,** not tried. Give each user a share of the hub's time, and date requests at the hub.
+
+**Test.** None that is expected to fail. `crates/sim/tests/guest_bounds.rs` checks only the bounds that there are.

@@ -1,0 +1,15 @@
+# 1559. Three errors where an answer could be had
+
+**Status:** open
+
+**Found by.** A second reader, in what the fixes of [1202](1202-reused-token-has-no-result-after-a-restore.md), [1314](1314-refusal-fails-the-next-users-block.md) and [1320](1320-too-large-weighs-later-objects.md) left.
+
+| How it shows | Cause |
+|---|---|
+| After a restore, a token that was used both before and after the backup gives an error in place of its result | The cluster has not listed that backup: a guest or another cluster took it, 1,024 have followed, or the listing could not commit |
+| After a `WATCH` that was itself wrong, the connection's next `EXEC` gets `TRYAGAIN`, even from a pool's next user | The node cannot tell whose block it is |
+| A body gets `TooLarge` for objects that it wanted only while a key was alive, where a new run might fit | Under the priority token it is not run again |
+
+Nothing is applied in any of them. No further fix was tried.
+
+**Test.** None that is expected to fail. `a_restore_gives_no_result_of_a_token_that_may_be_the_earlier_one` and `no_block_runs_after_a_watch_that_was_refused_for_any_reason` pin the first two errors.
