@@ -28,13 +28,13 @@ pub(super) struct Hello {
     pub speaker: Identity,
     pub to: NodeId,
     pub lane: Lane,
-    /// Set if the speaker will send its packets over this connection. Each new choice has a higher number.
-    pub stream: Option<u64>,
     /// Where the speaker takes guests. The other's cluster file may be too old to say.
     pub guest: Option<String>,
     /// The checksum of the caller's address, if it may be a copy that calls the original cluster. It is answered only
     /// by a node whose file has it at that address.
     pub only_if_filed_at: Option<u32>,
+    /// Set if the speaker will send its packets over this connection. Each new choice has a higher number.
+    pub stream: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

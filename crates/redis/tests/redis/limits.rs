@@ -198,7 +198,8 @@ fn a_range_of_any_size_is_removed_from_a_sorted_set() {
 
 #[test]
 fn a_sorted_set_of_many_members_is_stored_and_copied_after_a_long_trim() {
-    let cluster = Cluster::start(1);
+    // It tests sizes. On a busy machine, a build for tests takes about the usual time limit.
+    let cluster = Cluster::start_with(1, |config, _| config.settings.body_limit_ms = Some(20_000.0));
     let mut client = cluster.client(0);
     for piece in 0..120 {
         let numbers = piece * 4000..(piece + 1) * 4000;
