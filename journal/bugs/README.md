@@ -640,3 +640,5 @@ At e4d223f it was busy during the first two.
 | [1557](1557-disks-that-look-sound.md) | Some wrong disks look just like sound ones | limit |
 | [1558](1558-leaps-of-a-clock-shorten-tokens.md) | Leaps of the sweeper's monotonic clock shorten a token's time | open |
 | [1559](1559-three-needless-errors.md) | Three errors where an answer could be had | open |
+| [1470](1470-withheld-token-seems-to-have-changed-nothing.md) | A token of an aborted restore seems to have changed nothing | fixed |
+| [1471](1471-rehearsal-sends-guests-to-the-original.md) | The runbook's rehearsal sends the copy's guests to the original | fixed |

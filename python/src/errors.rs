@@ -46,7 +46,7 @@ impl Problem {
 fn class_of(error: &Error) -> &'static str {
     match error {
         Error::Failed(Failure::DeadlineMissed) => "DeadlineMissed",
-        Error::Failed(Failure::Unknown) | Error::Unfinished(_) => "Unknown",
+        Error::Failed(Failure::Unknown) | Error::Unfinished(_) | Error::PartlyRestored => "Unknown",
         Error::UnreadableResult { .. } => "UnreadableResult",
         Error::Failed(Failure::TimeLimit) => "TimeLimit",
         Error::Failed(Failure::TooLarge) => "TooLarge",

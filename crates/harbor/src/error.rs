@@ -7,7 +7,7 @@ use harbor_core::trouble::Halt;
 /// A result whose error is Harbor's.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// After any error but [`Failure::Unknown`] and [`Error::UnreadableResult`], the transaction certainly changed nothing.
+/// Unless the error [is unknown](Error::is_unknown), the transaction certainly changed nothing.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -30,6 +30,10 @@ pub enum Error {
     /// when its token was first sent. Or a restore has met two uses of the token. `name` is the procedure's, or "token".
     #[error("the transaction ({name}) has committed, but its result does not fit: {problem}")]
     UnreadableResult { name: &'static str, problem: String },
+    /// The token had committed before a backup, whose restore was aborted. Its writes **may be there**, in whole or in part.
+    /// It gets its result once that backup is restored in full.
+    #[error("this token comes from a restore that was not finished, so its writes may be missing")]
+    PartlyRestored,
     /// Seen only inside a body, which should pass it on with `?`: this run's result will not be used.
     #[error("this run of the body was abandoned")]
     Abandoned,
@@ -97,9 +101,13 @@ impl Error {
         Error::Aborted(reason.into())
     }
 
-    /// Whether the transaction may have committed all the same.
+    /// Whether the transaction may have committed all the same: after [`Failure::Unknown`], [`Error::UnreadableResult`]
+    /// and [`Error::PartlyRestored`].
     pub fn is_unknown(&self) -> bool {
-        matches!(self, Error::Failed(Failure::Unknown) | Error::UnreadableResult { .. })
+        matches!(
+            self,
+            Error::Failed(Failure::Unknown) | Error::UnreadableResult { .. } | Error::PartlyRestored
+        )
     }
 
     /// Whether the transaction changed nothing, and may well succeed if submitted again.

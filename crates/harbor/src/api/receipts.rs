@@ -95,10 +95,7 @@ impl ReceiptList {
             && let Some(result) = receipt.result(tx)?
         {
             return match result {
-                (Kind::Typed, bytes) if bytes.starts_with(WITHHELD) => Err(Error::Backup(
-                    "this token comes from a restore that was not finished, so its writes may be missing"
-                        .into(),
-                )),
+                (Kind::Typed, bytes) if bytes.starts_with(WITHHELD) => Err(Error::PartlyRestored),
                 result => Ok(result),
             };
         }

@@ -389,3 +389,17 @@ fn a_token_that_is_acknowledged_after_an_aborted_restore_has_its_write() {
     let is_lost = pay(new).is_ok() && read(new, "balance").is_none();
     assert!(!is_lost, "the payment is lost");
 }
+
+#[test]
+fn a_token_whose_write_an_aborted_restore_has_left_is_not_said_to_have_changed_nothing() {
+    let (old, new) = (one_node(), one_node());
+    let (old, new) = (&old.nodes[0], &new.nodes[0]);
+    let pay = |node: &Harbor| node.transaction().token("invoice").run(|tx| add(tx, "balance", 10));
+    pay(old).unwrap();
+    let restore = new.admin().restore(1);
+    restore.begin().and_then(|()| restore.write(entries(old))).unwrap();
+    new.admin().abort_restore().unwrap();
+    let error = pay(new).unwrap_err();
+    assert_eq!(read(new, "balance"), read(old, "balance"));
+    assert!(error.is_unknown(), "{error:?}");
+}
