@@ -140,13 +140,20 @@ mod tests {
     use harbor_core::views::Command;
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
+    /// Takes a member's log over its budget, before the hub's slow disk lets anybody trim.
+    fn burst(story: &mut Story, space: &Space) {
+        let (hub, member) = story.hub_and_member();
+        story.set_disk_trouble(hub, Some(DiskTrouble::Slow(ms(600))));
+        (0..120).for_each(|_| _ = story.commit(member, txn().add("berth", 1)));
+        assert!(story.node(member).unwrap().log_bytes() > space.budget(), "the burst left no excess");
+    }
+
     /// A member is killed at the end of a burst, which the others then trim.
     fn excess_of_a_dead_node(has_seen_the_burst: bool) -> u64 {
         let setup = Setup::new(3).with(|settings| settings.limits.segment_bytes = 32 << 10);
         let (mut space, mut story) = (Space::new(&setup.settings, 0), Story::with(setup));
         let (hub, member) = story.hub_and_member();
-        story.set_disk_trouble(hub, Some(DiskTrouble::Slow(ms(300))));
-        (0..120).for_each(|_| _ = story.commit(member, txn().add("berth", 1)));
+        burst(&mut story, &space);
         story.kill(member);
         if has_seen_the_burst {
             space.look(&story);
@@ -162,8 +169,7 @@ mod tests {
         let setup = Setup::new(3).with(|settings| settings.limits.segment_bytes = 32 << 10);
         let (mut space, mut story) = (Space::new(&setup.settings, 0), Story::with(setup));
         let (hub, member) = story.hub_and_member();
-        story.set_disk_trouble(hub, Some(DiskTrouble::Slow(ms(300))));
-        (0..120).for_each(|_| _ = story.commit(member, txn().add("berth", 1)));
+        burst(&mut story, &space);
         story.kill(member);
         story.set_disk_trouble(hub, None);
         story.command(hub, Command::Remove(vec![member]));
