@@ -40,7 +40,7 @@ pub mod simulation {
     pub use crate::body::stack::Stack;
     pub use crate::encoding::keys::{Hasher, Names};
 
-    /// The body as a transaction runs it, as far as expiry goes.
+    /// The body as a transaction runs it, as far as expiry and rights go.
     pub fn with_expiry<T>(
         only_reads: bool,
         planted: Option<super::planted::Bug>,
@@ -49,7 +49,13 @@ pub mod simulation {
         let losses = crate::body::Losses::default();
         move |tx| {
             (tx.only_reads, tx.expiry.planted) = (only_reads, planted);
-            tx.at_one_moment(&losses, &body)
+            tx.at_one_moment(&losses, |tx| {
+                let value = body(tx)?;
+                if only_reads {
+                    tx.check_written_bytes()?;
+                }
+                Ok(value)
+            })
         }
     }
 

@@ -10,11 +10,11 @@ use crate::{Setup, World, ms};
 use fastrand::Rng;
 use harbor::internal::simulation::{APPRAISER, Hasher, with_expiry};
 use harbor::{Error, Mode, Object, Result, Tx};
-use harbor_core::NodeId;
 use harbor_core::client::{Reads, Want};
 use harbor_core::line::Rights;
 use harbor_core::memory::Appraiser;
 use harbor_core::planted::Bug;
+use harbor_core::{NodeId, Rare};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::cell::Cell;
@@ -178,9 +178,10 @@ fn run(seed: u64, planted: Option<Bug>) -> Record {
         if record.lock().open == 0 {
             break;
         }
-        assert!(second < 60, "seed {seed}: a transaction never ends");
+        assert!(second < 60, "seed {seed}: a transaction never ends\n{}", world.describe());
         pass(&mut world, ms(1000));
     }
+    assert_eq!(world.counters().times(Rare::GuestExpelled), 0, "seed {seed}: a sound guest was expelled");
     std::mem::take(&mut record.lock())
 }
 
