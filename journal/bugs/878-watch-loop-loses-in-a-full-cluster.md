@@ -10,7 +10,7 @@
 
 **Fix.** A turn remembers the limit that ended it while it had an `EXEC`. The block is still tried outside, since the limit may have been the turn's own. If it then finds a key changed, it gets the limit's error, and not nil.
 
-**Elsewhere.** `TooLarge` and `TimeLimit` go the same way. A write before the `MULTI` was told already.
+**Elsewhere.** `TooLarge` goes the same way. `TimeLimit` must not: a turn meets it through no fault of its block, as the random runs showed. A write before the `MULTI` was told already.
 
 **Test.** `a_watch_loop_that_adds_data_to_a_full_cluster_is_soon_told_so` in `crates/redis/tests/redis/open_bugs.rs`.
 

@@ -137,7 +137,9 @@ impl Folder {
 
 /// The mark comes last, so that a folder is never left half cleared and unmarked.
 fn clusters_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
-    let is_data = |name: &str| name.strip_prefix("node-").is_some_and(|id| id.parse::<u16>().is_ok());
+    let is_data = |name: &str| {
+        name.strip_prefix("node-").is_some_and(|id| id.trim_end_matches(".kept-marks").parse::<u16>().is_ok())
+    };
     let mut files = Vec::new();
     for entry in fs::read_dir(dir)? {
         let name = entry?.file_name();
