@@ -642,3 +642,8 @@ At e4d223f it was busy during the first two.
 | [1559](1559-three-needless-errors.md) | Three errors where an answer could be had | open |
 | [1470](1470-withheld-token-seems-to-have-changed-nothing.md) | A token of an aborted restore seems to have changed nothing | fixed |
 | [1471](1471-rehearsal-sends-guests-to-the-original.md) | The runbook's rehearsal sends the copy's guests to the original | fixed |
+| [1460](1460-burst-of-guests-is-refused.md) | An empty cluster refuses a burst of sound guests | fixed |
+| [1461](1461-guests-backlog-holds-up-other-keys.md) | A guest's backlog on one key holds up its other transactions | fixed |
+| [1462](1462-guest-stays-with-a-cut-off-member.md) | A guest stays with its URL's member, though that is cut off | fixed |
+| [1463](1463-running-body-keeps-its-old-role.md) | A running body keeps its guest's old role | fixed |
+| [1464](1464-waiters-lock-their-user-out.md) | A user's waiters lock it out once its share shrinks | fixed |

@@ -295,6 +295,20 @@ fn one_users_waiters_leave_room_for_anothers_and_those_that_find_none_fail() {
 }
 
 #[test]
+fn a_user_can_wake_its_waiters_though_anothers_have_shrunk_its_share() {
+    let mut story = story(|settings| settings.limits.guest_bytes = GUEST_BYTES);
+    for rights in [[Rights::ReadWrite; 8], [Rights::Read; 8]].concat() {
+        let guest = new_guest(&mut story, rights);
+        for _ in 0..10 {
+            story.submit(guest, reading_many(0, 5).await_value("gate", 1..=1));
+            story.run_for(ms(10));
+        }
+    }
+    let writer = new_guest(&mut story, Rights::ReadWrite);
+    story.commit(writer, txn().set("gate", 1));
+}
+
+#[test]
 fn a_request_that_finds_no_room_fails_and_its_guest_stays() {
     let mut story = story(|settings| settings.limits.guest_bytes = GUEST_BYTES);
     let guest = new_guest(&mut story, Rights::ReadWrite);
@@ -311,6 +325,34 @@ fn a_burst_of_a_guests_transactions_waits_at_the_guest_and_none_is_refused() {
     let guest = new_guest(&mut story, Rights::ReadWrite);
     let burst = Vec::from_iter((0..6000).map(|number| story.submit(guest, reading_many(number, 60))));
     burst.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+}
+
+#[test]
+fn a_burst_of_many_guests_waits_for_room() {
+    let setup = Setup::new(3).with(|settings| settings.limits.guest_bytes = GUEST_BYTES);
+    let mut story = Story::with(Setup { thorough: false, ..setup });
+    let guests = [(); 9].map(|()| new_guest(&mut story, Rights::ReadWrite));
+    let mut burst = vec![story.submit(NodeId(0), txn().add("berth", 1).work(ms(2000)))];
+    for number in 0..800 {
+        story.run_for(ms(1));
+        burst.push(story.submit(guests[number % 8], reading_many(0, 30).add("berth", 1)));
+    }
+    // This one has no other to wait for.
+    burst.push(story.submit(guests[8], reading_many(0, 60).add("berth", 1)));
+    burst.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    assert_eq!(story.reached(Rare::GuestExpelled), 0);
+}
+
+#[test]
+fn a_guests_backlog_on_one_key_does_not_hold_up_its_other_transactions() {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(3) });
+    let guest = new_guest(&mut story, Rights::ReadWrite);
+    story.submit(NodeId(0), txn().add("berth", 1).work(ms(4000)));
+    story.run_for(ms(100));
+    (0..1500).for_each(|_| _ = story.submit(guest, reading_many(0, 60).add("berth", 1)));
+    story.run_for(ms(500));
+    let other = story.submit(guest, txn().read("tide"));
+    assert!(time_to_commit(&mut story, other) < ms(500));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! One poll asks for only a [quota](crate::quota) of objects, even when a new view needs all again. And the wide
 //! transactions have only a window of objects between them, from request to acknowledgement. That bounds what can come
 //! back at once, and what waits at the hub. The rest wait here, oldest first. Narrow ones never wait for wide ones.
-//! A guest's narrow ones have a window too, so that a burst waits here, and is not refused by its hub.
+//! When a guest's hub has no room, the window of that width shrinks to what is in it, and then grows slowly until it has drained.
 //!
 //! Invariant: whoever waits here holds nothing that others can wait for. So the priority token's holder never does.
 
@@ -14,8 +14,8 @@ use crate::table::Map;
 use crate::types::Rare;
 use crate::types::client::TxnId;
 
-/// A guest's window for narrow transactions.
-const NARROW_OBJECTS: usize = 1 << 16;
+/// A window that has shrunk grows by one object for so many that pass through it.
+const OBJECTS_PER_GROWTH: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Asking {
@@ -24,6 +24,7 @@ pub(crate) struct Asking {
     /// The objects of each transaction in a window, and of all by width.
     window: Map<TxnId, (Width, usize)>,
     in_window: [usize; 2],
+    shrunk_to: [Option<usize>; 2],
     /// By width. Some may have ended since.
     waiting: [DeadlineQueue<()>; 2],
     /// The one that [`Asking::next`] has just called.
@@ -51,7 +52,17 @@ impl Asking {
             self.release(id);
             self.window.insert(id, (width, objects));
             self.in_window[width as usize] += objects;
+            if let Some(window) = &mut self.shrunk_to[width as usize] {
+                *window += objects.div_ceil(OBJECTS_PER_GROWTH);
+            }
         }
+    }
+
+    /// The hub had no room for so many objects, which have been released. Returns whether there are others to wait for.
+    pub fn shrink(&mut self, cx: &Context, objects: usize) -> bool {
+        let width = Width::of(cx, objects) as usize;
+        self.shrunk_to[width] = Some(self.in_window[width].max(1));
+        self.in_window[width] > 0
     }
 
     /// The next transaction whose wait is over.
@@ -72,7 +83,11 @@ impl Asking {
         if !self.window.is_empty()
             && let Some((width, objects)) = self.window.remove(&id)
         {
-            self.in_window[width as usize] -= objects;
+            let width = width as usize;
+            self.in_window[width] -= objects;
+            if self.in_window[width] == 0 && self.waiting[width].is_empty() {
+                self.shrunk_to[width] = None;
+            }
         }
     }
 
@@ -82,7 +97,8 @@ impl Asking {
     }
 
     fn has_room(&self, cx: &Context, width: Width) -> bool {
-        let window = if width == Width::Wide { cx.settings.limits.window_objects } else { NARROW_OBJECTS };
+        let window = if width == Width::Wide { cx.settings.limits.window_objects } else { usize::MAX };
+        let window = self.shrunk_to[width as usize].map_or(window, |shrunk| shrunk.min(window));
         self.quota.has_room(cx, width) && self.in_window[width as usize] < window
     }
 }

@@ -211,9 +211,8 @@ impl Hub {
             {
                 cx.send(from, ToMember::Refused(request.ask, Failure::DeadlineMissed))
             }
-            ToHub::Request(request) if request.is_for_client() && !self.has_room_to_ask(cx, member_index) => {
-                self.refuse_for_room(cx, member_index, request.ask)
-            }
+            ToHub::Request(request)
+                if request.is_for_client() && self.turns_away(cx, member_index, &request) => {}
             ToHub::Request(request) if request.source != ValueSource::Turn => {
                 self.snapshots.enqueue(self.waiting(cx, member_index, *request), &self.sessions)
             }

@@ -51,6 +51,18 @@ impl LocalMember {
         }
     }
 
+    /// It asks again when another of this guest's has ended. With none to wait for, or with the token, it does after a pause.
+    pub(super) fn wait_for_room(&mut self, cx: &mut Context, id: TxnId) {
+        self.let_go(cx, id);
+        let txn = &mut self.txns[id];
+        txn.is_offered = false;
+        if self.asking.shrink(cx, txn.wants().len()) && !txn.uses_token || txn.is_overdue(cx.now) {
+            self.withdrawn(cx, id)
+        } else {
+            self.sleep(cx, id, cx.settings.timing.turn_deadline / 4)
+        }
+    }
+
     fn fail_those_in_doubt(&mut self, cx: &mut Context) {
         if self.is_in_doubt() && !cx.planted(Bug::RerunAfterLaterTenancy) {
             cx.reached(Rare::GuestFindsItsSeatLentAgain);

@@ -226,6 +226,7 @@ impl LocalMember {
             }
             ToMember::Revoked(ask) if self.is_current(ask) => self.revoked(cx, ask.txn),
             ToMember::Withdrawn(ask) if self.is_current(ask) => self.withdrawn(cx, ask.txn),
+            ToMember::NoRoomYet(ask) if self.is_current(ask) => self.wait_for_room(cx, ask.txn),
             ToMember::Refused(ask, failure) if self.is_current(ask) => self.refused(cx, ask.txn, failure),
             ToMember::RunDiscarded(ask) if self.is_current(ask) => self.txns[ask.txn].count_retry(cx),
             ToMember::CallsExpired { until, accepted } => self.offers_expired(cx, Time(until), &accepted),
@@ -238,7 +239,9 @@ impl LocalMember {
             ToMember::Memory(memory) => self.memory = memory,
             ToMember::Overdrawn(is_overdrawn) => self.is_overdrawn = is_overdrawn,
             ToMember::Overdue(id) => self.end_overdue(cx, id),
-            ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => self.forget(ask),
+            ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) | ToMember::NoRoomYet(ask) => {
+                self.forget(ask)
+            }
             ToMember::Revoked(_)
             | ToMember::RunDiscarded(_)
             | ToMember::Handoff { .. }

@@ -40,6 +40,10 @@ impl Account {
 }
 
 impl Charge {
+    pub fn bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |entry| entry.1)
+    }
+
     /// Takes on the bytes of another of the same guest's.
     pub fn add(&mut self, other: &Charge) {
         if let (Some(own), Some(other)) = (&self.0, &other.0) {

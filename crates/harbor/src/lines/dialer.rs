@@ -27,6 +27,8 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(750);
 const MOST_DOUBLINGS: usize = 2;
 /// One address may stand for several members, of which one is frozen.
 const LEAST_ROUND: usize = 3;
+/// A member that is cut off welcomes guests too. So a try has succeeded only if its line lasts this long.
+const LASTING: Duration = Duration::from_secs(60);
 
 pub(crate) struct Dialer {
     url: Url,
@@ -37,6 +39,8 @@ pub(crate) struct Dialer {
     timeouts: usize,
     /// Tries for any member that have failed in a row.
     misses: usize,
+    /// Unless it has dialled since.
+    welcomed_at: Option<Instant>,
     hubs: FxHashMap<NodeId, String>,
     /// Members that the URL lacks.
     others: Vec<(NodeId, String)>,
@@ -64,6 +68,7 @@ impl Dialer {
             turn,
             timeouts: 0,
             misses: 0,
+            welcomed_at: None,
             hubs: FxHashMap::default(),
             others: Vec::new(),
             out_of_reach: None,
@@ -86,7 +91,7 @@ impl Dialer {
                     (self.waits_for_names, left) = (Some(true), self.url.addresses.len())
                 }
                 result => {
-                    self.waits_for_names = None;
+                    (self.waits_for_names, self.misses) = (None, 0);
                     return result;
                 }
             }
@@ -122,6 +127,9 @@ impl Dialer {
 
     /// One try, for that member or for any.
     pub fn dial(&mut self, wants: Option<NodeId>) -> Result<(Opened, Welcome)> {
+        if self.welcomed_at.take().is_some_and(|then| then.elapsed() >= LASTING) {
+            self.misses = 0;
+        }
         let (address, name) = self.choose(wants);
         self.misses += usize::from(wants.is_none());
         let result = self.open(&address, name.clone(), wants).map_err(|error| match error.kind() {
@@ -139,7 +147,7 @@ impl Dialer {
         match result {
             Ok((socket, Ok(welcome))) => {
                 self.out_of_reach.take_if(|hub| *hub == welcome.member);
-                (self.misses, self.last_welcome) = (0, Some((address, name)));
+                (self.welcomed_at, self.last_welcome) = (Some(Instant::now()), Some((address, name)));
                 self.may_write.store(welcome.rights == Rights::ReadWrite, Relaxed);
                 Ok((Opened { socket, far_end: FarEnd::Member(welcome.member) }, welcome))
             }

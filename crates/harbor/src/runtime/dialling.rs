@@ -6,6 +6,7 @@ use crate::os::{BlockingPool, Mutex};
 use harbor_core::NodeId;
 use harbor_core::line::LineId;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub(crate) struct Dialling {
     dialer: Arc<Mutex<Dialer>>,
@@ -16,12 +17,29 @@ pub(crate) struct Dialling {
     pub line: LineId,
     /// Why the last could not be opened.
     pub trouble: Option<String>,
+    may_write: Arc<AtomicBool>,
+    /// At the last look.
+    could_write: bool,
 }
 
 impl Dialling {
     pub fn new(dialer: Dialer, first: Opened) -> Box<Dialling> {
+        let (may_write, could_write) = (dialer.may_write.clone(), dialer.may_write.load(Relaxed));
         let (dialer, thread) = (Arc::new(Mutex::new(dialer)), BlockingPool::new("harbor-dial", 1));
-        Box::new(Dialling { dialer, thread, first: Some(first), line: LineId(0), trouble: None })
+        Box::new(Dialling {
+            dialer,
+            thread,
+            first: Some(first),
+            line: LineId(0),
+            trouble: None,
+            may_write,
+            could_write,
+        })
+    }
+
+    /// Since the last call.
+    pub(super) fn has_become_read_only(&mut self) -> bool {
+        std::mem::replace(&mut self.could_write, self.may_write.load(Relaxed)) && !self.could_write
     }
 
     /// The outcome comes through the inbox.

@@ -45,6 +45,10 @@ impl Driver {
         let id = match &mut resources.dialling {
             Some(dialling) => {
                 dialling.trouble = opened.as_ref().err().map(ToString::to_string);
+                // A run keeps the rights with which it began, and its writes would close every line.
+                if dialling.has_become_read_only() {
+                    self.node.client_mut().outdate_runs();
+                }
                 dialling.line
             }
             None => resources.lines.next_id(),

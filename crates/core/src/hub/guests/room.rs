@@ -1,5 +1,6 @@
-//! How much of a hub's memory guests' requests and waiters may take. One that finds no room is refused.
+//! How much of a hub's memory guests' requests and waiters may take.
 //!
+//! A request that finds no room waits at its guest, if open transactions will make some. Any other is refused, as is a waiter.
 //! Each may fill only a part of its guest's bytes, so that there is room for the records that end them. The same goes for
 //! a user's guests together, and what other users have left.
 
@@ -7,7 +8,7 @@ use crate::context::Context;
 use crate::hub::Hub;
 use crate::types::charge::Charge;
 use crate::types::client::Failure;
-use crate::types::messages::{Ask, ToMember};
+use crate::types::messages::{Ask, ToMember, TurnRequest};
 use crate::types::{MemberIndex, Rare};
 
 /// What a turn takes in a process that is hub and root, and each of its objects.
@@ -20,14 +21,56 @@ pub(super) fn turn_bytes(objects: usize) -> usize {
     TURN_BYTES + objects * TURN_OBJECT_BYTES
 }
 
+fn for_requests(bytes: usize) -> usize {
+    bytes / 4 * 3
+}
+
+fn for_waiters(bytes: usize) -> usize {
+    bytes / 8 * 5
+}
+
 impl Hub {
     /// For a request that has been charged.
     pub(in crate::hub) fn has_room_to_ask(&self, cx: &Context, member_index: MemberIndex) -> bool {
         self.sessions.place_of_seat(member_index).is_none_or(|place| {
             let (of_user, left) = self.share_of_user(cx, place);
-            self.seats.seats[place].account.bytes() <= cx.settings.limits.guest_bytes / 4 * 3
-                && of_user <= left / 4 * 3
+            self.seats.seats[place].account.bytes() <= for_requests(cx.settings.limits.guest_bytes)
+                && of_user <= for_requests(left)
         })
+    }
+
+    /// Answers a request that has no room. Waiters may never end, so it does not wait for theirs.
+    pub(in crate::hub) fn turns_away(
+        &self,
+        cx: &mut Context,
+        member_index: MemberIndex,
+        request: &TurnRequest,
+    ) -> bool {
+        if self.has_room_to_ask(cx, member_index) {
+            return false;
+        }
+        let place = self.sessions.place_of_seat(member_index).expect("a member always has room");
+        let (seat, bytes) = (&self.seats.seats[place], request.charge.bytes());
+        let alone = seat.waiters.bytes() + bytes;
+        let mut will_fit = alone <= for_requests(cx.settings.limits.guest_bytes);
+        // This looks at every seat, and so is put off until the guest has nothing else open.
+        if will_fit && seat.account.bytes() <= alone {
+            let seats = self.seats.seats.iter().filter(|other| other.user == seat.user);
+            let waiters: usize = seats.map(|other| other.waiters.bytes()).sum();
+            let (of_user, left) = self.share_of_user(cx, place);
+            // The user's share may have shrunk since they came, and it must still be able to wake them.
+            let room = for_requests(left) - waiters.min(for_waiters(left));
+            if of_user - waiters <= room {
+                return false;
+            }
+            will_fit = bytes <= room;
+        }
+        if will_fit {
+            cx.send(self.sessions.id(member_index), ToMember::NoRoomYet(request.ask));
+        } else {
+            self.refuse_for_room(cx, member_index, request.ask);
+        }
+        true
     }
 
     pub(in crate::hub) fn charge_extension(&self, member_index: MemberIndex, objects: usize) -> Charge {
@@ -46,7 +89,7 @@ impl Hub {
         self.turns.set_charge(number, Charge::default());
         let charge = seat.waiters.charge(as_turn + read * WATCH_BYTES);
         let (of_user, left) = self.share_of_user(cx, place);
-        let fits = seat.waiters.bytes() <= cx.settings.limits.guest_bytes / 2 && of_user <= left / 8 * 5;
+        let fits = seat.waiters.bytes() <= cx.settings.limits.guest_bytes / 2 && of_user <= for_waiters(left);
         self.turns.set_charge(number, if fits { charge.clone() } else { seat.account.charge(as_turn) });
         fits.then_some(charge)
     }

@@ -184,6 +184,8 @@ pub(crate) enum ToMember {
     Overdue(TxnId),
     /// To a guest: whether the hub takes no record that adds anything, whatever its excuse. It holds for the session.
     Overdrawn(bool),
+    /// To a guest: there is no room for this request until others have ended. It should ask again.
+    NoRoomYet(Ask),
 }
 
 impl ToHub {
@@ -198,7 +200,10 @@ impl ToMember {
     pub fn ask(&self) -> Option<Ask> {
         match self {
             ToMember::Grant(grant) => Some(grant.ask),
-            ToMember::Revoked(ask) | ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) => Some(*ask),
+            ToMember::Revoked(ask)
+            | ToMember::Refused(ask, _)
+            | ToMember::Withdrawn(ask)
+            | ToMember::NoRoomYet(ask) => Some(*ask),
             _ => None,
         }
     }

@@ -5,6 +5,7 @@ use crate::guest_faults::Helper;
 use crate::guests::{addresses, url, with_guest_ports};
 use crate::{TIMEOUT, describe, eventually};
 use harbor::config::{Role, User};
+use harbor::internal::Fault;
 use harbor::{Harbor, Map, NodeConfig, NodeId, Tx};
 use rustix::process::{Pid, WaitOptions, waitpid};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -81,6 +82,35 @@ fn a_guest_whose_user_was_made_read_only_is_told_so() {
 }
 
 #[test]
+fn a_body_that_was_running_when_its_user_was_made_read_only_is_told_so() {
+    crate::alone(|| {
+        let user = |role| vec![User::new("app", "sesame", role)];
+        let mut cluster = cluster_for_guests(1, |config| {
+            config.users = user(Role::ReadWrite);
+            config.settings.body_limit_ms = Some(60_000.0);
+        });
+        let guest =
+            Harbor::connect(&format!("harbor://app:sesame@{}", addresses(&cluster.config)[0])).unwrap();
+        static HAS_WRITTEN: AtomicBool = AtomicBool::new(false);
+        static MAY_END: AtomicBool = AtomicBool::new(false);
+        let running = guest.transaction().run_async(|tx| {
+            crate::add(tx, "berth", 1)?;
+            HAS_WRITTEN.store(true, SeqCst);
+            eventually(|| MAY_END.load(SeqCst));
+            Ok(())
+        });
+        eventually(|| HAS_WRITTEN.load(SeqCst));
+        cluster.config.users = user(Role::ReadOnly);
+        cluster.nodes[0].halt();
+        cluster.restart_all();
+        MAY_END.store(true, SeqCst);
+        let outcome = super::in_time(move || pollster::block_on(running));
+        guest.halt();
+        assert!(matches!(outcome, Some(Err(harbor::Error::ReadOnly))), "{outcome:?}");
+    });
+}
+
+#[test]
 fn embedded_members_send_a_guest_to_a_hub_that_was_added_after_they_started() {
     crate::alone(|| {
         let cluster = cluster_for_guests(3, |_| {});
@@ -114,6 +144,20 @@ fn a_guest_finds_a_member_that_its_url_lacks() {
         let guest = Harbor::connect(&format!("harbor://{}", addresses(&cluster.config)[0])).unwrap();
         scopeguard::defer!(cluster.nodes.iter().for_each(Harbor::halt));
         cluster.nodes[0].halt();
+        expect_service(&guest);
+    });
+}
+
+#[test]
+fn a_guest_leaves_the_one_member_of_its_url_if_that_is_cut_off() {
+    crate::alone(|| {
+        let cluster = cluster_for_guests(3, |config| {
+            config.test_cluster = true;
+            config.settings.cell_size = Some(1);
+        });
+        let guest = Harbor::connect(&format!("harbor://{}", addresses(&cluster.config)[0])).unwrap();
+        scopeguard::defer!(cluster.nodes.iter().for_each(Harbor::halt));
+        cluster.nodes[0].internal().inject(Fault::Isolate { nodes: vec![NodeId(0)] }).unwrap();
         expect_service(&guest);
     });
 }
