@@ -25,7 +25,7 @@ Placeholders and scripts still went by wall clocks (834).
 ## Costs
 - One more write for each receipt, and three for a placeholder or a script. While any is stored, the root commits once for each page that it scans.
 - A token lasts up to two passes longer than its retention, now at its own node too. Time in which a cluster of several is down or paused counts for 4 s.
-- A lone node that was down for the retention no longer forgets a token at its next start, but at the one after. Its disk is the same as that of one that was paused before the commit, answered, and restarted at once.
+- A lone node that was killed, and so left no [note of its stop](bugs/1430-nightly-token-is-not-forgotten.md), no longer forgets a token at its next start. Its disk is the same as that of one that was paused before the commit, answered, and restarted at once.
 - A placeholder that has had its time takes room until a pass finds it. It is no longer swept at once at the memory limit.
 - A spilled result that 370d2925 stored within ten bytes of 1 MiB has no room for a date. Its token is forgotten, but that object stays.
 

@@ -14,7 +14,7 @@ It also frees what older releases left behind.
 
 **Test.** `a_token_is_forgotten_by_a_node_that_is_nearly_always_down` and `receipts_are_freed_though_their_writers_have_restarted` in `crates/harbor/tests/library/expiry.rs`.
 Without the fix the second night's invoice is not written, and the receipts stay. Neither reproduction shows any more.
-A node's judging its own stamps caused [833](833-token-is-forgotten-as-it-commits.md). Under [the present rule](../ageing.md), such a script's token is forgotten one night later.
+A node's judging its own stamps caused [833](833-token-is-forgotten-as-it-commits.md). [The rule that replaced it](../ageing.md) brought this bug back as [1430](1430-nightly-token-is-not-forgotten.md).
 
 **Review.** A second reader sent `ONCE` to three nodes at about 50,000 tokens a second, in a build with little optimization, on a busy machine. The sweeper fell behind, and then freed about 50,000 a second.
 Tokens that come faster than it frees them pile up, as expired keys always have. Tokens that were restored from a backup were honoured.

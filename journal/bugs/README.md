@@ -647,3 +647,5 @@ At e4d223f it was busy during the first two.
 | [1462](1462-guest-stays-with-a-cut-off-member.md) | A guest stays with its URL's member, though that is cut off | fixed |
 | [1463](1463-running-body-keeps-its-old-role.md) | A running body keeps its guest's old role | fixed |
 | [1464](1464-waiters-lock-their-user-out.md) | A user's waiters lock it out once its share shrinks | fixed |
+| [1430](1430-nightly-token-is-not-forgotten.md) | A short-lived program's reused token is acknowledged without running | fixed |
+| [1431](1431-nightly-token-outlasts-a-reboot.md) | After a reboot or a restore, a short-lived program may never forget a token | open |

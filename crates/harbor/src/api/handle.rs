@@ -1,6 +1,7 @@
 //! Starting a node, using it, and stopping it.
 
 use super::local_node::LocalNode;
+use super::stops;
 use super::transaction::Transaction;
 use crate::body::{Tx, nesting};
 use crate::config::Config;
@@ -12,6 +13,7 @@ use harbor_core::client::Failure;
 use harbor_core::views::Command;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// How long a graceful shutdown waits for others to take this node's roles.
@@ -42,6 +44,10 @@ impl Harbor {
                 result => {
                     // Done now, so that the restore's marker does not count among the first transaction's objects.
                     _ = result.as_ref().map(|()| harbor.check_for_restore(Duration::MAX));
+                    // The last process may have ended with no note.
+                    if let (Ok(()), Some(directory)) = (&result, harbor.runtime().directory.upgrade()) {
+                        stops::note(&directory, harbor.runtime(), harbor.node().stamper);
+                    }
                     return result.map(|()| harbor);
                 }
             }
@@ -244,10 +250,20 @@ impl Owner {
             // Dropping it would close the parent's line.
             return std::mem::forget(self.node.clone());
         }
+        let await_holders = |most| {
+            while self.node.runtime.directory.strong_count() > most {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        };
+        let is_first = !self.node.is_halted.swap(true, Relaxed);
+        let directory = is_first.then(|| self.node.runtime.directory.upgrade()).flatten();
         self.node.runtime.driver.lock().stop(Ok(()));
-        while self.node.runtime.directory.strong_count() > 0 {
-            std::thread::sleep(Duration::from_millis(1));
+        if let Some(directory) = directory {
+            // A write that is still under way may be a commit.
+            await_holders(1);
+            stops::note(&directory, &self.node.runtime, self.node.stamper);
         }
+        await_holders(0);
     }
 }
 

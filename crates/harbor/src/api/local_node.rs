@@ -15,6 +15,7 @@ pub(crate) struct LocalNode {
     pub capacity: Arc<Capacity>,
     pub restore_check: Arc<RestoreCheck>,
     pub stamper: Stamper,
+    pub is_halted: AtomicBool,
     /// One that this node's sweeper has met, and not yet found mended.
     pub bad_object: Mutex<Option<ObjectId>>,
     pub guest: Option<GuestTerms>,
@@ -34,12 +35,14 @@ pub(crate) struct GuestTerms {
 impl LocalNode {
     pub fn new(runtime: Arc<Runtime>, begin_in_lull: BeginInLull) -> LocalNode {
         let restore_check = Arc::new(RestoreCheck::new(runtime.driver.lock().restore_alerts.clone()));
-        let (capacity, stamper) = (Arc::default(), Stamper::new(runtime.id));
+        let (capacity, mut stamper) = (Arc::default(), Stamper::new(runtime.id));
+        stamper.horizon = super::stops::horizon(&runtime, stamper);
         LocalNode {
             runtime,
             capacity,
             restore_check,
             stamper,
+            is_halted: AtomicBool::new(false),
             bad_object: Mutex::new(None),
             guest: None,
             begin_in_lull,

@@ -23,6 +23,7 @@ pub(crate) mod restore_check;
 pub(crate) mod scan;
 pub(crate) mod shutting_out;
 pub(crate) mod stamp;
+mod stops;
 mod survey;
 mod sweeper;
 mod tally;

@@ -24,6 +24,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 const LISTS: u32 = 1 << 22;
+/// A receipt has no second term. So that flag says that its stamp may be of another cluster's node, on the same machine.
+const RESTORED: Age = Age { is_ending: true, since: None };
 
 #[derive(Serialize, Deserialize)]
 struct Receipt {
@@ -37,6 +39,10 @@ struct Receipt {
 }
 
 impl Receipt {
+    fn is_restored(&self) -> bool {
+        Age::decode(self.expires).is_some_and(|age| age.is_ending)
+    }
+
     /// No other hidden key has this length.
     fn spill_key(&self) -> Key<'_> {
         Key { name: &self.digest, hidden: true }
@@ -91,7 +97,9 @@ impl ReceiptList {
         body: impl FnOnce(&mut Tx) -> Result<(Kind, Vec<u8>)>,
     ) -> Result<(Kind, Vec<u8>)> {
         let mut receipts = self.read(tx)?;
-        if let Some((receipt, _)) = receipts.extract_if(.., |(receipt, _)| receipt.digest == digest).next()
+        if let Some((receipt, stamp)) =
+            receipts.extract_if(.., |(receipt, _)| receipt.digest == digest).next()
+            && (receipt.is_restored() || !stamper.has_outlived(stamp))
             && let Some(result) = receipt.result(tx)?
         {
             return match result {

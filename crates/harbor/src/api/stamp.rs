@@ -1,4 +1,4 @@
-//! Stamps tell two uses of a token apart, and tell a restore which is the later. They have no say in [its end](super::ageing).
+//! Stamps tell two uses of a token apart, and tell a restore which is the later. No [term](super::ageing) counts from one.
 
 use crate::body::Tx;
 use crate::config::random_bytes;
@@ -13,7 +13,11 @@ const WALL_CLOCK: u64 = 0;
 
 /// The monotonic clock of one node in one boot of its machine.
 #[derive(Clone, Copy, Debug)]
-pub struct Stamper(u64);
+pub struct Stamper {
+    clock: u64,
+    /// See [`horizon`](super::stops::horizon).
+    pub(super) horizon: Option<Stamp>,
+}
 
 /// A reading of such a clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +31,13 @@ impl Stamper {
         static BOOT: LazyLock<Vec<u8>> =
             LazyLock::new(|| boot_name().unwrap_or_else(|| random_bytes::<16>().into()));
         // Machines that were cloned while they ran have one name for their boots.
-        Stamper(SipHasher13::new_with_keys(node.0.into(), 0).hash(&BOOT).max(WALL_CLOCK + 1))
+        let clock = SipHasher13::new_with_keys(node.0.into(), 0).hash(&BOOT).max(WALL_CLOCK + 1);
+        Stamper { clock, horizon: None }
+    }
+
+    /// Whether a receipt had had its time when this node started.
+    pub(super) fn has_outlived(self, stamp: Stamp) -> bool {
+        self.horizon.is_some_and(|horizon| horizon.is_before(stamp) == Some(false))
     }
 
     /// For a receipt that this run writes.
@@ -36,7 +46,7 @@ impl Stamper {
     }
 
     pub(crate) fn now(self) -> Stamp {
-        Stamp { clock: self.0, millis: millis_since_boot() }
+        Stamp { clock: self.clock, millis: millis_since_boot() }
     }
 }
 

@@ -15,6 +15,63 @@ fn store_expired(tx: &mut Tx, key: &str) -> harbor::Result<()> {
     tx.set_stored(key, Some((Envelope { expires: Some(1), ..Envelope::default() }, b"mine")))
 }
 
+#[test]
+fn a_token_is_forgotten_at_once_by_a_node_that_was_down_for_its_retention() {
+    let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.5));
+    for night in 1..=2 {
+        let invoice = cluster.nodes[0].transaction().token("nightly").run(|tx| add(tx, "invoices", 1));
+        assert_eq!(invoice.unwrap(), night);
+        cluster.nodes[0].halt();
+        std::thread::sleep(Duration::from_millis(600));
+        cluster.restart_all();
+    }
+}
+
+#[test]
+fn a_new_token_outlasts_a_restart_though_an_earlier_stop_is_old() {
+    let retention = Duration::from_secs(3);
+    let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(3.0));
+    cluster.restart_all();
+    let slow = move |tx: &mut Tx| add(tx, "invoices", 1).inspect(|_| std::thread::sleep(retention * 11 / 10));
+    let start = std::time::Instant::now();
+    assert_eq!(cluster.nodes[0].transaction().writes(["invoices"]).token("late").run(slow).unwrap(), 1);
+    cluster.restart_all();
+    let repeat = cluster.nodes[0].transaction().token("late").run(|tx| add(tx, "invoices", 1)).unwrap();
+    assert!(repeat == 1 || start.elapsed() > retention * 21 / 10);
+}
+
+#[test]
+fn a_restored_token_is_not_judged_by_the_stops_of_its_new_node() {
+    let (source, dir) = (one_node(), tempfile::tempdir().unwrap());
+    source.nodes[0].transaction().token("paid").run(|_| Ok(1)).unwrap();
+    source.nodes[0].admin().save_backup(dir.path().join("backup")).unwrap();
+    let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(2.0));
+    cluster.nodes[0].halt();
+    std::thread::sleep(Duration::from_millis(2100));
+    cluster.restart_all();
+    let start = std::time::Instant::now();
+    cluster.nodes[0].admin().restore_backup(dir.path().join("backup"), false).unwrap();
+    let repeat = cluster.nodes[0].transaction().token("paid").run(|_| Ok(2)).unwrap();
+    assert!(repeat == 1 || start.elapsed() > Duration::from_secs(2));
+}
+
+#[test]
+fn a_nightly_token_is_forgotten_though_the_machine_reboots() {
+    let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.2));
+    let nights = Vec::from_iter((0..10).map(|night| {
+        let answer = cluster.nodes[0].transaction().token("nightly").run(move |_| Ok(night)).unwrap();
+        cluster.nodes[0].halt();
+        // A reboot voids it.
+        std::fs::remove_file(cluster.nodes[0].config().nodes[0].data_dir.join("stops")).unwrap();
+        std::thread::sleep(Duration::from_millis(250));
+        cluster.restart_all();
+        answer
+    }));
+    harbor_known_bugs::expect_failure(1431, "did not run", || {
+        assert_eq!(nights, Vec::from_iter(0..10), "a night did not run")
+    });
+}
+
 /// It is never up for long enough that its sweeper rests and comes again.
 #[test]
 fn a_token_is_forgotten_by_a_node_that_is_nearly_always_down() {

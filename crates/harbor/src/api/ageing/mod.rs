@@ -1,5 +1,5 @@
 //! When a token's receipt, a placeholder or a script of `EVAL` ends. No writer and no reader has a say: each counts for as
-//! long as it is stored.
+//! long as it is stored, unless a lone member has [stopped](super::stops) a term ago.
 //!
 //! The [sweeper](super::sweeper) *dates* one by the [tally](super::tally), once a scan has shown it, and so after its commit.
 //! A *term* later it deletes a receipt. A placeholder or a script is then marked as ending, and has a second term, dated
@@ -59,6 +59,10 @@ impl Subject {
     }
 }
 
+pub(super) fn with_slack(term: Duration) -> Duration {
+    term.saturating_add(term / SLACK)
+}
+
 pub(super) fn ages(key: Key, envelope: Envelope) -> bool {
     Subject::of(key, envelope).is_some()
 }
@@ -96,7 +100,7 @@ impl Ageing {
     fn next(self, age: Age, term: Duration, has_second: bool) -> Option<Age> {
         match age.since.and_then(|since| u64::try_from(self.tally - since).ok()) {
             None => Some(Age { since: Some(self.tally), ..age }),
-            Some(passed) if Duration::from_millis(passed) <= term.saturating_add(term / SLACK) => Some(age),
+            Some(passed) if Duration::from_millis(passed) <= with_slack(term) => Some(age),
             Some(_) => (has_second && !age.is_ending).then_some(Age { is_ending: true, since: None }),
         }
     }
