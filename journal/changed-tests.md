@@ -458,6 +458,5 @@ A reader who had written none of them read every change to an older test, and ac
 
 ## Changes that have had no second reading
 - `a_sorted_set_of_many_members_is_stored_and_copied_after_a_long_trim` gives a body 20 s, not 5. It tests sizes, and met the time limit twice on a busy machine. That is weaker.
-- `parts` in the Redis tests of large collections lists a backup's entries and no longer writes one, since writing one now commits a transaction.
 - The simulator's `with_expiry` refuses a read-only guest's writes, as the library does. Without that the guest was expelled again and again. The test now also demands that none is.
 - The two tests of the space judge slow the hub's disk by 600 ms, not 300, so that the burst ends before the first trim.

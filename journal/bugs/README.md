@@ -649,3 +649,5 @@ At e4d223f it was busy during the first two.
 | [1464](1464-waiters-lock-their-user-out.md) | A user's waiters lock it out once its share shrinks | fixed |
 | [1430](1430-nightly-token-is-not-forgotten.md) | A short-lived program's reused token is acknowledged without running | fixed |
 | [1431](1431-nightly-token-outlasts-a-reboot.md) | After a reboot or a restore, a short-lived program may never forget a token | open |
+| [1570](1570-wake-up-is-late-by-its-run.md) | Some wake-ups come late by as long as their run took | open |
+| [1571](1571-script-flush-is-not-atomic.md) | `SCRIPT FLUSH` is not atomic | open |
