@@ -651,3 +651,4 @@ At e4d223f it was busy during the first two.
 | [1431](1431-nightly-token-outlasts-a-reboot.md) | After a reboot or a restore, a short-lived program may never forget a token | open |
 | [1570](1570-wake-up-is-late-by-its-run.md) | Some wake-ups come late by as long as their run took | open |
 | [1571](1571-script-flush-is-not-atomic.md) | `SCRIPT FLUSH` is not atomic | open |
+| [1450](1450-copy-of-a-lone-nodes-whole-folder.md) | A lone node serves an older copy of its whole folder | open |

@@ -45,6 +45,19 @@ fn a_lone_node_refuses_a_copy(put_back: impl Fn(&Cluster, &Path, &Path)) {
     });
 }
 
+/// `None` if the node refuses to serve.
+fn berth_after_a_start(cluster: &Cluster) -> Option<String> {
+    cluster.run("cluster start --node 0");
+    eventually(|| {
+        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+        if status.contains("cannot be rebuilt") || status.contains("holds writes from a later view") {
+            Ok(None)
+        } else {
+            cluster.redis::<Option<String>>(0, "GET berth:1")
+        }
+    })
+}
+
 fn stop_by_a_write(cluster: &Cluster) {
     assert!(cluster.redis::<()>(0, "SET berth:2 Corona").is_err());
     cluster.run("cluster down");
@@ -84,15 +97,7 @@ fn an_older_copy_that_is_written_over_a_running_nodes_files_is_not_served() {
     eventually(|| cluster.redis::<()>(0, "SET berth:1 Borealis"));
     copy_files(&copy, &path);
     cluster.run("cluster down");
-    cluster.run("cluster start --node 0");
-    let served = eventually(|| {
-        let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
-        if status.contains("cannot be rebuilt") || status.contains("holds writes from a later view") {
-            Ok(None)
-        } else {
-            cluster.redis::<Option<String>>(0, "GET berth:1")
-        }
-    });
+    let served = berth_after_a_start(&cluster);
     assert_ne!(served.as_deref(), Some("Aurora"), "it serves the older copy");
 }
 
@@ -181,4 +186,24 @@ fn an_older_copy_may_be_put_back_after_an_orderly_stop() {
     copy_files(&copy, &path);
     cluster.run("cluster up");
     assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Aurora");
+}
+
+#[test]
+fn an_older_copy_of_the_whole_folder_is_not_served() {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy, kept] = ["node-0", "copy", "node-0.kept-marks"].map(|name| cluster.dir().join(name));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster fault kill nodes:0-1");
+    let old_marks = fs::read(&kept).unwrap();
+    copy_files(&path, &copy);
+    cluster.run("cluster start --node 0");
+    eventually(|| cluster.redis::<()>(0, "SET berth:1 Borealis"));
+    cluster.run("cluster fault pause nodes:0-1");
+    copy_files(&copy, &path);
+    fs::write(&kept, old_marks).unwrap();
+    cluster.run("cluster fault kill nodes:0-1");
+    let served = berth_after_a_start(&cluster);
+    harbor_known_bugs::expect_failure(1450, "it serves the older copy", || {
+        assert_ne!(served.as_deref(), Some("Aurora"), "it serves the older copy");
+    });
 }
