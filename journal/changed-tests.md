@@ -460,3 +460,4 @@ A reader who had written none of them read every change to an older test, and ac
 - `a_sorted_set_of_many_members_is_stored_and_copied_after_a_long_trim` gives a body 20 s, not 5. It tests sizes, and met the time limit twice on a busy machine. That is weaker.
 - The simulator's `with_expiry` refuses a read-only guest's writes, as the library does. Without that the guest was expelled again and again. The test now also demands that none is.
 - The two tests of the space judge slow the hub's disk by 600 ms, not 300, so that the burst ends before the first trim.
+- The simulated operator keeps its word in every repeat of an order. It had judged the need anew each time, and a repeat without the word now takes it back. So in seed 410 of the waiters it undid its own change without end. No judge, limit or seed changed.

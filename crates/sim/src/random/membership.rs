@@ -22,6 +22,14 @@ struct Change {
     /// Members that are dead for good. They will never store an order to add, so they are removed beside it.
     replaced: Vec<NodeId>,
     members: Nodes,
+    vouched: Vouched,
+}
+
+/// What the operator has given its word for. A repeat without the word would take it back.
+#[derive(Default)]
+struct Vouched {
+    adding: bool,
+    removing: bool,
 }
 
 impl Membership {
@@ -76,7 +84,8 @@ impl Membership {
         }
         let members = self.members.difference(gone).chain(&ids).copied().collect();
         let replaced = self.members.intersection(gone).copied().collect();
-        self.change = Some(Change { command: Command::Add(newcomers), replaced, members });
+        self.change =
+            Some(Change { command: Command::Add(newcomers), replaced, members, vouched: Vouched::default() });
         self.insist(world, rng);
         ids
     }
@@ -96,24 +105,31 @@ impl Membership {
                 leaving.extend(&members & gone);
                 members = &members - gone;
             }
-            self.change = Some(Change { command: Command::Remove(leaving), replaced: Vec::new(), members });
+            self.change = Some(Change {
+                command: Command::Remove(leaving),
+                replaced: Vec::new(),
+                members,
+                vouched: Vouched::default(),
+            });
             self.insist(world, rng);
         }
     }
 
     /// A command can be lost with its node or its leader, so an operator repeats it until it shows.
-    pub fn insist(&self, world: &mut World<impl Body>, rng: &mut Rng) {
-        if let Some(change) = &self.change {
+    pub fn insist(&mut self, world: &mut World<impl Body>, rng: &mut Rng) {
+        if let Some(change) = &mut self.change {
             let node = *rng.choice(&self.members).expect("there is always a member");
             let growth = world.node(node).map(|node| node.status().views.growth);
             let needs_word = |next: &Nodes| growth.as_ref().is_some_and(|it| !it.allows(&self.members, next));
-            let removal = |leavers: Vec<NodeId>| match needs_word(&(&self.members & &change.members)) {
+            change.vouched.adding |= needs_word(&change.members);
+            change.vouched.removing |= needs_word(&(&self.members & &change.members));
+            let removal = |leavers: Vec<NodeId>| match change.vouched.removing {
                 true => Command::RemoveVouched(leavers),
                 false => Command::Remove(leavers),
             };
             // Old copies are kept in breach of that word, so the newest cluster file must stop them.
             let command = match change.command.clone() {
-                Command::Add(joiners) if needs_word(&change.members) => Command::AddVouched(joiners),
+                Command::Add(joiners) if change.vouched.adding => Command::AddVouched(joiners),
                 Command::Remove(leavers) => removal(leavers),
                 command => command,
             };
