@@ -23,7 +23,7 @@ impl LocalMember {
         }
     }
 
-    /// It has ended.
+    /// It has ended, or is about to wait.
     #[cold]
     pub(super) fn unpin(&mut self, cx: &Context, id: TxnId) {
         let txn = &mut self.txns[id];

@@ -129,8 +129,8 @@ pub enum Reads {
     Locked,
     /// It locks them too, but its body waits for a client. So its turn is as short as that of a body that has strayed.
     Revocable,
-    /// Whatever it declares, it runs under the priority token from the start, and so loses no run. Its body must not
-    /// wait for a change.
+    /// Whatever it declares, it runs under the priority token from the start, and so loses no run. Once it has
+    /// waited for a change, it is only revocable.
     Pinned,
     /// It locks them, and deletes what has ended. So no [hush](crate::ClientSide::hush) holds it up.
     Sweeping,

@@ -126,6 +126,14 @@ mod tests {
         flushing
     }
 
+    fn wait_until_held(harbor: &Harbor) {
+        let began = std::time::Instant::now();
+        while !harbor.node().restore_check.holds_any() {
+            assert!(began.elapsed().as_secs() < 60);
+            std::thread::yield_now();
+        }
+    }
+
     #[test]
     fn a_flush_that_has_committed_is_finished_after_a_crash() {
         let (harbor, dir) = with_keys();
@@ -153,15 +161,51 @@ mod tests {
         let (harbor, _dir) = with_keys();
         let closing = close(&harbor, &Cancel::new()).unwrap();
         announce(&harbor).unwrap();
-        let (began, reader) =
-            (std::time::Instant::now(), harbor.transaction().run_async(|tx| tx.get_raw("south")));
-        while !harbor.node().restore_check.holds_any() {
-            assert!(began.elapsed().as_secs() < 60);
-            std::thread::yield_now();
-        }
+        let reader = harbor.transaction().run_async(|tx| tx.get_raw("south"));
+        wait_until_held(&harbor);
         assert!(!harbor.internal().is_in_touch());
         assert!(reader.wait().unwrap().is_some());
         assert!(commit(&harbor, closing, &Cancel::new(), || Ok(())).is_err());
         assert_eq!(harbor.count_keys().unwrap(), 2);
+    }
+
+    #[test]
+    fn the_outage_ends_with_the_flush_though_a_transaction_waits_on() {
+        let (harbor, _dir) = with_keys();
+        let (flushing, (tell, has_run)) = (half_done(&harbor), std::sync::mpsc::channel());
+        let _worker = harbor.transaction().run_async(move |tx| {
+            _ = tell.send(());
+            tx.get_raw("job")?.map_or_else(|| tx.retry(), Ok)
+        });
+        wait_until_held(&harbor);
+        _ = finish(&harbor, flushing);
+        has_run.recv().unwrap();
+        assert!(!harbor.node().restore_check.holds_any());
+    }
+
+    #[test]
+    fn a_flush_waits_for_another() {
+        let (harbor, _dir) = with_keys();
+        half_done(&harbor);
+        flush(&harbor, &Cancel::new(), || Ok(())).unwrap();
+        assert_eq!(harbor.count_keys().unwrap(), 0);
+    }
+
+    #[test]
+    fn pinned_transactions_go_on_after_some_have_waited_for_a_flush() {
+        let (harbor, _dir) = with_keys();
+        half_done(&harbor);
+        let (tell, told) = std::sync::mpsc::channel();
+        let submit = || {
+            let tell = tell.clone();
+            harbor.transaction().pinned().submit(|tx| tx.get_raw("south"), move |read, _| _ = tell.send(read))
+        };
+        let outcome = || told.recv_timeout(std::time::Duration::from_secs(30)).unwrap().unwrap();
+        submit();
+        submit();
+        // The root finishes it seconds later.
+        assert_eq!([outcome(), outcome()], [None, None]);
+        submit();
+        assert_eq!(outcome(), None);
     }
 }

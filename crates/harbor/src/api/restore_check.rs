@@ -25,7 +25,7 @@ pub(crate) struct RestoreCheck {
     required: Arc<AtomicU64>,
     /// One more than `required` was, when the latest transaction that found no marker was submitted.
     passed: AtomicU64,
-    /// Each open transaction that has met a flush has a clone.
+    /// Each transaction that waits for a flush has a clone.
     pub held: Arc<()>,
 }
 

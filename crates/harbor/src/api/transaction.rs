@@ -9,6 +9,7 @@ use crate::body::alert::Alert;
 use crate::body::{Tx, nesting};
 use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
+use crate::os::Mutex;
 use crate::runtime::{Cancel, Input, Outcome, Submission};
 use crate::tree::PartId;
 use harbor_core::ObjectId;
@@ -100,7 +101,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// For a body that must not lose a run, whatever it discovers. Such bodies go one at a time in the whole cluster,
-    /// and must not call [`Tx::retry`].
+    /// so one that waits, as for a flush, is no longer pinned when it wakes.
     #[doc(hidden)]
     pub fn pinned(self) -> Self {
         Transaction { reads: Reads::Pinned, ..self }
@@ -275,8 +276,10 @@ impl<'a> Transaction<'a> {
         }
         let may_write = self.node.guest.as_ref().map(|terms| terms.may_write.clone());
         let most_objects = MAX_OBJECTS + self.hidden + self.excused;
-        let (waits_until, hidden, losses) = (self.waits_until, self.hidden, Losses::default());
-        let (node, held) = (Arc::downgrade(self.node), OnceLock::new());
+        // The library's own may wait for the marker alone.
+        let hidden = if self.is_exempt { 0 } else { self.hidden };
+        let (waits_until, losses) = (self.waits_until, Losses::default());
+        let (node, held) = (Arc::downgrade(self.node), Mutex::new(None));
         let submission = Submission {
             restore_alert: self.call.as_ref().and_then(|_| alert.clone()),
             // A hub makes none of the checks below for this node, and does not know its timeout.
@@ -302,13 +305,17 @@ impl<'a> Transaction<'a> {
                 {
                     (node.begin_in_lull)(node, tx)?;
                 }
-                let check_marker = |tx: &mut Tx| match read_marker(tx) {
-                    Ok(Some(_)) => Err(Error::Restoring),
-                    Err(Error::Retry) => {
-                        held.get_or_init(|| node.upgrade().map(|node| node.restore_check.held.clone()));
-                        Err(Error::Retry)
+                let check_marker = |tx: &mut Tx| {
+                    let marker = read_marker(tx);
+                    match marker {
+                        Err(Error::Retry) => {
+                            *held.lock() = node.upgrade().map(|it| it.restore_check.held.clone())
+                        }
+                        // It may now wait for keys of its own, which is no outage.
+                        Ok(_) => *held.lock() = None,
+                        Err(_) => {}
                     }
-                    other => other.map(drop),
+                    marker?.map_or(Ok(()), |_| Err(Error::Restoring))
                 };
                 tx.at_one_moment(&losses, |tx| {
                     // It may have waited for long, and a restore may have begun since it was submitted.
