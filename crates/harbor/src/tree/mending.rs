@@ -93,6 +93,9 @@ impl OldParts {
     /// Takes out the collection `id`.
     pub fn take(&mut self, kind: Kind, id: u64) -> Remains {
         let counted = self.stored_len(kind, id).ok();
+        if kind == Kind::SortedSet {
+            self.fence_leaves(id);
+        }
         let tops = if kind == Kind::List { &[End::Back as u64, TOP, End::Front as u64][..] } else { &[TOP] };
         let stale_names = self.parts.get(&PartId::top(id)).map_or(0, |(_, top)| top.header.tally);
         let (leaves, oldest) = self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
@@ -114,6 +117,33 @@ impl OldParts {
         let dropped = self.dropped.remove(&id).unwrap_or_default();
         let unscored = if lacks_scores { unscored(&leaves, &dropped) } else { BTreeSet::new() };
         Remains { kind, leaves, unscored, is_damaged }
+    }
+
+    /// A ranked tree stores no fences, so each leaf would seem to cover all keys. This gives it those of its place in the
+    /// tree, if all counts on the way there agree. Any other covers only what lies between its own entries.
+    fn fence_leaves(&mut self, id: u64) {
+        let (mut places, mut due) = (BTreeMap::new(), vec![(PartId::top(id), Vec::new(), Vec::new())]);
+        while let Some((part, low, high)) = due.pop() {
+            let Some((_, node)) = self.parts.get(&part).filter(|_| !places.contains_key(&part)) else {
+                continue;
+            };
+            let children = Vec::from_iter(node.children().filter(|_| !node.is_leaf()));
+            for (at, &(least, child)) in children.iter().enumerate() {
+                let below = PartId::new(id, child.number);
+                if self.parts.get(&below).is_some_and(|(_, node)| node.count() == child.count) {
+                    let end = children.get(at + 1).map_or(&high[..], |next| next.0);
+                    due.push((below, if at == 0 { low.clone() } else { least.to_vec() }, end.to_vec()));
+                }
+            }
+            places.insert(part, (low, high));
+        }
+        let parts = self.parts.range_mut(PartId::new(id, TALLIES + 1)..=PartId::new(id, u64::MAX));
+        for (part, (_, leaf)) in parts.filter(|(_, (_, node))| node.is_leaf()) {
+            let [first, last] =
+                [leaf.iter().next(), leaf.iter().last()].map(|it| it.map_or(BY_SCORE, |it| it.0));
+            *leaf =
+                leaf.with_fences(places.get(part).map_or((first, last), |(low, high)| (&low[..], &high[..])));
+        }
     }
 
     /// How many entries the collection `id` says that it has.
@@ -231,6 +261,25 @@ mod tests {
         let members =
             RawMap::new(Root::open(b"", Kind::SortedSet, root, None).unwrap()).members(&mut new).unwrap();
         assert!(members <= 1001, "popped members are back");
+    }
+
+    #[test]
+    fn members_whose_leaf_by_score_is_lost_are_kept_by_their_names() {
+        let names = Vec::from_iter((0..600).map(|n| format!("job {n:04}").into_bytes()));
+        let mut parts = MemoryParts::default();
+        let mut map = RawMap::new(Root::open(b"", Kind::SortedSet, None, None).unwrap());
+        map.set_scores(&mut parts, &names.iter().map(|name| &name[..]).zip((0..).map(Some)).collect())
+            .unwrap();
+        let id = parts.parts.keys().last().unwrap().collection();
+        let (lost, before) = (by_score(300, &names[300]), parts.parts.len());
+        parts.parts.retain(|_, bytes| {
+            !Node::parse(bytes.clone())
+                .is_ok_and(|node| node.is_leaf() && node.iter().any(|it| it.0 == &lost[..]))
+        });
+        assert_eq!(parts.parts.len(), before - 1);
+        let dated = parts.parts.into_iter().map(|(id, bytes)| (id, Moment { log: 1, epoch: 1 }, bytes));
+        let remains = OldParts::new(dated).take(Kind::SortedSet, id);
+        assert_eq!(members(&remains.leaves, &remains.unscored).len(), 600);
     }
 
     /// Each part in turn is lost from the newer of two states, so that the older one's stands in for it, if it has one.
