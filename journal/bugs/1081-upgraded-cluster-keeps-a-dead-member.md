@@ -1,6 +1,6 @@
 # 1081. An upgraded cluster keeps a dead member that the bound would let go
 
-**Status:** limit
+**Status:** open
 
 **Found by.** A tester of changes of members, on real processes at 3a34da86. It came with db2eca2d.
 
@@ -13,3 +13,5 @@
 **Why the rest cannot be.** Take two clusters that grew from three to six. In one the newcomers came together. In the other node 5 came first, and those four can start with three disks. Without node 5, two founders are a minority of five, and their old copies and the removed node would start a second cluster. So that removal must be refused. Format 29 stores `fewest` = 3 for both, and keeps only the last change and eight entries. The orders' numbers do not tell either, since joiners need not come in their order, and a later order renumbers them. So any upgrade that lets the first cluster do it lets the second. The proposed narrowing would have lost data there. [The manual](../../docs/limits.md#growth-before-an-upgrade) states the limit.
 
 **Test.** `an_upgraded_cluster_of_six_keeps_a_newcomer_that_may_have_come_first` in `crates/core/src/views/tests/growth.rs` has both histories. It replaces a test that demanded the removal. `an_upgraded_cluster_of_five_may_remove_its_newcomers` needs both estimates.
+
+**Why it is still open.** A tester of the fix found the argument incomplete. It covers only growth from three to six, does not show that both histories store the same state, and assumes that old copies come back with the old program. No test is expected to fail for it.

@@ -558,7 +558,7 @@ At e4d223f it was busy during the first two.
 | [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |
 | [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | open |
 | [1080](1080-word-outlasts-its-command.md) | The operator's word outlasts an interrupted command | fixed |
-| [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | limit |
+| [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | open |
 | [1082](1082-upgrade-steps-omit-old-copies.md) | The upgrade's steps omitted the condition on old copies | fixed |
 | [1090](1090-older-dict-takes-a-records-value.md) | An older `dict`'s upgrade runs on the values of the record after it | fixed |
 | [1091](1091-salvage-brings-back-popped-members.md) | A salvage with one lost write brings back a sorted set's popped members | fixed |
@@ -652,3 +652,9 @@ At e4d223f it was busy during the first two.
 | [1570](1570-wake-up-is-late-by-its-run.md) | Some wake-ups come late by as long as their run took | open |
 | [1571](1571-script-flush-is-not-atomic.md) | `SCRIPT FLUSH` is not atomic | open |
 | [1450](1450-copy-of-a-lone-nodes-whole-folder.md) | A lone node serves an older copy of its whole folder | open |
+| [1440](1440-node-stays-out-of-service-after-a-flush.md) | A node stays out of service after a flush | fixed |
+| [1441](1441-second-flushall-fails.md) | Of two `FLUSHALL`s at once, one fails | fixed |
+| [1442](1442-watch-hangs-after-a-flush.md) | A contended `WATCH` hangs for good after a flush | fixed |
+| [1472](1472-salvage-drops-live-members.md) | A salvage with one lost write drops a sorted set's live members | fixed |
+| [1572](1572-clients-without-tls-need-no-insecure.md) | `clients = false` takes passwords in the clear without `insecure` | open |
+| [1573](1573-slow-block-gets-nil-for-ever.md) | A contended block that is over the time limit may get nil for ever | open |

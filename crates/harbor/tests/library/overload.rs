@@ -58,6 +58,8 @@ fn a_caller_that_only_leaves_callbacks_is_held_back() {
         eventually(|| node.internal().status().open_txns >= CAPACITY);
         assert!(submitted.load(SeqCst) <= CAPACITY);
     });
+    // On a busy machine they take over a minute in all, so only a stall fails.
+    (0..CAPACITY).step_by(10_000).for_each(|count| eventually(|| committed.load(SeqCst) >= count));
     eventually(|| committed.load(SeqCst) == CAPACITY + 1000);
 }
 
