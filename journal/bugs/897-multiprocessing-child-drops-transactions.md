@@ -1,6 +1,6 @@
 # 897. A `multiprocessing` child's exit drops its open transactions
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the Python package.
 
@@ -8,6 +8,6 @@
 
 **Cause,** by reading. `_close_all` in `_process.py` is registered only with `atexit`, and such a child ends by `os._exit`.
 
-**Proposed fix,** not tried. Register it with `multiprocessing`'s own finalizers too.
+**Fix.** The first node that such a child starts registers a finalizer with `multiprocessing`. Older Pythons run finalizers before they wait for the child's threads, so there a last thread closes the nodes after the others have ended.
 
-**Test.** `test_a_multiprocessing_child_finishes_what_it_submitted` in `python/tests/test_open_bugs.py`.
+**Test.** `test_a_multiprocessing_child_finishes_what_it_submitted` in `python/tests/test_odd_processes.py`.

@@ -1,6 +1,6 @@
 # 899. Python refuses two kinds of value that fit their type
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the Python package, and one of the manual.
 
@@ -8,8 +8,9 @@
 
 **Cause,** by reading. `Codec._read` leaves floats to `msgspec.convert`, which is strict. `Codec._write` tested for the exact class.
 
-**Fixed so far.** A subclass of `bytes` is stored as plain `bytes`, if it is equal to those.
+**Fix.** A subclass of `bytes` is stored as plain `bytes`, if it is equal to those.
 
-**Proposed fix** for the rest, not tried. Convert a whole float wherever the type has an `int`, in a record's fields too.
+A value that `msgspec` refuses is converted again laxly, and the rule for reading judges the result. That lets a whole float be an int at any depth, and nothing else, since numbers alone go by value.
+Digits are still taken for an int only where that is the whole type.
 
-**Test.** `test_a_whole_float_is_read_as_an_int` in `python/tests/test_open_bugs.py`, and for what is fixed `test_a_subclass_of_bytes_is_stored_as_bytes` in `test_values.py`.
+**Test.** `test_a_whole_float_is_read_as_an_int` and `test_a_subclass_of_bytes_is_stored_as_bytes` in `python/tests/test_values.py`.

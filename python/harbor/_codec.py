@@ -162,7 +162,16 @@ class Codec(Generic[T]):
         if kind in (str, bytes) and type(plain) in (str, int):
             fit = _CHANGES_KIND if type(plain) is int else _EXACT
             return str(plain) if kind is str else str(plain).encode(), fit
-        value = convert(plain, kind)
+        try:
+            value = convert(plain, kind)
+        except Misfit:
+            # That takes a whole float for an int. Whatever else it takes would not keep what is stored.
+            with suppress(Exception):
+                return self._judge(stored, convert(stored.plain(), kind, strict=False))
+            raise
+        return self._judge(stored, value)
+
+    def _judge(self, stored: Stored, value: Any) -> tuple[Any, int]:
         try:
             again = to_plain(value)
             fit = _EXACT if Stored(again) == stored else stored.fit(again, _sets_in_keys(value))
@@ -281,9 +290,9 @@ def _depends_on_fold(time: Any) -> bool:
     return isinstance(time, datetime) and time.utcoffset() != time.replace(fold=1 - time.fold).utcoffset()
 
 
-def convert(plain: Any, kind: Any) -> Any:
+def convert(plain: Any, kind: Any, strict: bool = True) -> Any:
     try:
-        return msgspec.convert(plain, kind, builtin_types=_BINARY)
+        return msgspec.convert(plain, kind, builtin_types=_BINARY, strict=strict)
     except (msgspec.MsgspecError, TypeError) as problem:
         raise Misfit(problem) from None
 

@@ -49,6 +49,7 @@ class Node:
 @final
 class Walk:
     def next_page(self) -> Answers: ...
+    def note_use(self) -> None: ...
 
 @final
 class Listed:

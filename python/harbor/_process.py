@@ -2,6 +2,8 @@
 
 import atexit
 import contextlib
+import functools
+import multiprocessing.util
 import os
 import threading
 from collections.abc import Callable
@@ -19,6 +21,7 @@ def start(launch: Callable[[], _native.Node]) -> _native.Node:
     with _starting:
         node = launch()
         _running.add(node)
+        _watch_exit_of(os.getpid())
         return node
 
 
@@ -42,6 +45,29 @@ def _close_all() -> None:
         steps.callback(_native.prepare_for_exit)
         for node in list(_running):
             steps.callback(stop, node, gracefully=True)
+
+
+@functools.cache
+def _watch_exit_of(_pid: int) -> None:
+    """A child that `multiprocessing` has forked ends without `atexit`'s handlers, but for its own finalizers."""
+    is_child = multiprocessing.parent_process() is not None
+    if is_child and multiprocessing.get_start_method(allow_none=True) != "spawn":
+        multiprocessing.util.Finalize(None, _finalize_child, exitpriority=-1000)
+
+
+def _finalize_child() -> None:
+    """Older Pythons call this before they wait for the child's other threads, which may still use its nodes."""
+    if threading.main_thread().is_alive():
+        threading.Thread(target=_close_after_other_threads, daemon=False).start()
+    else:
+        _close_all()
+
+
+def _close_after_other_threads() -> None:
+    me = threading.current_thread()
+    while others := [t for t in threading.enumerate() if t is not me and not t.daemon and t.is_alive()]:
+        others[0].join()
+    _close_all()
 
 
 def _disown_all() -> None:

@@ -51,10 +51,12 @@ class Scan(Generic[T]):
         walk = self._start()
         while (page := wait(walk.next_page())) is not None:
             for listed in page:
+                walk.note_use()
                 yield Entry(listed, self._codec)
 
     async def __aiter__(self) -> AsyncIterator[Entry[T]]:
         walk = self._start()
         while (page := await wait_async(walk.next_page())) is not None:
             for listed in page:
+                walk.note_use()
                 yield Entry(listed, self._codec)

@@ -3,13 +3,32 @@
 //! CPython has no call for that. But from 3.10 on the GIL is a part of the exported variable `_PyRuntime`, and no lock
 //! that a program can make is.
 
+use crate::interpreter;
+use harbor::internal::PerProcess;
+use parking_lot::Mutex;
 use std::ops::Range;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
-/// If the GIL is not found, waits for it count against a body's time limit.
 pub fn locate() {
+    harbor::internal::probe_interpreter_lock(is_withheld);
     if let Some(addresses) = addresses_of_runtime() {
         harbor::internal::locate_interpreter_lock(addresses);
     }
+}
+
+/// Whether a thread that was sent for the GIL at an earlier call has waited long for it. If it is back, this sends another.
+fn is_withheld() -> bool {
+    /// Twice the time after which CPython asks the holder to give way.
+    const LONG: Duration = Duration::from_millis(10);
+    static PROBE: PerProcess<Mutex<Option<(JoinHandle<()>, Instant)>>> = PerProcess::new();
+    let mut probe = PROBE.get().lock();
+    if let Some((_, sent)) = probe.as_ref().filter(|(thread, _)| !thread.is_finished()) {
+        return sent.elapsed() > LONG;
+    }
+    let thread = std::thread::Builder::new().name("harbor-gil".into()).spawn(interpreter::await_gil);
+    *probe = thread.ok().map(|thread| (thread, Instant::now()));
+    false
 }
 
 #[cfg(all(target_env = "gnu", target_pointer_width = "64"))]

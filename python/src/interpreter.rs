@@ -104,6 +104,11 @@ pub fn refuse_at_exit() -> PyResult<()> {
     }
 }
 
+/// For a thread that has no state: it takes the GIL, and gives it back.
+pub fn await_gil() {
+    unless_exiting(|_guard| Python::attach(|_| ()));
+}
+
 fn with_gil<R>(work: impl FnOnce(Python) -> R) -> R {
     if !HOLDS_GIL.replace(true) {
         // SAFETY: the state is this thread's, and is not in use. CPython does not look at it once it is exiting.

@@ -142,6 +142,10 @@ impl Walk {
         }
         Ok(Answers::new(Source::Page(self.0.get()?.next_page())))
     }
+
+    fn note_use(&self) -> PyResult<()> {
+        self.0.get().map(Walker::note_use)
+    }
 }
 
 /// Writes the nodes' messages of this level and above to stderr. Only the first call counts.

@@ -342,3 +342,16 @@ def test_a_subclass_of_bytes_is_stored_as_bytes(node: Harbor) -> None:
     seal = Object("seal", bytes)
     node.atomically(lambda tx: tx.set(seal, Seal(b"abc")))
     assert node.atomically(lambda tx: tx.get(seal)) == b"abc"
+
+
+def test_a_whole_float_is_read_as_an_int(node: Harbor) -> None:
+    def read(stored: Any, kind: Any) -> Any:
+        node.atomically(lambda tx: tx.set("hours", stored))
+        return node.atomically(lambda tx: tx.get(Object("hours", kind)))
+
+    assert repr(read(14.0, int)) == "14"
+    assert repr(read({"a": [14.0, 2]}, dict[str, list[int]])) == "{'a': [14, 2]}"
+    misfits = [(14.5, int), (1.0, bool), (["7"], list[int]), (["null"], list[None]), (14.0, datetime)]
+    for stored, kind in [*misfits, ({"7": 1}, dict[int, int]), (["QQ=="], list[bytes]), ("1.5", float)]:
+        with pytest.raises(EncodingError):
+            read(stored, kind)

@@ -229,15 +229,7 @@ impl Iterator for Snapshot {
     type Item = Result<Vec<Entry>>;
 
     fn next(&mut self) -> Option<Result<Vec<Entry>>> {
-        let scan = self.next.take()?;
-        let page = match (&scan, self.listing) {
-            (Scan::Snapshot, Listing::Values) => self.first_unexpired_page(),
-            _ => self.harbor.page(scan, SNAPSHOT_PAGE, self.listing),
-        };
-        Some(page.and_then(|page| {
-            self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
-            self.listing.entries(&self.harbor.runtime().hasher, &page).inspect_err(|_| self.end())
-        }))
+        self.next_page(SNAPSHOT_PAGE)
     }
 }
 
@@ -246,10 +238,24 @@ impl Snapshot {
         Snapshot { harbor: harbor.clone(), next: Some(Scan::Snapshot), listing }
     }
 
-    fn first_unexpired_page(&self) -> Result<scan::Page> {
+    /// As `next`, with about `count` entries. However few they are, its minute begins anew.
+    #[doc(hidden)]
+    pub fn next_page(&mut self, count: usize) -> Option<Result<Vec<Entry>>> {
+        let scan = self.next.take()?;
+        let page = match (&scan, self.listing) {
+            (Scan::Snapshot, Listing::Values) => self.first_unexpired_page(count),
+            _ => self.harbor.page(scan, count, self.listing),
+        };
+        Some(page.and_then(|page| {
+            self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
+            self.listing.entries(&self.harbor.runtime().hasher, &page).inspect_err(|_| self.end())
+        }))
+    }
+
+    fn first_unexpired_page(&self, count: usize) -> Result<scan::Page> {
         loop {
             let cursor = self.harbor.unexpired_page(&Scan::Survey)?.cursor.ok_or(Error::SnapshotLost)?;
-            match self.harbor.page(Scan::SnapshotFrom { cursor }, SNAPSHOT_PAGE, self.listing) {
+            match self.harbor.page(Scan::SnapshotFrom { cursor }, count, self.listing) {
                 // Nobody has seen any of it.
                 Err(Error::SnapshotLost) => {}
                 page => return page,

@@ -1,6 +1,5 @@
-"""Promises of the package that are not kept yet. Each test is expected to fail."""
+"""Processes that are slow, that `multiprocessing` has forked, or that have changed their user."""
 
-import os
 import subprocess
 from pathlib import Path
 
@@ -8,24 +7,7 @@ import pytest
 from conftest import Spawn, read_line
 from local_cluster import guest_url, write_cluster_file
 
-from harbor import EncodingError, Harbor, Object
-
-
-class Symptom(Exception):
-    """A program has printed what an open bug makes it print."""
-
-
-def known_bug(number: int, symptom: type[Exception] = Symptom) -> pytest.MarkDecorator:
-    """As `expect_failure` in Rust: only the symptom is excused, and with `HARBOR_NO_EXCUSES` not even that."""
-    is_excused = "HARBOR_NO_EXCUSES" not in os.environ
-    return pytest.mark.xfail(is_excused, reason=f"known bug {number}", raises=symptom, strict=False)
-
-
-def expect_line(process: "subprocess.Popen[str]", promised: str, symptom: str) -> None:
-    if (line := read_line(process)) == symptom:
-        raise Symptom(line)
-    assert line == promised
-
+from harbor import Harbor
 
 # Lets a program spend time without taking it.
 SKIPPING_CLOCK = """
@@ -46,7 +28,6 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 """
 
 
-@known_bug(896)
 def test_a_snapshot_outlasts_a_loop_that_is_slow_and_never_pauses(
     script: Spawn, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -68,20 +49,29 @@ def test_a_snapshot_outlasts_a_loop_that_is_slow_and_never_pauses(
         except Unavailable:
             print("ended")
     """
-    expect_line(script(source), "complete", symptom="ended")
+    assert read_line(script(source)) == "complete"
 
 
-@known_bug(897)
-def test_a_multiprocessing_child_finishes_what_it_submitted(script: Spawn, tmp_path: Path) -> None:
+@pytest.mark.parametrize("target", ["work", "work_after_the_main_thread"])
+def test_a_multiprocessing_child_finishes_what_it_submitted(
+    script: Spawn, tmp_path: Path, target: str
+) -> None:
     source = """
-        import multiprocessing
+        import multiprocessing, threading
         def book(tx):
             time.sleep(0.5)
             tx.set("berth", "booked")
         def work():
             global pending
             pending = Harbor.connect(sys.argv[1]).submit(book)
-        child = multiprocessing.get_context("fork").Process(target=work)
+        def work_after_the_main_thread():
+            guest = Harbor.connect(sys.argv[1])
+            def later():
+                global pending
+                threading.main_thread().join()
+                pending = guest.submit(book)
+            threading.Thread(target=later).start()
+        child = multiprocessing.get_context("fork").Process(target=globals()[sys.argv[2]])
         child.start()
         child.join()
         print(child.exitcode, Harbor.connect(sys.argv[1]).atomically(lambda tx: tx.get("berth", "free")))
@@ -89,10 +79,9 @@ def test_a_multiprocessing_child_finishes_what_it_submitted(script: Spawn, tmp_p
     file = write_cluster_file(tmp_path, 1)
     with Harbor.start(file, 0) as node:
         node.wait_until_serving(60)
-        expect_line(script(source, guest_url(file)), "0 booked", symptom="0 free")
+        assert read_line(script(source, guest_url(file), target)) == "0 booked"
 
 
-@known_bug(898)
 def test_a_wait_for_the_gil_is_not_a_bodys_time_after_a_change_of_user(script: Spawn, tmp_path: Path) -> None:
     source = """
         import ctypes
@@ -112,10 +101,25 @@ def test_a_wait_for_the_gil_is_not_a_bodys_time_after_a_change_of_user(script: S
     file.write_text(file.read_text() + "[settings]\nbody_limit_ms = 2000\ngive_up_after_ms = 60000\n")
     with Harbor.start(file, 0) as node:
         node.wait_until_serving(60)
-        expect_line(script(source, guest_url(file)), "committed", symptom="over its time")
+        assert read_line(script(source, guest_url(file))) == "committed"
 
 
-@known_bug(899, EncodingError)
-def test_a_whole_float_is_read_as_an_int(node: Harbor) -> None:
-    node.atomically(lambda tx: tx.set("hours", 14.0))
-    assert node.atomically(lambda tx: tx.get(Object("hours", int))) == 14
+def test_a_body_that_sleeps_is_still_charged_after_a_change_of_user(script: Spawn, tmp_path: Path) -> None:
+    source = """
+        import ctypes, threading
+        guest, ended = Harbor.connect(sys.argv[1]), threading.Event()
+        os.setuid(65534) if os.getuid() == 0 else ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)
+        sleepers = [guest.submit(lambda tx: ended.wait(60), writes=[key]) for key in "ab"]
+        for pending in sleepers:
+            try:
+                pending.wait()
+            except TimeLimit:
+                print("over its time", flush=True)
+        ended.set()
+    """
+    file = write_cluster_file(tmp_path, 1)
+    file.write_text(file.read_text() + "[settings]\nbody_limit_ms = 500\n")
+    with Harbor.start(file, 0) as node:
+        node.wait_until_serving(60)
+        process = script(source, guest_url(file))
+        assert [read_line(process), read_line(process)] == ["over its time"] * 2
