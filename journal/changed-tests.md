@@ -462,3 +462,4 @@ A reader who had written none of them read every change to an older test, and ac
 - The two tests of the space judge slow the hub's disk by 600 ms, not 300, so that the burst ends before the first trim.
 - The simulated operator keeps its word in every repeat of an order. It had judged the need anew each time, and a repeat without the word now takes it back. So in seed 410 of the waiters it undid its own change without end. No judge, limit or seed changed.
 - `a_caller_that_only_leaves_callbacks_is_held_back` has its 60 s for each 10,000 commits, not for all 66,536. They take 37 s of processor time, and it failed at a load of 80. That is weaker.
+- `init_makes_a_cluster_that_runs_and_keeps_strangers_out` demanded that an `add` of a member's host is refused. That now succeeds and adds nothing ([894](bugs/894-interrupted-add-cannot-be-repeated.md)). It demands that, and the refusal of a host that is given twice or to `replace`.

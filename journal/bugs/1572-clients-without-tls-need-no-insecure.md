@@ -1,6 +1,6 @@
 # 1572. `clients = false` takes passwords in the clear without `insecure`
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the fix of [1211](1211-passwords-in-the-clear.md).
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Config::check_port` asks only whether there is a `[tls]` section.
 
-**Proposed fix,** not tried. Ask whether that port uses it.
+**Fix.** It asks whether that port uses TLS. The changelog has the step.
 
-**Test.** None. It was only read, and has not been seen.
+**Test.** `a_port_that_is_excepted_from_tls_takes_no_passwords_beyond_loopback` in `crates/harbor/tests/library/config.rs`.

@@ -1,6 +1,6 @@
 # 892. A command of another format changes the cluster file, and others give a wrong cause
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the operator's tools.
 
@@ -8,6 +8,7 @@
 
 **Cause.** `list_joiners` edits the file though no node has answered. `Client::serving_node` drops each node's error.
 
-**Proposed fix.** Demand an answer before the edit, and pass the error on.
+**Fix.** `serving_node` passes a wrong format on, and a backup does not wait that out. No id is chosen, and so no file is edited, until a member has answered.
+So `add` now fails after ten seconds on a cluster that is wholly down. `status` already gave each node's error.
 
-**Test.** `a_command_names_the_format_of_a_node_that_it_cannot_talk_to` in `crates/cli/tests/operate/open_bugs/ports.rs` is expected to fail. It shows the wrong cause. The edit of the file has none.
+**Test.** `a_command_names_the_format_of_a_node_that_it_cannot_talk_to` in `crates/cli/tests/operate/open_bugs/ports.rs`.

@@ -1,6 +1,6 @@
 # 893. With the operator's own certificates, `add` and `replace` always fail
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the guards against bad input.
 
@@ -8,6 +8,7 @@
 
 **Cause.** `make_files` reads the key before it knows whether anything is to be signed. `unused_ids` takes any certificate for that of a removed node.
 
-**Proposed fix.** Read the key only if a certificate is missing, and then say whose. Ask the cluster which ids were used.
+**Fix.** The key is used only if a joiner has no certificate at the path that the file names. If neither is there, the error names both paths.
+A certificate marks its id as used only where `ca.key` is at hand, and so may have signed it. Otherwise the cluster is asked.
 
-**Test.** `a_joiner_that_has_its_certificate_needs_no_key_of_the_authority` in `crates/cli/tests/operate/open_bugs/members.rs` is expected to fail.
+**Test.** `a_joiner_that_has_its_certificate_needs_no_key_of_the_authority` and `a_joiner_gets_the_id_that_the_operator_has_made_a_certificate_for` in `crates/cli/tests/operate/open_bugs/members.rs`.

@@ -28,7 +28,8 @@ pub struct Addition {
 impl Cluster {
     /// Adds a node on each of `hosts`, which the operator starts.
     pub fn add(&mut self, hosts: &[String], how: Addition) -> Result<Vec<NodeId>> {
-        let fresh = self.nodes_on(hosts, self.unused_ids(|_| false)?)?;
+        let Some(hosts) = self.hosts_to_add(hosts, how)? else { return Ok(Vec::new()) };
+        let fresh = self.nodes_on(&hosts, self.unused_ids(|_| false)?)?;
         let joiners = self.list_joiners(fresh, how)?;
         Cluster::ask_operator_to_start(&joiners);
         let polled = self.with_http_ports(&joiners);
@@ -92,16 +93,35 @@ impl Cluster {
         }
     }
 
-    /// Makes members of these joiners of the file. They must be running.
-    pub fn admit_joiners(&mut self, mut joiners: &[NodeId], how: Addition) -> Result<()> {
+    /// Makes members of these joiners of the file. They must be running. All stay marked as joiners there until it ends,
+    /// so that a command that is repeated after an interruption counts those that have joined.
+    pub fn admit_joiners(&mut self, joiners: &[NodeId], how: Addition) -> Result<()> {
+        let mut added = Vec::new();
+        let outcome = self.admit_in_steps(joiners, how, &mut added);
+        // Another command may have listed more joiners meanwhile.
+        self.edit_file(|config| {
+            config.nodes.iter_mut().for_each(|node| node.joiner &= !added.contains(&node.id));
+            Ok(())
+        })?;
+        match outcome {
+            Err(error) if !added.is_empty() => {
+                bail!("{error:#}\nSo far it has added {}.", words::nodes(added))
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn admit_in_steps(&self, mut joiners: &[NodeId], how: Addition, added: &mut Vec<NodeId>) -> Result<()> {
         if joiners.len() > MOST_IN_STEPS || how.replaces.is_some() {
-            return self.admit_together(joiners, how);
+            return self.admit_together(joiners, how, added);
         }
         while !joiners.is_empty() {
+            let members = member_ids(&self.status());
+            let joined = joiners.iter().take_while(|id| members.contains(id)).count();
             // An even cluster's log has a disk to spare, so it can take two with no rewrite.
-            let most = 2 - member_ids(&self.status()).len() % 2;
+            let most = if joined > 0 { joined } else { 2 - members.len() % 2 };
             let (now, later) = joiners.split_at(most.min(joiners.len()));
-            self.admit_together(now, how)?;
+            self.admit_together(now, how, added)?;
             joiners = later;
         }
         Ok(())
@@ -146,7 +166,7 @@ impl Cluster {
         }
     }
 
-    fn admit_together(&mut self, joiners: &[NodeId], how: Addition) -> Result<()> {
+    fn admit_together(&self, joiners: &[NodeId], how: Addition, added: &mut Vec<NodeId>) -> Result<()> {
         let listed =
             self.joiners().filter(|node| joiners.contains(&node.id)).map(|node| node.member()).collect();
         let command =
@@ -165,13 +185,9 @@ impl Cluster {
         let poll = self.repeat_while_all_are_up(&command, how, |poll, status| {
             is_done(poll, status) && is_at_rest(poll, status)
         })?;
-        let (removed, added): (Vec<NodeId>, Vec<NodeId>) =
+        let (removed, joined): (Vec<NodeId>, Vec<NodeId>) =
             joiners.iter().partition(|&&id| is_removed(&poll, id));
-        // Another command may have listed more joiners meanwhile.
-        self.edit_file(|config| {
-            config.nodes.iter_mut().for_each(|node| node.joiner &= !added.contains(&node.id));
-            Ok(())
-        })?;
+        added.extend(joined);
         ensure!(
             removed.is_empty(),
             "the cluster has removed {}, and never uses an id again. Run `harbor cluster remove` to mend the file, \

@@ -1,16 +1,41 @@
 //! Ids, addresses, places and certificates for nodes that are to join.
 
+use super::membership::PATIENCE;
 use super::{Addition, Cluster, addresses};
-use crate::monitor::ClusterPoll;
-use anyhow::{Context, Result, ensure};
+use crate::monitor::{ClusterPoll, State};
+use anyhow::{Context, Result, bail, ensure};
+use harbor::config::Tls;
 use harbor::{Config, NodeConfig, NodeId};
 use std::collections::BTreeSet;
-use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 impl Cluster {
     /// The nodes that are in the file, and wait to become members.
     pub fn joiners(&self) -> impl Iterator<Item = &NodeConfig> {
         self.config().nodes.iter().filter(|node| node.joiner)
+    }
+
+    /// Those of `hosts` on which no member is up, so that an `add` can be repeated. `None` if that leaves nothing to do.
+    /// A `replace` needs a new one.
+    pub fn hosts_to_add(&self, hosts: &[String], how: Addition) -> Result<Option<Vec<String>>> {
+        let (status, mut others) = (self.status(), Vec::new());
+        let is_up =
+            |id| status.nodes.iter().any(|node| node.id == id && node.member && node.state != State::Down);
+        for host in hosts {
+            let peer = addresses::node_on(host, NodeId(0), &self.config().nodes[0].data_dir)?.peer;
+            let member = self.config().nodes.iter().find(|node| !node.joiner && node.peer == peer);
+            match (member.map(|node| node.id), how.replaces) {
+                (None, _) => others.push(host.clone()),
+                (Some(id), None) if is_up(id) => eprintln!("{host} is a member already, as node {id}."),
+                (Some(id), Some(old)) if is_up(id) && id != old => bail!(
+                    "two nodes would listen on {host}, which has node {id}. If an interrupted `replace` has added that, \
+                     finish with `harbor cluster remove --node {old}`"
+                ),
+                (Some(id), _) => bail!("two nodes would listen on {host}, which has node {id}"),
+            }
+        }
+        Ok((hosts.is_empty() || !others.is_empty() || self.joiners().next().is_some()).then_some(others))
     }
 
     /// A node for each of `hosts`, except where one already waits to join.
@@ -31,7 +56,7 @@ impl Cluster {
     /// Returns all the joiners, with any that an earlier, interrupted command left waiting.
     pub fn list_joiners(&mut self, fresh: Vec<NodeConfig>, how: Addition) -> Result<Vec<NodeId>> {
         self.check_growth(&Vec::from_iter(self.joiners().chain(&fresh).map(|node| node.id)), how)?;
-        let tls_dir = self.config().tls.as_ref().and_then(|tls| Some(tls.ca.parent()?.to_owned()));
+        let tls = self.config().tls.clone();
         self.edit_file(|config| {
             for node in fresh {
                 ensure!(
@@ -41,38 +66,64 @@ impl Cluster {
                 config.nodes.push(as_joiner(config, node, how.place));
             }
             addresses::check_addresses(&config.nodes)?;
-            if let Some(dir) = tls_dir {
-                harbor::tls::generate(config, &dir).context("cannot make certificates for the new nodes")?;
-            }
-            Ok(())
+            tls.map_or(Ok(()), |tls| certify_joiners(config, &tls))
         })?;
         let joiners = Vec::from_iter(self.joiners().map(|node| node.id));
         ensure!(!joiners.is_empty(), "no node is waiting to join; give --nodes or --hosts");
         Ok(joiners)
     }
 
-    /// The id of a removed node is not given out again. The cluster remembers it, and would refuse it. Nodes of an
-    /// older release do not say, so we also know it by its certificate, or because it `left_traces`.
+    /// The id of a removed node is not given out again. The cluster remembers it, and would refuse it. A joiner that it
+    /// never heard of is known by the certificate that we signed for it, or because it `left_traces`.
     pub fn unused_ids(&self, left_traces: impl Fn(NodeId) -> bool) -> Result<impl Iterator<Item = NodeId>> {
-        let poll = self.block_on(ClusterPoll::take(&self.client));
+        let poll = self.poll_with_an_answer()?;
         let statuses = poll.reports.values().map(|report| &report.status.views);
         let logged = statuses
             .flat_map(|views| views.membership.joining.iter().chain(&views.membership.removed))
             .copied();
         let members = poll.view.iter().flat_map(|view| &view.members).map(|member| member.id);
-        let has_certificate = |id: NodeId| {
-            let pattern = self.config().tls.as_ref().map(|tls| tls.cert.to_string_lossy());
-            pattern.is_some_and(|pattern| {
-                pattern.contains("{id}")
-                    && fs::exists(pattern.replace("{id}", &id.to_string())).unwrap_or(false)
-            })
-        };
+        let signer = self.config().tls.as_ref().filter(|tls| authority_key(tls).exists());
+        let has_certificate =
+            |id| signer.is_some_and(|tls| tls.cert_of(id) != tls.cert && tls.cert_of(id).exists());
         let highest = self.config().nodes.iter().map(|node| node.id).chain(logged).chain(members).max();
         let highest = highest.map_or(0, |id| id.0);
         let above = (highest..u16::MAX).skip(1).map(NodeId);
         let first = above.clone().position(|id| !left_traces(id) && !has_certificate(id));
         Ok(above.skip(first.context("no id is left")?))
     }
+
+    fn poll_with_an_answer(&self) -> Result<ClusterPoll> {
+        let start = Instant::now();
+        loop {
+            let poll = self.block_on(ClusterPoll::take(&self.client));
+            if !poll.reports.is_empty() {
+                return Ok(poll);
+            }
+            let causes = Vec::from_iter(BTreeSet::from_iter(poll.silent.into_values())).join("; ");
+            ensure!(start.elapsed() < PATIENCE, "nothing was added: no node answers: {causes}");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+}
+
+fn authority_key(tls: &Tls) -> PathBuf {
+    tls.ca.with_file_name("ca.key")
+}
+
+/// The authority's key is needed only for a joiner that has no certificate.
+fn certify_joiners(config: &Config, tls: &Tls) -> Result<()> {
+    let lacking = || config.nodes.iter().filter(|node| node.joiner && !tls.cert_of(node.id).exists());
+    if lacking().next().is_some() && authority_key(tls).exists() {
+        let dir = tls.ca.parent().context("`ca` names no file")?;
+        harbor::tls::generate(config, dir).context("cannot make certificates for the new nodes")?;
+    }
+    let Some(NodeConfig { id, .. }) = lacking().next() else { return Ok(()) };
+    bail!(
+        "nothing was added: node {id} has no certificate. Put one for node-{id}.harbor at {}, or the key that `harbor \
+         init` made at {}",
+        tls.cert_of(*id).display(),
+        authority_key(tls).display()
+    )
 }
 
 /// In the site with fewest nodes, the rack with fewest.

@@ -9,7 +9,8 @@ use harbor_admin::monitor::{ClusterPoll, NodeReport};
 impl LocalCluster {
     /// As [`Cluster::add`].
     pub fn add(&mut self, hosts: &[String], how: Addition) -> Result<Vec<NodeId>> {
-        let fresh = self.nodes_on(hosts, self.unused_ids()?)?;
+        let Some(hosts) = self.hosts_to_add(hosts, how)? else { return Ok(Vec::new()) };
+        let fresh = self.nodes_on(&hosts, self.unused_ids()?)?;
         self.join(fresh, how)
     }
 

@@ -137,7 +137,9 @@ fn announce_start(Absentees { members, removed }: Absentees) {
 }
 
 fn announce_added(nodes: Vec<NodeId>) {
-    println!("Added {}.", words::nodes(nodes));
+    if !nodes.is_empty() {
+        println!("Added {}.", words::nodes(nodes));
+    }
 }
 
 fn remove(cluster: &mut Cluster, nodes: &[NodeId], word: &Word) -> Result<()> {

@@ -27,7 +27,10 @@ fn init_makes_a_cluster_that_runs_and_keeps_strangers_out() {
     found.args(["found", "--id", "0,1,2", "--config"]).arg(cluster.dir().join("cluster.toml"));
     assert!(found.output().unwrap().status.success());
     cluster.run("cluster up");
-    cluster.refuses(&format!("cluster add --hosts {}", hosts[0]), "two nodes would listen");
+    cluster.run(&format!("cluster add --hosts {}", hosts[0]));
+    cluster.refuses(&format!("cluster add --hosts {0},{0}", hosts[3]), "two nodes would listen");
+    cluster.refuses(&format!("cluster replace --node 1 --host {}", hosts[0]), "two nodes would listen");
+    assert_eq!(cluster.config().nodes.len(), 3);
     cluster.run(&format!("cluster add --hosts {}", hosts[3]));
     cluster.wait_for_states("up up up up");
     cluster.refuses("cluster fault isolate all", "only a test cluster");

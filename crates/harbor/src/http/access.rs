@@ -35,12 +35,18 @@ pub(crate) fn token_for(config: &Config, node: NodeId) -> String {
     hex::encode(config.secret.derive(&format!("admin channel of node {node}")))
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "only one of the command and the node speaks format {}; use the `harbor` command of the node's release",
+    Format::NEWEST
+)]
+pub(crate) struct OtherFormat;
+
 /// A change, or an answer, means something only within one format. A change is sent only after its challenge has passed this.
 pub(crate) fn check_format(headers: &HeaderMap) -> anyhow::Result<()> {
     anyhow::ensure!(
         headers.get(FORMAT_HEADER).is_some_and(|format| *format == Format::NEWEST.to_string()),
-        "only one of the command and the node speaks format {}; use the `harbor` command of the node's release",
-        Format::NEWEST
+        OtherFormat
     );
     Ok(())
 }

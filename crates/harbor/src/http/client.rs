@@ -1,13 +1,14 @@
 //! The asking end of the admin channel.
 
 use crate::http::access::{
-    CHALLENGE_PATH, FORMAT_HEADER, HOOKS_PATH, check_format, signature_for, token_for,
+    CHALLENGE_PATH, FORMAT_HEADER, HOOKS_PATH, OtherFormat, check_format, signature_for, token_for,
 };
 use crate::os::Resolver;
 use crate::{Config, Format, NodeId};
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
-use futures_util::future::{join_all, select_ok};
+use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::SendRequest;
@@ -77,16 +78,20 @@ impl Client {
     pub async fn serving_node(&self) -> Result<NodeId> {
         let mut nodes = self.nodes();
         fastrand::shuffle(&mut nodes);
-        let attempts = nodes.into_iter().zip(0..).map(|(node, place)| {
-            Box::pin(async move {
-                tokio::time::sleep(Duration::from_millis(place)).await;
-                match self.get(node, "/api/serving", Duration::from_secs(1)).await {
-                    Ok(true) => Ok(node),
-                    _ => Err(anyhow!("no node is serving; `harbor status` says why")),
-                }
-            })
+        let attempts = nodes.into_iter().zip(0..).map(|(node, place)| async move {
+            tokio::time::sleep(Duration::from_millis(place)).await;
+            (node, self.get(node, "/api/serving", Duration::from_secs(1)).await)
         });
-        Ok(select_ok(attempts).await?.0)
+        let mut attempts = FuturesUnordered::from_iter(attempts);
+        let mut problem = anyhow!("no node is serving; `harbor status` says why");
+        while let Some((node, answer)) = attempts.next().await {
+            match answer {
+                Ok(true) => return Ok(node),
+                Err(error) if error.is::<OtherFormat>() => problem = error.context(format!("node {node}")),
+                _ => {}
+            }
+        }
+        Err(problem)
     }
 
     /// Posts, and returns the body of a successful answer as it arrives.

@@ -24,7 +24,7 @@ use rustls::{
 };
 use std::collections::BTreeSet;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use verifier::Verifier;
 
@@ -138,10 +138,20 @@ fn authority(ca: &Path) -> Result<Arc<RootCertStore>> {
     Ok(Arc::new(roots))
 }
 
+impl Tls {
+    /// Where that node's certificate is.
+    #[doc(hidden)]
+    pub fn cert_of(&self, id: NodeId) -> PathBuf {
+        path_of(&self.cert, id)
+    }
+}
+
+fn path_of(pattern: &Path, id: NodeId) -> PathBuf {
+    pattern.to_string_lossy().replace("{id}", &id.to_string()).into()
+}
+
 fn identity(tls: &Tls, id: NodeId) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-    let [cert, key] =
-        [&tls.cert, &tls.key].map(|path| path.to_string_lossy().replace("{id}", &id.to_string()));
-    let (cert, key) = (Path::new(&cert), Path::new(&key));
+    let (cert, key) = (&tls.cert_of(id), &path_of(&tls.key, id));
     Ok((certificates(cert)?, PrivateKeyDer::from_pem_file(key).map_err(|error| unusable(key, error))?))
 }
 

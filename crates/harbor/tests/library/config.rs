@@ -60,3 +60,17 @@ fn listening_beyond_loopback_takes_credentials_or_a_flag() {
         Harbor::start(Config { insecure: true, ..config }, NodeId(0)).unwrap();
     }
 }
+
+#[test]
+fn a_port_that_is_excepted_from_tls_takes_no_passwords_beyond_loopback() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut config = parse("[[node]]\nid = 0\ndata_dir = 'd'").unwrap();
+    config.users.push(User::new("planner", "sesame", Role::ReadWrite));
+    config.tls = Some(harbor::config::Tls { clients: false, ..tls::generate(&config, dir.path()).unwrap() });
+    let check = |config: &Config, key| config.check_port(NodeId(0), key, "0.0.0.0:0");
+    check(&config, "peer").unwrap();
+    for key in ["resp", "guest", "metrics"] {
+        assert!(check(&config, key).unwrap_err().to_string().contains("clients = true"));
+        check(&Config { insecure: true, ..config.clone() }, key).unwrap();
+    }
+}

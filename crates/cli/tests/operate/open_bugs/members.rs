@@ -5,7 +5,7 @@ use crate::support::{Cluster, eventually, expect};
 use harbor::NodeId;
 use harbor::config::Tls;
 use harbor_admin::cluster::addresses::on_free_ports;
-use harbor_known_bugs::expect_failure;
+use harbor_admin::monitor::ClusterPoll;
 use std::net::TcpStream;
 use std::process::Stdio;
 
@@ -82,7 +82,7 @@ fn an_add_of_two_hosts_can_be_repeated_once_the_first_has_joined() {
     // That leaves the cluster and its file as an interruption after the first step does.
     cluster.run(&format!("cluster add --hosts {first}"));
     let (is_done, said) = attempt(&cluster, &format!("cluster add --hosts {first},{second}"));
-    expect_failure(894, "two nodes would listen", || assert!(is_done, "{said}"));
+    assert!(is_done, "{said}");
 }
 
 #[test]
@@ -97,5 +97,42 @@ fn a_joiner_that_has_its_certificate_needs_no_key_of_the_authority() {
     cluster.run("cluster up");
     edit_file(&cluster, |config| config.nodes = grown.nodes);
     let (is_done, said) = attempt(&cluster, "cluster add");
-    expect_failure(893, "it was not added", || assert!(is_done, "it was not added: {said}"));
+    assert!(is_done, "it was not added: {said}");
+}
+
+#[test]
+fn a_joiner_gets_the_id_that_the_operator_has_made_a_certificate_for() {
+    let cluster = Cluster::only_a_file(1);
+    let (mut grown, folder) = (cluster.config(), cluster.dir().join("tls"));
+    grown.nodes.extend(on_free_ports(&cluster.dir(), &[NodeId(1)]).unwrap());
+    let tls = harbor::tls::generate(&grown, &folder).unwrap();
+    std::fs::remove_file(folder.join("ca.key")).unwrap();
+    edit_file(&cluster, |config| config.tls = Some(Tls { clients: false, ..tls }));
+    cluster.run("cluster up");
+    assert!(cluster.run("cluster add --nodes 1").contains("Added node 1"));
+    cluster.refuses("cluster add --nodes 1 --old-copies-destroyed", "node 2 has no certificate");
+    assert_eq!(cluster.config().nodes.len(), 2);
+}
+
+#[test]
+fn an_add_of_two_processes_that_is_repeated_between_its_steps_adds_two() {
+    let cluster = Cluster::up("--nodes 3");
+    let members = || cluster.nodes().iter().filter(|node| node["member"] == true).count();
+    let joiners = on_free_ports(&cluster.dir(), &[NodeId(3), NodeId(4)]).unwrap();
+    edit_file(&cluster, |config| {
+        config.nodes.extend(joiners.into_iter().map(|node| harbor::NodeConfig { joiner: true, ..node }))
+    });
+    // The second step waits for node 4, so the first is over by then.
+    cluster.run("cluster start --node 3");
+    let mut operated = harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap();
+    let client = operated.client().clone();
+    std::thread::spawn(move || operated.admit_joiners(&[NodeId(3), NodeId(4)], Default::default()));
+    eventually(|| {
+        let poll = harbor::http::runtime().unwrap().block_on(ClusterPoll::take(&client));
+        let is_ordered =
+            poll.leaders_views().is_some_and(|views| views.membership.joining.contains(&NodeId(4)));
+        expect(is_ordered, || cluster.states())
+    });
+    cluster.run("cluster add --nodes 2");
+    assert_eq!((members(), cluster.config().nodes.len()), (5, 5));
 }

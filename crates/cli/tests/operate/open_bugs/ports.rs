@@ -5,7 +5,6 @@ use crate::support::{Cluster, eventually};
 use futures_util::future::{join, join_all};
 use harbor::NodeId;
 use harbor::http::{Client, runtime};
-use harbor_known_bugs::expect_failure;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
@@ -39,6 +38,11 @@ fn a_command_names_the_format_of_a_node_that_it_cannot_talk_to() {
             _ = caller.write_all(b"HTTP/1.1 200 OK\r\nharbor-format: 26\r\ncontent-length: 4\r\n\r\ntrue");
         }
     });
-    let (_, said) = attempt(&cluster, "why berth:1");
-    expect_failure(892, "it says only", || assert!(said.contains("format"), "it says only: {said}"));
+    let file = || std::fs::read(cluster.dir().join("cluster.toml")).unwrap();
+    let (before, backup) = (file(), format!("backup {}", cluster.dir().join("backup").display()));
+    for command in ["why berth:1", &backup, "cluster add --nodes 1", "cluster replace --node 0"] {
+        let (is_done, said) = attempt(&cluster, command);
+        assert!(!is_done && said.contains("speaks format"), "`{command}` says only: {said}");
+        assert_eq!(file(), before, "`{command}` has changed the file");
+    }
 }

@@ -13,6 +13,7 @@ pub(crate) use save::{stream, stream_tables};
 
 use crate::NodeId;
 use crate::http::Client;
+use crate::http::access::OtherFormat;
 use anyhow::Result;
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,9 @@ async fn await_serving_node(client: &Client, timeout: Duration) -> Result<NodeId
     let start = Instant::now();
     loop {
         match client.serving_node().await {
-            Err(_) if start.elapsed() < timeout => tokio::time::sleep(RETRY_PAUSE).await,
+            Err(error) if !error.is::<OtherFormat>() && start.elapsed() < timeout => {
+                tokio::time::sleep(RETRY_PAUSE).await
+            }
             found => return found,
         }
     }
