@@ -504,14 +504,14 @@ At e4d223f it was busy during the first two.
 | [889](889-removal-excuses-the-wrong-writes.md) | The note of a removal does not follow the writes | open |
 | [890](890-full-cluster-refuses-a-new-score.md) | A full cluster refuses to change a score in a large sorted set | open |
 | [891](891-a-refused-node-rewrites-the-cluster-file.md) | A refused `harbor node` has already rewritten the running one's cluster file | fixed |
-| [892](892-command-of-another-format-changes-the-file.md) | A command of another format changes the cluster file, and others give a wrong cause | open |
-| [893](893-own-certificates-forbid-add.md) | With the operator's own certificates, `add` and `replace` always fail | open |
-| [894](894-interrupted-add-cannot-be-repeated.md) | An `add` that is interrupted between its steps cannot be repeated as it was given | open |
+| [892](892-command-of-another-format-changes-the-file.md) | A command of another format changes the cluster file, and others give a wrong cause | fixed |
+| [893](893-own-certificates-forbid-add.md) | With the operator's own certificates, `add` and `replace` always fail | fixed |
+| [894](894-interrupted-add-cannot-be-repeated.md) | An `add` that is interrupted between its steps cannot be repeated as it was given | fixed |
 | [895](895-scrub-takes-two-periods.md) | After a start, the scrub takes two periods to find damage | fixed |
-| [896](896-python-snapshot-ends-in-a-slow-loop.md) | A Python snapshot fails though its loop never pauses | open |
-| [897](897-multiprocessing-child-drops-transactions.md) | A `multiprocessing` child's exit drops its open transactions | open |
-| [898](898-gil-waits-count-after-setuid.md) | After `setuid`, waits for the GIL count against a body's time | open |
-| [899](899-python-refuses-values-that-fit.md) | Python refuses two kinds of value that fit their type | open |
+| [896](896-python-snapshot-ends-in-a-slow-loop.md) | A Python snapshot fails though its loop never pauses | fixed |
+| [897](897-multiprocessing-child-drops-transactions.md) | A `multiprocessing` child's exit drops its open transactions | fixed |
+| [898](898-gil-waits-count-after-setuid.md) | After `setuid`, waits for the GIL count against a body's time | fixed |
+| [899](899-python-refuses-values-that-fit.md) | Python refuses two kinds of value that fit their type | fixed |
 | [900](900-unlisted-breaks-of-the-rust-api.md) | The changelog lacks some breaks of the Rust API | fixed |
 | [901](901-discovery-lets-locked-reads-go.md) | `lock_reads` lets its keys go when the body discovers another | open |
 | [902](902-long-range-by-name-is-walked.md) | `ZREMRANGEBYLEX` fails on a long range if the scores differ | open |
@@ -656,5 +656,5 @@ At e4d223f it was busy during the first two.
 | [1441](1441-second-flushall-fails.md) | Of two `FLUSHALL`s at once, one fails | fixed |
 | [1442](1442-watch-hangs-after-a-flush.md) | A contended `WATCH` hangs for good after a flush | fixed |
 | [1472](1472-salvage-drops-live-members.md) | A salvage with one lost write drops a sorted set's live members | fixed |
-| [1572](1572-clients-without-tls-need-no-insecure.md) | `clients = false` takes passwords in the clear without `insecure` | open |
+| [1572](1572-clients-without-tls-need-no-insecure.md) | `clients = false` takes passwords in the clear without `insecure` | fixed |
 | [1573](1573-slow-block-gets-nil-for-ever.md) | A contended block that is over the time limit may get nil for ever | open |

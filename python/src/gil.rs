@@ -21,7 +21,8 @@ pub fn locate() {
 fn is_withheld() -> bool {
     /// Twice the time after which CPython asks the holder to give way.
     const LONG: Duration = Duration::from_millis(10);
-    static PROBE: PerProcess<Mutex<Option<(JoinHandle<()>, Instant)>>> = PerProcess::new();
+    type Probe = (JoinHandle<()>, Instant);
+    static PROBE: PerProcess<Mutex<Option<Probe>>> = PerProcess::new();
     let mut probe = PROBE.get().lock();
     if let Some((_, sent)) = probe.as_ref().filter(|(thread, _)| !thread.is_finished()) {
         return sent.elapsed() > LONG;
