@@ -27,7 +27,7 @@ A test that is changed until it passes proves nothing, and its author is the las
 The second and third rows are superseded by [push-back](push-back.md) and [the lease](link-health.md#one-lease). Until then random runs accepted `Overloaded` from any node at any time, so only stories could find a needless refusal.
 
 ## The other verdicts
-Oldest first. The numbered traps are in [`docs/traps.md`](../docs/traps.md).
+Oldest first. The numbered traps are in [`journal/traps.md`](traps.md).
 
 ### Up to the fourth audit
 | Changed test | As strict? |

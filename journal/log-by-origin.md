@@ -1,7 +1,7 @@
 # The log by origin
 
 **Decision.** Each hub codes and logs the writes that it accepted, as soon as it closes an epoch. Homes get the same writes, and merge and apply them off the commit path.
-Epochs, the write quorum, the watermark and [the eight points of recovery](recovery.md#why-it-is-safe) are unchanged. [Traps 22 to 36](../docs/traps.md) list what could go wrong.
+Epochs, the write quorum, the watermark and [the eight points of recovery](recovery.md#why-it-is-safe) are unchanged. [Traps 22 to 36](traps.md) list what could go wrong.
 
 ## The problem
 Writes used to go to their shard's home, which waited for every hub, coded the shard's block, and sent its fragments to every hub, which waited for every home. That is two waits for the slowest of 24,

@@ -2,7 +2,7 @@
 
 **Decision.** A hub whose open epoch has no writes does not close it for the sake of reads. It calls the roll: every hub answers if it has no writes in that epoch either, and once its cell's share
 of a write's quorum have said, from memory, that they are still in the view. That acknowledges snapshots and records without writes, as soon as the epochs before are durable.
-A hub that cannot answer closes the epoch, which acknowledges them as before. The log, its format and recovery are untouched. The code is `hub/roll_calls.rs`; [traps 49 to 52](../docs/traps.md).
+A hub that cannot answer closes the epoch, which acknowledges them as before. The log, its format and recovery are untouched. The code is `hub/roll_calls.rs`; [traps 49 to 52](traps.md).
 
 ## The problem
 A read waited for an epoch, and every epoch is a sync on every node. On five idle nodes a Redis `GET` took as long as a `SET`, and a cluster that was only read synced without pause.

@@ -63,7 +63,7 @@ Pinning gained too little for a rule that two clusters on one machine would brea
 **Wrong guesses:** that the disk was slow to flush; and, from the idle machine, that threads would cure it.
 
 ## Why it is safe
-The protocol's part ([traps 70 and 71](../docs/traps.md)):
+The protocol's part ([traps 70 and 71](traps.md)):
 - A flush stands only for writes that the hub had heard of when it began.
 - A member has one unsynced record at most, as before, and neither lists it nor trims by it until it knows of a flush. So a crash leaves the same disks as it used to.
 - The hub's word rides with the next fragments, and costs no wake-up. If the link breaks or the view ends first, the member flushes for itself, and does not report to recovery until it has.

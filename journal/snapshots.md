@@ -2,7 +2,7 @@
 
 **Decision.** A transaction that declares only reads takes no turn. Its hub reads for it as it closes epoch s: from its own object table if all the objects are there, and otherwise
 from the homes, as of the end of s - 1. It answers once s is durable, and that answer is the acknowledgement. Homes keep no old versions, and the reader makes no record.
-A body that writes or confirms takes a turn after all. One that strays now [reads on](reading-on.md), and only for that do homes keep old values. `hub/snapshots/mod.rs` has the argument for safety, and [traps 37 to 48](../docs/traps.md) what could go wrong.
+A body that writes or confirms takes a turn after all. One that strays now [reads on](reading-on.md), and only for that do homes keep old values. `hub/snapshots/mod.rs` has the argument for safety, and [traps 37 to 48](traps.md) what could go wrong.
 
 ## The problem
 Readers queued with writers. Each read of a written object lent a copy, which the next writer had to collect, and a report of 500 objects joined 500 wait queues.

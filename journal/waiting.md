@@ -2,7 +2,7 @@
 
 **Decision.** A waiter is a request that its hub keeps, with the values that its last turn saw. The hub also keeps a copy of those objects. Nobody can write an object without taking every copy,
 so the hub learns of each change from the directory's ordinary orders. It then lets the oldest waiter's request in again, and compares the values *in that turn*. The member gets a grant only if one differs.
-The directory, the log and recovery know nothing of it. The code is `hub/waiters/` and `member/waiting.rs`; [the promises](../docs/promises.md#waiting); [traps 56 to 63](../docs/traps.md).
+The directory, the log and recovery know nothing of it. The code is `hub/waiters/` and `member/waiting.rs`; [the promises](../docs/promises.md#waiting); [traps 56 to 63](traps.md).
 
 ## The problem
 A crane could wait for its queue only by polling. Haskell's `retry` is the known answer, but it wakes every waiter on an object at each write. Here that is a thousand turns on one key for each item.

@@ -32,10 +32,6 @@ cp Cargo.lock "$unpacked"
     printf '[package]\nname = "user"\nedition = "2024"\n[dependencies]\n'
     grep '^harbor-stm = ' README.md | sed 's|path = "[^"]*"|path = "../harbor-stm"|'
 } >"$unpacked/user/Cargo.toml"
-{
-    echo '#[allow(unused)] fn main() -> harbor::Result<()> { use harbor::*;'
-    awk '/^```rust/ { inside = 1; next } inside && /^```/ { exit } inside' README.md
-    echo 'Ok(()) }'
-} >"$unpacked/user/src/main.rs"
+awk '/^```rust/ { inside = 1; next } inside && /^```/ { exit } inside' README.md >"$unpacked/user/src/main.rs"
 cargo check --quiet --offline --workspace --manifest-path "$unpacked/Cargo.toml" --target-dir "$target"
 echo "${#packages[@]} packages are complete."

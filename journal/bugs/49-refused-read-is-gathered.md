@@ -17,7 +17,7 @@ A home answers once it has applied the epoch that was open as the question came,
 **Test.** `a_read_that_is_too_large_is_refused_before_all_of_it_has_come` in `crates/sim/tests/refusals.rs` failed before. It counts hops, and a hollow object's hop is counted only if it is refilled.
 `crates/sim/tests/hollow.rs` has two more stories. The simulator now [weighs each node](../large-values.md#the-simulator), and random runs catch `KeepEveryValue`, which takes the fix out. The first reproduction no longer shows.
 
-**Review.** A second reader broke it once. A hollow copy woke the waiters that had read it, and their turns took the other hubs' copies, which came back hollow. So waiters at two full hubs woke each other for ever ([trap 58](../../docs/traps.md)).
+**Review.** A second reader broke it once. A hollow copy woke the waiters that had read it, and their turns took the other hubs' copies, which came back hollow. So waiters at two full hubs woke each other for ever ([trap 58](../../journal/traps.md)).
 The hub's own fetch now has the object refilled. `trap_58_waiters_at_full_hubs_do_not_wake_each_other` in `hollow.rs` failed before.
 No stale or missing value was found. Late refills, rebuilds, snapshots, handoffs, hosted calls and extensions were read. About 280 random runs of six kinds ran with a table of 1 KiB or none. The one that failed showed [a wrong check](../changed-tests.md#since-86b2857).
 A third reader read that repair: the fetch's wait for room, and the end of its watch if no waiter is left. Nothing was found. With no object made hollow, the first test fails, and so do the two stories.

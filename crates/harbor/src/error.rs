@@ -7,7 +7,8 @@ use harbor_core::trouble::Halt;
 /// A result whose error is Harbor's.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Unless the error [is unknown](Error::is_unknown), the transaction certainly changed nothing.
+/// Unless the error [is unknown](Error::is_unknown), the transaction certainly changed nothing, but for what its body
+/// had [committed early](crate::Tx::commit_retaining).
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {

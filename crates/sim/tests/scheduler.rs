@@ -1,4 +1,4 @@
-//! Who gets each object next. Numbers are those of the traps in `docs/traps.md`.
+//! Who gets each object next. Numbers are those of the traps in `journal/traps.md`.
 
 mod cast;
 

@@ -1,4 +1,4 @@
-//! A member's failure is its hub's business alone. Numbers are those of the traps in `docs/traps.md`.
+//! A member's failure is its hub's business alone. Numbers are those of the traps in `journal/traps.md`.
 
 mod cast;
 

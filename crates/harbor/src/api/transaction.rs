@@ -115,8 +115,8 @@ impl<'a> Transaction<'a> {
     /// Declares keys that the body will only read.
     ///
     /// A transaction that declares nothing else runs on a snapshot, which has all that was acknowledged before it was
-    /// submitted. It waits for no writer, and delays none. If its body then writes, confirms or uses another key, it
-    /// locks them all, and runs again if they have changed meanwhile.
+    /// submitted. It waits for no writer, and delays none. If its body reads another key, it reads on in a snapshot.
+    /// If it writes or confirms, it locks them all, and runs again if they have changed meanwhile.
     pub fn reads<K: AsRef<[u8]>>(mut self, keys: impl IntoIterator<Item = K>) -> Self {
         keys.into_iter().for_each(|key| self.declare(Key::plain(&key), Mode::Read));
         self

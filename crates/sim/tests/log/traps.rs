@@ -1,4 +1,4 @@
-//! Each of these broke a draft of the design. Numbers are those of the traps in `docs/traps.md`.
+//! Each of these broke a draft of the design. Numbers are those of the traps in `journal/traps.md`.
 
 use crate::*;
 use harbor_core::Lane;
