@@ -20,6 +20,9 @@ pub const NO_SUCH_KEY: &str = "ERR no such key";
 pub const GONE: &str = "TRYAGAIN the connection was closed while the node was out of service";
 pub const BEHIND_REFUSAL: &str =
     "TRYAGAIN it was not run, because an earlier request on this connection was refused";
+pub const GUARD_LOST: &str =
+    "ERR it was not run, because this connection was refused while it watched keys: begin again from WATCH";
+pub const WATCH_REFUSED: &str = "TRYAGAIN it was not run, because its WATCH could not be made";
 pub const REPLY_TOO_LARGE: &str = "ERR the reply would be over the limit of 64 MiB";
 
 impl Error {

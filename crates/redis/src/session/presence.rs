@@ -7,6 +7,7 @@
 //!   seen to work since the close.
 //! - **No write begins without proof that the node works,** for its record could not be taken back. Proof is the
 //!   cluster's recent answer to something that was asked after the request had come, and after the close if there is one.
+//!   A write that has since waited for its keys asks again, unless the node has had any answer lately.
 //!
 //! `journal/abandoned-requests.md` has the reasons.
 
@@ -33,6 +34,8 @@ pub(super) struct Clients {
     has_come: Event,
     /// Whether the node had long been unable to commit, when it last looked at itself.
     is_out: Arc<AtomicBool>,
+    /// The latest [`Presence::proved_until`] of any client.
+    works_until: Arc<AtomicU64>,
 }
 
 /// Whether one client still wants its requests run.
@@ -40,6 +43,7 @@ pub struct Presence {
     is_closed: Box<dyn Fn() -> bool + Send + Sync>,
     clock: Arc<dyn Clock>,
     is_out: Arc<AtomicBool>,
+    works_until: Arc<AtomicU64>,
     /// It closed while the node worked, so no later outage is its reason.
     only_sends: AtomicBool,
     /// By the clock, in microseconds: until when there is proof for the requests that have come.
@@ -61,6 +65,7 @@ impl Clients {
             is_closed: Box::new(is_closed),
             clock,
             is_out: self.is_out.clone(),
+            works_until: self.works_until.clone(),
             only_sends: false.into(),
             proved_until: 0.into(),
             gone: Cancel::new(),
@@ -144,7 +149,14 @@ impl Presence {
 
     /// The cluster has just answered what was asked for the latest requests.
     pub(super) fn note_proof(&self) {
-        self.proved_until.store((self.clock.now() + OUTAGE).as_micros() as u64, SeqCst);
+        let until = (self.clock.now() + OUTAGE).as_micros() as u64;
+        self.proved_until.store(until, SeqCst);
+        self.works_until.fetch_max(until, SeqCst);
+    }
+
+    /// Whether the cluster has answered none of the node's clients for as long as makes an outage.
+    pub(super) fn may_be_in_outage(&self) -> bool {
+        self.clock.now() >= Duration::from_micros(self.works_until.load(SeqCst))
     }
 
     pub(super) fn has_proof(&self) -> bool {

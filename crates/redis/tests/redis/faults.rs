@@ -63,7 +63,10 @@ fn the_watch_loops_of_read_only_users_do_not_queue_to_be_refused() {
     let start = std::time::Instant::now();
     std::thread::scope(|scope| {
         for mut viewer in viewers {
-            scope.spawn(move || assert!(viewer.ask("WATCH berth").starts_with("-TRYAGAIN ")));
+            scope.spawn(move || {
+                viewer.ask("WATCH berth");
+                assert!(viewer.exec(&["GET berth"]).starts_with("-TRYAGAIN "))
+            });
         }
     });
     assert!(start.elapsed() < Duration::from_secs(12), "the last was refused after {:?}", start.elapsed());
@@ -120,7 +123,7 @@ fn an_exec_does_not_run_unguarded_when_its_watch_was_refused() {
     isolate(&cluster, 4);
     // An unfinished request keeps the connection open.
     client.send(b"WATCH berth\r\nPING");
-    assert!(is_refusal(&client.reply()));
+    assert_eq!(client.reply(), "+OK");
     cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
     insist(&cluster, 4, "GET berth");
     client.send(b"\r\nMULTI\r\nSET berth mine\r\nEXEC\r\n");
@@ -135,13 +138,14 @@ fn an_exec_does_not_run_unguarded_when_it_is_sent_again_after_a_refusal() {
     assert_eq!(watcher.ask("WATCH berth"), "+OK");
     isolate(&cluster, 4);
     let replies = refused.pipeline(&["WATCH berth", "MULTI", "SET berth mine", "EXEC"]);
-    assert!(is_refusal(&replies[0]) && replies[3].starts_with("-TRYAGAIN "));
+    assert!(replies[3].starts_with("-TRYAGAIN "));
     assert!(watcher.exec(&["SET berth mine"]).starts_with("-TRYAGAIN "));
     insist(&cluster, 0, "SET berth taken");
     cluster.nodes[4].internal().inject(Fault::Heal).unwrap();
     for client in [&mut watcher, &mut refused] {
         insist(&cluster, 4, "GET berth");
-        assert_eq!(client.exec(&["SET berth mine"]), "closed");
+        assert!(client.exec(&["SET berth mine"]).ends_with("begin again from WATCH"));
+        assert_eq!(client.reply(), "closed");
         assert_eq!(insist(&cluster, 4, "GET berth"), "\"taken\"");
     }
 }

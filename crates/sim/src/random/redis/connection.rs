@@ -20,6 +20,7 @@ pub(super) struct RedisConnection {
     is_closed: Arc<AtomicBool>,
     /// The session has hung up, after a refusal.
     pub has_ended: bool,
+    was_refused: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -48,6 +49,7 @@ impl RedisConnection {
             server,
             is_closed,
             has_ended: false,
+            was_refused: false,
         }
     }
 
@@ -81,10 +83,11 @@ impl RedisConnection {
             is_closed.store(true, SeqCst);
             None
         };
-        let (connection, bytes) = or(async { answered.await.ok() }, timed_out).await?;
+        let (mut connection, bytes) = or(async { answered.await.ok() }, timed_out).await?;
         let mut text = str::from_utf8(&bytes).expect("all that is stored is text").split("\r\n");
         let replies = Vec::from_iter(lines.iter().map(|_| Reply::parse(&mut text)));
-        assert!(!connection.has_ended || replies.iter().any(Reply::is_refusal), "it hung up on {lines:?}");
+        connection.was_refused |= replies.iter().any(Reply::is_refusal);
+        assert!(!connection.has_ended || connection.was_refused, "it hung up on {lines:?}");
         (!connection.server.is_closed.get()).then_some((connection, replies))
     }
 }
@@ -102,6 +105,7 @@ impl Reply {
                 (0..count.parse().expect("it is a count")).map(|_| Reply::parse(lines)).collect(),
             ),
             ("-", error) if error.starts_with("TRYAGAIN ") => Reply::TryAgain,
+            ("-", error) if error.ends_with("begin again from WATCH") => Reply::TryAgain,
             ("-", error) if error.starts_with("UNKNOWN ") => Reply::Unknown,
             ("-", error) if error.starts_with("ERR the script needs keys by the time") => {
                 Reply::Text(error.into())

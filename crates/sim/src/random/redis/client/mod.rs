@@ -233,9 +233,9 @@ impl Client {
     async fn send_within_attempt(&mut self, jobs: &[RedisJob]) -> bool {
         let replies = self.send(jobs).await;
         self.enter_all(jobs, &replies);
-        let watches = jobs.first().is_some_and(|job| matches!(job.commands[0], Command::Watch(..)));
-        if watches && replies[0].is_refusal() {
-            // Its pool lends the connection to others.
+        if replies.iter().any(Reply::is_refusal) && self.rng.one_in(4) {
+            // It gives up, and its pool lends the connection to others.
+            self.ask(vec!["UNWATCH".into()]).await;
             for _ in 0..2 {
                 let replies = self.ask(vec!["MULTI".into(), "EXEC".into()]).await;
                 assert!(replies.last() != Some(&Reply::Nil), "a block that watched nothing has failed");
