@@ -40,6 +40,7 @@ impl Session {
         let began = self.service.clock.now();
         let until = timeout.map(|timeout| began + timeout);
         let answer = loop {
+            let looked_at = self.service.clock.now();
             let sleeps_in_turn = !only_looks && self.watch.keeps_list(&batch.jobs[0], until);
             let wait = Arc::new(Wait::new(until, only_looks, out.keep_pass(), hung_up.clone()));
             batch.budget.exempt(wait.had_pass);
@@ -66,8 +67,9 @@ impl Session {
                 self.run_some(&batch, &mut 1, &mut Vec::new()).await
             };
             let answer = or(listen, pop).await.pop();
-            if wait.has_slept() || matches!(answer, Some(Answer::Reply(Reply::NilArray))) {
-                self.watch.saw_no_item(self.service.clock.now() - began);
+            let is_nil = matches!(answer, Some(Answer::Reply(Reply::NilArray)));
+            if wait.has_slept() || is_nil {
+                self.watch.saw_no_item(self.service.clock.now() - looked_at, is_nil && !only_looks);
             }
             match answer {
                 Some(Answer::Reply(Reply::NilArray)) if only_looks => only_looks = false,

@@ -107,6 +107,7 @@ impl Reply {
             ("-", error) if error.starts_with("TRYAGAIN ") => Reply::TryAgain,
             ("-", error) if error.ends_with("begin again from WATCH") => Reply::TryAgain,
             ("-", error) if error.starts_with("UNKNOWN ") => Reply::Unknown,
+            ("-", error) if error.starts_with("ERR a watched key was written") => Reply::Text(error.into()),
             ("-", error) if error.starts_with("ERR the script needs keys by the time") => {
                 Reply::Text(error.into())
             }

@@ -90,6 +90,19 @@ fn contend(seed: u64, each: Loop) -> (usize, Duration) {
 }
 
 fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
+    let (failures, waited, last) = run_loop(setup, each);
+    let has_its_time = each.think_ms < if each.user == "viewer" { 500 } else { 5000 };
+    let is_idle = each.before.iter().any(|command| command.ends_with("none 1.5"));
+    assert!(!is_error(&last) || !has_its_time || is_idle, "it got {last:?}");
+    (failures, waited)
+}
+
+fn is_error(reply: &Reply) -> bool {
+    matches!(reply, Reply::Text(text) if text.starts_with("ERR "))
+}
+
+/// Also returns the reply to its last `EXEC`.
+fn run_loop(setup: Setup, each: Loop) -> (usize, Duration, Reply) {
     let Loop {
         user,
         before,
@@ -119,7 +132,7 @@ fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
                 longest.set(longest.get().max(clock.now() - began));
             }
         });
-        let mut failures = 0;
+        let (mut failures, mut last) = (0, Reply::Nil);
         while failures <= BOUND {
             let numbered = |commands: &str| commands.replace('#', &failures.to_string());
             if reconnects {
@@ -129,7 +142,8 @@ fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
                 client.ask(&numbered(commands)).await;
             }
             handle.sleep(ms(think_ms + if failures == 1 { pause_ms } else { 0 })).await;
-            if client.ask(&format!("MULTI; {}; EXEC", numbered(block))).await != Reply::Nil {
+            last = client.ask(&format!("MULTI; {}; EXEC", numbered(block))).await;
+            if last != Reply::Nil {
                 break;
             }
             failures += 1;
@@ -142,7 +156,7 @@ fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
         }
         // The writer's last wait must end, to be counted.
         handle.sleep(ms(1000)).await;
-        (failures, longest_wait.get())
+        (failures, longest_wait.get(), last)
     })
 }
 
@@ -208,7 +222,7 @@ fn a_client_may_think_for_longer_than_a_first_turn_lasts() {
 
 #[test]
 fn a_client_that_thinks_for_so_long_fails_only_once() {
-    expect_failure(186, "it lost", || assert_bounded(1, Loop { think_ms: 250, ..PLAIN }));
+    assert_bounded(1, Loop { think_ms: 250, ..PLAIN });
 }
 
 #[test]
@@ -264,7 +278,39 @@ fn a_loop_that_has_paused_keeps_its_bound_though_its_connection_watches_other_ke
 
 #[test]
 fn a_client_may_think_for_longer_than_any_turn_lasts() {
-    expect_failure(70, "it lost", || assert_bounded(BOUND, Loop { think_ms: 700, ..PLAIN }));
+    assert_bounded(BOUND, Loop { think_ms: 700, ..PLAIN });
+}
+
+#[test]
+fn a_loop_of_any_kind_may_take_nearly_as_long_as_a_body() {
+    let writes = Loop { before: &["WATCH hot", "INCR busy"], ..PLAIN };
+    let pops = Loop { before: &["WATCH hot", "BLPOP none 0.005"], ..PLAIN };
+    for (bound, each) in [(1, PLAIN), (1, LARGE), (1, writes), (1, pops), (2, NEW_KEY)] {
+        for reconnects in [false, true] {
+            assert_bounded(bound, Loop { think_ms: 4800, reconnects, ..each });
+        }
+    }
+}
+
+#[test]
+fn a_loop_that_becomes_slow_keeps_its_bound() {
+    for each in [PLAIN, LARGE, NEW_KEY] {
+        for (think_ms, pause_ms) in [(150, 100), (150, 3000), (190, 400)] {
+            assert_bounded(BOUND, Loop { think_ms, pause_ms, ..each });
+        }
+    }
+}
+
+#[test]
+fn a_loop_that_no_turn_can_help_gets_an_error() {
+    let idle = Loop { before: &["WATCH hot", "BLPOP none 1.5"], ..PLAIN };
+    let viewer = Loop { user: "viewer", block: "HGET hot 0", think_ms: 700, ..PLAIN };
+    let slow = Loop { think_ms: 5500, ..PLAIN };
+    let pooled = Loop { reconnects: true, ..slow };
+    for (bound, each) in [(1, slow), (1, pooled), (1, Loop { think_ms: 5500, ..LARGE }), (1, viewer), (BOUND, idle)] {
+        let (failures, _, last) = run_loop(Setup::new(1), each);
+        assert!(failures <= bound && is_error(&last), "it lost {failures} times, and then got {last:?}");
+    }
 }
 
 #[test]
@@ -291,7 +337,7 @@ fn a_client_may_back_off_while_its_connection_watches_other_keys() {
 fn a_client_may_back_off_while_its_connection_serves_another_loop_on_the_same_key() {
     let meanwhile = Some("WATCH hot; MULTI; HINCRBY hot 0 1; EXEC");
     let (failures, _) = contend(0, Loop { back_off_ms: 1200, meanwhile, ..PLAIN });
-    expect_failure(70, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
+    assert!(failures <= BOUND, "it lost {failures} times");
 }
 
 #[test]
@@ -348,10 +394,10 @@ fn a_loop_may_retry_at_another_node_each_time() {
 
 /// A turn waits for 500 ms at most. The rest is for the commits before and after it.
 #[test]
-fn no_client_earns_a_turn_that_keeps_a_writer_out_for_long() {
+fn no_read_only_user_earns_a_turn_that_keeps_a_writer_out_for_long() {
     for think_ms in [250, 450, 700, 1200] {
         for each in [PLAIN, LARGE, Loop { reconnects: true, ..PLAIN }] {
-            let (_, waited) = contend(0, Loop { think_ms, block: "PING", ..each });
+            let (_, waited) = contend(0, Loop { user: "viewer", think_ms, block: "PING", ..each });
             assert!(
                 waited < ms(550),
                 "the writer waited for {waited:?}, beside a client that thinks for {think_ms} ms"
@@ -361,8 +407,21 @@ fn no_client_earns_a_turn_that_keeps_a_writer_out_for_long() {
 }
 
 #[test]
+fn a_turn_keeps_a_writer_out_for_no_longer_than_its_client_thinks_or_a_body_may_run() {
+    for think_ms in [250, 450, 700, 1200, 4900, 7000] {
+        for each in [PLAIN, LARGE, Loop { reconnects: true, ..PLAIN }] {
+            let (_, waited) = contend(0, Loop { think_ms, block: "PING", ..each });
+            assert!(
+                waited < ms(think_ms.min(5000) + 50),
+                "the writer waited for {waited:?}, beside a client that thinks for {think_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_first_turn_on_a_large_collection_lets_others_in_after_200_ms() {
-    assert_eq!(contend(0, Loop { think_ms: 250, ..LARGE }).0, 2);
+    assert_eq!(contend(0, Loop { pause_ms: 200, ..LARGE }).0, 2);
 }
 
 #[test]
@@ -750,6 +809,10 @@ fn a_loop_may_wait_in_vain_on_a_list_that_its_turn_holds() {
 /// The failures of a loop on `hot` that sends `first`, and then waits for an item, which comes after 30 ms.
 /// So many rivals keep writing both `hot` and the list.
 fn failures_with_a_producer(first: &'static str, rivals: usize) -> usize {
+    failures_with_a_slow_producer(first, rivals, 30)
+}
+
+fn failures_with_a_slow_producer(first: &'static str, rivals: usize, gap_ms: u64) -> usize {
     simulate(Setup::new(3), ms(60_000), async move |handle| {
         for _ in 0..rivals {
             let mut rival = Client::log_in(&handle, "writer").await;
@@ -765,11 +828,13 @@ fn failures_with_a_producer(first: &'static str, rivals: usize) -> usize {
             client.ask(first).await;
             let (mut producer, clock) = (Client::log_in_at(&handle, 1, "writer").await, handle.clone());
             handle.spawn(async move {
-                clock.sleep(ms(30)).await;
+                clock.sleep(ms(gap_ms)).await;
                 producer.ask("RPUSH jobs a").await;
             });
             assert_eq!(client.ask("BLMOVE jobs taken LEFT LEFT 5").await, Reply::Text("a".into()));
-            if client.ask("MULTI; INCR hot; DEL taken; EXEC").await != Reply::Nil {
+            let reply = client.ask("MULTI; INCR hot; DEL taken; EXEC").await;
+            assert!(!is_error(&reply), "it got {reply:?}");
+            if reply != Reply::Nil {
                 return failures;
             }
         }
@@ -788,7 +853,14 @@ fn a_loop_may_wait_for_an_item_that_comes() {
 #[test]
 fn a_loop_may_wait_for_an_item_after_a_command_on_both_the_list_and_a_watched_key() {
     let failures = failures_with_a_producer("EXISTS hot jobs", 1);
-    expect_failure(168, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
+    assert!(failures <= BOUND, "it lost {failures} times");
+}
+
+#[test]
+fn a_loop_may_wait_for_seconds_for_an_item_that_comes() {
+    for first in ["PING", "EXISTS hot jobs"] {
+        assert!(failures_with_a_slow_producer(first, 1, 2000) <= BOUND, "after {first}");
+    }
 }
 
 /// The turn has found the list, so a pop beside it would wait for it.

@@ -183,6 +183,7 @@ impl Client {
             let exec = RedisJob { commands, block: Some(attempt), token, watched, sent: self.moment() };
             match self.exec(&exec, &mut in_doubt).await {
                 Reply::Nil => failures += 1,
+                Reply::Text(error) => return assert!(!is_bounded, "a prompt loop got {error}"),
                 Reply::Unknown if token.is_none() => return self.connection = None,
                 Reply::TryAgain | Reply::Unknown => self.back_off().await,
                 _ => return,
@@ -318,7 +319,7 @@ impl Client {
         let replies = match reply {
             Reply::Unknown if job.token.is_none() => None,
             Reply::Unknown | Reply::TryAgain => return None,
-            Reply::Nil if !job.watched.is_empty() => return None,
+            Reply::Nil | Reply::Text(_) if job.block.is_some() && !job.watched.is_empty() => return None,
             Reply::Array(replies) if job.is_echoed_by(reply) => Some(replies[..job.commands.len()].to_vec()),
             _ if job.block.is_some() => panic!("{:?} got {reply:?}", job.lines()),
             reply => Some(vec![reply.clone(); job.commands.len()]),
