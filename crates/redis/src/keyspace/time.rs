@@ -98,6 +98,11 @@ impl Keyspace<'_> {
         self.stands_until < i64::MAX
     }
 
+    /// The same, of its last pass alone.
+    pub fn has_fixed_time(&self) -> bool {
+        self.moment.stands_until() < i64::MAX
+    }
+
     /// Whether a trip has since ended too late for one of them.
     pub fn is_overtaken(&self) -> bool {
         self.stands_until < self.tx.discovered_at()

@@ -36,8 +36,14 @@ impl Batch {
                 None if first.is_some() => PassKind::Second,
                 None => PassKind::First,
             };
-            let began = self.clock.now();
+            let (began, had) = (self.clock.now(), keyspace.object_count());
             if let Some(outcome) = keyspace.pass(pass, &job)? {
+                // A replay that needs new objects names them by the time. So would the next, and be lost to the clock alike.
+                if keyspace.is_replay && keyspace.has_fixed_time() && keyspace.object_count() > had {
+                    let took = self.clock.now() - began;
+                    let next = lead.map_or(Lead::first(took, took), Lead::after_loss);
+                    self.findings.lock().leads.insert(index, next);
+                }
                 keyspace.wait_for_its_time(|span| self.clock.sleep(span))?;
                 return Ok(outcome);
             }

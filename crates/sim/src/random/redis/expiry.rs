@@ -6,7 +6,6 @@ use super::watch_bound::{Client, far_apart, simulate, simulate_with};
 use crate::clients::Job;
 use crate::{Setup, World, ms};
 use harbor_core::NodeId;
-use harbor_known_bugs::expect_failure;
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -517,10 +516,8 @@ fn a_script_with_no_rival_loses_few_runs_to_the_clock_at_any_distance() {
         });
         retries
     };
-    expect_failure(791, "retries", || {
-        for (rtt_ms, seed) in (8..14).cycle().zip(0..120) {
-            let retries = retries_at(rtt_ms, seed);
-            assert!(retries <= 4, "it had {retries} retries at {rtt_ms} ms, with seed {seed}");
-        }
-    });
+    for (rtt_ms, seed) in (8..14).cycle().zip(0..120) {
+        let retries = retries_at(rtt_ms, seed);
+        assert!(retries <= 4, "it had {retries} retries at {rtt_ms} ms, with seed {seed}");
+    }
 }
