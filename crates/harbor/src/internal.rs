@@ -17,6 +17,7 @@ pub use crate::body::handle::RunHandle;
 pub use crate::body::interpreter_lock::{
     keep_interpreter_lock, locate_interpreter_lock, probe_interpreter_lock,
 };
+pub use crate::api::flush::Flushed;
 pub use crate::body::moment::Moment;
 pub use crate::encoding::age::Age;
 pub use crate::encoding::keys::{REDIS_RECEIPTS, REDIS_RESERVED};
@@ -228,18 +229,14 @@ impl Internal<'_> {
         self.0.count_keys()
     }
 
-    /// Deletes all of the user's keys, atomically. `is_wanted` is asked last before that is decided.
+    /// Deletes them all, atomically. `is_wanted` is asked last before that is decided.
     pub fn flush(
         self,
+        what: Flushed,
         cancel: &crate::Cancel,
         is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
-        crate::api::flush::flush(self.0, cancel, is_wanted)
-    }
-
-    /// Like [`Harbor::scan`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.
-    pub fn scan_stored(self, cursor: u64, count: usize) -> Result<Page> {
-        self.0.live_page(cursor, count, Listing::Stored)
+        crate::api::flush::flush(self.0, what, cancel, is_wanted)
     }
 
     /// Like [`Harbor::snapshot`], with all that [`Tx::get_stored`](crate::Tx::get_stored) would find.

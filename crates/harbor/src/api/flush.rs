@@ -1,4 +1,4 @@
-//! Deletes all of the user's keys at what every client takes for one moment.
+//! Deletes all of the user's keys, or all Redis scripts, at what every client takes for one moment.
 //!
 //! That is far too much for one transaction, so a flush [shuts clients out](crate::api::restore_check) as a restore does.
 //! But they wait, and are not refused, since a flush ends by itself.
@@ -22,16 +22,23 @@ use harbor_core::client::{Failure, Mode};
 
 const PAGE: usize = 4000;
 
+#[derive(Clone, Copy)]
+pub enum Flushed {
+    Keys,
+    Scripts,
+}
+
 /// `is_wanted` is asked last before the commit point, and `cancel` counts until then.
 pub(crate) fn flush(
     harbor: &Harbor,
+    what: Flushed,
     cancel: &Cancel,
     is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static,
 ) -> Result<()> {
     // A marker alone deletes nothing.
     let certainly = |error: Error| if error.is_unknown() { Failure::Unavailable.into() } else { error };
     let closing = close(harbor, cancel).map_err(certainly)?;
-    let committed = announce(harbor).and_then(|()| commit(harbor, closing, cancel, is_wanted));
+    let committed = announce(harbor).and_then(|()| commit(harbor, closing, what, cancel, is_wanted));
     let flushing = committed.inspect_err(|_| {
         Marker::transaction(harbor, Mode::Write).submit(move |tx| remove(tx, closing), |_, _| {})
     })?;
@@ -42,7 +49,7 @@ pub(crate) fn flush(
 
 /// Ends a flush whose own node may have failed. It does no harm if that is still at work.
 pub(crate) fn settle(harbor: &Harbor, marker: Marker) -> Result<()> {
-    if marker.phase == Phase::Flushing {
+    if marker.phase != Phase::ClosingToFlush {
         return finish(harbor, marker);
     }
     let transaction = Marker::transaction(harbor, Mode::Write).timeout(harbor.runtime().timing.give_up_after);
@@ -53,6 +60,8 @@ pub(crate) fn settle(harbor: &Harbor, marker: Marker) -> Result<()> {
 }
 
 fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
+    // To wait for another flush is an outage, in which a client may give up.
+    let _held = harbor.node().restore_check.held.clone();
     Marker::transaction(harbor, Mode::Write).withdraw_with(cancel).run(|tx| match read_marker(tx)? {
         Some(_) => Err(Error::Restoring),
         None => Marker { backup: 0, salt: tx.random(), phase: Phase::ClosingToFlush, time: 0 }.write(tx),
@@ -63,6 +72,7 @@ fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
 fn commit(
     harbor: &Harbor,
     closing: Marker,
+    what: Flushed,
     cancel: &Cancel,
     is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static,
 ) -> Result<Marker> {
@@ -70,7 +80,11 @@ fn commit(
         if read_any_marker(tx)? != Some(closing) {
             return Err(Failure::Unavailable.into());
         }
-        let flushing = Marker { phase: Phase::Flushing, ..closing }.write(tx)?;
+        let phase = match what {
+            Flushed::Keys => Phase::Flushing,
+            Flushed::Scripts => Phase::FlushingScripts,
+        };
+        let flushing = Marker { phase, ..closing }.write(tx)?;
         is_wanted().map(|()| flushing)
     })
 }
@@ -85,7 +99,7 @@ fn finish(harbor: &Harbor, flushing: Marker) -> Result<()> {
     while let Some(cursor) = next {
         let page = harbor.live_page(cursor, PAGE, Listing::Everything)?;
         let keys =
-            page.entries.into_iter().filter(|it| it.is_users() && it.envelope.kind != Kind::Placeholder);
+            page.entries.into_iter().filter(|it| flushing.phase.dooms(it.as_key()) && it.envelope.kind != Kind::Placeholder);
         in_batches(&Vec::from_iter(keys.map(|entry| entry.key)), |batch| {
             Marker::transaction(harbor, Mode::Read).writes(&batch).run(move |tx| {
                 if read_any_marker(tx)? != Some(flushing) {
@@ -121,7 +135,7 @@ mod tests {
     fn half_done(harbor: &Harbor) -> Marker {
         let closing = close(harbor, &Cancel::new()).unwrap();
         announce(harbor).unwrap();
-        let flushing = commit(harbor, closing, &Cancel::new(), || Ok(())).unwrap();
+        let flushing = commit(harbor, closing, Flushed::Keys, &Cancel::new(), || Ok(())).unwrap();
         Marker::transaction(harbor, Mode::Read).run(|tx| delete(tx, Key::plain(&"north"))).unwrap();
         flushing
     }
@@ -165,7 +179,7 @@ mod tests {
         wait_until_held(&harbor);
         assert!(!harbor.internal().is_in_touch());
         assert!(reader.wait().unwrap().is_some());
-        assert!(commit(&harbor, closing, &Cancel::new(), || Ok(())).is_err());
+        assert!(commit(&harbor, closing, Flushed::Keys, &Cancel::new(), || Ok(())).is_err());
         assert_eq!(harbor.count_keys().unwrap(), 2);
     }
 
@@ -187,8 +201,24 @@ mod tests {
     fn a_flush_waits_for_another() {
         let (harbor, _dir) = with_keys();
         half_done(&harbor);
-        flush(&harbor, &Cancel::new(), || Ok(())).unwrap();
+        flush(&harbor, Flushed::Keys, &Cancel::new(), || Ok(())).unwrap();
         assert_eq!(harbor.count_keys().unwrap(), 0);
+    }
+
+    #[test]
+    fn a_flush_that_waits_for_another_is_in_an_outage_and_can_be_given_up() {
+        let ((harbor, _dir), cancel) = (with_keys(), Cancel::new());
+        close(&harbor, &Cancel::new()).unwrap();
+        announce(&harbor).unwrap();
+        std::thread::scope(|scope| {
+            let second = scope.spawn(|| flush(&harbor, Flushed::Keys, &cancel, || Ok(())));
+            while !harbor.node().restore_check.holds_any() && !second.is_finished() {
+                std::thread::yield_now();
+            }
+            cancel.cancel();
+            assert!(second.join().unwrap().is_err());
+        });
+        assert_eq!(harbor.count_keys().unwrap(), 2);
     }
 
     #[test]

@@ -172,7 +172,7 @@ fn entries_of(
         entries.extend(of_bucket.drain(..).map(|entry| (entry, moment)));
     }
     // A flush that has committed has deleted them all.
-    entries.retain(|(entry, _)| phase != Some(Phase::Flushing) || !entry.is_users());
+    entries.retain(|(entry, _)| !phase.is_some_and(|phase| phase.dooms(entry.as_key())));
     Ok((entries, matches!(phase, Some(Phase::Replacing | Phase::Loading | Phase::Aborting))))
 }
 

@@ -1,5 +1,7 @@
 //! What a cluster stores while a restore or a [flush](crate::api::flush) is unfinished.
 
+use super::keys::{Key, REDIS_SCRIPTS};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Marker {
     /// The [id](crate::backup::Contents::id) of the backup.
@@ -26,11 +28,24 @@ pub(crate) enum Phase {
     ClosingToFlush = 4,
     /// All of the user's keys count as deleted.
     Flushing = 5,
+    /// All Redis scripts do.
+    FlushingScripts = 6,
+}
+
+impl Phase {
+    /// Whether this key counts as deleted.
+    pub fn dooms(self, key: Key) -> bool {
+        match self {
+            Phase::Flushing => key.is_users(),
+            Phase::FlushingScripts => !key.hidden && key.name.starts_with(REDIS_SCRIPTS),
+            _ => false,
+        }
+    }
 }
 
 impl Marker {
     pub fn is_flush(&self) -> bool {
-        matches!(self.phase, Phase::ClosingToFlush | Phase::Flushing)
+        matches!(self.phase, Phase::ClosingToFlush | Phase::Flushing | Phase::FlushingScripts)
     }
 
     /// `None` if no restore wrote these bytes.
@@ -46,6 +61,7 @@ impl Marker {
             [3] => Phase::Aborting,
             [4] => Phase::ClosingToFlush,
             [5] => Phase::Flushing,
+            [6] => Phase::FlushingScripts,
             _ => return None,
         };
         Some(Marker {

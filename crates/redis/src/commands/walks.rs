@@ -2,12 +2,12 @@
 
 use super::args::is;
 use super::filter::{Filter, Glob, page, parse_cursor};
-use super::script;
 use crate::error::{Error, GONE, Outcome, REPLY_TOO_LARGE, SYNTAX};
-use crate::keyspace::{Keyspace, type_name};
+use crate::keyspace::type_name;
 use crate::limits;
 use crate::resp::{Arg, Reply};
-use harbor::{Cancel, Failure, Harbor};
+use harbor::internal::Flushed;
+use harbor::{Cancel, Harbor};
 use std::sync::Arc;
 
 /// One `SCAN` looks at this many keys at most, whatever its `COUNT`...
@@ -77,65 +77,26 @@ fn fold_all_keys<T: Clone>(
 
 pub fn flushall(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[1..]).then_some(()).ok_or(SYNTAX)?;
-    let check = asker.check.clone();
-    match harbor.internal().flush(&asker.gone, move || check()) {
-        Err(harbor::Error::Cancelled) => Err(GONE.into()),
-        flushed => Ok(flushed.map(|()| Reply::OK)?),
-    }
+    flush(harbor, asker, Flushed::Keys)
 }
 
 pub fn flush_scripts(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[2..])
         .then_some(())
         .ok_or("ERR SCRIPT FLUSH only support SYNC|ASYNC option")?;
-    let folder = script::key(b"");
-    delete_all(harbor, asker, |key| key.starts_with(&folder))
+    flush(harbor, asker, Flushed::Scripts)
 }
 
 fn has_only_a_flush_mode(options: &[Arg]) -> bool {
     options.len() <= 1 && options.iter().all(|mode| is(mode, "sync") || is(mode, "async"))
 }
 
-/// A page at a time, each in a transaction of its own.
-fn delete_all(harbor: &Harbor, asker: &Asker, doomed: impl Fn(&[u8]) -> bool) -> Outcome {
-    // From the first deletion on, `TRYAGAIN` would be a lie.
-    let partly = |error| format!("UNKNOWN some keys may have been deleted and some not: {error}");
-    let mut page = harbor.internal().scan_stored(0, limits::BATCH_SIZE)?;
-    (asker.check)().map_err(|_| GONE)?;
-    loop {
-        let keys = page.entries.into_iter().map(|entry| entry.key).filter(|key| doomed(key));
-        for_each_key(harbor, asker, &Vec::from_iter(keys), |keyspace, key| keyspace.delete(key))
-            .map_err(partly)?;
-        let Some(from) = page.cursor else { return Ok(Reply::OK) };
-        page = harbor.internal().scan_stored(from, limits::BATCH_SIZE).map_err(partly)?;
+fn flush(harbor: &Harbor, asker: &Asker, what: Flushed) -> Outcome {
+    let check = asker.check.clone();
+    match harbor.internal().flush(what, &asker.gone, move || check()) {
+        Err(harbor::Error::Cancelled) => Err(GONE.into()),
+        flushed => Ok(flushed.map(|()| Reply::OK)?),
     }
-}
-
-/// Acts in as many transactions as it takes. The values may have grown since they were listed.
-fn for_each_key<T: Send + 'static>(
-    harbor: &Harbor,
-    asker: &Asker,
-    keys: &[Arg],
-    act: fn(&mut Keyspace, &[u8]) -> Outcome<T>,
-) -> harbor::Result<Vec<T>> {
-    let (mut results, mut size) = (Vec::new(), limits::BATCH_SIZE);
-    while results.len() < keys.len() {
-        let batch = Vec::from_iter(keys[results.len()..].iter().take(size).cloned());
-        let (tried, check) = (batch.len(), asker.check.clone());
-        let done = harbor.transaction().writes(&batch).withdraw_with(&asker.gone).run(move |tx| {
-            let mut keyspace = Keyspace::new(tx);
-            match batch.iter().map(|key| act(&mut keyspace, key)).collect::<Outcome<Vec<T>>>() {
-                Ok(results) => keyspace.finish().and_then(|_| check()).map(|()| results),
-                Err(Error::Harbor(error)) => Err(error),
-                Err(Error::Refused(text)) => Err(harbor::Error::abort(text)),
-            }
-        });
-        match done {
-            Err(harbor::Error::Failed(Failure::TooLarge)) if tried > 1 => size = tried / 2,
-            done => results.extend(done?),
-        }
-    }
-    Ok(results)
 }
 
 #[cfg(test)]
@@ -194,8 +155,7 @@ mod tests {
         keys.chunks(10).for_each(|keys| store(&harbor, keys, None, 1_000_000));
         let asker = Asker { gone: Cancel::new(), check: Arc::new(|| Ok(())) };
         assert_eq!(
-            for_each_key(&harbor, &asker, &keys, |keyspace, key| keyspace.delete(key)).unwrap(),
-            [true; 70]
+            flush(&harbor, &asker, Flushed::Keys).map(drop).ok(), Some(())
         );
         assert_eq!(page_of_all(&harbor), []);
     }

@@ -36,10 +36,10 @@ impl Batch {
                 None if first.is_some() => PassKind::Second,
                 None => PassKind::First,
             };
-            let (began, had) = (self.clock.now(), keyspace.object_count());
+            let (began, last_trip) = (self.clock.now(), keyspace.last_trip_at());
             if let Some(outcome) = keyspace.pass(pass, &job)? {
-                // A replay that needs new objects names them by the time. So would the next, and be lost to the clock alike.
-                if keyspace.is_replay && keyspace.has_fixed_time() && keyspace.object_count() > had {
+                // A replay that makes a trip names its keys by the time. So would the next, and be lost to the clock alike.
+                if keyspace.is_replay && keyspace.has_fixed_time() && keyspace.last_trip_at() > last_trip {
                     let took = self.clock.now() - began;
                     let next = lead.map_or(Lead::first(took, took), Lead::after_loss);
                     self.findings.lock().leads.insert(index, next);

@@ -26,6 +26,19 @@ fn no_reader_sees_half_of_a_flushall() {
 }
 
 #[test]
+fn no_reader_sees_half_of_a_script_flush() {
+    let cluster = Cluster::start(1);
+    let (mut admin, mut reader) = (cluster.client(0), cluster.client(0));
+    admin.ask("SET berth Aurora");
+    let digests = admin.pipeline(&Vec::from_iter((0..8000).map(|number| format!("SCRIPT LOAD return({number})"))));
+    let some = format!("SCRIPT EXISTS {}", digests[..50].join(" ").replace('"', ""));
+    admin.send(&encode(&["SCRIPT", "FLUSH"]));
+    let left = std::iter::repeat_with(|| reader.ask(&some).matches(":1").count()).find(|&left| left < 50);
+    assert_eq!((left, &admin.reply()[..]), (Some(0), "+OK"));
+    reader.converse("EXISTS berth -> :1");
+}
+
+#[test]
 fn a_script_of_slow_instructions_is_stopped_soon_after_its_second() {
     let cluster = Cluster::start(1);
     // Lua compares such a string piece by piece, from one zero to the next.
