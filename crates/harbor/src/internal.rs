@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use crate::api::ageing::SCRIPT_TERM;
+pub use crate::api::flush::Flushed;
 pub use crate::api::receipts::WITHHELD;
 pub use crate::api::stamp::{Stamp, Stamper};
 pub use crate::body::handle::RunHandle;
 pub use crate::body::interpreter_lock::{
     keep_interpreter_lock, locate_interpreter_lock, probe_interpreter_lock,
 };
-pub use crate::api::flush::Flushed;
 pub use crate::body::moment::Moment;
 pub use crate::encoding::age::Age;
 pub use crate::encoding::keys::{REDIS_RECEIPTS, REDIS_RESERVED};

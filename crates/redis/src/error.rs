@@ -23,10 +23,8 @@ pub const BEHIND_REFUSAL: &str =
 pub const GUARD_LOST: &str =
     "ERR it was not run, because this connection was refused while it watched keys: begin again from WATCH";
 pub const WATCH_REFUSED: &str = "TRYAGAIN it was not run, because its WATCH could not be made";
-pub const TOO_SLOW: &str =
-    "ERR a watched key was written, because the attempt was over the time limit of a turn. Nothing was applied";
-pub const WAITS_TOO_LONG: &str =
-    "ERR a watched key was written in every attempt, because no turn can be kept while its pop waits. Nothing was applied";
+pub const TOO_SLOW: &str = "ERR a watched key was written, because the attempt was over the time limit of a turn. Nothing was applied";
+pub const WAITS_TOO_LONG: &str = "ERR a watched key was written in every attempt, because no turn can be kept while its pop waits. Nothing was applied";
 pub const REPLY_TOO_LARGE: &str = "ERR the reply would be over the limit of 64 MiB";
 
 impl Error {

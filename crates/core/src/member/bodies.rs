@@ -28,12 +28,14 @@ impl Txn {
         if bytes > BULK_BYTES {
             cx.note_handed(bytes);
         }
+        let was_late = std::mem::take(&mut self.was_late);
         let handing = match self.hold() {
             Hold::Snapshot { kept_as_of: Some(_), .. } => Handing::KeptSnapshot,
             _ if self.has_refused_writes() => Handing::Refused,
             Hold::Turn(_) | Hold::Cached(_) if self.run.as_ref().is_some_and(|run| !run.has_news) => {
                 Handing::Held
             }
+            _ if was_late => Handing::AfterLateRun,
             _ => Handing::Plain,
         };
         let (id, call) = match &self.run {

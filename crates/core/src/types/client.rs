@@ -176,6 +176,8 @@ pub enum Handing {
     Piece,
     /// All that it has, after a `Confirm` whose writes a full cluster has refused.
     Refused,
+    /// As `Plain`, for a new run after one that had its objects again too late for its time.
+    AfterLateRun,
 }
 
 /// The times on which a run's answers rest, by its node's clock.

@@ -98,8 +98,10 @@ fn finish(harbor: &Harbor, flushing: Marker) -> Result<()> {
     let mut next = Some(0);
     while let Some(cursor) = next {
         let page = harbor.live_page(cursor, PAGE, Listing::Everything)?;
-        let keys =
-            page.entries.into_iter().filter(|it| flushing.phase.dooms(it.as_key()) && it.envelope.kind != Kind::Placeholder);
+        let keys = page
+            .entries
+            .into_iter()
+            .filter(|it| flushing.phase.dooms(it.as_key()) && it.envelope.kind != Kind::Placeholder);
         in_batches(&Vec::from_iter(keys.map(|entry| entry.key)), |batch| {
             Marker::transaction(harbor, Mode::Read).writes(&batch).run(move |tx| {
                 if read_any_marker(tx)? != Some(flushing) {

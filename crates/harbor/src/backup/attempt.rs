@@ -166,7 +166,9 @@ impl Attempt {
             Phase::Closing if !overwrite => obstacle = stored_obstacle(harbor, backup)?,
             Phase::Closing | Phase::Loading => {}
             Phase::Replacing => delete_orphans(harbor, marker)?,
-            Phase::Aborting | Phase::ClosingToFlush | Phase::Flushing | Phase::FlushingScripts => return Err(Error::RestoreEnded),
+            Phase::Aborting | Phase::ClosingToFlush | Phase::Flushing | Phase::FlushingScripts => {
+                return Err(Error::RestoreEnded);
+            }
         }
         match marker.advance(harbor, obstacle.is_none().then_some(Phase::Loading))? {
             Some(now) if (now.salt, now.phase) == (salt, Phase::Loading) => Ok(Ok(Attempt(salt))),

@@ -154,9 +154,7 @@ mod tests {
         let (harbor, keys) = (Harbor::open(dir.path()).unwrap(), names(70));
         keys.chunks(10).for_each(|keys| store(&harbor, keys, None, 1_000_000));
         let asker = Asker { gone: Cancel::new(), check: Arc::new(|| Ok(())) };
-        assert_eq!(
-            flush(&harbor, &asker, Flushed::Keys).map(drop).ok(), Some(())
-        );
+        assert_eq!(flush(&harbor, &asker, Flushed::Keys).map(drop).ok(), Some(()));
         assert_eq!(page_of_all(&harbor), []);
     }
 }

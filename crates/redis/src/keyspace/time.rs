@@ -103,10 +103,6 @@ impl Keyspace<'_> {
         self.moment.stands_until() < i64::MAX
     }
 
-    pub fn last_trip_at(&self) -> i64 {
-        self.tx.last_trip_at()
-    }
-
     /// Whether a trip has since ended too late for one of them.
     pub fn is_overtaken(&self) -> bool {
         self.stands_until < self.tx.discovered_at()

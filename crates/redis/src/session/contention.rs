@@ -1,5 +1,6 @@
 //! What `WATCH` loops on this node are owed, if they go on with another connection.
 
+use super::lateness::Lateness;
 use super::watch_transaction::{Grip, WatchTransaction};
 use crate::keyspace::KeySet;
 use crate::resp::Arg;
@@ -16,7 +17,7 @@ const MEMORY: Duration = Duration::from_secs(1);
 const LONGEST_MEMORY: Duration = Duration::from_secs(64);
 const MOST_KEYS: usize = 1024;
 /// So many failures on a key, each after the last had ceased to count, may be of one loop whose connection a pool lends between them.
-const LAPSES: u32 = 3;
+const LAPSES: u32 = 5;
 const LARGEST_CLAIM: usize = 8 << 10;
 
 #[derive(Default)]
@@ -47,7 +48,7 @@ struct Blurred {
     at: Duration,
     until: Duration,
     pinned_until: Duration,
-    slow_until: Duration,
+    lateness: Lateness,
 }
 
 /// What a failed attempt earns the next.
@@ -60,8 +61,7 @@ pub struct Claim {
     pub has_written: bool,
     /// Whether it waited for an item. Then the keys are only those that it watched.
     pub has_waited: bool,
-    /// Whether the loop has lost after taking longer than a first turn lasts. Its turns are then long, and its last.
-    pub is_slow: bool,
+    pub lateness: Lateness,
     /// Whether a pop has ended its turn, which had come to hold the list. Reads of further keys then stay out of it.
     pub reads_beside: bool,
 }
@@ -71,7 +71,8 @@ struct Failure {
     claim: Claim,
     /// Until when some loop on this key is owed [`Grip::Pinned`]. A later failure of another loop must not hide that.
     pinned_until: Duration,
-    slow_until: Duration,
+    /// Likewise, until when the claim's lateness may be another loop's.
+    late_until: Duration,
     /// How many failures have come too late for the one before to earn a turn, and when the first of all came.
     lapses: u32,
     since: Duration,
@@ -113,13 +114,17 @@ impl Memory {
     fn blur(&mut self, now: Duration, key: &[u8], failure: &Failure) {
         let (since, until) = (failure.unclaimed_since, failure.until());
         let old = self.blurred(now, key).copied().unwrap_or(Blurred { since, ..Blurred::default() });
-        let lasts = |is_earned: bool| if is_earned { until } else { Duration::ZERO };
+        let pinned_until = if failure.claim.grip == Grip::Pinned { until } else { Duration::ZERO };
         let blurred = Blurred {
             since: old.since.min(since),
             at: old.at.max(failure.at),
             until: old.until.max(until),
-            pinned_until: old.pinned_until.max(lasts(failure.claim.grip == Grip::Pinned)),
-            slow_until: old.slow_until.max(lasts(failure.claim.is_slow)),
+            pinned_until: old.pinned_until.max(pinned_until),
+            lateness: failure.claim.lateness.max(if now < old.until {
+                old.lateness
+            } else {
+                Lateness::default()
+            }),
         };
         self.by_hash.insert(short_hash(key), blurred);
     }
@@ -146,7 +151,8 @@ impl Contention {
         if alike.clone().count() >= MOST_KEYS {
             let mut worths = Vec::from_iter(alike.map(|failure| failure.worth(now)));
             let middle = *worths.select_nth_unstable(MOST_KEYS / 2).1;
-            let surplus = recent.extract_if(|_, failure| failure.is_wide == is_wide && failure.worth(now) <= middle);
+            let surplus =
+                recent.extract_if(|_, failure| failure.is_wide == is_wide && failure.worth(now) <= middle);
             for (key, failure) in surplus.filter(|(_, failure)| failure.unclaimed > 0) {
                 memory.blur(now, &key, &failure);
             }
@@ -167,12 +173,29 @@ impl Contention {
                 }
                 _ => (1, memory.blurred(now, key).map_or(now, |blurred| blurred.since.min(now)), place),
             };
-            let slow_until = if claim.is_slow { now + MEMORY } else { last.map_or(Duration::ZERO, |last| last.slow_until) };
-            let (lapses, since) =
-                last.map_or((0, now), |last| (last.lapses + u32::from(!last.is_recent(now)), last.since.min(now)));
-            let (claim, is_wide) = (claim.clone(), is_wide && last.is_none_or(|last| last.is_wide));
-            let failure =
-                Failure { at: now, claim, pinned_until, slow_until, lapses, since, unclaimed, unclaimed_since, place, is_wide };
+            let (lateness, late_until) = match last {
+                Some(last) if now < last.late_until && last.claim.lateness > claim.lateness => {
+                    (last.claim.lateness, last.late_until)
+                }
+                _ => (claim.lateness, now + MEMORY),
+            };
+            let (lapses, since) = last.map_or((0, now), |last| {
+                (last.lapses + u32::from(!last.is_recent(now)), last.since.min(now))
+            });
+            let (claim, is_wide) =
+                (Claim { lateness, ..claim.clone() }, is_wide && last.is_none_or(|last| last.is_wide));
+            let failure = Failure {
+                at: now,
+                claim,
+                pinned_until,
+                late_until,
+                lapses,
+                since,
+                unclaimed,
+                unclaimed_since,
+                place,
+                is_wide,
+            };
             recent.insert(key.clone(), failure);
         }
         memory.by_key = recent;
@@ -191,21 +214,25 @@ impl Contention {
     /// The strongest that any of these keys has earned.
     pub fn claim_for(&self, now: Duration, read_only: bool, keys: &[Arg]) -> Option<Claim> {
         let memory = self.recent[usize::from(read_only)].lock();
-        let known = keys.iter().filter_map(|key| memory.by_key.get(key)).filter(|failure| failure.is_recent(now));
-        let known = known.map(|it| (it.claim.clone(), it.pinned_until, it.slow_until));
+        let known =
+            keys.iter().filter_map(|key| memory.by_key.get(key)).filter(|failure| failure.is_recent(now));
+        let known = known.map(|it| {
+            let lateness =
+                if it.unclaimed > 0 { it.claim.lateness } else { it.claim.lateness.for_another_loop() };
+            (Claim { lateness, ..it.claim.clone() }, it.pinned_until)
+        });
         let mode = if read_only { Mode::Read } else { Mode::Write };
         let blurred = keys.iter().filter_map(|key| {
             let it = memory.blurred(now, key).filter(|it| now < it.until)?;
             let keys = Arc::new(KeySet::from_iter([(&key[..], mode)]));
-            Some((Claim { keys, ..Claim::default() }, it.pinned_until, it.slow_until))
+            Some((Claim { keys, lateness: it.lateness, ..Claim::default() }, it.pinned_until))
         });
-        let claims = Vec::from_iter(known.chain(blurred).map(|(claim, pinned_until, slow_until)| Claim {
+        let claims = Vec::from_iter(known.chain(blurred).map(|(claim, pinned_until)| Claim {
             grip: if now < pinned_until { Grip::Pinned } else { claim.grip },
-            is_slow: claim.is_slow || now < slow_until,
             ..claim
         }));
-        let is_slow = claims.iter().any(|claim| claim.is_slow);
-        claims.into_iter().rev().max_by_key(|claim| claim.grip).map(|claim| Claim { is_slow, ..claim })
+        let lateness = claims.iter().map(|claim| claim.lateness).max()?;
+        claims.into_iter().rev().max_by_key(|claim| claim.grip).map(|claim| Claim { lateness, ..claim })
     }
 
     pub fn leave(&self, turn: WatchTransaction) {

@@ -8,19 +8,13 @@ use std::time::Duration;
 pub struct Lead {
     pub span: Duration,
     longest: Duration,
-    has_met_loss: bool,
 }
 
 impl Lead {
     pub fn first(first_pass: Duration, last_pass: Duration) -> Lead {
         // The shorter, so that one long wait does not make for a longer sleep.
         let span = 2 * first_pass.min(last_pass).max(Duration::from_millis(1));
-        Lead { span, longest: limits::LEAD.max(limits::LEAD_PASSES * first_pass), has_met_loss: false }
-    }
-
-    /// For the run after one that is lost though its pass was in time. That may be a rival's doing, so it grows only once.
-    pub fn after_loss(self) -> Lead {
-        Lead { has_met_loss: true, ..self.next().filter(|_| !self.has_met_loss).unwrap_or(self) }
+        Lead { span, longest: limits::LEAD.max(limits::LEAD_PASSES * first_pass) }
     }
 
     /// `None` if this was the longest.

@@ -8,7 +8,7 @@
 //!
 //! Invariant: nothing comes of a pass that is behind, and no pass commits before its time.
 
-use super::batch::Batch;
+use super::batch::{Batch, Findings};
 use super::lead::Lead;
 use crate::keyspace::{Keyspace, PassKind};
 use crate::limits;
@@ -22,6 +22,16 @@ const NEVER_IN_TIME: &str =
     "the script needs keys by the time faster than they can be fetched, and changed nothing";
 
 impl Batch {
+    /// A run that `follows_late_run` is late too, unless a replay of it needs no trip. So the replay's loss earns a lead, or a longer one.
+    pub(super) fn note_new_run(&self, follows_late_run: bool) {
+        let Findings { leads, replayed, .. } = &mut *self.findings.lock();
+        for (index, began) in std::mem::take(replayed).into_iter().filter(|_| follows_late_run) {
+            let took = self.clock.now() - began;
+            let lead = leads.get(&index).map_or(Lead::first(took, took), |&lead| lead.next().unwrap_or(lead));
+            leads.insert(index, lead);
+        }
+    }
+
     /// Runs the job that is at `index`.
     pub(super) fn in_time<T>(
         &self,
@@ -36,13 +46,10 @@ impl Batch {
                 None if first.is_some() => PassKind::Second,
                 None => PassKind::First,
             };
-            let (began, last_trip) = (self.clock.now(), keyspace.last_trip_at());
+            let began = self.clock.now();
             if let Some(outcome) = keyspace.pass(pass, &job)? {
-                // A replay that makes a trip names its keys by the time. So would the next, and be lost to the clock alike.
-                if keyspace.is_replay && keyspace.has_fixed_time() && keyspace.last_trip_at() > last_trip {
-                    let took = self.clock.now() - began;
-                    let next = lead.map_or(Lead::first(took, took), Lead::after_loss);
-                    self.findings.lock().leads.insert(index, next);
+                if keyspace.is_replay && keyspace.has_fixed_time() {
+                    self.findings.lock().replayed.insert(index, began);
                 }
                 keyspace.wait_for_its_time(|span| self.clock.sleep(span))?;
                 return Ok(outcome);

@@ -92,7 +92,11 @@ fn a_client_that_reconnects_by_itself_runs_no_block_without_its_guard() {
             while step > 0 && said.contains("-TRYAGAIN ") {
                 said = ask(step, false);
             }
-            assert!(!said.contains("*1 +OK"), "the block ran unguarded, after a refused {}", attempt[refused]);
+            assert!(
+                !said.contains("*1 +OK"),
+                "the block ran unguarded, after a refused {}",
+                attempt[refused]
+            );
             !said.contains("-ERR ")
         };
         assert!(!(0..attempt.len()).all(goes_on), "it was never told to begin again");
@@ -137,12 +141,14 @@ fn no_block_runs_after_a_watch_of_more_keys_than_a_transaction_may_have() {
 #[test]
 fn a_write_that_has_waited_for_its_key_into_an_outage_can_be_withdrawn() {
     let cluster = Cluster::start_with(3, |config, _| {
-        (config.settings.give_up_after_ms, config.settings.body_limit_ms) = (Some(120_000.0), Some(120_000.0));
+        (config.settings.give_up_after_ms, config.settings.body_limit_ms) =
+            (Some(120_000.0), Some(120_000.0));
         config.settings.suspect_after_ms = Some(5000.0);
     });
     let hub = usize::from(cluster.nodes[0].internal().view().unwrap().cells[0].hub.0);
     let (mut witness, mut client, node) = (cluster.client(hub), cluster.client(hub), &cluster.nodes[hub]);
-    let ([has_key, is_over], transaction) = ([(); 2].map(|()| Arc::<AtomicBool>::default()), node.transaction());
+    let ([has_key, is_over], transaction) =
+        ([(); 2].map(|()| Arc::<AtomicBool>::default()), node.transaction());
     let (holds, ends) = (has_key.clone(), is_over.clone());
     let hold = move |_: &mut harbor::Tx| {
         holds.store(true, SeqCst);

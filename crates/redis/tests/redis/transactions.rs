@@ -106,8 +106,7 @@ fn a_used_token_gets_its_first_reply_after_a_watch_that_was_refused() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);
     let (used, new) = (["ONCE used", "INCR moves"], ["ONCE new", "INCR moves"]);
-    let refuse_watch =
-        |client: &mut Client| assert!(client.ask("ONCE token WATCH moves").starts_with('-'));
+    let refuse_watch = |client: &mut Client| assert!(client.ask("ONCE token WATCH moves").starts_with('-'));
     assert_eq!(client.exec(&used), "*[+OK, :1]");
     for refusals in 0..2 {
         refuse_watch(&mut client);

@@ -161,12 +161,10 @@ fn loops_that_share_one_key_of_several_do_not_fail_in_their_turns() {
 fn a_client_that_falls_asleep_in_its_turn_loses_it() {
     let cluster = Cluster::start(3);
     let (mut sleeper, mut rival) = (cluster.client(0), cluster.client(1));
-    // Its third attempt has a long turn.
-    for (expected, outcome) in [(":1", "*-1"), (":2", "*-1"), (":3", "-ERR a watched key was written")] {
+    for expected in [":1", ":2", ":3"] {
         sleeper.pipeline(&["WATCH berth", "GET berth"]);
         assert_eq!(rival.ask("INCR berth"), expected);
-        let reply = sleeper.exec(&["SET berth 0"]);
-        assert!(reply == "*-1" || reply.starts_with(outcome), "{reply}");
+        assert_eq!(sleeper.exec(&["SET berth 0"]), "*-1");
     }
     drop(sleeper);
     assert_eq!(rival.ask("INCR berth"), ":4");

@@ -30,7 +30,8 @@ fn no_reader_sees_half_of_a_script_flush() {
     let cluster = Cluster::start(1);
     let (mut admin, mut reader) = (cluster.client(0), cluster.client(0));
     admin.ask("SET berth Aurora");
-    let digests = admin.pipeline(&Vec::from_iter((0..8000).map(|number| format!("SCRIPT LOAD return({number})"))));
+    let digests =
+        admin.pipeline(&Vec::from_iter((0..8000).map(|number| format!("SCRIPT LOAD return({number})"))));
     let some = format!("SCRIPT EXISTS {}", digests[..50].join(" ").replace('"', ""));
     admin.send(&encode(&["SCRIPT", "FLUSH"]));
     let left = std::iter::repeat_with(|| reader.ask(&some).matches(":1").count()).find(|&left| left < 50);

@@ -219,7 +219,7 @@ impl<B: Body> Open<B> {
                 self.pieces.dedup();
                 return self.pieces.clone();
             }
-            Handing::Piece | Handing::Plain | Handing::Held | Handing::Refused => {}
+            Handing::Piece | Handing::Plain | Handing::Held | Handing::Refused | Handing::AfterLateRun => {}
         }
         objects
     }

@@ -301,13 +301,24 @@ fn a_loop_that_becomes_slow_keeps_its_bound() {
     }
 }
 
+/// Its first attempt borrows a turn, and no connection lives to be barred from one.
+#[test]
+fn a_slow_loop_on_new_connections_keeps_its_bound_though_it_is_never_without_a_turn() {
+    const FAILS: &str = "WATCH hot; HINCRBY hot 0 1; MULTI; PING; EXEC";
+    for think_ms in [510, 3000] {
+        assert_bounded(BOUND, Loop { before: &[FAILS, "WATCH hot"], think_ms, reconnects: true, ..PLAIN });
+    }
+}
+
 #[test]
 fn a_loop_that_no_turn_can_help_gets_an_error() {
     let idle = Loop { before: &["WATCH hot", "BLPOP none 1.5"], ..PLAIN };
     let viewer = Loop { user: "viewer", block: "HGET hot 0", think_ms: 700, ..PLAIN };
     let slow = Loop { think_ms: 5500, ..PLAIN };
     let pooled = Loop { reconnects: true, ..slow };
-    for (bound, each) in [(1, slow), (1, pooled), (1, Loop { think_ms: 5500, ..LARGE }), (1, viewer), (BOUND, idle)] {
+    for (bound, each) in
+        [(3, slow), (2, pooled), (3, Loop { think_ms: 5500, ..LARGE }), (4, viewer), (BOUND, idle)]
+    {
         let (failures, _, last) = run_loop(Setup::new(1), each);
         assert!(failures <= bound && is_error(&last), "it lost {failures} times, and then got {last:?}");
     }
