@@ -2,7 +2,7 @@
 //! benchmark, the simulator and the Redis layer. Any of it may change in any release.
 
 use crate::api::scan::Listing;
-use crate::api::{Harbor, Page, Snapshot, Transaction};
+use crate::api::{Harbor, Snapshot, Transaction};
 use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
 use crate::os::MutexGuard;

@@ -4,27 +4,27 @@
 //! could fail for ever, so the next attempt runs inside a [`WatchTransaction`] on all the keys that the last one used.
 //! A loop that has lost for want of time gets a long turn. One that no turn can help gets an error, and so ends too.
 
+mod lateness;
+mod losses;
+
 use super::Service;
 use super::batch::{Answer, Batch, Job, Marks};
 use super::contention::Claim;
-use super::lateness::Lateness;
-use super::losses::Losses;
 use super::renewal::Renewal;
 use super::turn_receipt::Receipt;
 use super::watch_transaction::{Grip, WatchTransaction};
 use crate::commands::{Handler, Request};
-use crate::error::{Outcome, TOO_SLOW, WAITS_TOO_LONG, WATCH_REFUSED};
+use crate::error::{Outcome, WATCH_REFUSED};
 use crate::keyspace::KeySet;
 use crate::limits;
 use crate::resp::{Arg, Reply, weight};
 use futures_lite::future::or;
-use harbor::{MAX_RETRIES, Mode};
+use harbor::Mode;
+pub use lateness::Lateness;
+use losses::Losses;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-
-/// After so many failures in a row, a long wait for an item that then comes earns a long turn, and that turn is the last.
-const MANY_FAILURES: u8 = 4;
 
 /// The blocking pops of one attempt that have found nothing at first.
 #[derive(Clone, Copy, Default)]
@@ -350,43 +350,13 @@ impl Watch {
     /// Ends an attempt whose `EXEC` found a key changed. A turn that lacked nothing is kept, for the next attempt.
     /// Fails if the loop could otherwise lose for ever.
     pub fn failed(&mut self, block: &Job, has_parts: bool) -> Outcome<()> {
-        let (took, pops) = (self.exec_at.saturating_sub(self.watched_at), self.waited.unwrap_or_default());
-        let was_overrun = self.turn.as_ref().is_some_and(WatchTransaction::was_overrun);
-        // A read-only user's turn may have been kept from the last attempt, and have run out before this one began.
-        let is_late = was_overrun && (!self.read_only || took >= limits::TURN_WAIT);
-        let is_too_slow = is_late
-            && (self.lateness.has_overrun_a_long_turn()
-                || self.lateness.is_slow() && self.losses.in_a_row >= MANY_FAILURES);
-        if is_too_slow || self.waited.is_some() && self.losses.in_a_row >= MAX_RETRIES {
+        self.losses.begin_row_unless(|key| self.marks.contains_key(key));
+        let (lateness, is_idle) = self.judge_time().inspect_err(|_| {
             self.clear();
             self.losses.in_a_row = 0;
-            return Err(if is_too_slow { TOO_SLOW } else { WAITS_TOO_LONG }.into());
-        }
-        // A worker whose pop times out has nothing to do, and would hold writers up for all its idle time.
-        let is_idle = pops.in_all >= limits::TURN_WAIT
-            && (pops.has_timed_out || self.losses.in_a_row + 1 < MANY_FAILURES);
-        let has_thought = took.saturating_sub(pops.in_all) > limits::FIRST_TURN_WAIT;
-        let is_slow_anyway = has_thought && !self.had_turn
-            || pops.in_all >= limits::TURN_WAIT && !is_idle
-            || self.turn.as_ref().is_some_and(WatchTransaction::is_out_of_time);
-        let lateness = match self.lateness {
-            lateness if lateness.is_slow() => {
-                if is_late {
-                    lateness.once_more()
-                } else {
-                    lateness
-                }
-            }
-            _ if is_slow_anyway => Lateness::SLOW,
-            lateness => {
-                if has_thought {
-                    lateness.once_more()
-                } else {
-                    lateness
-                }
-            }
-        };
-        let is_slow = lateness.is_slow();
+        })?;
+        let (is_slow, pops) = (lateness.is_slow(), self.waited.unwrap_or_default());
+        let was_overrun = self.turn.as_ref().is_some_and(WatchTransaction::was_overrun);
         let mut keys = std::mem::take(&mut self.used);
         block.declare(&mut keys, self.strongest_mode(), None);
         // No turn would outlast a longer wait.
@@ -421,13 +391,12 @@ impl Watch {
         // A turn discovers keys that are too many to remember.
         let keys = if keys.weight() <= 4 * limits::WATCH_BYTES { keys } else { KeySet::default() };
         let (has_written, reads_beside) = (self.has_written, self.reads_beside);
-        self.claim = Some(Claim { keys: keys.into(), grip, has_written, has_waited, lateness, reads_beside });
-        if let Some(claim) = &self.claim {
-            let later = self.marks.keys().filter(|key| !self.first_keys.contains(*key));
-            let (now, watched) = (self.service.clock.now(), self.first_keys.iter().chain(later));
-            self.noted = self.service.contention.note(now, self.read_only, watched, claim);
-            self.losses.keys.clone_from(&self.noted);
-        }
+        let claim = Claim { keys: keys.into(), grip, has_written, has_waited, lateness, reads_beside };
+        let later = self.marks.keys().filter(|key| !self.first_keys.contains(*key));
+        let (now, watched) = (self.service.clock.now(), self.first_keys.iter().chain(later));
+        self.noted = self.service.contention.note(now, self.read_only, watched, &claim);
+        self.losses.keys.clone_from(&self.noted);
+        self.claim = Some(claim);
         self.end_attempt();
         self.turn.take_if(|_| !keeps_turn);
         Ok(())

@@ -37,6 +37,13 @@ impl Losses {
         now < self.barred_until(beside_pop) && self.barred < FAILURES_UNDER_PENALTY
     }
 
+    /// A failure on none of the last one's keys is another loop's.
+    pub fn begin_row_unless(&mut self, is_watched: impl Fn(&Arg) -> bool) {
+        if !self.keys.iter().any(is_watched) {
+            self.in_a_row = 0;
+        }
+    }
+
     /// Under `pop_penalty` a loop still gets ordinary turns, which a pop may end. Those failures count too.
     pub fn note_failure(&mut self, began: Duration, was_idle: bool) {
         self.in_a_row = self.in_a_row.saturating_add(1);
