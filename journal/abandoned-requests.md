@@ -62,7 +62,7 @@ A cut-off node [answered `PING`](bugs/572-cut-off-node-looks-sound.md), so no po
 | In the core, as each record leaves | It also covers a request that was queued when the fault began. But that is one of the outage's first moment too, and the core would need a new state for runs that wait without their turns. Not built |
 | **Before the batch is submitted** | Chosen. It holds nothing, and can always be withdrawn |
 
-A proof is dated by its answer, and not by its request. In a `WATCH` turn the proof is a confirmation of that turn, for another transaction could queue behind those who wait for it.
+A write that has waited for its keys [may ask again](bugs/1552-retried-redis-write-that-could-be-spared.md). A proof is dated by its answer, and not by its request. In a `WATCH` turn the proof is a confirmation of that turn, for another transaction could queue behind those who wait for it.
 
 ## The end of a refused pipeline
 | Option | Verdict |
@@ -75,10 +75,24 @@ A proof is dated by its answer, and not by its request. In a `WATCH` turn the pr
 | **Refuse for ever, and close when the input pauses** | Chosen. No guess decides what runs |
 
 We had wanted a client that has read `TRYAGAIN` to send again on the same connection. That cannot be had. One client sends `INCR`, reads the refusal, and repeats it. Another sends `INCR`, stalls as long, and sends the second `INCR` of its pipeline.
-The node gets the same bytes at the same times, and TCP does not tell what a program has read. To serve the first is to run the rest of the second.
+The node gets the same bytes at the same times, and TCP does not tell what a program has read. To serve the first is to run the rest of the second ([1623](bugs/1623-refused-connection-serves-no-more.md)).
 
 The pause now only times the close. If it comes too early, the client has a broken connection, as after any fault of the network, and a stock client sends all again.
 That does harm only if the pipeline's start had run, so there the node waits for a pause of 1 s, and 10 s in all.
+
+## Guards
+A close takes the guard away, and many libraries connect again unasked, so [a block could run without it](bugs/1551-block-runs-on-a-new-connection.md). But a guard that is kept must not meet a pool's next user. Only the client's library knows which of the two is sending.
+It does tell: one that has had an `OK` to a `WATCH` says `UNWATCH` before it lends the connection.
+
+| Option | Verdict |
+|---|---|
+| Refuse the `WATCH`, and keep the connection | redis-py lends it on at once, and its next user is refused |
+| Remember the guard for the client's next connection | A guess at whose block it is, and no help at another node |
+| Answer a refused `EXEC` with nil | It hides the outage, and is no answer to `UNKNOWN` |
+| Refuse until the client says `UNWATCH` | A shared connection whose caller has left by an exception would be refused for ever |
+| **Answer every `WATCH` with `OK`, and fail its `EXEC`. Keep a refused guard for one more request** | Chosen, and the only one built |
+
+That request gets an `ERR`, which no client retries. `UNWATCH` gets its `OK`. A new `WATCH`, or anything but a block after a refused `EXEC`, gets no reply, so stock clients send it again. Each ends the connection.
 
 ## When the close came
 The kernel can tell whether a close followed the last byte at once, which might [spare those who only send](bugs/732-stall-drops-what-was-sent-before.md). It tells when they arrived, though, and not when they left.

@@ -90,11 +90,24 @@ The 500 ms were at first for a whole loop. Now an attempt that the turn itself l
 But one run of the body never waits for longer, and others get in between two runs.
 
 **A slower client cannot have a bound.** Its `EXEC` succeeds only if no write commits between its `WATCH` and that `EXEC`. A writer that comes just after the `WATCH` must therefore wait
-for as long as the client thinks. So either writers wait for over 500 ms, or a client that thinks for longer may lose every time. We keep the 500 ms.
+for as long as the client thinks. So either writers wait for over 500 ms, or a client that thinks for longer may lose every time. We kept the 500 ms at first.
 No design gets round that. The write is acknowledged between the `WATCH`'s reply and the `EXEC`, so strict serializability can order it neither before the one nor after the other.
 The same goes for "at most once" and a client that takes over 200 ms. That is why one or two of 3,000 loops in one Python process [fail twice](bugs/186-slow-second-attempt-fails.md). In the run that we traced, the client's own event loop
 stood still for 431 ms, from before the first turn's `OK` until it could send its `GET`. The audit's own traces found a stall of over 500 ms in each such loop.
 Turns that grew to 4 s were tried, and [taken out again](bugs/70-watch-loops-lose-for-ever.md).
+
+### Long turns
+The brief bounds retries, and not waits, and a body keeps its keys for 5 s. So a loop that has lost for want of time now gets as long, and the hub does not take that turn back. If it overruns two, its `EXEC` gets an error in place of nil.
+
+| Who gets one | Verdict |
+|---|---|
+| Every loop that has failed | Any client that stops after a failure would hold writers up for 5 s |
+| A loop whose failed attempt took over 200 ms, with an error at the first overrun | Built first. A program that writes the watched key by a second connection is late only because its turn keeps that write out. Three of our own tests do, and waited for 5 s to get an error |
+| **A loop that took over 200 ms with no turn, or three times in one** | Chosen (`session/watch/lateness.rs`). The second case is for a loop on new connections, which is never without a turn |
+
+**What it costs writers.** In the simulator, a writer waits for as long as the slow client thinks, to within 50 ms, and for 5 s at most. It was 0.5 s. Slow loops on one key queue, so a writer may wait for each that is ahead of it.
+A long turn that is pinned also keeps the priority token for that long. While a node remembers a slow loop's failure, any `WATCH` of that key there gets a long turn, also one whose client then idles.
+A read-only user's turns are [as they were](bugs/1215-read-only-watcher-delays-writers.md).
 
 ### Pinned turns
 A turn must let go of its keys to fetch anything else, such as a part of a large collection. Writers are queued behind it by then, and one of them takes the mark.
@@ -137,7 +150,7 @@ That is to hold and wait, so the turn is pinned: a writer that waits for the tok
 
 ### An `EXEC` that is sent again
 `TRYAGAIN` ended the attempt, and our own advice was to send the command again: the block then ran unguarded. Answering nil would have hidden the outage, and is no answer to `UNKNOWN`.
-So the connection keeps its marks until the client begins anew. They guard [only a block that is the same, or names a watched key](bugs/838-refused-watch-spoils-the-next-user.md).
+So the connection [stays open to refuse it](abandoned-requests.md#guards).
 
 ## Marks
 Redis fails an `EXEC` if the key was *written*, not if it differs. Comparing values would be serializable, but

@@ -9,5 +9,6 @@
 **Cause.** A script's time must not be behind when it commits, and each later time names keys that it does not have yet.
 
 **Proposed fix.** None is known for the refusal. Keeping the turn while it sleeps might spare others the token.
+An old time could stand if nobody wrote from then until the commit. But this script has a trip for each tick that it has missed, so all writers would be held up for longer than it was late. That was reasoned, and not built.
 
 **Test.** `a_script_whose_keys_no_dry_run_finds_commits_though_a_trip_outlasts_a_tick` in `crates/sim/src/random/redis/expiry.rs` is expected to fail.

@@ -28,3 +28,4 @@ That tester also compared 12,293 commands and 2,288 loops with Redis, half of th
 **Cost.** Until it is split, each write to an overfull collection moves and logs all of it. Loops with large blocks go one at a time in the whole cluster. No format has changed.
 
 **Still open.** It was listed as a limit for a time, with no proof that it is one. A `WATCH` loop may fail more than once, though it uses the same keys, if a block adds over 200 KiB or 1,000 items to a small collection, and the block that failed was far smaller. It still ends within its bound of 8. Let it retry.
+[Long turns](../watch.md#long-turns) make the first mend above worse: every pinned turn could then keep the token for 5 s. What it needs is a way for a turn to make new objects without letting go of its keys, which the core does not have.

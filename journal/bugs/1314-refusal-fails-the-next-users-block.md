@@ -11,10 +11,10 @@
 **Fix.** [A refusal closes the connection](1313-rest-of-a-slow-pipeline-runs.md), in the packet of its last reply, so no pool hands it on. The guesses at whose block it is are deleted.
 
 **Elsewhere.** A `WATCH` that is itself wrong, as for a reserved key, closes nothing: a client that reconnects by itself would [run its block unguarded](17-refused-watch.md).
-The next `EXEC` still gets one `TRYAGAIN`, whoever sends it. That is true, and it can no longer be followed by nil.
+It is now [answered `OK`](1551-block-runs-on-a-new-connection.md), so that its client says `UNWATCH`.
 
-**Test.** `a_refusal_ends_the_connection_and_no_later_block_runs_on_it` in `crates/redis/tests/redis/refusals.rs`. It has the cases of five tests that went on with a refused connection.
+**Test.** `no_later_block_runs_on_a_connection_that_was_refused` and `a_refusal_ends_the_connection_once_nobody_counts_on_its_guard` in `crates/redis/tests/redis/refusals.rs`. They have the cases of five tests that went on with a refused connection.
 
 **Cost.** A refused block cannot be sent again without its `WATCH`. A client that reconnects by itself must begin again from `WATCH`, as after any broken connection.
 
-**What is left** is in [1551](1551-block-runs-on-a-new-connection.md) and [1559](1559-three-needless-errors.md).
+It caused [1551](1551-block-runs-on-a-new-connection.md).

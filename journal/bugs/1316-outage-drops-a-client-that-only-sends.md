@@ -1,6 +1,6 @@
 # 1316. An outage drops the requests of a client that has just sent them and closed
 
-**Status:** open
+**Status:** limit
 
 **Found by.** It is what the fix of [732](732-stall-drops-what-was-sent-before.md) left.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The node cannot tell it from a client that has given up, and will send its requests again.
 
-**Fix.** None that is safe is known. [Going by when the close came](../abandoned-requests.md#when-the-close-came) would apply retries twice.
+**Why no design mends it.** Let the node find a request and a close together, and let its next read reveal a pause. Either the pause began just after it had looked, and the client only sends. Or it ended just before, and the client has timed out and sent the request to another node.
+A machine that is paused with its clocks sees the same in both cases. After a cut, a request and a close that were seconds apart [arrive together too](../abandoned-requests.md#when-the-close-came).
+To serve the one client is to apply the other's request twice, and not applying twice comes first.
 
 **Test.** `a_client_that_has_sent_and_closed_just_before_a_pause_is_served` in `crates/redis/src/session/tests.rs` is expected to fail.

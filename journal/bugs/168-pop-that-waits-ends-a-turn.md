@@ -1,6 +1,6 @@
 # 168. A `WATCH` loop whose blocking pop waits in each attempt may lose for ever
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fixes in the Redis layer.
 
@@ -49,4 +49,9 @@ A tester found that these two mends held in 558 attempts under a bar, with at mo
 **Cost.** The turns of such loops go one at a time in the whole cluster, and hold their keys while the pop waits, as for a client that thinks. A pop that sleeps inside a turn keeps pushes out, and so may time out while one waits.
 While a bar lasts, a loop on a busy key fails three times for each success. No format has changed.
 
-**Still open.** It was listed as a limit for a time, with no proof that it is one. A `WATCH` loop has no bound on its failures if, in each attempt, a blocking pop with a timeout of over 500 ms waits for a list that the attempt has used in a script, or in one command with a watched key, or that others write in one block with a watched key, if they are thousands or that key is missing. Pop before the `WATCH`.
+**Second fix.**
+- Once a pop has ended a turn that had come to hold its list, that loop's reads of further keys run beside its turns. No other loop's do, so the `SUNION` above is not affected. The test that was expected to fail passes.
+- A loop whose items take over 500 ms to come gets [a long turn](../watch.md#long-turns) after four failures: `a_loop_may_wait_for_seconds_for_an_item_that_comes`.
+- No turn helps a loop that writes the list together with a watched key, or whose pop keeps timing out after over 500 ms. Twenty such idle workers would keep writers out all the time. So an `EXEC` whose attempt has waited gets an error in place of its connection's ninth nil in a row: `a_loop_that_no_turn_can_help_gets_an_error`.
+
+**Its cost.** A worker that waits in vain inside `WATCH`, and still sends `EXEC`, gets that error on a busy key. Those loops end, but do not commit. One that takes a new connection each time is in [1622](1622-watch-loop-that-no-node-knows-again.md).

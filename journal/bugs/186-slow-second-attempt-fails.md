@@ -1,6 +1,6 @@
 # 186. A `WATCH` loop fails twice if its second attempt takes over 200 ms
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The outside check of the promises.
 
@@ -19,4 +19,7 @@ A first turn of 500 ms would break that promise, and only move the limit.
 
 **Cost.** None.
 
-**Still open.** It was listed as a limit for a time, with no proof that it is one. A `WATCH` loop may fail more than once, though it uses the same keys, if its client takes over 200 ms for the second attempt. So may one or two of thousands that share an event loop. It still ends within its bound of 8. Let it retry.
+**Second fix.** A loop whose first attempt took over 200 ms gets [a long turn](../watch.md#long-turns) at once, and so fails once. The test passes.
+
+A loop that is prompt at first, and slow only in its turn, still fails again, within its bound. The proof above holds for it: until it is late, it is the same bytes as a client that has stopped, which must let writers in after 200 ms.
+That is [1625](1625-watch-loop-that-slows-down-fails-again.md).

@@ -171,6 +171,13 @@ fn a_write_that_has_waited_for_its_key_into_an_outage_can_be_withdrawn() {
     witness.converse("INCRBY fees 0 -> :0");
 }
 
+#[test]
+fn a_client_that_has_read_a_refusal_may_send_again_on_that_connection() {
+    let cluster = Cluster::start(1);
+    let said = say(&mut refused_session(&cluster, "PING", "INCR fees").0, "INCR fees");
+    expect_failure(1623, "-TRYAGAIN", || assert_eq!(said, ":1 "));
+}
+
 /// A stock client sends all of a pipeline again if its connection breaks.
 #[test]
 fn a_pipeline_that_stalls_after_its_start_has_run_keeps_its_connection() {

@@ -11,7 +11,10 @@ use std::time::Duration;
 
 /// The failed `EXEC`s of one loop on the hash `hot`, which has so many fields. It gives up beyond the bound.
 fn failures(fields: usize, attempt: impl Fn(&mut Client, usize) -> String) -> usize {
-    let cluster = Cluster::start(1);
+    failures_in(Cluster::start(1), fields, attempt)
+}
+
+fn failures_in(cluster: Cluster, fields: usize, attempt: impl Fn(&mut Client, usize) -> String) -> usize {
     let (mut client, mut writer, is_over) = (cluster.client(0), cluster.client(0), AtomicBool::new(false));
     writer.ask(&format!("HSET hot{}", String::from_iter((0..fields).map(|field| format!(" {field} 0")))));
     thread::scope(|scope| {
@@ -63,6 +66,18 @@ fn a_loop_may_write_before_its_multi_what_its_block_uses() {
         client.ask("SET busy 1");
         think(50);
         client.exec(&["HINCRBY hot 0 1", "DEL busy"])
+    });
+    assert!(failures <= BOUND, "it lost {failures} times");
+}
+
+#[test]
+fn a_watch_loop_whose_turns_meet_the_time_limit_is_told_so() {
+    let cluster = Cluster::start_with(1, |config, _| config.settings.body_limit_ms = Some(150.0));
+    let failures = failures_in(cluster, 1, |client, _| {
+        think(50);
+        let reply = client.exec(&["EVAL repeat\tuntil(false) 1 hot"]);
+        assert!(reply == "*-1" || reply.contains("time limit"), "{reply}");
+        reply
     });
     assert!(failures <= BOUND, "it lost {failures} times");
 }

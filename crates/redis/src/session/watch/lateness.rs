@@ -44,7 +44,9 @@ impl Watch {
         // A read-only user's turn may have been kept from the last attempt, and have run out before this one began.
         let was_overrun = self.turn.as_ref().is_some_and(WatchTransaction::was_overrun)
             && (!self.read_only || took >= limits::TURN_WAIT);
-        if was_overrun && (lateness.has_overrun_a_long_turn() || lateness.is_slow() && failures >= MANY_FAILURES) {
+        if was_overrun
+            && (lateness.has_overrun_a_long_turn() || lateness.is_slow() && failures >= MANY_FAILURES)
+        {
             return Err(TOO_SLOW.into());
         }
         if self.waited.is_some() && failures >= harbor::MAX_RETRIES {

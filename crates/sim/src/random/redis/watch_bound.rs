@@ -400,7 +400,7 @@ fn a_loop_may_retry_at_each_of_a_few_nodes_in_turn() {
 #[test]
 fn a_loop_may_retry_at_another_node_each_time() {
     let (failures, _) = contend_in(Setup::new(9), Loop { reconnects: true, nodes: 9, ..PLAIN });
-    expect_failure(70, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
+    expect_failure(1622, "it lost", || assert!(failures <= BOUND, "it lost {failures} times"));
 }
 
 /// A turn waits for 500 ms at most. The rest is for the commits before and after it.
