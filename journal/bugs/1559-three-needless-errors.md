@@ -7,9 +7,11 @@
 | How it shows | Cause |
 |---|---|
 | After a restore, a token that was used both before and after the backup gives an error in place of its result | The cluster has not listed that backup: a guest or another cluster took it, 1,024 have followed, or the listing could not commit |
-| After a `WATCH` that was itself wrong, the connection's next `EXEC` gets `TRYAGAIN`, even from a pool's next user | The node cannot tell whose block it is |
 | A body gets `TooLarge` for objects that it wanted only while a key was alive, where a new run might fit | Under the priority token it is not run again |
 
 Nothing is applied in any of them. No further fix was tried.
 
-**Test.** None that is expected to fail. `a_restore_gives_no_result_of_a_token_that_may_be_the_earlier_one` and `no_block_runs_after_a_watch_that_was_refused_for_any_reason` pin the first two errors.
+A third was an error for a pool's next user after a `WATCH` that was itself wrong. [Such a `WATCH` is now answered `OK`](1551-block-runs-on-a-new-connection.md), so its client says `UNWATCH`: `a_watch_that_fails_spoils_no_block_of_the_next_user_of_its_connection`.
+One before login or inside `ONCE` still bars the next `EXEC`. No library takes it for a `WATCH` that stands, so that block and a next user's are the same bytes.
+
+**Test.** None that is expected to fail. `a_restore_gives_no_result_of_a_token_that_may_be_the_earlier_one` pins the first error.

@@ -217,6 +217,13 @@ impl<'a> Client<'a> {
         if exec.answer.is_acknowledgement() {
             exec.answer = seen;
         }
+        // A `WATCH` that is refused tells so only through its `EXEC`.
+        if matches!(&exec.answer, Answer::TryAgain(why) if why.contains("its WATCH")) {
+            let answer = std::mem::replace(&mut exec.answer, Answer::Conflict);
+            self.load.record(Request { answer, ..watch });
+            self.load.record(exec);
+            return None;
+        }
         let answer = exec.answer.clone();
         self.load.record(exec);
         Some(answer)
