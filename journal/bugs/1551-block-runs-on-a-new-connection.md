@@ -15,6 +15,8 @@
 **Test.** In `crates/redis/tests/redis/refusals.rs`: `a_client_that_reconnects_by_itself_runs_no_block_without_its_guard` and `a_refusal_ends_the_connection_once_nobody_counts_on_its_guard`.
 `no_later_block_runs_on_a_connection_that_was_refused` has the cases of the test that wanted a close at once.
 
+On three processes, eight redis-py 8.2 clients that reconnect by themselves ran such loops for 25 s of restores. They lost 90 of 849 updates before, and none of 399 after. Plain redis-py and go-redis 9.24 clients counted exactly through 8 restores.
+
 **Cost.** A cut-off node holds a `WATCH` for its 8 s, and then the attempt's next command for as long. A library that lends a connection on after a refused `EXEC`, with no `UNWATCH`, gives its next user a broken connection, or one error if that sends a block. redis-py and go-redis say `UNWATCH`.
 
 **What is left** is [1623](1623-refused-connection-serves-no-more.md).

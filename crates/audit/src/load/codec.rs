@@ -161,7 +161,9 @@ pub fn interpret(txn: &Txn, reply: &Reply) -> Answer {
         (Reply::Text(_), Way::WatchOnly) => Some(Answer::Lists(Vec::new())),
         (Reply::Error(why), Way::Failing) => lists_in_error(why).map(Answer::Lists),
         (Reply::Nil, Way::Watch) => Some(Answer::Conflict),
-        (Reply::Error(why), Way::Watch) if why.starts_with("ERR a watched key was written") => Some(Answer::Conflict),
+        (Reply::Error(why), Way::Watch) if why.starts_with("ERR a watched key was written") => {
+            Some(Answer::Conflict)
+        }
         (Reply::Text(_), Way::Command) if txn.reads.is_empty() => Some(Answer::Lists(Vec::new())),
         (Reply::Array(_), Way::Failing) => None,
         (Reply::Array(items), _) => array(txn, items),

@@ -244,10 +244,12 @@ impl Contention {
         }
     }
 
-    pub fn adopt(&self, keys: &[Arg]) -> Option<WatchTransaction> {
+    pub fn adopt(&self, keys: &[Arg], is_long: bool) -> Option<WatchTransaction> {
         let mut left = self.left.lock();
         left.retain(|turn| !turn.has_ended());
-        let place = left.iter().position(|turn| keys.iter().all(|key| turn.keys.contains(key)))?;
+        let place = left
+            .iter()
+            .position(|turn| turn.is_long() == is_long && keys.iter().all(|key| turn.keys.contains(key)))?;
         Some(left.remove(place)).inspect(|turn| turn.set_vacant(false))
     }
 }

@@ -142,8 +142,8 @@ impl Watch {
         if self.turn.is_some() || self.losses.is_barred(now, false) {
             return;
         }
-        if own.is_none() && !self.read_only && !is_long {
-            self.turn = contention.adopt(keys);
+        if own.is_none() && !self.read_only {
+            self.turn = contention.adopt(keys, is_long);
         }
         let grip = own.iter().chain(&recent).map(|claim| claim.grip).max();
         let (Some(claim), Some(grip), None) = (own.or(recent), grip, &self.turn) else { return };
@@ -379,7 +379,7 @@ impl Watch {
         let keeps_turn =
             !discovers && (self.read_only || !is_slow) && self.turn.as_ref().is_some_and(has_all);
         // If it has lost only for want of time, no stronger grip would have helped.
-        let grip = if was_barred && !is_idle
+        let grip = if was_barred && !is_idle && (self.read_only || !is_slow)
             || self.had_turn && !was_overrun && (self.read_only || is_slow == self.lateness.is_slow())
         {
             Grip::Pinned

@@ -301,6 +301,30 @@ fn a_loop_that_becomes_slow_keeps_its_bound() {
     }
 }
 
+/// If their turns were pinned, they would go one at a time.
+#[test]
+fn loops_that_are_too_slow_do_not_wait_for_each_other_on_different_keys() {
+    let waited = simulate(Setup::new(1), ms(600_000), async |handle| {
+        let longest = Rc::new(Cell::new(Duration::ZERO));
+        for key in 0..5 {
+            let (mut client, clock, longest) =
+                (Client::log_in(&handle, "writer").await, handle.clone(), longest.clone());
+            handle.spawn(async move {
+                for _ in 0..4 {
+                    let began = clock.now();
+                    client.ask(&format!("WATCH k{key}")).await;
+                    longest.set(longest.get().max(clock.now() - began));
+                    clock.sleep(ms(5500)).await;
+                    client.ask(&format!("INCR k{key}; MULTI; PING; EXEC")).await;
+                }
+            });
+        }
+        handle.sleep(ms(60_000)).await;
+        longest.get()
+    });
+    assert!(waited < ms(100), "it waited for {waited:?}");
+}
+
 /// Its first attempt borrows a turn, and no connection lives to be barred from one.
 #[test]
 fn a_slow_loop_on_new_connections_keeps_its_bound_though_it_is_never_without_a_turn() {
