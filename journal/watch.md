@@ -103,7 +103,7 @@ The brief bounds retries, and not waits, and a body keeps its keys for 5 s. So a
 |---|---|
 | Every loop that has failed | Any client that stops after a failure would hold writers up for 5 s |
 | A loop whose failed attempt took over 200 ms, with an error at the first overrun | Built first. A program that writes the watched key by a second connection is late only because its turn keeps that write out. Three of our own tests do, and waited for 5 s to get an error |
-| **A loop that took over 200 ms with no turn, or three times in one** | Chosen (`session/watch/lateness.rs`). The second case is for a loop on new connections, which is never without a turn |
+| **A loop that took over 200 ms with no turn, or three times in one** | Chosen (`session/lateness.rs`). The second case is for a loop on new connections, which is never without a turn |
 
 **What it costs writers.** In the simulator, a writer waits for as long as the slow client thinks, to within 50 ms, and for 5 s at most. It was 0.5 s. Slow loops on one key queue, so a writer may wait for each that is ahead of it.
 On three processes, 100 redis-py loops thought for 0.3, 1, 4 or 6 s, each beside a writer of its own key. Before, the 75 slowest lost 11 times of 11, and a writer waited for 0.4 s at most. Now those of up to 4 s fail once, those of 6 s get the error, and a writer waits for 5.0 s. A write to another key waited for 0.2 s either way.

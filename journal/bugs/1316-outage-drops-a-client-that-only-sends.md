@@ -10,6 +10,6 @@
 
 **Why no design mends it.** Let the node find a request and a close together, and let its next read reveal a pause. Either the pause began just after it had looked, and the client only sends. Or it ended just before, and the client has timed out and sent the request to another node.
 A machine that is paused with its clocks sees the same in both cases. After a cut, a request and a close that were seconds apart [arrive together too](../abandoned-requests.md#when-the-close-came).
-To serve the one client is to apply the other's request twice, and not applying twice comes first.
+To serve the one client is to apply the other's request twice, and not applying twice comes first. [The manual](../../docs/limits.md#redis-connections-around-an-outage) states the limit.
 
 **Test.** `a_client_that_has_sent_and_closed_just_before_a_pause_is_served` in `crates/redis/src/session/tests.rs` is expected to fail.

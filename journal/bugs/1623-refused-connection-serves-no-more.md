@@ -10,6 +10,6 @@
 Until the second `INCR` is answered, the node has had the same bytes at the same times from both. If it serves the first client, the second counts three for two. No delay of the refusal helps, since the first client waits for it and the second may stall for as long.
 Not applying twice comes first.
 
-The same holds for a guard after a refused `EXEC`, if the client sends some other command before it sends the block again. That command is the same bytes as a pool's next user's, so the connection is closed. A program must begin again from `WATCH`, as after any `EXEC` in Redis.
+The same holds for a guard after a refused `EXEC`, if the client sends some other command before it sends the block again. That command is the same bytes as a pool's next user's, so the connection is closed. A program must begin again from `WATCH`, as after any `EXEC` in Redis. [The manual](../../docs/limits.md#redis-connections-around-an-outage) states the limit.
 
 **Test.** `a_refusal_covers_the_rest_of_a_pipeline_whose_client_stalls_between_two_requests` in `crates/redis/tests/redis/refusals.rs` is the second client, and passes. `a_client_that_has_read_a_refusal_may_send_again_on_that_connection`, beside it, is the first, and is expected to fail.

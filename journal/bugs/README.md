@@ -86,7 +86,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [67](67-restarted-waiter-never-wakes.md) | A restarted node's waiter is never woken | fixed |
 | [68](68-cut-off-waiter-is-never-told.md) | A waiter that wakes now and then never learns that its node is cut off | fixed |
 | [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | fixed |
-| [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | open |
+| [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | fixed |
 | [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | open |
 | [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | open |
 | [73](73-long-waits-after-a-disturbance.md) | Some workloads wait for over 12 s, or never drain their backlog | open |
@@ -196,7 +196,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [165](165-pop-with-a-token-ends-a-turn.md) | A `WATCH` loop that pops with `ONCE` loses for ever | fixed |
 | [166](166-full-cluster-ends-a-turn.md) | In a full cluster, a `WATCH` loop that writes before `MULTI` loses for ever | fixed |
 | [167](167-expired-key-costs-a-turn.md) | A `WATCH` loop that reads an expired key fails twice | fixed |
-| [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | open |
+| [168](168-pop-that-waits-ends-a-turn.md) | A `WATCH` loop whose blocking pop waits in each attempt may lose for ever | fixed |
 | [169](169-link-loses-large-packets.md) | A link that loses large packets leaves a member's request unanswered | fixed |
 | [170](170-route-found-late-in-a-large-cluster.md) | In a large cluster, a member may refuse before it has found a route | fixed |
 | [171](171-slow-disk-or-processor-under-large-writes.md) | A role holder with a slow disk or processor keeps its roles while its large writes never pause | open |
@@ -214,7 +214,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [183](183-full-cluster-refuses-a-mixed-hset.md) | A full cluster refuses an `HSET` that shrinks an overfull hash, if an early field grows | fixed |
 | [184](184-unseen-move-of-blocks.md) | Where the kernel will not say where a file's blocks are, a defragmented log still loses writes | fixed |
 | [185](185-key-expires-in-a-turn.md) | A `WATCH` loop still fails twice if a key that it reads expires in its turn | fixed |
-| [186](186-slow-second-attempt-fails.md) | A `WATCH` loop fails twice if its second attempt takes over 200 ms | open |
+| [186](186-slow-second-attempt-fails.md) | A `WATCH` loop fails twice if its second attempt takes over 200 ms | fixed |
 | [187](187-cut-off-after-its-order.md) | A node that is cut off just after its order forces a start alone | fixed |
 | [188](188-restore-crowds-a-slow-link.md) | A restore crowds itself off a very slow link | fixed |
 | [189](189-abort-denies-itself.md) | `restore --abort` says that there was nothing to abort, if its first answer is lost | fixed |
@@ -388,7 +388,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [731](731-scans-list-reserved-keys.md) | The library's scans list the Redis layer's own keys | fixed |
 | [732](732-stall-drops-what-was-sent-before.md) | A stall drops the requests of a client that had closed long before it | fixed |
 | [790](790-simulated-scripts-read-real-clocks.md) | Simulated scripts read the machine's clocks | fixed |
-| [791](791-barely-enough-lead-costs-retries.md) | A lead that is barely enough costs a script several runs | open |
+| [791](791-barely-enough-lead-costs-retries.md) | A lead that is barely enough costs a script several runs | fixed |
 | [796](796-judges-are-slow-in-large-clusters.md) | The judges of a random run take minutes at 600 nodes | fixed |
 | [797](797-early-answers-miss-their-route.md) | Answers that leave before a poll miss their route | fixed |
 
@@ -612,7 +612,7 @@ At e4d223f it was busy during the first two.
 | [1313](1313-rest-of-a-slow-pipeline-runs.md) | The rest of a refused pipeline runs if it comes slowly | fixed |
 | [1314](1314-refusal-fails-the-next-users-block.md) | A refusal can still fail the block of a pooled connection's next user | fixed |
 | [1315](1315-lone-node-misses-a-pause.md) | A lone node does not notice a pause in which its clock stood still | fixed |
-| [1316](1316-outage-drops-a-client-that-only-sends.md) | An outage drops the requests of a client that has just sent them and closed | open |
+| [1316](1316-outage-drops-a-client-that-only-sends.md) | An outage drops the requests of a client that has just sent them and closed | limit |
 | [1317](1317-time-to-live-on-a-snapshot-is-short.md) | After a pause, a reader can be told too short a time to live | fixed |
 | [1318](1318-flushall-goes-on-after-a-pause.md) | After a pause, an abandoned `FLUSHALL` deletes a further page | fixed |
 | [1319](1319-read-only-guest-can-hush-all-writers.md) | A read-only guest can hold up all writers by asking for a hush | fixed |
@@ -631,8 +631,8 @@ At e4d223f it was busy during the first two.
 | [1414](1414-guest-plants-a-script.md) | `EVALSHA` runs text that a guest has planted | open |
 | [1423](1423-add-waits-beyond-the-bound.md) | `cluster add` waits for minutes if the bound on growth falls meanwhile | fixed |
 | [1550](1550-word-outlasts-its-command-briefly.md) | The operator's word outlasts a killed command by ten seconds | open |
-| [1551](1551-block-runs-on-a-new-connection.md) | After a refused `WATCH`, a client that reconnects by itself runs its block unguarded | open |
-| [1552](1552-retried-redis-write-that-could-be-spared.md) | Two kinds of retried Redis write still count twice, though they need not | open |
+| [1551](1551-block-runs-on-a-new-connection.md) | After a refused `WATCH`, a client that reconnects by itself runs its block unguarded | fixed |
+| [1552](1552-retried-redis-write-that-could-be-spared.md) | Two kinds of retried Redis write still count twice, though they need not | fixed |
 | [1553](1553-retry-without-a-token.md) | A Redis write that is sent again without a token can count twice | limit |
 | [1554](1554-time-to-live-is-short-by-a-read.md) | A time to live can be short by as long as its read took | open |
 | [1555](1555-own-restore-writes-keys-before-tokens.md) | A program's own restore, if aborted, can leave writes without their tokens | open |
@@ -650,11 +650,17 @@ At e4d223f it was busy during the first two.
 | [1430](1430-nightly-token-is-not-forgotten.md) | A short-lived program's reused token is acknowledged without running | fixed |
 | [1431](1431-nightly-token-outlasts-a-reboot.md) | After a reboot or a restore, a short-lived program may never forget a token | open |
 | [1570](1570-wake-up-is-late-by-its-run.md) | Some wake-ups come late by as long as their run took | open |
-| [1571](1571-script-flush-is-not-atomic.md) | `SCRIPT FLUSH` is not atomic | open |
+| [1571](1571-script-flush-is-not-atomic.md) | `SCRIPT FLUSH` is not atomic | fixed |
 | [1450](1450-copy-of-a-lone-nodes-whole-folder.md) | A lone node serves an older copy of its whole folder | open |
 | [1440](1440-node-stays-out-of-service-after-a-flush.md) | A node stays out of service after a flush | fixed |
 | [1441](1441-second-flushall-fails.md) | Of two `FLUSHALL`s at once, one fails | fixed |
 | [1442](1442-watch-hangs-after-a-flush.md) | A contended `WATCH` hangs for good after a flush | fixed |
 | [1472](1472-salvage-drops-live-members.md) | A salvage with one lost write drops a sorted set's live members | fixed |
 | [1572](1572-clients-without-tls-need-no-insecure.md) | `clients = false` takes passwords in the clear without `insecure` | fixed |
-| [1573](1573-slow-block-gets-nil-for-ever.md) | A contended block that is over the time limit may get nil for ever | open |
+| [1573](1573-slow-block-gets-nil-for-ever.md) | A contended block that is over the time limit may get nil for ever | fixed |
+| [1620](1620-block-runs-after-a-watch-of-too-many-keys.md) | A block runs unguarded after a `WATCH` of over 10,000 keys | fixed |
+| [1621](1621-stalled-pipeline-is-broken.md) | A half-run pipeline that stalls loses its connection, and a stock client sends it all again | limit |
+| [1622](1622-watch-loop-that-no-node-knows-again.md) | A `WATCH` loop loses its bound if no node can know its retry | open |
+| [1623](1623-refused-connection-serves-no-more.md) | A Redis client that has read `TRYAGAIN` must send again on another connection | limit |
+| [1624](1624-abandoned-flush-behind-another.md) | An abandoned `FLUSHALL` that waits behind another may still run | fixed |
+| [1625](1625-watch-loop-that-slows-down-fails-again.md) | A `WATCH` loop that is slow only in its turn fails more than once | limit |

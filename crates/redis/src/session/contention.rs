@@ -1,6 +1,6 @@
 //! What `WATCH` loops on this node are owed, if they go on with another connection.
 
-use super::watch::Lateness;
+use super::lateness::Lateness;
 use super::watch_transaction::{Grip, WatchTransaction};
 use crate::keyspace::KeySet;
 use crate::resp::Arg;

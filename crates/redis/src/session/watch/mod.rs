@@ -4,12 +4,13 @@
 //! could fail for ever, so the next attempt runs inside a [`WatchTransaction`] on all the keys that the last one used.
 //! A loop that has lost for want of time gets a long turn. One that no turn can help gets an error, and so ends too.
 
-mod lateness;
 mod losses;
+mod timing;
 
 use super::Service;
 use super::batch::{Answer, Batch, Job, Marks};
 use super::contention::Claim;
+use super::lateness::Lateness;
 use super::renewal::Renewal;
 use super::turn_receipt::Receipt;
 use super::watch_transaction::{Grip, WatchTransaction};
@@ -20,7 +21,6 @@ use crate::limits;
 use crate::resp::{Arg, Reply, weight};
 use futures_lite::future::or;
 use harbor::Mode;
-pub use lateness::Lateness;
 use losses::Losses;
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,39 +1,12 @@
-//! How often a `WATCH` loop has lost for want of time.
-//!
-//! A client that is late in a turn may only be waiting for a writer that the turn keeps out, such as its own other
-//! connection. A longer turn would not help that one. So it takes several such losses to earn one, but a single slow attempt that had none.
+//! What the time that a failed attempt took earns its loop: a long turn, or an error.
 
 use super::{Watch, WatchTransaction};
 use crate::error::{Outcome, TOO_SLOW, WAITS_TOO_LONG};
 use crate::limits;
+use crate::session::lateness::Lateness;
 
 /// After so many failures in a row, a long wait for an item that then comes earns a long turn, and that turn is the last.
 const MANY_FAILURES: u8 = 4;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Lateness(u8);
-
-impl Lateness {
-    const SLOW: Lateness = Lateness(3);
-
-    /// Whether its turns are long.
-    pub fn is_slow(self) -> bool {
-        self >= Lateness::SLOW
-    }
-
-    fn has_overrun_a_long_turn(self) -> bool {
-        self > Lateness::SLOW
-    }
-
-    fn once_more_if(self, is_late: bool) -> Lateness {
-        Lateness(self.0.saturating_add(is_late.into()))
-    }
-
-    /// What is lent to a loop that is probably not the same.
-    pub fn for_another_loop(self) -> Lateness {
-        if self.is_slow() { Lateness::SLOW } else { Lateness::default() }
-    }
-}
 
 impl Watch {
     /// For an attempt that has failed: its loop's lateness from now on, and whether it was an idle worker's.
