@@ -124,7 +124,7 @@ impl Error {
     /// Whether the node stopped because another process has run under its id. Start it again only if that one is gone.
     /// Also if the cluster has gone on apart from it, while it ran on an old disk. It cannot rejoin on that disk.
     pub fn is_replaced(&self) -> bool {
-        let reasons = [Halt::Replaced, Halt::Outgrown].map(|halt| describe_halt(&halt));
+        let reasons = [Halt::Replaced, Halt::Outgrown, Halt::OtherBranch].map(|halt| describe_halt(&halt));
         matches!(self, Error::Stopped(reason) if reasons.contains(reason))
     }
 

@@ -71,6 +71,17 @@ pub(crate) fn explain(trouble: &Trouble, may_write_off: bool) -> Problem {
             "Stop the nodes that have that log, keep their directories, and give every node the newest cluster file."
                 .into(),
         ),
+        Trouble::Branched { leading, witnesses } => (
+            format!(
+                "refusing to serve: the disks have two histories, so some are copies that were started apart. The log \
+                 of {} lacks writes that were stored by {}",
+                nodes(leading.clone()),
+                nodes(witnesses.clone())
+            ),
+            "Stop every node, and keep all directories. Give each node that runs on a copy its own directory back, or, \
+             if those nodes are a minority, a new one. To go back to a lone node's copy on purpose, see the runbook."
+                .into(),
+        ),
         Trouble::NoLog => (
             "refusing to serve: no disk here has the cluster's log".into(),
             "If the cluster has ever run, bring back its other nodes or its disks, and check that the cluster file is \
@@ -171,6 +182,10 @@ pub(crate) fn describe_halt(halt: &Halt) -> String {
         Halt::Outgrown => format!(
             "this node has run on a disk from before the cluster grew, apart from the rest; what it did since then \
              does not count, and it cannot rejoin on this disk. Give it the newest cluster file. {KEEP_THE_DISK}"
+        ),
+        Halt::OtherBranch => format!(
+            "this disk has another history than the running cluster: one of the two is a copy that was started apart. \
+             It cannot join on this disk. {KEEP_THE_DISK}"
         ),
         Halt::DiskFailed(error) => format!("the disk failed: {error}"),
         Halt::Unusable(why) => why.clone(),

@@ -75,6 +75,33 @@ fn copy_files(from: &Path, to: &Path) {
 }
 
 #[test]
+fn an_older_copy_that_was_once_started_is_not_served() {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy, own, notes] = ["node-0", "copy", "own", "notes"].map(|name| cluster.dir().join(name));
+    let kept = path.with_extension("kept-marks");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    copy_files(&path, &copy);
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    cluster.run("cluster down");
+    // The copy runs as it would elsewhere: with no notes.
+    for (from, to) in [(&path, &own), (&copy, &path), (&kept, &notes)] {
+        fs::rename(from, to).unwrap();
+    }
+    cluster.run("cluster up");
+    eventually(|| cluster.redis::<()>(0, "SET berth:2 Corona"));
+    cluster.run("cluster down");
+    fs::rename(&notes, &kept).unwrap();
+    for _start in 0..2 {
+        cluster.run("cluster start --node 0");
+        eventually(|| {
+            let status = String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+            expect(status.contains("two histories"), || status.clone())
+        });
+        cluster.run("cluster down");
+    }
+}
+
+#[test]
 fn an_older_copy_that_is_renamed_in_file_by_file_is_not_served() {
     for stop in [stop_by_a_write, stop_while_idle] {
         a_lone_node_refuses_a_copy(|cluster, path, copy| {

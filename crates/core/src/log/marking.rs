@@ -9,7 +9,7 @@
 use super::store::FragmentStore;
 use crate::context::Context;
 use crate::types::messages::ToLogServer;
-use crate::types::quorum::marks_only_what_all_hold;
+use crate::types::quorum::{marks_only_what_all_hold, write_quorum};
 use crate::types::recovery_point::ViewTag;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId};
@@ -19,6 +19,8 @@ use smallvec::SmallVec;
 pub(super) struct Marking {
     tag: ViewTag,
     is_alone: bool,
+    /// So many marks show that an epoch was durable.
+    quorum: u16,
     partner: Option<Partner>,
     /// The newest epoch that this process has synced, and those that it has not acknowledged.
     newest: Epoch,
@@ -39,6 +41,7 @@ impl Marking {
         Marking {
             tag: ViewTag::of(view),
             is_alone: other.is_none(),
+            quorum: if partner.is_some() { 1 } else { write_quorum(view.members.len(), view.k) as u16 },
             partner: partner.map(|id| Partner { id, holds: Epoch(0), must_be_asked: true }),
             newest: Epoch(0),
             unacknowledged: Vec::new(),
@@ -82,7 +85,7 @@ impl Marking {
         self.unacknowledged.extend(synced);
         let limit = self.partner.as_ref().map_or(self.newest, |partner| partner.holds);
         if let Some(&epoch) = self.unacknowledged.iter().filter(|&&epoch| epoch <= limit).max() {
-            store.marks.note_held((self.tag, epoch));
+            store.marks.note_held((self.tag, epoch), self.quorum);
         }
         let held = store.marks.synced.held;
         self.unacknowledged.extract_if(.., |epoch| Some((self.tag, *epoch)) <= held).collect()

@@ -43,6 +43,7 @@ use crate::types::messages::{Lineage, LogMessage};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
 use crate::types::view::View;
+use crate::types::witness::Witness;
 use crate::types::{Epoch, NodeId, ObjectId, Time, Value, ViewId};
 use recovery::RecoveryCoordinator;
 use replica::Replicas;
@@ -132,6 +133,11 @@ impl Log {
 
     pub fn is_damaged(&self) -> bool {
         self.server.damaged().is_some()
+    }
+
+    /// `None` until the marks have been read.
+    pub fn witness(&self, me: NodeId) -> Option<Witness> {
+        self.server.store().marks.witness(me)
     }
 
     pub fn lacks_epoch(&self) -> bool {

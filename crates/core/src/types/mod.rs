@@ -27,6 +27,7 @@ pub mod trouble;
 pub(crate) mod veterans;
 pub(crate) mod view;
 pub mod wire;
+pub(crate) mod witness;
 
 pub use effect::Effect;
 pub use format::Format;

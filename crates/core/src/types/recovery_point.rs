@@ -193,6 +193,14 @@ impl RecoveryPoint {
         history
     }
 
+    /// The first epoch that was not carried over from that view. Where an older format has not kept that, the start of the
+    /// next view but one is a bound.
+    pub(crate) fn opening_after(&self, view: ViewId) -> Epoch {
+        let mut later = self.history.view_spans.iter().filter(|span| span.tag.view > view);
+        let opening = later.next().and_then(|next| next.opening).or(later.next().map(|span| span.first));
+        opening.unwrap_or(self.first_epoch)
+    }
+
     pub(crate) fn has_member(&self, node: NodeId) -> bool {
         Member::find(&self.members, node).is_some()
     }
@@ -283,6 +291,14 @@ impl History {
         let mut bygone = self.view_spans.windows(2).filter(|pair| pair[0].first == pair[1].first);
         let oldest = bygone.nth_back(BYGONE_VIEWS - 1).unwrap_or(&self.view_spans).first();
         self.format >= NAMES_ALL_VIEWS_FROM && oldest.is_some_and(|span| span.tag.view <= view)
+    }
+
+    /// Whether it has certainly come to that view's id, or beyond, without that view.
+    pub(crate) fn has_passed_by(&self, tag: ViewTag) -> bool {
+        match self.view_spans.iter().find(|span| span.tag.view == tag.view) {
+            Some(namesake) => namesake.tag != tag,
+            None => tag.view < self.tag().view && self.names_all_since(tag.view),
+        }
     }
 
     pub(crate) fn coverage(

@@ -38,6 +38,11 @@ pub enum Trouble {
         members: Vec<NodeId>,
         stranger: NodeId,
     },
+    /// The `witnesses` have stored writes that the most advanced log, which the `leading` nodes have, has gone on without.
+    Branched {
+        leading: Vec<NodeId>,
+        witnesses: Vec<NodeId>,
+    },
     /// No disk here has the cluster's log, and not all were asked to found one.
     NoLog,
     /// Too many of the `members`' disks are empty, damaged or written off.
@@ -77,6 +82,7 @@ impl Trouble {
         matches!(
             self,
             Trouble::Waits { .. }
+                | Trouble::Branched { .. }
                 | Trouble::NoLog
                 | Trouble::DisksLost { .. }
                 | Trouble::LaterWrites(_)
@@ -104,6 +110,8 @@ pub enum Halt {
     Replaced,
     /// Its log is a branch, from before the cluster grew.
     Outgrown,
+    /// Its disk has stored for a view that the cluster has passed by.
+    OtherBranch,
     /// With what the driver has said of it.
     DiskFailed(String),
     /// Its files are sound, but not for this node or this program. With the reason.

@@ -7,6 +7,7 @@ use crate::types::membership::Member;
 use crate::types::messages::{Presence, RaftLog, VoterId};
 use crate::types::quorum::{has_heard_enough, largest_minority, may_hide_growth};
 use crate::types::trouble::{Trouble, Wait};
+use crate::types::witness::Witness;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The most advanced log so far, with every entry applied, as a new leader would commit them.
@@ -86,6 +87,22 @@ impl Best {
         })
     }
 
+    /// A cold start puts this log in the place of all others. So it must be stopped first, if marks show that one of
+    /// those has the true history.
+    fn lacks_writes(&self, here: &BTreeMap<NodeId, Presence>) -> Option<Trouble> {
+        let (point, mut all) = (self.log.state.last_recovery_point()?, Witness::default());
+        here.values().for_each(|presence| all.extend(&presence.witness));
+        let leads = |node: &NodeId| here.get(node).is_some_and(|it| it.position.group_number == self.log.group_number);
+        let later_apart = all.later_than(point).filter(|node| !leads(node));
+        let witnesses =
+            BTreeSet::from_iter(all.strangers_to(point).chain(all.overrunning(point)).chain(later_apart));
+        if witnesses.is_empty() {
+            return all.later_than(point).next().map(Trouble::LaterWrites);
+        }
+        let leading = here.keys().copied().filter(leads).collect();
+        Some(Trouble::Branched { leading, witnesses: witnesses.into_iter().collect() })
+    }
+
     /// Whether neither the log nor any cluster file hints at other members. After a change, a missing member may
     /// be the only one whose disk tells of it.
     fn is_settled(&self, here: &BTreeMap<NodeId, Presence>) -> bool {
@@ -144,5 +161,5 @@ pub(super) fn objection(
     if founded && best.log.group_number == 0 {
         return Some(Trouble::NoLog);
     }
-    best.too_many_lost(here, written_off).filter(|_| founded)
+    best.too_many_lost(here, written_off).filter(|_| founded).or_else(|| best.lacks_writes(here))
 }

@@ -58,6 +58,7 @@ use crate::types::messages::{Complaint, ControlMessage, Lineage, Order, RaftLog}
 use crate::types::packet::Lane;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::trouble::{Halt, Trouble};
+use crate::types::witness::Witness;
 use crate::types::{Effect, Incarnation, NodeId, Time, ViewId};
 use consensus::{ClusterEntry, RaftStore};
 use context::{Clock, ControlContext};
@@ -283,6 +284,16 @@ impl Views {
             self.quiet_until = Time(0);
         }
         is_news
+    }
+
+    /// Returns whether that needs a tick at once.
+    pub fn note_witness(&mut self, witness: Option<Witness>) -> bool {
+        let is_first = std::mem::replace(&mut self.control.joining.witness, witness).is_none()
+            && self.control.joining.witness.is_some();
+        if is_first {
+            self.quiet_until = Time(0);
+        }
+        is_first
     }
 
     /// The leader hears of it with the next answer to a heartbeat.

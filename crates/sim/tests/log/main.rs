@@ -1,5 +1,6 @@
 //! The log and its recovery, story by story.
 
+mod branches;
 mod by_origin;
 mod bygone_views;
 mod damage;

@@ -68,7 +68,7 @@ impl Chosen {
         let is_namesake = |ours: ViewTag| tags.iter().any(|tag| tag.view == ours.view && *tag != ours);
         let has_namesake = spans.clone().any(|span| span.tag.view == view && is_namesake(span.tag));
         // The next recovery carries over all that was durable.
-        let has_run_on = view < last && durable >= self.opening_after(view);
+        let has_run_on = view < last && durable >= self.point.opening_after(view);
         let is_unknown = history.names_all_since(view) && spans.clone().all(|span| span.tag.view != view);
         view > last
             || is_unknown
@@ -85,17 +85,9 @@ impl Chosen {
         seen.view > ViewId(0) && !is_recent && !history.names_all_since(seen.view) && !self.has_all_of(seen)
     }
 
-    /// The first epoch that was not carried over from that view. Where an older format has not kept that, the start of the
-    /// next view but one is a bound.
-    fn opening_after(&self, view: ViewId) -> Epoch {
-        let mut later = self.point.history.view_spans.iter().filter(|span| span.tag.view > view);
-        let opening = later.next().and_then(|next| next.opening).or(later.next().map(|span| span.first));
-        opening.unwrap_or(self.point.first_epoch)
-    }
-
     /// The epochs before this one have the same numbers in that older history as in this, if both are of one log.
     pub fn parting_from(&self, older: &History) -> Option<Epoch> {
-        (older.log_id == self.point.history.log_id).then(|| self.opening_after(older.tag().view))
+        (older.log_id == self.point.history.log_id).then(|| self.point.opening_after(older.tag().view))
     }
 
     /// Whether all that a source has `seen` to be durable lies in this history, if it is not apart. A later view may have

@@ -7,6 +7,7 @@ use super::record::Key;
 use crate::context::Context;
 use crate::types::disk::{ALIGN, File, Op, OpId, SECTOR};
 use crate::types::recovery_point::{LogPosition, ViewTag};
+use crate::types::witness::Witness;
 use crate::types::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -19,6 +20,8 @@ const LENDERS_IN_A_SLOT: usize = 30;
 pub(in crate::log) struct LogMarks {
     /// The newest batch of a live view that was synced whole. Damage to that is no torn write.
     pub held: Option<Key>,
+    /// The last view that was marked, and how many marks show that an epoch of it was durable.
+    quorum: Option<(ViewTag, u16)>,
     /// The newest batch that was ever found damaged.
     damaged: Option<Key>,
     /// How often damage was found on this disk, and how often it had been when the node last caught up.
@@ -38,6 +41,8 @@ pub(in crate::log) struct MarkFile {
     wanted: LogMarks,
     pub synced: LogMarks,
     reading: SmallVec<[OpId; 2]>,
+    /// What each file said by itself. Those of a copy may be higher than the ones kept outside, and would hide them.
+    as_read: Witness,
     /// The file was once whole, and no intact slot has been read.
     seems_ruined: bool,
     /// Whether it has been written whole, and whether its length says so.
@@ -63,10 +68,16 @@ impl LogMarks {
         self.held.map(|key| (owner, key)).into_iter().chain(lent)
     }
 
+    fn witness(&self, owner: NodeId) -> Witness {
+        let quorums = self.quorum.map(|(tag, quorum)| (tag, quorum.into()));
+        Witness { held: self.held_by_each(owner).collect(), quorums: quorums.into_iter().collect() }
+    }
+
     fn merged(mut self, other: LogMarks) -> LogMarks {
         other.lent.iter().for_each(|&(lender, epoch)| self.note_lent(lender, (other.lent_in, epoch)));
         LogMarks {
             held: self.held.max(other.held),
+            quorum: self.quorum.max(other.quorum),
             damaged: self.damaged.max(other.damaged),
             found: self.found.max(other.found),
             mended: self.mended.max(other.mended),
@@ -128,6 +139,13 @@ impl MarkFile {
         self.reading.is_empty()
     }
 
+    /// `None` until they have been read.
+    pub fn witness(&self, me: NodeId) -> Option<Witness> {
+        let mut witness = self.is_loaded().then(|| self.synced.witness(me))?;
+        witness.extend(&self.as_read);
+        Some(witness)
+    }
+
     pub fn awaited(&self) -> Option<OpId> {
         self.reading.first().or_else(|| self.writing.as_ref()?.0.first()).copied()
     }
@@ -138,7 +156,8 @@ impl MarkFile {
         self.is_alone = is_alone;
     }
 
-    pub fn note_held(&mut self, key: Key) {
+    pub fn note_held(&mut self, key: Key, quorum: u16) {
+        self.wanted.quorum = self.wanted.quorum.max(Some((key.0, quorum)));
         self.wanted.held = self.wanted.held.max(Some(key));
     }
 
@@ -200,6 +219,7 @@ impl MarkFile {
 
     fn load(&mut self, cx: &Context, file: &[u8]) {
         if let Some(read) = LogMarks::read(cx.settings.disk_salt, cx.me, file) {
+            self.as_read.extend(&read.witness(cx.me));
             (self.synced, self.seems_ruined) = (std::mem::take(&mut self.synced).merged(read), false);
         } else if self.is_loaded() && self.seems_ruined {
             self.synced = LogMarks { were_lost: true, found: 1, ..LogMarks::default() };
@@ -229,6 +249,7 @@ mod tests {
             let (key, lent) = (Some((tag, epoch)), (0..lenders).map(|it| (NodeId(u16::MAX - it), epoch)));
             let marks = LogMarks {
                 held: key,
+                quorum: Some((tag, u16::MAX)),
                 damaged: key,
                 found,
                 mended: found,

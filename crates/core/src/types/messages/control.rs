@@ -6,6 +6,7 @@ use crate::types::ids::{Incarnation, NodeId, ViewId};
 use crate::types::membership::{Command, Generation, Member};
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::trouble::Trouble;
+use crate::types::witness::Witness;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -268,6 +269,7 @@ pub(crate) struct Presence {
     pub blank: bool,
     /// It has found fragments damaged, and has not caught up since.
     pub damaged: bool,
+    pub witness: Witness,
     /// It may not found a cluster: it was not asked to, or has seen signs that there was one.
     pub knows_of_a_cluster: bool,
 }

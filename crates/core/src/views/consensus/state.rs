@@ -120,7 +120,7 @@ impl ClusterState {
         self.newest.as_ref().map(|newest| &newest.placement)
     }
 
-    fn last_recovery_point(&self) -> Option<&RecoveryPoint> {
+    pub fn last_recovery_point(&self) -> Option<&RecoveryPoint> {
         let newest = self.newest.as_ref().and_then(|newest| newest.recovery_point.as_ref());
         newest.or(self.recovery_point_before.as_ref())
     }

@@ -30,7 +30,7 @@ impl Control {
         from: NodeId,
         message: ColdMessage,
     ) {
-        if self.leader(cx.node.me, cx.now).is_some() || self.keeps_out(cx.now) {
+        if self.leader(cx.node.me, cx.now).is_some() || self.keeps_out(cx.now) || self.joining.witness.is_none() {
             if let ColdMessage::Present(presence) = &message
                 && presence.member.id == from
             {
@@ -74,7 +74,7 @@ impl Control {
             Orders { census: self.requests.wants_census(), written_off: self.requests.wants_written_off() };
         // A node with a voter id first gives an election its chance.
         let electing = self.joining.has_joined() && leaderless < 3 * cx.timeouts.timeout;
-        if electing && self.coordinator.is_none() {
+        if electing && self.coordinator.is_none() || self.joining.witness.is_none() {
             return cx.now + cx.timeouts.timeout;
         }
         let (joining, coordinator) = (&self.joining, self.coordinator.get_or_insert_default());

@@ -1,0 +1,49 @@
+//! What disks' marks prove about a history: that it has gone on apart from writes which were acknowledged.
+//!
+//! That takes a copy of a disk that was started elsewhere, or disks that were put back together. With only a minority
+//! put back to their own past, neither proof can be given. See `journal/branches.md`.
+
+use super::ids::{Epoch, NodeId};
+use super::recovery_point::{RecoveryPoint, ViewTag};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The marks of one disk or more. Only a live view is ever marked.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    /// Batches that these members had whole before they sealed the view.
+    pub held: Vec<(NodeId, (ViewTag, Epoch))>,
+    /// For some of those views: so many marks show that an epoch was durable.
+    pub quorums: Vec<(ViewTag, usize)>,
+}
+
+impl Witness {
+    pub fn extend(&mut self, other: &Witness) {
+        self.held.extend(&other.held);
+        self.quorums.extend(&other.quorums);
+    }
+
+    /// The members that have stored for a view that this history has passed by.
+    pub fn strangers_to(&self, point: &RecoveryPoint) -> impl Iterator<Item = NodeId> {
+        self.held.iter().filter(|(_, (tag, _))| point.history.has_passed_by(*tag)).map(|&(member, _)| member)
+    }
+
+    /// The members that have stored for a view which has a higher id than any in this history.
+    pub fn later_than(&self, point: &RecoveryPoint) -> impl Iterator<Item = NodeId> {
+        let last = point.history.tag().view;
+        self.held.iter().filter(move |(_, (tag, _))| tag.view > last).map(|&(member, _)| member)
+    }
+
+    /// The members of each write quorum that has stored an epoch which this history did not carry over.
+    pub fn overrunning(&self, point: &RecoveryPoint) -> impl Iterator<Item = NodeId> {
+        let mut beyond = BTreeMap::<ViewTag, BTreeSet<NodeId>>::new();
+        for &(member, (tag, epoch)) in &self.held {
+            if tag.view < point.history.tag().view && epoch >= point.opening_after(tag.view) {
+                beyond.entry(tag).or_default().insert(member);
+            }
+        }
+        let quorums = BTreeMap::from_iter(self.quorums.iter().copied());
+        beyond.retain(|tag, members| quorums.get(tag).is_some_and(|&quorum| members.len() >= quorum));
+        beyond.into_values().flatten()
+    }
+}

@@ -1,0 +1,72 @@
+//! Copies of disks that were started apart, and came back.
+
+use crate::{cut_all_power, power_cycle, start_all, three_cells};
+use harbor_core::NodeId;
+use harbor_core::trouble::{Halt, Trouble};
+use harbor_sim::{Files, Setup, Story, ms, txn};
+
+type Disks = Vec<(NodeId, Files)>;
+
+/// The disks of a copy that has had so many cold starts, and of the original, which has had so many and then a write.
+fn branches(setup: Setup, starts: [usize; 2]) -> [Disks; 2] {
+    let mut story = Story::with(setup.clone());
+    story.commit(NodeId(0), txn().set("tide", 1));
+    let copy = story.save_disks(&story.nodes());
+    (0..starts[1]).for_each(|_| power_cycle(&mut story));
+    (2..20).for_each(|tide| _ = story.commit(NodeId(0), txn().set("tide", tide)));
+    story.run_for(ms(100));
+    let original = story.save_disks(&story.nodes());
+    story.roll_back(&copy);
+    story.settle();
+    (1..starts[0]).for_each(|_| power_cycle(&mut story));
+    story.run_for(ms(100));
+    [story.save_disks(&story.nodes()), original]
+}
+
+fn refusal(story: &Story) -> Option<Trouble> {
+    let troubles = story.nodes().into_iter().filter_map(|id| story.node(id)?.status().views.trouble);
+    troubles.into_iter().find(Trouble::stops_the_cluster).filter(|it| !matches!(it, Trouble::Waits { .. }))
+}
+
+#[test]
+fn one_disk_of_a_copy_that_was_started_overrules_nobody_and_spoils_nothing() {
+    for setup in [Setup::new(2), Setup::new(3), Setup::new(4), Setup::new(5), three_cells()] {
+        for starts in [[1, 0], [3, 0], [2, 1], [3, 2]] {
+            let [copy, mut disks] = branches(setup.clone(), starts);
+            let (own, stray) = (disks.pop().unwrap(), copy.last().unwrap().clone());
+            let mut story = Story::with(setup.clone());
+            cut_all_power(&mut story);
+            disks.push(stray);
+            story.roll_back(&disks);
+            story.run_until("it refuses", |story| refusal(story).is_some());
+            let case = format!("{} nodes, {starts:?}: {:?}", disks.len(), refusal(&story));
+            let names_it = |trouble| matches!(trouble, Trouble::Branched { leading, .. } if leading == [own.0]);
+            assert!(refusal(&story).is_some_and(names_it), "{case}");
+            story.run_for(ms(10_000));
+            assert!(story.nodes().into_iter().all(|id| !story.is_serving(id)), "{case}");
+            cut_all_power(&mut story);
+            if disks.len() > 2 { story.wipe(own.0) } else { story.rewind(own.0, own.1) }
+            start_all(&mut story);
+            story.settle();
+            assert_eq!(story.commit(NodeId(0), txn().read("tide")).body.saw("tide"), 19, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_has_stored_for_another_branch_does_not_join_a_running_cluster() {
+    let mut story = Story::new(3);
+    story.commit(NodeId(0), txn().set("tide", 1));
+    let copy = story.save_disks(&story.nodes());
+    power_cycle(&mut story);
+    story.commit(NodeId(0), txn().set("tide", 2));
+    story.run_for(ms(100));
+    let stray = story.save_disk(NodeId(2));
+    story.roll_back(&copy);
+    story.settle();
+    power_cycle(&mut story);
+    story.rewind(NodeId(2), stray);
+    story.start(NodeId(2));
+    story.run_until("it stops", |story| story.why_stopped(NodeId(2)).is_some());
+    assert_eq!(story.why_stopped(NodeId(2)), Some(&Halt::OtherBranch));
+}
