@@ -126,7 +126,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [What the log costs](log-cost.md), [new segments](new-segments.md), [its bytes](log-bytes.md) | Homes, standbys and coding; why zeros held up the disk; and k on one machine |
 | [Three copies](three-copies.md) | What the first promise costs, measured |
 | [Syncing](syncing.md), [shared flushes](shared-flushes.md), [lending](lending.md) | What a sync costs, and how we know that it happened |
-| [Durable writes](durable-writes.md), [marks](marks.md) | Which syncs are trusted, and telling damage from a torn write |
+| [Durable writes](durable-writes.md), [marks](marks.md), [branches](branches.md) | Which syncs are trusted, telling damage from a torn write, and a copy from its original |
 | [Scrubbing](scrubbing.md) | Finding damage before the data is needed |
 | [Addresses and seals](record-addresses.md) | Telling a misplaced record or a wrong fragment from a right one |
 

@@ -238,7 +238,7 @@ def _compounds(value: Any) -> Iterator[Any]:
             parts = fields(value)
         elif isinstance(value, (list, tuple, set, frozenset, dict)):
             parts = value.values() if isinstance(value, dict) else value
-        waiting += [part for part in parts if type(part) not in SCALARS]
+        waiting += [part for part in parts if type(part) not in SCALARS and not isinstance(part, type)]
 
 
 def _own_defaults(value: Any) -> bool:
@@ -256,14 +256,17 @@ def _own_defaults(value: Any) -> bool:
 
 
 def _unnamed_keys(value: Any, kind: Any) -> int:
-    """How many keys its dicts have, but for those that its type names as fields, as a `TypedDict` does."""
-    return sum(len(part.keys() - _field_names(kind)) for part in _compounds(value) if isinstance(part, dict))
+    """How many keys its dicts have, but for those dicts that have the fields of a `TypedDict` of its type."""
+    dicts = [part.keys() for part in _compounds(value) if isinstance(part, dict)]
+    return sum(len(keys) for keys in dicts if not any(few <= keys <= every for few, every in _shapes(kind)))
 
 
 @functools.lru_cache
-def _field_names(kind: Any) -> set[str]:
+def _shapes(kind: Any) -> list[tuple[set[str], set[str]]]:
+    """Of each `TypedDict` in a type: its required fields, and all its fields."""
     described = _compounds(msgspec.inspect.type_info(kind))
-    return {part.encode_name for part in described if isinstance(part, msgspec.inspect.Field)}
+    records = [part.fields for part in described if isinstance(part, msgspec.inspect.TypedDictType)]
+    return [({it.name for it in fields if it.required}, {it.name for it in fields}) for fields in records]
 
 
 def _takes(plain: Any, kind: Any) -> bool:

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import subprocess
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, make_dataclass, replace
 from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -314,3 +314,15 @@ def test_older_and_newer_programs_run_together_across_languages(tmp_path: Path) 
             move_back(node, "by older python", Narrow)
         move_back(node, "by older python", Older)
         assert node.atomically(lambda tx: tx.get("by older python")) == {"row": 2, "meal": "fish"}
+
+
+@pytest.mark.parametrize("make", [msgspec.defstruct, make_dataclass])
+@pytest.mark.parametrize("key", ["reefer", "boxes"])
+def test_a_record_with_a_dict_is_upgraded_whatever_keys_that_has(node: Harbor, make: Any, key: str) -> None:
+    fields = [("ship", str), ("cargo", dict[str, int])]
+    before, after = make("Before", fields), make("After", [*fields, ("boxes", int, 0)])
+    call = Object(
+        "call", after, upgrade_from={before: lambda old: after(old.ship, old.cargo, old.cargo[key])}
+    )
+    node.atomically(lambda tx: tx.set(Object("call", before), before("Aurora", {key: 3})))
+    assert node.atomically(lambda tx: tx.get(call)) == after("Aurora", {key: 3}, 3)

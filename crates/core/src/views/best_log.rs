@@ -92,7 +92,9 @@ impl Best {
     fn lacks_writes(&self, here: &BTreeMap<NodeId, Presence>) -> Option<Trouble> {
         let (point, mut all) = (self.log.state.last_recovery_point()?, Witness::default());
         here.values().for_each(|presence| all.extend(&presence.witness));
-        let leads = |node: &NodeId| here.get(node).is_some_and(|it| it.position.group_number == self.log.group_number);
+        let leads = |node: &NodeId| {
+            here.get(node).is_some_and(|it| it.position.group_number == self.log.group_number)
+        };
         let later_apart = all.later_than(point).filter(|node| !leads(node));
         let witnesses =
             BTreeSet::from_iter(all.strangers_to(point).chain(all.overrunning(point)).chain(later_apart));

@@ -98,7 +98,8 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
     })?;
     let hasher = Hasher::new(&config.secret);
     let bad_objects = objects.iter().filter_map(|(id, bucket)| mended(&hasher, *id, bucket)).count();
-    let (mut entries, was_restoring) = entries_of(&hasher, objects.into_iter().zip(moments))?;
+    let (mut entries, was_restoring) =
+        entries_of(&hasher, objects.into_iter().zip(moments), !findings.gaps.is_empty())?;
     // A forced start went on over its gaps, and mended nothing. Some left no other trace.
     let parts_fit = findings.gaps.is_empty()
         && !was_restoring
@@ -158,21 +159,30 @@ impl Salvage {
 fn entries_of(
     hasher: &Hasher,
     objects: impl Iterator<Item = ((ObjectId, Value), Moment)>,
+    has_gaps: bool,
 ) -> Result<(Vec<(Entry, Moment)>, bool)> {
     let (mut entries, mut of_bucket, mut phase) = (Vec::new(), Vec::new(), None);
+    let mut marked_until = Moment::default();
     let markers_object = hasher.id(MARKER);
     for ((object, mut bucket), moment) in objects {
         if object == markers_object
             && let Ok(Some((_, place))) = keys::find(&bucket, MARKER)
         {
             phase = Marker::decode(&bucket[place]).map(|marker| marker.phase);
-            bucket = hasher.replace(&bucket, MARKER, None)?;
+            (bucket, marked_until) = (hasher.replace(&bucket, MARKER, None)?, moment);
         }
         Listing::Backup.add_entries(hasher, object, &bucket, &mut of_bucket)?;
         entries.extend(of_bucket.drain(..).map(|entry| (entry, moment)));
     }
-    // A flush that has committed has deleted them all.
-    entries.retain(|(entry, _)| !phase.is_some_and(|phase| phase.dooms(entry.as_key())));
+    // A flush that has committed has deleted them all. But it may have ended in a gap, and not touched what came after.
+    let flushed = entries.extract_if(.., |(entry, moment)| {
+        phase.is_some_and(|phase| phase.dooms(entry.as_key())) && (!has_gaps || *moment <= marked_until)
+    });
+    let collections =
+        BTreeSet::from_iter(flushed.filter_map(|(entry, _)| id_of(entry.envelope.kind, &entry.value)));
+    entries.retain(|(entry, _)| {
+        PartId::of(entry.as_key()).is_none_or(|part| !collections.contains(&part.collection()))
+    });
     Ok((entries, matches!(phase, Some(Phase::Replacing | Phase::Loading | Phase::Aborting))))
 }
 
@@ -239,6 +249,7 @@ fn mend_collections(entries: &mut Vec<(Entry, Moment)>) -> Vec<Vec<u8>> {
 mod tests {
     use super::*;
     use crate::Kind;
+    use crate::encoding::keys::Key;
     use crate::tree::{RawMap, Root};
     use harbor_core::client::MAX_OBJECT_BYTES;
 
@@ -278,6 +289,37 @@ mod tests {
             node.shutdown().unwrap();
             assert_eq!(salvage(&config, [dir.path()]).unwrap().is_complete(), phase == Phase::Closing);
         }
+    }
+
+    /// The marker of a flush, as of epoch 5, and these entries, each as of its own.
+    fn left_by_a_flush(entries: &[(Key, Kind, &[u8], u64)], has_gaps: bool) -> Vec<Vec<u8>> {
+        let hasher = Hasher::new(&Config::new(Vec::new()).secret);
+        let marker = Marker { backup: 0, salt: 1, phase: Phase::Flushing, time: 0 }.encode();
+        let all = entries.iter().copied().chain([(MARKER, Kind::String, &marker[..], 5)]);
+        let objects = all.map(|(key, kind, value, epoch)| {
+            let bucket = hasher.replace(&[], key, Some((Envelope::of(kind), value))).unwrap();
+            ((hasher.id(key), bucket), Moment { log: 1, epoch })
+        });
+        entries_of(&hasher, objects, has_gaps).unwrap().0.into_iter().map(|(entry, _)| entry.key).collect()
+    }
+
+    #[test]
+    fn a_flush_whose_end_is_lost_costs_no_key_from_beyond_the_gap() {
+        let keys = [
+            (Key::plain(&"before"), Kind::String, &b"1"[..], 5),
+            (Key::plain(&"after"), Kind::String, b"2", 9),
+        ];
+        assert_eq!(left_by_a_flush(&keys, true), [b"after"]);
+        assert!(left_by_a_flush(&keys, false).is_empty());
+    }
+
+    #[test]
+    fn a_flush_takes_the_parts_of_its_collections_too() {
+        let mut parts = MemoryParts::default();
+        let root = parts.forge_map(b"cargo");
+        let parts = parts.parts.iter().map(|(id, part)| (id.key(), Kind::String, &part[..], 5));
+        let entries = Vec::from_iter(parts.chain([(Key::plain(&"ships"), Kind::Map, &root[..], 5)]));
+        assert!(entries.len() > 1 && left_by_a_flush(&entries, false).is_empty());
     }
 
     #[test]

@@ -40,12 +40,17 @@ fn one_disk_of_a_copy_that_was_started_overrules_nobody_and_spoils_nothing() {
             story.roll_back(&disks);
             story.run_until("it refuses", |story| refusal(story).is_some());
             let case = format!("{} nodes, {starts:?}: {:?}", disks.len(), refusal(&story));
-            let names_it = |trouble| matches!(trouble, Trouble::Branched { leading, .. } if leading == [own.0]);
+            let names_it =
+                |trouble| matches!(trouble, Trouble::Branched { leading, .. } if leading == [own.0]);
             assert!(refusal(&story).is_some_and(names_it), "{case}");
             story.run_for(ms(10_000));
             assert!(story.nodes().into_iter().all(|id| !story.is_serving(id)), "{case}");
             cut_all_power(&mut story);
-            if disks.len() > 2 { story.wipe(own.0) } else { story.rewind(own.0, own.1) }
+            if disks.len() > 2 {
+                story.wipe(own.0)
+            } else {
+                story.rewind(own.0, own.1)
+            }
             start_all(&mut story);
             story.settle();
             assert_eq!(story.commit(NodeId(0), txn().read("tide")).body.saw("tide"), 19, "{case}");

@@ -30,7 +30,10 @@ impl Control {
         from: NodeId,
         message: ColdMessage,
     ) {
-        if self.leader(cx.node.me, cx.now).is_some() || self.keeps_out(cx.now) || self.joining.witness.is_none() {
+        if self.leader(cx.node.me, cx.now).is_some()
+            || self.keeps_out(cx.now)
+            || self.joining.witness.is_none()
+        {
             if let ColdMessage::Present(presence) = &message
                 && presence.member.id == from
             {

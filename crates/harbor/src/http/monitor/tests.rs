@@ -160,7 +160,8 @@ fn what_one_node_says_of_itself_gives_up_no_disk() {
         Trouble::Throttled,
         Trouble::NoRoom { short: vec![node], needed: 1 },
     ];
-    let halts = [Halt::Replaced, Halt::Outgrown, Halt::OtherBranch].map(|halt| troubles::describe_halt(&halt));
+    let halts =
+        [Halt::Replaced, Halt::Outgrown, Halt::OtherBranch].map(|halt| troubles::describe_halt(&halt));
     for said in waits.iter().chain(&others).map(troubles::describe).chain(halts) {
         let said = said.to_lowercase();
         assert!(GIVES_UP.iter().chain(&[WRITE_OFF, KILL]).all(|words| !said.contains(words)), "{said}");
