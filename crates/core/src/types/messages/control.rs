@@ -269,7 +269,7 @@ pub(crate) struct Presence {
     pub blank: bool,
     /// It has found fragments damaged, and has not caught up since.
     pub damaged: bool,
-    pub witness: Witness,
+    pub witness: Box<Witness>,
     /// It may not found a cluster: it was not asked to, or has seen signs that there was one.
     pub knows_of_a_cluster: bool,
 }
