@@ -664,3 +664,8 @@ At e4d223f it was busy during the first two.
 | [1623](1623-refused-connection-serves-no-more.md) | A Redis client that has read `TRYAGAIN` must send again on another connection | limit |
 | [1624](1624-abandoned-flush-behind-another.md) | An abandoned `FLUSHALL` that waits behind another may still run | fixed |
 | [1625](1625-watch-loop-that-slows-down-fails-again.md) | A `WATCH` loop that is slow only in its turn fails more than once | limit |
+| [1700](1700-one-disk-of-another-branch-overrules-the-majority.md) | One disk of another branch overrules a sound majority | fixed |
+| [1701](1701-lone-node-serves-a-copy-that-was-started.md) | A lone node serves an older copy that was once started | fixed |
+| [1713](1713-struct-with-a-dict-cannot-be-upgraded.md) | A Python record with a `dict` field cannot be upgraded | fixed |
+| [1720](1720-lost-end-of-a-flush-empties-the-salvage.md) | One lost record after a `FLUSHALL` empties a salvage | fixed |
+| [1721](1721-salvage-in-mid-flush-keeps-dead-parts.md) | A salvage from the middle of a `FLUSHALL` keeps parts that nothing frees | fixed |

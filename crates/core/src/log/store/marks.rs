@@ -20,8 +20,6 @@ const LENDERS_IN_A_SLOT: usize = 30;
 pub(in crate::log) struct LogMarks {
     /// The newest batch of a live view that was synced whole. Damage to that is no torn write.
     pub held: Option<Key>,
-    /// The last view that was marked, and how many marks show that an epoch of it was durable.
-    quorum: Option<(ViewTag, u16)>,
     /// The newest batch that was ever found damaged.
     damaged: Option<Key>,
     /// How often damage was found on this disk, and how often it had been when the node last caught up.
@@ -33,6 +31,8 @@ pub(in crate::log) struct LogMarks {
     /// A slot has only a share of them. Each keeps its place, and so its slots.
     lent_in: ViewTag,
     lent: Vec<(NodeId, Epoch)>,
+    /// The last view that was marked, and how many marks show that an epoch of it was durable.
+    quorum: Option<(ViewTag, u16)>,
 }
 
 #[derive(Default)]
