@@ -10,7 +10,7 @@
 
 **Fix.** A restore writes each receipt twice (`api/receipts/restoring.rs`). Before any key it writes it withheld, with a digest in place of its result, and such a token gets an error that says why. The results come last, after the roots. So an abort or another restore has nothing to clean up, and the same backup can still complete its tokens.
 
-**Elsewhere.** The reverse was as wrong: a key written before its receipt was applied twice after an abort. The first pass mends that. A program that calls `Restore::write` itself chooses the order, and its documentation says so.
+**Elsewhere.** The reverse was as wrong: a key written before its receipt was applied twice after an abort. The first pass mends that.
 
 **Options.** Marking receipts at the abort needs to know which the attempt wrote, and a stamp of the attempt would lose the order of two uses.
 
@@ -18,4 +18,4 @@
 
 **Cost.** A file that has tokens is read twice more, and its receipts are written twice. The library holds them in memory until `finish`.
 
-**What is left** is in [1555](1555-own-restore-writes-keys-before-tokens.md).
+**What was left** is in [1555](1555-own-restore-writes-keys-before-tokens.md).

@@ -12,8 +12,10 @@ pub(super) const TALLY: Key = Key { name: b"sightings", hidden: true };
 pub(crate) const RESTORED: Key = Key { name: b"restored backup", hidden: true };
 /// The ids of the backups from whose states the cluster has gone on, with no restore of another since.
 pub(crate) const TAKEN: Key = Key { name: b"backups taken", hidden: true };
+/// Names keys that the unfinished restore has been given, and has yet to write.
+pub(crate) const HELD_BACK: Key = Key { name: b"held back", hidden: true };
 /// No backup has these, and no guest may write them.
-pub(crate) const OWN_KEYS: [Key; 5] = [MARKER, RESTORED, TAKEN, LAST_ORDER, TALLY];
+pub(crate) const OWN_KEYS: [Key; 6] = [MARKER, HELD_BACK, RESTORED, TAKEN, LAST_ORDER, TALLY];
 
 pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {
     let hasher = Hasher::new(secret);

@@ -7,6 +7,7 @@
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 
 use super::file::Contents;
+use super::held_back;
 use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
 use super::taken;
@@ -239,6 +240,21 @@ impl Attempt {
             }
         }
         Ok(envelope.has_expired(time))
+    }
+
+    /// Changes the list of keys that are [held back](held_back), and returns it. It too fails once the attempt is over.
+    pub fn list_held_back(
+        self,
+        harbor: &Harbor,
+        add: Option<u64>,
+        written: BTreeSet<u64>,
+    ) -> Result<BTreeSet<u64>> {
+        Marker::transaction(harbor, Mode::Read).run(move |tx| {
+            Marker::loading(tx, self.0)?;
+            let listed =
+                held_back::listed(tx)?.into_iter().chain(add).filter(|it| !written.contains(it)).collect();
+            held_back::list(tx, &listed).map(|()| listed)
+        })
     }
 
     /// Lets clients in. For whoever has written all of the backup. If `may_repeat`, a repeat succeeds too.

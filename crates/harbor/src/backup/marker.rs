@@ -25,6 +25,7 @@ impl Marker {
         let id = self.backup.to_le_bytes();
         let is_alone = tx.read(RESTORED, Mode::Write)?.is_none_or(|(_, earlier)| earlier[..] == id);
         tx.write(RESTORED, Some((Envelope::default(), if is_alone { &id } else { &[] })))?;
+        super::held_back::list(tx, &Default::default())?;
         super::taken::forget_all_but(tx, self.backup)?;
         garbage::add_restored(tx, self.salt)
     }

@@ -22,6 +22,7 @@ pub(crate) mod attempt;
 mod draft;
 mod file;
 mod format;
+mod held_back;
 mod marker;
 pub(crate) mod order;
 mod orphans;

@@ -2,10 +2,12 @@
 
 use super::attempt::{self, Attempt, Obstacle, take_receipts, take_roots, withheld};
 use super::file::{CheckedFile, Contents, check_rereadable, verify};
+use super::held_back::{HeldBack, digest};
 use super::order::RestoreOrder;
 use crate::api::{Entry, Harbor};
 use crate::error::{Error, Result};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 /// The steps of one restore, from [`Admin::restore`](crate::Admin::restore). Each may be repeated after an error.
@@ -34,6 +36,10 @@ pub struct Restore<'a> {
     roots: Mutex<Vec<Entry>>,
     /// So do the results of tokens.
     receipts: Mutex<Vec<Entry>>,
+    /// All other keys wait for the last token. `None` once that has come.
+    held_back: Mutex<Option<HeldBack>>,
+    /// What the cluster then listed as held back, by this `Restore` or by others.
+    awaited: Mutex<BTreeSet<u64>>,
 }
 
 pub(crate) fn restore_file(harbor: &Harbor, file: &Path, overwrite: bool) -> Result<Contents> {
@@ -49,7 +55,15 @@ pub(crate) fn restore_file(harbor: &Harbor, file: &Path, overwrite: bool) -> Res
 
 impl<'a> Restore<'a> {
     pub(crate) fn new(harbor: &'a Harbor, id: u64) -> Restore<'a> {
-        Restore { harbor, id, attempt: Mutex::default(), roots: Mutex::default(), receipts: Mutex::default() }
+        Restore {
+            harbor,
+            id,
+            attempt: Mutex::default(),
+            roots: Mutex::default(),
+            receipts: Mutex::default(),
+            held_back: Mutex::new(Some(HeldBack::default())),
+            awaited: Mutex::default(),
+        }
     }
 
     /// What stands in the way of a backup. With `overwrite`, data that the cluster already holds does not.
@@ -77,26 +91,64 @@ impl<'a> Restore<'a> {
     pub fn load(&self, file: impl AsRef<Path>) -> Result<()> {
         let backup = CheckedFile::new(file.as_ref(), self.id)?;
         backup.receipts()?.try_for_each(|receipts| self.write(receipts?))?;
+        self.end_tokens()?;
         backup.all_but_receipts()?.try_for_each(|entries| self.write(entries?))
     }
 
     /// Writes in as few transactions as their limits allow, even past `memory_limit_mb`. It fails once the restore
     /// is over, so that a late repeat cannot undo a client's write.
     ///
-    /// Unlike [`Restore::load`], it cannot put all tokens first. So an abort may leave a write whose token was yet to come.
+    /// A key without its token could be applied again after an abort. So until [`Restore::end_tokens`] or
+    /// [`Restore::finish`], keys wait in a file in the node's data directory.
     pub fn write(&self, mut entries: Vec<Entry>) -> Result<()> {
+        let attempt = self.attempt()?;
         let (receipts, roots) = (take_receipts(&mut entries), take_roots(&mut entries));
-        self.attempt()?.write(self.harbor, receipts.iter().map(withheld).collect())?;
-        self.attempt()?.write(self.harbor, entries)?;
+        attempt.write(self.harbor, receipts.iter().map(withheld).collect())?;
+        let mut held_back = self.held_back.lock();
+        if let Some(held_back) = &mut *held_back {
+            let first = entries.first().filter(|_| held_back.is_empty()).map(digest);
+            attempt.list_held_back(self.harbor, first, BTreeSet::new())?;
+            held_back.add(self.harbor, entries)?;
+        } else {
+            drop(held_back);
+            self.write_keys(attempt, entries)?;
+        }
         self.roots.lock().extend(roots);
         self.receipts.lock().extend(receipts);
         Ok(())
     }
 
-    /// Lets clients in, on every node. **All of the backup must have been written.** To give up, call
+    /// Says that all of the backup's tokens have been [written](Restore::write). It writes the keys that have waited for
+    /// that, and later ones go straight to the cluster.
+    pub fn end_tokens(&self) -> Result<()> {
+        let (attempt, mut held_back) = (self.attempt()?, self.held_back.lock());
+        let Some(waiting) = &*held_back else { return Ok(()) };
+        *self.awaited.lock() = attempt.list_held_back(self.harbor, None, BTreeSet::new())?;
+        waiting.pages().try_for_each(|page| self.write_keys(attempt, page?))?;
+        *held_back = None;
+        Ok(())
+    }
+
+    fn write_keys(&self, attempt: Attempt, entries: Vec<Entry>) -> Result<()> {
+        let awaited = self.awaited.lock().clone();
+        let written = BTreeSet::from_iter(entries.iter().map(digest).filter(|it| awaited.contains(it)));
+        attempt.write(self.harbor, entries)?;
+        if !written.is_empty() {
+            attempt.list_held_back(self.harbor, None, written)?;
+        }
+        Ok(())
+    }
+
+    /// Lets clients in, on every node. **All of the backup must have been given to this `Restore`.** To give up, call
     /// [`Admin::abort_restore`](crate::Admin::abort_restore).
     pub fn finish(&self) -> Result<()> {
+        self.end_tokens()?;
         let attempt = self.attempt()?;
+        if !attempt.list_held_back(self.harbor, None, BTreeSet::new())?.is_empty() {
+            return Err(Error::Backup(
+                "another `Restore` has not written its keys; write all of the backup with one".into(),
+            ));
+        }
         attempt.write(self.harbor, self.roots.lock().clone())?;
         attempt.write(self.harbor, self.receipts.lock().clone())?;
         attempt.finish(self.harbor, false)

@@ -119,7 +119,7 @@ fn step_in_mid_restore(step: fn(&mut Tx) -> harbor::Result<()>) -> bool {
     let restore = node.admin().restore(1);
     let berth =
         Entry { key: "berth".into(), value: "1".into(), envelope: Envelope::default(), hidden: false };
-    restore.begin().and_then(|()| restore.write(vec![berth])).unwrap();
+    restore.begin().and_then(|()| restore.write(vec![berth])).and_then(|()| restore.end_tokens()).unwrap();
     drop(closed);
     assert!(matches!(pending.wait(), Err(Error::Restoring)));
     restore.finish().unwrap();
@@ -234,7 +234,11 @@ fn a_restore_that_is_given_up_leaves_each_collection_whole_and_no_stray_part() {
 
     for is_replaced in [false, true] {
         let (restore, other) = (node.admin().restore(1), node.admin().restore(2));
-        restore.begin().and_then(|()| restore.write(half.clone())).unwrap();
+        restore
+            .begin()
+            .and_then(|()| restore.write(half.clone()))
+            .and_then(|()| restore.end_tokens())
+            .unwrap();
         match is_replaced {
             true => other.begin().and_then(|()| other.finish()).unwrap(),
             false => assert!(node.admin().abort_restore().unwrap()),
@@ -397,9 +401,44 @@ fn a_token_whose_write_an_aborted_restore_has_left_is_not_said_to_have_changed_n
     let pay = |node: &Harbor| node.transaction().token("invoice").run(|tx| add(tx, "balance", 10));
     pay(old).unwrap();
     let restore = new.admin().restore(1);
-    restore.begin().and_then(|()| restore.write(entries(old))).unwrap();
+    restore.begin().and_then(|()| restore.write(entries(old))).and_then(|()| restore.end_tokens()).unwrap();
     new.admin().abort_restore().unwrap();
     let error = pay(new).unwrap_err();
     assert_eq!(read(new, "balance"), read(old, "balance"));
     assert!(error.is_unknown(), "{error:?}");
+}
+
+#[test]
+fn a_programs_own_restore_leaves_no_write_without_its_token_whenever_it_is_aborted() {
+    let old = one_node();
+    let pay = |node: &Harbor| node.transaction().token("invoice").run(|tx| add(tx, "balance", 10));
+    pay(&old.nodes[0]).unwrap();
+    let (tokens, keys): (Vec<_>, Vec<_>) = entries(&old.nodes[0]).into_iter().partition(|entry| entry.hidden);
+    for steps in 1..=3 {
+        let new = one_node();
+        let (new, restore) = (&new.nodes[0], new.nodes[0].admin().restore(1));
+        restore.begin().unwrap();
+        [&keys, &tokens].into_iter().take(steps).for_each(|page| restore.write(page.clone()).unwrap());
+        if steps == 3 {
+            restore.end_tokens().unwrap();
+        }
+        new.admin().abort_restore().unwrap();
+        _ = pay(new);
+        assert_eq!(read(new, "balance"), (steps != 2).then_some(10), "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_restore_does_not_finish_without_the_keys_that_another_handle_has_held_back() {
+    let cluster = one_node();
+    let page = |key: &str| {
+        vec![Entry { key: key.into(), value: "1".into(), envelope: Envelope::default(), hidden: false }]
+    };
+    let (node, [first, second]) = (&cluster.nodes[0], [(); 2].map(|()| cluster.nodes[0].admin().restore(1)));
+    first.begin().and_then(|()| first.write(page("berth"))).unwrap();
+    drop(first);
+    second.begin().and_then(|()| second.write(page("crane"))).unwrap();
+    assert!(matches!(second.finish(), Err(Error::Backup(_))));
+    second.write(page("berth")).and_then(|()| second.finish()).unwrap();
+    assert_eq!(["berth", "crane"].map(|key| read(node, key)), [Some(1); 2]);
 }

@@ -263,7 +263,7 @@ fn a_restore_brings_back_every_envelope() {
     old.nodes[0].atomically(|tx| tx.set(&Object::new("typed"), &1.5)).unwrap();
     let restore = new.nodes[0].admin().restore(1);
     restore.begin().unwrap();
-    restore.write(entries(old.nodes[0].admin().backup())).unwrap();
+    restore.write(entries(old.nodes[0].admin().backup())).and_then(|()| restore.end_tokens()).unwrap();
     restore.finish().unwrap();
     assert_eq!(entries(new.nodes[0].admin().backup()), entries(old.nodes[0].admin().backup()));
     new.client(0).converse("LPOP list -> \"a\"\nHGET hash a -> \"b\"\nEXPIRETIME text -> :9999999999");
@@ -309,6 +309,7 @@ fn a_token_of_an_aborted_restore_is_neither_acknowledged_nor_applied() {
     old.client(0).converse("ONCE invoice INCR fees -> :1");
     let restore = new.nodes[0].admin().restore(1);
     restore.begin().and_then(|()| restore.write(entries(old.nodes[0].admin().backup()))).unwrap();
+    restore.end_tokens().unwrap();
     new.nodes[0].admin().abort_restore().unwrap();
     new.client(0).converse(
         "ONCE invoice INCR fees -> -ERR this token comes from a restore that was not finished, so its writes may be missing
