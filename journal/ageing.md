@@ -8,8 +8,8 @@ Placeholders and scripts still went by wall clocks (834).
 
 ## The rule
 - **A date comes after the commit.** A scan shows only what is durable, and the sweeper changes only what is still as the scan showed it.
-- **No span counts twice.** The tally holds the last reading, and the next is taken in the transaction that holds the tally. So an old root that still sweeps does no harm.
-- **A span counts only between two readings of one clock, and for 4 s at most.** A term is a 64th longer than promised, which at the default covers two leaps of a monotonic clock.
+- **No span counts twice.** A sweeper counts only from its own last writing of the tally, and reads its clock while it holds that. So an old root that still sweeps does no harm.
+- **Only time awake counts.** [A pause or a leap](bugs/1558-leaps-of-a-clock-shorten-tokens.md) is left out. A term is a 64th longer than promised, for a clock that runs fast.
 - **A date never leaves its cluster.** Backups and restores both clear it. A date beyond the tally is given anew.
 - **A placeholder or a script has two terms.** A client writes it afresh only in the second, as it did in the second half of its lease.
 
@@ -24,8 +24,8 @@ Placeholders and scripts still went by wall clocks (834).
 
 ## Costs
 - One more write for each receipt, and three for a placeholder or a script. While any is stored, the root commits once for each page that it scans.
-- A token lasts up to two passes longer than its retention, now at its own node too. Time in which a cluster of several is down or paused counts for 4 s.
-- A lone node that was killed, and so left no [note of its stop](bugs/1430-nightly-token-is-not-forgotten.md), no longer forgets a token at its next start. Its disk is the same as that of one that was paused before the commit, answered, and restarted at once.
+- A token lasts up to two passes longer than its retention, now at its own node too. Time in which a cluster of several is down or paused does not count.
+- A lone node that only runs for moments needs [a second commit](bugs/1431-nightly-token-outlasts-a-reboot.md) for each token.
 - A placeholder that has had its time takes room until a pass finds it. It is no longer swept at once at the memory limit.
 - A spilled result that 370d2925 stored within ten bytes of 1 MiB has no room for a date. Its token is forgotten, but that object stays.
 
@@ -40,4 +40,4 @@ Placeholders and scripts still went by wall clocks (834).
 
 ## How we know
 `nothing_goes_within_its_term_whatever_the_clocks_do` runs the real rule over stored bytes. Three machines write and sweep at once, commit late, and are paused, put back, rebooted and given wrong clocks.
-It finds each of six planted bugs. The sweeper's thread and its transactions are not in it: `crates/redis/tests/redis/clocks.rs` runs those.
+It finds each of eight planted bugs. The sweeper's thread and its transactions are not in it: `crates/redis/tests/redis/clocks.rs` runs those.

@@ -163,7 +163,7 @@ A retry is a run beyond the first, or a turn taken away. Once failures stop ther
 3. **Something that it read has changed.** The new run has all its objects in hand, so it can lose again only by straying.
 4. **A long body held up its thread**, while it was suspended there. [It starts over](running-bodies.md#a-run-cannot-change-threads), and at its sixth retry takes the token, and a thread to itself.
 5. **It waited for its member's [budget](large-values.md)**, and lost its run meanwhile. It then keeps its share, so this happens once at most.
-6. **A key that it had read expired** while it waited for another. Under the token it waits for those that are about to, which leaves [one corner open](bugs/154-keys-that-keep-expiring-cost-retries.md).
+6. **A key that it had read expired** while it waited for another. Under the token it waits for those that are about to, and if it still loses, [all other writers stop](bugs/154-keys-that-keep-expiring-cost-retries.md) for its next run.
    Or it had used the time, and [had its turn back too late](bugs/274-run-stands-with-its-old-time.md), which does not matter under the token.
 
 A run is also dropped if its node has [no room for its values](bugs/45-runs-keep-their-values.md) between turns, which leads to the token like cause 3. And one that was [refused for memory](bugs/30-refusals-from-old-values.md) runs once more if there is room after all, as does one that was found too large by a hub whose session has ended.

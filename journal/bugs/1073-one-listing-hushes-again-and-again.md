@@ -1,6 +1,6 @@
 # 1073. One listing takes tens of seconds, and holds all writers up again and again
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of [the rule of one time](../one-time.md), which caused it.
 
@@ -18,8 +18,8 @@ A guest with 20,000 writes in flight may also wait over 40 s for a snapshot. No 
 
 **Options.** Keeping the hush up through every sweep stops all writers for seconds because of one slow body, and fails for bodies of over 4 s.
 
-**Cost.** A listing still waits for each body that holds an expired key, once or twice. What is left is [1520](1520-listing-starves-beside-very-slow-bodies.md).
+**Cost.** A listing still waits for each body that holds an expired key, once or twice.
 
 **Test.** `one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most`, `a_listing_ends_though_slow_bodies_hold_ever_new_keys_as_they_expire` and `a_listing_ends_though_hushed_writers_have_all_the_places_of_its_node` in `crates/harbor/tests/library/one_time.rs`.
 
-**Why it is still open.** The test passes alone. Among the other tests, at a load of about 80 on 32 cores, the writer was held up for 4.0, 4.5 and 5.2 s in all. The test also counts plain slowness, so it is not known how much of that was the hush. It is expected to fail until that is settled.
+**Second fix.** On a busy machine the first of those tests still saw 4.0 to 5.2 s, since the listing fell back on hushing all writers until the slow bodies had ended. It now [holds up only their like](1520-listing-starves-beside-very-slow-bodies.md).

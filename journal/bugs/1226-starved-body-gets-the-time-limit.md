@@ -8,6 +8,11 @@
 
 **Cause.** A run is charged at least a 64th of the time that passes, so that a starved holder cannot keep its rivals waiting without end.
 
-**Proposed fix.** Charge the last run only for its own work. Its rivals then wait for as long as it is starved.
+**Options,** by reasoning. While a body is starved and a rival wants its keys, one of three things must give.
+- The rival waits for as long as that lasts. Then one sick node stops a hot key, and all who need the token.
+- The body loses run after run, and takes the token again each time. That would commit it once the fault is over, but shuts its rivals out again and again, and `a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever` forbids it.
+- The body fails, and has changed nothing. That is today's choice.
 
-**Test.** None. The simulator starves no body, and a real one must be starved for nine runs.
+The second, with a growing rest between its tries, is the one left to try.
+
+**Test.** `a_body_that_was_kept_from_running_in_run_after_run_commits_in_the_end` in `crates/harbor/tests/library/threads.rs` is expected to fail.

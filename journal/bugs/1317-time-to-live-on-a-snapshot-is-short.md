@@ -19,4 +19,4 @@ Checking every time doubles each `TTL`, and makes that of a busy counter wait fo
 
 **Test.** `a_paused_reader_is_told_a_time_to_live_that_the_key_has_had` in `crates/harbor/tests/library/weak_spots.rs`, and `a_paused_reader_is_told_a_ttl_that_the_key_has_had` in `crates/redis/tests/redis/clocks.rs`.
 
-**What is left** is in [1554](1554-time-to-live-is-short-by-a-read.md).
+**What was left,** and the rule that replaced the bound, are in [1554](1554-time-to-live-is-short-by-a-read.md).

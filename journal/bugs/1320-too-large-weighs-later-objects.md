@@ -9,10 +9,10 @@
 **Cause.** The member weighs the objects before the run can find that it is behind.
 
 **Fix.** A run tells its member how long its time stands whenever it needs more, and not only before a record. One that needs too much starts over if that time has passed, in a turn or on a snapshot.
-Under the priority token it does not, since retries are bounded. It has then been too large in each earlier run that it lost so.
+Under the priority token its next run has a [standstill](154-keys-that-keep-expiring-cost-retries.md), in which the verdict is exact.
 
 **Cost.** A body that is always too large, and uses a time that keeps passing, is refused only after several runs.
 
 **Test.** `a_body_is_not_refused_for_what_has_grown_too_large_after_its_time` in `crates/harbor/tests/library/one_time.rs`.
 
-**What is left** is in [1559](1559-three-needless-errors.md).
+The token's holder was part of [1559](1559-three-needless-errors.md).

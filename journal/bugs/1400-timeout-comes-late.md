@@ -10,6 +10,6 @@
 
 **Fix.** It is worked out as the run ends.
 
-**Elsewhere,** by reading and not mended: the waking at a key's expiry, and a blocking pop's timeout, are late by their run's length too.
+**Elsewhere,** the waking at a key's expiry, and a blocking pop's timeout, [were late too](1570-wake-up-is-late-by-its-run.md).
 
 **Test.** `a_timeout_counts_the_time_that_the_run_took`.

@@ -1,6 +1,6 @@
 # 1431. After a reboot or a restore, a short-lived program may never forget a token
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The author of the fix of [1430](1430-nightly-token-is-not-forgotten.md), by reading.
 
@@ -9,6 +9,15 @@ If the program never closes its node, every second run is answered so.
 
 **Cause.** The notes of its stops are by the clock of one boot. Other receipts are left to the sweeper, which gets no time.
 
-**Proposed fix.** Let a repeat date the receipt that it finds, and end it a term later, by the tally.
+**Fix.** The file of stops is gone. Before a lone member answers for a token, a second transaction stores a *sighting* with the receipt: both clocks, read after the commit (`api/sighting.rs`).
+A repeat does so too, if the receipt has no sighting of this boot. A node that starts a term after a sighting ignores the receipt. So it does not matter how the program ends, and after a reboot or a restore one run gets the old result, and not many.
 
-**Test.** `a_nightly_token_is_forgotten_though_the_machine_reboots` in `crates/harbor/tests/library/expiry.rs`, which is expected to fail.
+**What no design can mend** is that one run, and so a machine that boots before every run. Take a night with the machine off, and a reboot of ten seconds after which the wall clock is a day fast. The disk and all clocks are the same, and in the second case the token must be remembered.
+The time since the boot proves nothing either, for the disk may have come from another machine a moment ago.
+
+**Options.** To date the receipt by the tally, the repeat would have to discover the tally, and hold it through the user's body. Sightings in a file would spare the commit, but need their own compaction, and a write on the node's thread.
+
+**Cost.** On a lone member, a library transaction with a token takes two commits, and its receipt about 20 bytes more. Guests, Redis and larger clusters pay nothing.
+
+**Test.** `a_nightly_token_is_forgotten_though_its_node_notes_nothing_as_it_stops` in `crates/harbor/tests/library/expiry.rs` is the test that failed, renamed, since it never changed the boot.
+`a_token_of_an_earlier_boot_is_forgotten_a_term_after_its_first_repeat` in `crates/harbor/src/api/receipts.rs` does. `a_nightly_token_is_forgotten_though_it_was_restored` covers restores.

@@ -182,7 +182,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [151](151-second-rollback-keeps-expired-key.md) | A second rollback keeps an expired key | fixed |
 | [152](152-storm-takes-a-lap-for-each-body.md) | A storm of undeclared bodies on a busy key takes a lap for each, and holds lone writes up | fixed |
 | [153](153-declared-body-meets-an-expired-key.md) | A declared body is run again because a key that it reads has expired | fixed |
-| [154](154-keys-that-keep-expiring-cost-retries.md) | A body whose keys keep expiring while it waits has over 8 retries | open |
+| [154](154-keys-that-keep-expiring-cost-retries.md) | A body whose keys keep expiring while it waits has over 8 retries | fixed |
 | [155](155-hung-read-stalls-recovery.md) | One disk whose reads hang can stall every recovery | fixed |
 | [156](156-slow-disks-end-views.md) | Where every disk takes about 2.4 s for a write, views keep changing and transactions fail | fixed |
 | [157](157-reader-of-large-collection-waits.md) | A script that only reads a large collection waits for writers | fixed |
@@ -260,7 +260,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [229](229-file-becomes-stderr.md) | With stderr closed, what a program prints overwrites a node's files | fixed |
 | [230](230-long-turns-make-a-node-give-up.md) | With a long `turn_deadline_ms`, a sound node refuses transactions | fixed |
 | [231](231-too-many-keys-in-a-turn.md) | In a `WATCH` turn, a command may use more keys than the limit | fixed |
-| [232](232-receipt-of-a-neighbour-counts.md) | The receipt of another token counts toward a transaction's limits | open |
+| [232](232-receipt-of-a-neighbour-counts.md) | The receipt of another token counts toward a transaction's limits | fixed |
 | [233](233-scan-of-names-with-one-checksum.md) | `HSCAN` is refused if tens of megabytes of fields share one CRC | open |
 | [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | open |
 | [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | fixed |
@@ -556,7 +556,7 @@ At e4d223f it was busy during the first two.
 | [1070](1070-listing-keeps-keys-that-expired-together.md) | A listing shows most of the keys that expired together | fixed |
 | [1071](1071-reading-script-stops-a-caches-writers.md) | One reading script on a cache stops the writers of its keys | fixed |
 | [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |
-| [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | open |
+| [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | fixed |
 | [1080](1080-word-outlasts-its-command.md) | The operator's word outlasts an interrupted command | fixed |
 | [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | open |
 | [1082](1082-upgrade-steps-omit-old-copies.md) | The upgrade's steps omitted the condition on old copies | fixed |
@@ -591,7 +591,7 @@ At e4d223f it was busy during the first two.
 | [1222](1222-rebuild-waits-for-a-hung-read.md) | A rebuild waits for a member whose read hangs while its link is busy | fixed |
 | [1223](1223-script-by-the-time-holds-its-keys.md) | A script that names its keys by the time can hold them for long, and then be refused | open |
 | [1224](1224-finalizer-guard-can-be-lost.md) | Python's guard against a finalizer that uses a `Tx` can be lost | fixed |
-| [1225](1225-waiter-woken-in-a-stall-gets-unknown.md) | A waiter that is woken late in a stall gets `Unknown` | open |
+| [1225](1225-waiter-woken-in-a-stall-gets-unknown.md) | A waiter that is woken late in a stall gets `Unknown` | fixed |
 | [1226](1226-starved-body-gets-the-time-limit.md) | A starved body gets the error of the time limit | open |
 | [1227](1227-full-cluster-refuses-a-guests-excused-writes.md) | A cluster that stays full comes to refuse a guest's excused writes | fixed |
 | [1228](1228-memory-limit-can-be-passed.md) | The memory limit's ceiling can be passed | open |
@@ -617,7 +617,7 @@ At e4d223f it was busy during the first two.
 | [1318](1318-flushall-goes-on-after-a-pause.md) | After a pause, an abandoned `FLUSHALL` deletes a further page | fixed |
 | [1319](1319-read-only-guest-can-hush-all-writers.md) | A read-only guest can hold up all writers by asking for a hush | fixed |
 | [1320](1320-too-large-weighs-later-objects.md) | `TooLarge` may rest on objects that came after the run's time | fixed |
-| [1520](1520-listing-starves-beside-very-slow-bodies.md) | A listing can starve beside bodies of over four seconds | open |
+| [1520](1520-listing-starves-beside-very-slow-bodies.md) | A listing can starve beside bodies of over four seconds | fixed |
 | [1500](1500-lenders-have-no-marks-of-their-own.md) | Members whose hub writes for them have no marks of their own | open |
 | [1530](1530-turn-on-cached-keys-ends-early.md) | A `WATCH` turn on cached keys ends in half its time | fixed |
 | [1420](1420-rewrite-skips-a-late-report.md) | A removal that lacks room goes on if the short member reports late | open |
@@ -634,11 +634,11 @@ At e4d223f it was busy during the first two.
 | [1551](1551-block-runs-on-a-new-connection.md) | After a refused `WATCH`, a client that reconnects by itself runs its block unguarded | fixed |
 | [1552](1552-retried-redis-write-that-could-be-spared.md) | Two kinds of retried Redis write still count twice, though they need not | fixed |
 | [1553](1553-retry-without-a-token.md) | A Redis write that is sent again without a token can count twice | limit |
-| [1554](1554-time-to-live-is-short-by-a-read.md) | A time to live can be short by as long as its read took | open |
-| [1555](1555-own-restore-writes-keys-before-tokens.md) | A program's own restore, if aborted, can leave writes without their tokens | open |
+| [1554](1554-time-to-live-is-short-by-a-read.md) | A time to live can be short by as long as its read took | fixed |
+| [1555](1555-own-restore-writes-keys-before-tokens.md) | A program's own restore, if aborted, can leave writes without their tokens | fixed |
 | [1556](1556-hostile-guest-still-delays-others.md) | A hostile guest can still hold others up, again and again | open |
 | [1557](1557-disks-that-look-sound.md) | Some wrong disks look just like sound ones | limit |
-| [1558](1558-leaps-of-a-clock-shorten-tokens.md) | Leaps of the sweeper's monotonic clock shorten a token's time | open |
+| [1558](1558-leaps-of-a-clock-shorten-tokens.md) | Leaps of the sweeper's monotonic clock shorten a token's time | fixed |
 | [1559](1559-three-needless-errors.md) | Three errors where an answer could be had | open |
 | [1470](1470-withheld-token-seems-to-have-changed-nothing.md) | A token of an aborted restore seems to have changed nothing | fixed |
 | [1471](1471-rehearsal-sends-guests-to-the-original.md) | The runbook's rehearsal sends the copy's guests to the original | fixed |
@@ -648,8 +648,8 @@ At e4d223f it was busy during the first two.
 | [1463](1463-running-body-keeps-its-old-role.md) | A running body keeps its guest's old role | fixed |
 | [1464](1464-waiters-lock-their-user-out.md) | A user's waiters lock it out once its share shrinks | fixed |
 | [1430](1430-nightly-token-is-not-forgotten.md) | A short-lived program's reused token is acknowledged without running | fixed |
-| [1431](1431-nightly-token-outlasts-a-reboot.md) | After a reboot or a restore, a short-lived program may never forget a token | open |
-| [1570](1570-wake-up-is-late-by-its-run.md) | Some wake-ups come late by as long as their run took | open |
+| [1431](1431-nightly-token-outlasts-a-reboot.md) | After a reboot or a restore, a short-lived program may never forget a token | fixed |
+| [1570](1570-wake-up-is-late-by-its-run.md) | Some wake-ups come late by as long as their run took | fixed |
 | [1571](1571-script-flush-is-not-atomic.md) | `SCRIPT FLUSH` is not atomic | fixed |
 | [1450](1450-copy-of-a-lone-nodes-whole-folder.md) | A lone node serves an older copy of its whole folder | open |
 | [1440](1440-node-stays-out-of-service-after-a-flush.md) | A node stays out of service after a flush | fixed |
@@ -669,3 +669,6 @@ At e4d223f it was busy during the first two.
 | [1713](1713-struct-with-a-dict-cannot-be-upgraded.md) | A Python record with a `dict` field cannot be upgraded | fixed |
 | [1720](1720-lost-end-of-a-flush-empties-the-salvage.md) | One lost record after a `FLUSHALL` empties a salvage | fixed |
 | [1721](1721-salvage-in-mid-flush-keeps-dead-parts.md) | A salvage from the middle of a `FLUSHALL` keeps parts that nothing frees | fixed |
+| [1610](1610-read-only-guest-outlives-its-keys.md) | A read-only guest's body whose keys keep expiring may have over 8 retries | open |
+| [1611](1611-time-limit-on-values-that-never-were.md) | `TimeLimit` can rest on values that never became durable | fixed |
+| [1612](1612-members-ration-a-hush-out-of-step.md) | A read-only guest's listing of a busy cache may never end | fixed |

@@ -3,7 +3,7 @@
 use crate::context::Context;
 use crate::link::Links;
 use crate::member::{LocalMember, Posting};
-use crate::types::client::{Failure, ProcedureCall, Reads, RunId, Step, Timeliness, TxnId, Wants};
+use crate::types::client::{Failure, Hushing, ProcedureCall, Reads, RunId, Step, Timeliness, TxnId, Wants};
 use crate::types::membership::Generation;
 use crate::types::memory::{Excuse, Memory};
 use crate::types::messages::{ControlMessage, LogMessage, Message, ProbeMessage};
@@ -33,8 +33,21 @@ impl Client {
         within: Option<Duration>,
         call: Option<ProcedureCall>,
     ) -> Result<TxnId, Failure> {
+        self.submit_expecting(now, declared, reads, within, call, false)
+    }
+
+    /// The same for a body that may be likely to take long. See [`Hushing::SlowBodies`].
+    pub fn submit_expecting(
+        &mut self,
+        now: Time,
+        declared: Wants,
+        reads: Reads,
+        within: Option<Duration>,
+        call: Option<ProcedureCall>,
+        is_slow: bool,
+    ) -> Result<TxnId, Failure> {
         self.cx.advance(now);
-        self.member.submit(&mut self.cx, declared, reads, within, call)
+        self.member.submit(&mut self.cx, declared, reads, within, call, is_slow)
     }
 
     /// Whether all places are taken, so that the next transaction will wait for one.
@@ -125,11 +138,11 @@ impl Client {
         self.member.end_snapshot(&mut self.cx, cursor);
     }
 
-    /// Asks all nodes and guests to begin no turn for `span`, or for their own limit. Zero ends that.
+    /// Asks all nodes and guests to hold that up for `span`, or for their own limit. Zero ends that.
     /// `walk` tells this node's callers apart.
-    pub fn hush(&mut self, now: Time, walk: u64, span: Duration) {
+    pub fn hush(&mut self, now: Time, what: Hushing, walk: u64, span: Duration) {
         self.cx.advance(now);
-        self.member.hush(&mut self.cx, walk, span);
+        self.member.hush(&mut self.cx, what, walk, span);
     }
 
     /// Before a poll. Packets that go by a line have yet to be put on it.

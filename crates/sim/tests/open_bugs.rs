@@ -19,6 +19,19 @@ fn locked_reads_stay_locked_while_the_body_discovers_another_key() {
     story.commit(NodeId(2), txn().add("rate", 1));
     let billing = story.expect_commit(billing);
     let seen = (billing.runs, billing.body.saw("rate"));
+    assert_eq!(seen, (1, 0), "it was overtaken");
+}
+
+#[test]
+fn locked_reads_stay_locked_while_the_body_discovers_a_key_that_is_in_use() {
+    let mut story = story(|_| {});
+    story.submit(NodeId(0), txn().add("ship", 1).work(ms(500)));
+    let billing =
+        story.submit(NodeId(1), txn().read("rate").work(ms(50)).discover().read("ship").work(ms(50)));
+    story.run_for(ms(20));
+    story.commit(NodeId(2), txn().add("rate", 1));
+    let billing = story.expect_commit(billing);
+    let seen = (billing.runs, billing.body.saw("rate"));
     expect_failure(901, "overtaken", || assert_eq!(seen, (1, 0), "it was overtaken"));
 }
 

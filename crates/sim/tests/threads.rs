@@ -257,3 +257,14 @@ fn a_stream_of_bodies_that_keep_every_thread_starves_no_declared_body() {
     }
     assert_eq!(story.outcome(victim), Some(Outcome::Committed));
 }
+
+#[test]
+fn a_body_gets_no_time_limit_on_values_that_never_become_durable() {
+    let mut story = Story::new(5);
+    let (hub, _) = story.hub_and_member();
+    story.commit(hub, txn().add("berth", 1));
+    story.isolate(&[hub]);
+    story.submit(hub, txn().add("berth", 1));
+    let stuck = story.submit(hub, txn().add("berth", 1).work(ms(50_000)));
+    assert_eq!(story.wait_for(stuck).outcome, Outcome::Failed(Failure::Unavailable));
+}

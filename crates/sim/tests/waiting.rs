@@ -499,32 +499,43 @@ fn a_waiter_that_wakes_now_and_then_learns_that_its_node_is_cut_off() {
     }
 }
 
+/// Later than two seconds into the cut it sleeps on. Either way its time counts from the cut, and not from its item.
+const ITEMS_IN_A_CUT: [(u64, bool); 2] = [(1500, true), (5000, false)];
+
 #[test]
 fn a_waiter_that_is_woken_on_a_cut_off_node_and_goes_on_to_write_fails_in_time() {
-    let mut story = Story::new(5);
-    let (hub, _) = story.hub_and_member();
-    let pop = suspend_one(&mut story, hub, txn().take("jobs"));
-    story.isolate(&[hub]);
-    story.submit(hub, txn().add("other", 1));
-    story.run_for(ms(5000));
-    story.submit(hub, txn().add("jobs", 1));
-    assert!(story.happens_within(ms(5000), |story| story.outcome(pop).is_some()));
-    assert_eq!(story.outcome(pop), Some(Outcome::Failed(Failure::Unknown)));
+    for (after, is_woken) in ITEMS_IN_A_CUT {
+        let mut story = Story::new(5);
+        let (hub, _) = story.hub_and_member();
+        let pop = suspend_one(&mut story, hub, txn().take("jobs"));
+        story.isolate(&[hub]);
+        story.submit(hub, txn().add("other", 1));
+        story.run_for(ms(after));
+        story.submit(hub, txn().add("jobs", 1));
+        assert!(story.happens_within(ms(9000 - after), |story| story.outcome(pop).is_some()));
+        let failure = if is_woken { Failure::Unknown } else { Failure::Unavailable };
+        assert_eq!(story.outcome(pop), Some(Outcome::Failed(failure)));
+    }
 }
 
 #[test]
 fn a_waiter_that_is_woken_on_a_cut_off_node_and_finds_no_place_fails_in_time() {
-    let mut story = Story::with(Setup::new(5).with(|settings| settings.limits.open_txns = 4));
-    let (hub, _) = story.hub_and_member();
-    let pop = suspend_one(&mut story, hub, txn().take("jobs"));
-    story.isolate(&[hub]);
-    story.submit(hub, txn().add("other", 1));
-    story.run_for(ms(5000));
-    story.submit(hub, txn().add("jobs", 1));
-    (0..20).for_each(|_| _ = story.submit(hub, txn().add("other", 1)));
-    assert!(story.happens_within(ms(5000), |story| story.outcome(pop).is_some()), "it still waits");
-    assert_eq!(story.counters().waiters_woken, 1);
-    assert_eq!(story.outcome(pop), Some(Outcome::Failed(Failure::Unavailable)));
+    for (after, is_woken) in ITEMS_IN_A_CUT {
+        let mut story = Story::with(Setup::new(5).with(|settings| settings.limits.open_txns = 4));
+        let (hub, _) = story.hub_and_member();
+        let pop = suspend_one(&mut story, hub, txn().take("jobs"));
+        story.isolate(&[hub]);
+        story.submit(hub, txn().add("other", 1));
+        story.run_for(ms(after));
+        story.submit(hub, txn().add("jobs", 1));
+        (0..20).for_each(|_| _ = story.submit(hub, txn().add("other", 1)));
+        assert!(
+            story.happens_within(ms(9000 - after), |story| story.outcome(pop).is_some()),
+            "it still waits"
+        );
+        assert_eq!(story.counters().waiters_woken, u64::from(is_woken));
+        assert_eq!(story.outcome(pop), Some(Outcome::Failed(Failure::Unavailable)));
+    }
 }
 
 #[test]

@@ -146,7 +146,7 @@ fn a_waiter_outlasts_a_stall_though_its_item_came_late_in_it() {
     story.run_for(ms(2000));
     story.heal();
     let outcome = story.wait_for(pop).outcome;
-    expect_failure(1225, "Unknown", || assert_ne!(outcome, Outcome::Failed(Failure::Unknown)));
+    assert_ne!(outcome, Outcome::Failed(Failure::Unknown));
 }
 
 #[test]
@@ -182,6 +182,26 @@ fn a_read_only_guest_does_not_hush_the_writers_for_seconds() {
     let ended = story.commit(NodeId(0), txn().add("berth", 1));
     let wait = ended.ended_at - ended.submitted_at;
     assert!(wait < ms(1000), "held up for {wait:?}");
+}
+
+#[test]
+fn a_read_only_guests_hush_holds_up_a_newcomer_at_the_same_time_as_the_others() {
+    let mut story = Story::new(3);
+    let viewer = seated_guest(&mut story, Rights::Read);
+    let (mut writers, mut tickets) = (vec![NodeId(0)], Vec::new());
+    for step in 0..800 {
+        if step == 400 {
+            writers.push(seated_guest(&mut story, Rights::ReadWrite));
+        }
+        story.hush(viewer, HOUR);
+        story.run_for(ms(100));
+        tickets.push(Vec::from_iter(writers.iter().map(|&at| story.submit(at, txn().add("berth", 1)))));
+    }
+    let mut is_held = |ticket: &_| {
+        let ended = story.expect_commit(*ticket);
+        ended.ended_at - ended.submitted_at > ms(3000)
+    };
+    assert!(tickets[400..].iter().any(|both| both.iter().all(&mut is_held)), "they were never held together");
 }
 
 #[test]

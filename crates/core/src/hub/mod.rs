@@ -17,6 +17,7 @@
 //! | [`eviction`] | which idle objects to send home |
 //! | [`flow_control`] | how many bytes of objects are on their way over each link |
 //! | [`procedures`] | members' calls that it runs itself, and how much of its time they may have |
+//! | [`hushes`] | the ration of hushes for guests that may only read |
 //! | [`requests`] | (no state) how a turn begins |
 //! | [`extensions`] | (no state) a turn that waits for more objects |
 //! | [`expiry`] | (no state) deleting what has ended, for a guest that may only read |
@@ -33,6 +34,7 @@ mod extensions;
 mod fetch_queue;
 mod flow_control;
 mod guests;
+mod hushes;
 mod inspect;
 mod object_table;
 mod postponed;
@@ -100,6 +102,7 @@ pub(crate) struct Hub {
     first_epoch: Epoch,
     postponed: Postponed,
     procedures: Procedures,
+    hush_ration: hushes::Ration,
     awaiting_rebuild: AwaitingRebuild,
     fetch_queue: FetchQueue,
     eviction: Eviction,
@@ -132,6 +135,7 @@ impl Hub {
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
             first_epoch,
             postponed: Postponed::default(),
+            hush_ration: Default::default(),
             procedures: Procedures::new(view),
             awaiting_rebuild: AwaitingRebuild::new(view.clone()),
             fetch_queue: FetchQueue::new(view.clone()),
@@ -154,9 +158,8 @@ impl Hub {
             ToHub::RollCallAnswer(cutoff) => self.roll_calls.take_answer(from, cutoff),
             ToHub::Claim { object, hunger_ms } => self.waiters.take_claim(cx.now, from, object, hunger_ms),
             ToHub::WithdrawClaim(object) => self.waiters.withdraw_claim(from, object),
-            ToHub::HushFor { asker, millis, only_reads } => {
-                self.sessions.tell_all(cx, &ToMember::Hush { asker, millis, only_reads })
-            }
+            ToHub::RationHush { asker, millis } => self.ration_hush(cx, asker, millis),
+            ToHub::HushFor { what, asker, millis } => self.pass_hush_on(cx, what, asker, millis),
             _ => self.hear_member(cx, from, message),
         }
     }
@@ -233,12 +236,7 @@ impl Hub {
             }
             ToHub::Collected(txn) => self.sessions.accepted(member_index).drop_results_through(txn),
             ToHub::ExpireCalls { until } => self.expire_calls(cx, member_index, until),
-            ToHub::Hush { millis } => {
-                let only_reads = self.may_only_read(from);
-                self.view
-                    .hubs()
-                    .for_each(|hub| cx.send_now(hub, ToHub::HushFor { asker: from, millis, only_reads }))
-            }
+            ToHub::Hush { what, millis } => self.take_hush(cx, member_index, what, millis),
             ToHub::Slow { round_trip_us } => {
                 self.sessions.set_lag(cx, member_index, Duration::from_micros(round_trip_us.into()))
             }

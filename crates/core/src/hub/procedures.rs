@@ -13,7 +13,7 @@
 use super::Hub;
 use crate::context::Context;
 use crate::table::Map;
-use crate::types::client::{Call, HostedRun, MAX_MOVED_BYTES, MAX_READ_BYTES, Mode, ProcedureId, RunId};
+use crate::types::client::{Call, HostedRun, MAX_HELD_BYTES, MAX_MOVED_BYTES, Mode, ProcedureId, RunId};
 use crate::types::messages::{CallOffer, ToMember};
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -98,12 +98,13 @@ impl Hub {
         };
         let may = turn.is_awaited(number, &self.table)
             && !turn.is_expired(cx.now)
+            && !self.sessions.stands_still(cx.now)
             && self.procedures.sound_members >= self.procedures.majority + NODES_AT_RISK
             && self.procedures.has_time_for(cx, procedure)
             && self.may_commit(cx, member_index, offer)
             // Judged before it is first, too: a call that keeps its offer takes no handoff.
             && bytes(Mode::Write) <= cx.settings.limits.light_bytes()
-            && bytes(Mode::Read) <= MAX_READ_BYTES;
+            && bytes(Mode::Read) <= MAX_HELD_BYTES;
         if !may {
             self.turns.drop_offer(number);
         } else if turn.is_first() {

@@ -7,6 +7,7 @@
 use crate::context::Context;
 use crate::link::LinkSpeed;
 use crate::table::Map;
+use crate::types::client::Hushing;
 use crate::types::client::TxnId;
 use crate::types::line::Rights;
 use crate::types::memory::Memory;
@@ -30,6 +31,8 @@ pub(super) struct SessionTable {
     /// How many of those are the cell's members.
     cell_size: usize,
     indexes: Map<NodeId, MemberIndex>,
+    /// Who has last asked that nothing be written, and until when.
+    standstill: Option<(NodeId, Time)>,
     /// All who owe something or wait for turns, and some who lately did. No walk looks at others, so an idle guest is free.
     watched: Vec<MemberIndex>,
     /// `None` until the homes have been heard in this view. Members meanwhile go by what they were last told.
@@ -116,6 +119,7 @@ impl SessionTable {
                 .collect(),
             cell_size: members.len(),
             indexes: members.iter().copied().zip((0..).map(MemberIndex)).collect(),
+            standstill: None,
             watched: Vec::new(),
             memory: cx.settings.memory_limit.is_none().then(Memory::default),
             excused: Duration::ZERO,
@@ -221,6 +225,20 @@ impl SessionTable {
         if let Some(memory) = memory {
             cx.send_now(member.id, ToMember::Memory(memory));
         }
+        if let Some((asker, until)) = self.standstill.filter(|_| self.stands_still(cx.now)) {
+            let millis = (until - cx.now).as_millis() as u32;
+            let hush = ToMember::Hush { what: Hushing::Writes, asker: Some(asker), millis };
+            cx.send_now(self.id(member_index), hush);
+        }
+    }
+
+    pub fn note_standstill(&mut self, cx: &Context, asker: NodeId, millis: u32) {
+        let span = Duration::from_millis(millis.into()).min(cx.settings.timing.longest_hush());
+        self.standstill = Some((asker, cx.now + span));
+    }
+
+    pub fn stands_still(&self, now: Time) -> bool {
+        self.standstill.is_some_and(|(_, until)| now < until)
     }
 
     /// Ends the session, if there is one, and returns what the member still owed.
@@ -378,6 +396,10 @@ impl SessionTable {
     /// The name under which `txn` holds the priority token or queues for it.
     pub fn note_token(&mut self, now: Time, member_index: MemberIndex, txn: TxnId, ticket: Ticket) -> Ticket {
         *self.debts(now, member_index).tokens.entry(txn).or_insert(ticket)
+    }
+
+    pub fn wants_token(&self, member_index: MemberIndex) -> bool {
+        !self.at(member_index).debts.tokens.is_empty()
     }
 
     pub fn token_of(&self, member_index: MemberIndex, txn: TxnId) -> Option<Ticket> {

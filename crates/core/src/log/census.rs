@@ -20,9 +20,10 @@ pub(super) struct Census {
     ended_with_parts: i64,
     /// To remove an object that ends before this is to sweep it.
     sweeps_before: i64,
-    /// These two are for the [`Summary`].
+    /// These three are for the [`Summary`].
     last_swept: Option<i64>,
     pub written: Epoch,
+    pub writes: u64,
 }
 
 impl Census {
@@ -39,6 +40,7 @@ impl Census {
             sweeps_before: i64::MIN,
             last_swept: None,
             written: Epoch(0),
+            writes: 0,
         }
     }
 
@@ -108,6 +110,7 @@ impl Census {
             last_swept: self.last_swept,
             written: self.written,
             as_of,
+            writes: self.writes,
         }
     }
 

@@ -96,6 +96,7 @@ impl ShardObjects {
 
     /// Tells the census of a write that is about to be made.
     pub fn announce(&mut self, object: ObjectId, value: &[u8], epoch: Epoch) {
+        self.census.writes += u64::from(!object.is_internal());
         if self.census.written < epoch && !object.is_internal() {
             let values = [self.get(object).map(|old| &*old.value), Some(value).filter(|new| !new.is_empty())];
             let [old, new] =

@@ -77,11 +77,13 @@ impl LocalMember {
         }
         (self.cached, self.tick_by, self.is_overdrawn) = (Cache::default(), Time(0), false);
         self.asking.release_all();
+        self.drop_standstill();
         self.grants.clear();
         self.stray_handoffs.clear();
         self.orphans.drain().for_each(|(_, (_, place))| self.places.leave(&place));
         for txn in self.txns.values_mut() {
             txn.note_token_gone();
+            txn.run.iter_mut().for_each(|run| run.has_lost_session = true);
             if txn.is_offered {
                 txn.set_hold(Hold::Reported);
                 txn.may_have_ended_hub = true;

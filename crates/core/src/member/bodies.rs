@@ -1,7 +1,7 @@
 //! A transaction's dealings with its run: handing it objects, taking its writes, and giving it up.
 
 use super::hold::{HeldTurn, Hold, bytes_of, value_in, write_into};
-use super::run::{Purpose, Run, RunState};
+use super::run::{NewsCheck, Purpose, Run, RunState};
 use super::shelf::Shelf;
 use super::txn::Txn;
 use crate::context::Context;
@@ -52,7 +52,7 @@ impl Txn {
         cx.effects.push(Effect::Client(call));
         let run = self.run.get_or_insert_with(|| Run::new(id, self.uses_token));
         (run.given, run.was_supplied) = (None, false);
-        (run.has_news, run.is_upgrading) = (false, false);
+        (run.has_news, run.is_upgrading, run.has_lost_session) = (false, false, false);
         run.queue(bytes);
         run
     }
@@ -144,7 +144,7 @@ impl Txn {
     /// Objects have just come.
     pub fn note_objects(&mut self, now: Time) {
         let Some(run) = &mut self.run else { return };
-        run.has_news = true;
+        (run.has_news, run.look) = (true, NewsCheck::Due);
         // One that upgrades has yet to use the time.
         if !run.is_shielded && !run.is_upgrading {
             run.regained_at = now;

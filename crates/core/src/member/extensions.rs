@@ -2,6 +2,7 @@
 //!
 //! Only a second run does. A first gives its turn back, which holds nobody up, and the second then often needs no more
 //! than the first had found. A third has met rivals head-on, which only reservations can settle.
+//! A reader that has asked for locks extends from its first run on.
 //!
 //! A run that gives its turn back after all has held others up in vain. Where that is common, a member stops asking.
 
@@ -75,7 +76,10 @@ impl Txn {
         // Readers with reservations go side by side anyway, and an extended turn would keep its writers waiting in line.
         let writes = self.wants().iter().any(|want| want.mode == Mode::Write);
         // Its grant may have been replaced while it ran.
-        if !is_at_risk || !writes || !self.objects().is_some_and(|objects| self.agrees_with(objects)) {
+        let keeps_locks = self.place.locks_reads && !self.strayed && !self.uses_token;
+        if !(is_at_risk && writes || keeps_locks)
+            || !self.objects().is_some_and(|objects| self.agrees_with(objects))
+        {
             return None;
         }
         let wants = tidied(run.needs().filter(|&want| !self.has(want)));

@@ -23,6 +23,7 @@
 //! | [`read_ahead`] | which discovery has followed which |
 //! | [`scans`] | the pages of scans that it has asked for |
 //! | [`hush`] | transactions that wait while a listing catches up with expiry |
+//! | [`standstill`] | a last run, during which nobody else writes |
 //! | [`heartbeat`] | whether the hub still answers, while transactions sleep |
 //! | [`stalls`] | whether the link to the hub gets anything done, and the way around it |
 //! | [`patience`] | (no state) the periodic look at deadlines, bodies and the lease |
@@ -58,6 +59,7 @@ mod session;
 mod shelf;
 mod snapshots;
 mod stalls;
+mod standstill;
 mod steps;
 mod timing;
 mod turns;
@@ -87,6 +89,7 @@ use read_ahead::ReadAhead;
 use scans::Asker;
 use session::{Session, SessionStage};
 use stalls::Stalls;
+use standstill::Standstill;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use txn::Txn;
@@ -120,6 +123,7 @@ pub(crate) struct LocalMember {
     /// They share the session and the lease with the transactions.
     scans: Asker,
     hushes: Hushes,
+    standstill: Option<Standstill>,
     /// The hub of its cell in the current view, live or not.
     hub: Option<NodeId>,
     /// The transaction that each granted turn belongs to.
@@ -165,7 +169,9 @@ impl LocalMember {
     }
 
     pub fn receive_page(&mut self, cx: &mut Context, answer: Answer) {
-        self.scans.receive(cx, answer);
+        if let Some((id, summary)) = self.scans.receive(cx, answer) {
+            self.take_summary(cx, id, summary);
+        }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, message: ToMember) {
@@ -235,7 +241,7 @@ impl LocalMember {
             }
             ToMember::Recall(object) => self.cached.give_back(cx, &self.session, object),
             ToMember::Expired { grant, before, writes } => self.take_expiries(cx, grant, before, &writes),
-            ToMember::Hush { asker, millis, only_reads } => self.hushes.hear(cx, asker, millis, only_reads),
+            ToMember::Hush { what, asker, millis } => self.hushes.hear(cx, what, asker, millis),
             ToMember::Memory(memory) => self.memory = memory,
             ToMember::Overdrawn(is_overdrawn) => self.is_overdrawn = is_overdrawn,
             ToMember::Overdue(id) => self.end_overdue(cx, id),
@@ -268,6 +274,7 @@ impl LocalMember {
             && self.places.all_have_one()
             && self.sleepers.is_empty()
             && self.hushes.hold_nobody()
+            && self.standstill.is_none()
             && self.suspended.is_empty()
             && self.heartbeat.is_idle()
             && self.stalls.is_idle(cx, self.hub)
@@ -295,7 +302,7 @@ impl LocalMember {
         {
             self.wake(cx, id);
         }
-        let hushed = self.wake_the_hushed(cx);
+        let hushed = self.wake_the_hushed(cx).min(self.renew_standstill(cx));
         let sleepers = self.sleepers.first().map_or(Time::NEVER, |&(due, _)| due).min(hushed);
         let wake = sleepers.min(self.session.tick(cx)).min(check_timeouts).min(alarm).min(ping);
         if self.lease.has_run_out() {

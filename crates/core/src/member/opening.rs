@@ -22,6 +22,7 @@ impl LocalMember {
         reads: Reads,
         within: Option<Duration>,
         call: Option<ProcedureCall>,
+        is_slow: bool,
     ) -> Result<TxnId, Failure> {
         tidy(&mut declared);
         if declared.len() > MAX_WANTS {
@@ -36,8 +37,11 @@ impl LocalMember {
         if let Some(call) = call {
             self.calls.add(id, call);
         }
-        let bounds =
-            TimeBounds { submitted: cx.now, deadline: within.map_or(Time::NEVER, |span| cx.now + span) };
+        let bounds = TimeBounds {
+            submitted: cx.now,
+            deadline: within.map_or(Time::NEVER, |span| cx.now + span),
+            is_slow,
+        };
         if let Some(place) = self.places.arrive(cx, id, bounds, declared, reads) {
             self.open(cx, id, bounds, place);
         }
@@ -120,6 +124,7 @@ impl LocalMember {
 
     /// Gives back the priority token, or its place in the queue for that.
     pub(super) fn release_token(&mut self, cx: &mut Context, id: TxnId) {
+        self.end_standstill(cx, id);
         self.txns[id].note_token_gone();
         if self.txns[id].uses_token && self.session.stage() == SessionStage::Serving {
             self.session.send(cx, false, ToHub::ReleaseToken(id));
@@ -140,6 +145,7 @@ impl LocalMember {
 
     /// Ends it, but for its place.
     fn close(&mut self, cx: &mut Context, id: TxnId, result: Result<(), Failure>) {
+        self.end_standstill(cx, id);
         self.asking.release(id);
         self.budget.release(id);
         self.kept.release(id);

@@ -12,7 +12,7 @@ use super::run::RunState;
 use super::txn::{TOKEN_FROM, Txn};
 use super::wants::tidied;
 use crate::context::Context;
-use crate::types::client::{Call, Handing, MAX_READ_BYTES, MAX_WANTS, Mode, Step, TxnId, Want};
+use crate::types::client::{Call, Handing, MAX_HELD_BYTES, MAX_WANTS, Mode, Step, TxnId, Want};
 use crate::types::messages::{ToHub, TurnRequest, ValueSource};
 use crate::types::{Effect, ObjectId, Rare};
 
@@ -74,7 +74,7 @@ impl LocalMember {
         let piece = txn.objects().cloned().filter(|_| !txn.is_cancelled);
         match (piece, &mut txn.run, &mut txn.pieces) {
             (Some(piece), Some(run), Some(pieces))
-                if run.given_bytes + bytes_of(&piece) <= MAX_READ_BYTES =>
+                if run.given_bytes + bytes_of(&piece) <= MAX_HELD_BYTES =>
             {
                 cx.reached(Rare::BodyReadsOnInSnapshot);
                 pieces.extend_from_slice(&piece);

@@ -42,6 +42,10 @@ impl LocalMember {
                 false => self.refuse(cx, id, Failure::OutOfMemory),
             };
         }
+        let changes = !writes.is_empty() || txn.run.as_ref().and_then(Run::expire_before).is_some();
+        if changes && self.hushes.stop_writes_of(txn, cx.now) {
+            return self.hold_still(cx, id);
+        }
         // Those who have a share may be waiting for the priority token, so its holder must not wait for them.
         if !txn.uses_token {
             let may_hold = txn.keeps_its_objects() && txn.contention.runs_in_turn();
@@ -64,6 +68,7 @@ impl LocalMember {
 
     /// Gives up whatever it holds, with the record that is to end it.
     pub(super) fn send_last_record(&mut self, cx: &mut Context, id: TxnId, writes: Vec<(ObjectId, Value)>) {
+        self.end_standstill(cx, id);
         let txn = &mut self.txns[id];
         let record = self.session.record(Some(id), writes, false);
         txn.record = Some(record.number);
@@ -92,8 +97,9 @@ impl LocalMember {
     /// Makes a record that keeps the turn. Writes that are refused stay with the run.
     #[inline(never)]
     fn confirm(&mut self, cx: &mut Context, id: TxnId, is_refused: bool) {
+        let writes = if is_refused { Vec::new() } else { self.txns[id].take_early_writes() };
+        self.note_early_writes(id, writes.len());
         let txn = &mut self.txns[id];
-        let writes = if is_refused { Vec::new() } else { txn.take_early_writes() };
         let record = self.session.record(Some(id), writes, true);
         if matches!(txn.hold(), Hold::Cached(_)) {
             self.cached.write(&record.writes);

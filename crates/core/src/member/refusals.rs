@@ -1,4 +1,4 @@
-//! `TooLarge` and `OutOfMemory` tell of the data, so they are reads, and wait like any other (trap 13).
+//! `TooLarge`, `OutOfMemory` and `TimeLimit` tell of the data, so they are reads, and wait like any other (trap 13).
 //!
 //! The transaction ends its turn with a record that writes nothing, and fails when that is acknowledged. If the record
 //! is lost, the values may have been old or never durable, and the transaction runs again.
@@ -9,9 +9,9 @@ use super::hold::Hold;
 use super::run::{Run, RunState};
 use super::txn::Txn;
 use crate::context::Context;
-use crate::types::Rare;
-use crate::types::client::{Failure, RunId, TxnId};
+use crate::types::client::{Failure, MAX_RETRIES, RunId, TxnId};
 use crate::types::memory::Excuse;
+use crate::types::{Rare, Time};
 
 impl LocalMember {
     pub fn excuse_growth(&mut self, id: RunId, excuse: Excuse) {
@@ -71,6 +71,12 @@ impl Txn {
     /// For one whose confirmation is acknowledged.
     pub fn has_refused_writes(&self) -> bool {
         matches!(&self.run, Some(Run { state: RunState::NeedsConfirmation(writes), .. }) if !writes.is_empty())
+    }
+
+    /// For one that needs too much: whether that may rest on values from after its run's time.
+    pub fn was_weighed_late(&self, now: Time) -> bool {
+        let Some(run) = self.run.as_ref().filter(|run| run.times.stands_until < now) else { return false };
+        !self.uses_token || run.has_news && !self.place.is_pinned && self.trace.retries < MAX_RETRIES
     }
 
     /// For a new session. The last hub may have been cut off, and have weighed old values.

@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::types::client::{Mode, Objects, RunId, Timeliness, Want};
 use crate::types::memory::Excuse;
 use crate::types::planted::Bug;
+use crate::types::scan::ScanId;
 use crate::types::{ObjectId, Time, Value};
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub(super) struct Run {
     pub was_supplied: bool,
     /// How often it has needed more than it had, other than by reading on.
     pub strays: u8,
+    /// Its session has ended since it was last handed objects, which may then never have been durable.
+    pub has_lost_session: bool,
     /// It may make no further record.
     pub is_outdated: bool,
     /// It has been given writes of its own whose record has not been acknowledged.
@@ -44,6 +47,8 @@ pub(super) struct Run {
     pub regained_at: Time,
     /// Whether any objects have come since it was last handed its own.
     pub has_news: bool,
+    /// In a [standstill](super::standstill) they may turn out to be none.
+    pub look: NewsCheck,
     /// Its last step was a [`Step::Upgrade`](crate::types::client::Step::Upgrade), and it has not been resumed.
     pub is_upgrading: bool,
     /// What its last step confirms, if anything.
@@ -62,6 +67,14 @@ pub(super) struct Run {
     pub confirmations: u32,
     /// How many extensions it has asked for. `None` once it has given its turn back instead.
     pub extensions: Option<u8>,
+}
+
+/// Whether the objects that a run has last got are news.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum NewsCheck {
+    Due,
+    Asked(ScanId),
+    Over,
 }
 
 /// Why a run waits for a confirmation.
@@ -103,11 +116,13 @@ impl Run {
             has_begun: false,
             was_supplied: false,
             strays: 0,
+            has_lost_session: false,
             is_outdated: false,
             awaits_own_writes: false,
             times: Timeliness::ANY,
             regained_at: Time(0),
             has_news: false,
+            look: NewsCheck::Over,
             is_upgrading: false,
             purpose: Purpose::Reveal,
             is_shielded,

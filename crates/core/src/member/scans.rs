@@ -3,15 +3,17 @@
 
 use crate::context::Context;
 use crate::types::messages::{Answer, Question, Scanning};
-use crate::types::scan::{Scan, ScanFailure, ScanId, snapshot_of};
+use crate::types::scan::{Scan, ScanFailure, ScanId, Summary, snapshot_of};
 use crate::types::{Effect, NodeId, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Asker {
     begun: u64,
     /// With when each was first asked.
     open: BTreeMap<ScanId, (Time, Question)>,
+    /// Those of them that are the member's own.
+    own: BTreeSet<ScanId>,
     /// The hub that has the open questions, and the number of the member's session with it.
     session: Option<(NodeId, u32)>,
 }
@@ -29,6 +31,13 @@ impl Asker {
         let question = Question { id, scan, max_objects, charge: Default::default(), user: None };
         self.send(cx, Scanning::Ask(question.clone()));
         self.open.insert(id, (cx.now, question));
+        id
+    }
+
+    /// [`Asker::receive`] returns the answer. It is never given up.
+    pub fn ask_for_summary(&mut self, cx: &mut Context) -> ScanId {
+        let id = self.ask(cx, Scan::Count, 1);
+        self.own.insert(id);
         id
     }
 
@@ -56,19 +65,27 @@ impl Asker {
         self.session == session
     }
 
-    pub fn receive(&mut self, cx: &mut Context, Answer { id, snapshot_id, page }: Answer) {
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        Answer { id, snapshot_id, page }: Answer,
+    ) -> Option<(ScanId, Option<Summary>)> {
         if self.open.remove(&id).is_some() {
+            if self.own.remove(&id) {
+                return Some((id, page.map(|page| page.summary)));
+            }
             cx.effects.push(Effect::Page(id, page.ok_or(ScanFailure::SnapshotLost)));
         } else if let Some(snapshot_id) = snapshot_id.filter(|_| page.is_some()) {
             // The question was given up, or was sent twice and began two snapshots.
             self.send(cx, Scanning::Release(snapshot_id));
         }
+        None
     }
 
     /// Fails the questions that have waited the whole time.
     pub fn give_up(&mut self, cx: &mut Context) {
         let (now, limit) = (cx.now, cx.settings.timing.give_up_after);
-        let old = self.open.extract_if(.., |_, (asked, _)| now - *asked >= limit);
+        let old = self.open.extract_if(.., |id, (asked, _)| now - *asked >= limit && !self.own.contains(id));
         cx.effects.extend(old.map(|(id, _)| Effect::Page(id, Err(ScanFailure::Unavailable))));
     }
 

@@ -3,7 +3,7 @@
 //!
 //! A snapshot locks nothing, and may be out of date by then. So a body that writes or confirms gives it up, and takes
 //! a turn. One that needs another object takes a new snapshot, in which it can [read on](super::reading_on). Either way
-//! its run stands if what it has read is the same there. So does one that has told a time to live from an old snapshot.
+//! its run stands if what it has read is the same there. One that has told a time to live stands if that key is the same in another.
 
 use super::LocalMember;
 use super::hold::Hold;
@@ -11,7 +11,7 @@ use super::txn::Txn;
 use crate::context::Context;
 use crate::types::client::TxnId;
 use crate::types::messages::{Ask, ToHub};
-use crate::types::{Epoch, Rare, Time, Value};
+use crate::types::{Epoch, Rare, Value};
 
 impl LocalMember {
     pub(super) fn take_snapshot(
@@ -48,9 +48,12 @@ impl LocalMember {
             "a body that has written commits on a snapshot"
         );
         let txn = &mut self.txns[id];
-        let current_at = txn.run.as_mut().map(|run| std::mem::replace(&mut run.times.current_at, Time(0)));
-        if current_at > Some(txn.snapshot_asked_at + cx.settings.timing.snapshot_freshness()) {
-            // Snapshots that are all slow, of a key that keeps changing, would never do.
+        let run = txn.run.as_mut().expect("it has finished");
+        if !run.times.timed.is_empty() {
+            // The rest is explained by the snapshot, as for any reader.
+            let timed = std::mem::take(&mut run.times.timed);
+            run.read.retain(|object| timed.binary_search(object).is_ok());
+            // Snapshots of a key that keeps changing would never do.
             if txn.trace.retries == 0 {
                 self.let_go(cx, id)
             } else {

@@ -9,6 +9,7 @@
 use super::LocalMember;
 use super::hold::Hold;
 use super::run::{Run, RunState};
+use super::session::SessionStage;
 use super::txn::Txn;
 use crate::context::Context;
 use crate::types::Rare;
@@ -116,9 +117,28 @@ impl LocalMember {
         }
     }
 
+    /// What it has read may be why it took so long, so this is a [refusal](super::refusals).
     #[cold]
     fn stop(&mut self, cx: &mut Context, id: TxnId) {
-        self.fail(cx, id, Failure::TimeLimit);
+        let txn = &self.txns[id];
+        let run = txn.run.as_ref().expect("it has run for too long");
+        let is_blind = run.given(txn.hold()).is_empty();
+        match txn.hold() {
+            _ if is_blind => self.fail(cx, id, Failure::TimeLimit),
+            Hold::Nothing if run.has_lost_session && txn.trace.retries < MAX_RETRIES => {
+                self.txns[id].lose_run(cx);
+                self.proceed(cx, id);
+            }
+            Hold::Nothing | Hold::Turn(_) | Hold::Cached(_)
+                if self.session.stage() == SessionStage::Serving =>
+            {
+                if txn.objects().is_none() {
+                    self.let_go(cx, id);
+                }
+                self.refuse(cx, id, Failure::TimeLimit)
+            }
+            _ => self.fail(cx, id, Failure::TimeLimit),
+        }
     }
 
     /// Every thread is taken, perhaps for ever. It asks again when one has come to it.

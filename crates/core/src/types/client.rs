@@ -45,10 +45,13 @@ pub const MAX_PARTS: usize = 40_000;
 pub(crate) const MAX_WANTS: usize = MAX_KEYS + MAX_PARTS;
 /// The most that one transaction's objects may hold together, as it finds them.
 pub const MAX_READ_BYTES: usize = 64 << 20;
+/// With a list of receipts and a result that it has spilled, which may be another token's. The protocol cannot tell them from keys.
+pub(crate) const MAX_HELD_BYTES: usize = MAX_READ_BYTES + RECEIPT_BYTES;
+const RECEIPT_BYTES: usize = 2 * MAX_OBJECT_BYTES;
 /// The most that one transaction may write.
 pub const MAX_WRITE_BYTES: usize = 16 << 20;
-/// With the parts of large collections, which hold their items' framing too. The library counts the rest.
-pub(crate) const MAX_RECORD_BYTES: usize = MAX_WRITE_BYTES + (4 << 20);
+/// With the parts of large collections, which hold their items' framing too, and with receipts. The library counts the rest.
+pub(crate) const MAX_RECORD_BYTES: usize = MAX_WRITE_BYTES + (4 << 20) + RECEIPT_BYTES;
 /// A call of a procedure moves only if its arguments and its result each fit in this.
 pub const MAX_MOVED_BYTES: usize = 1024;
 
@@ -136,6 +139,17 @@ pub enum Reads {
     Sweeping,
 }
 
+/// What a [hush](crate::Client::hush) holds up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hushing {
+    /// No turn begins.
+    Turns,
+    /// None begins for a body whose like have been slow.
+    SlowBodies,
+    /// No turn begins, and nothing is written but by the priority token's holder.
+    Writes,
+}
+
 pub type Wants = SmallVec<[Want; 8]>;
 
 /// Objects and their values, sorted by id.
@@ -167,7 +181,7 @@ pub enum Call {
 pub enum Handing {
     /// All that it has, from a turn or a plain snapshot.
     Plain,
-    /// All that it had. It has held them since it was last handed them, so no other transaction has written any.
+    /// All that it has. No other transaction has written any since it was last handed objects.
     Held,
     /// All that it has, from a snapshot that has just been taken, and in which it may read on for long.
     KeptSnapshot,
@@ -181,16 +195,16 @@ pub enum Handing {
 }
 
 /// The times on which a run's answers rest, by its node's clock.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Timeliness {
     /// It must come after no write that is later than this.
     pub stands_until: Time,
-    /// It has told how long a key had left at this time, so its values must still have been current then.
-    pub current_at: Time,
+    /// It has told how long these objects had left, so they must still have been current then. Sorted.
+    pub timed: Vec<ObjectId>,
 }
 
 impl Timeliness {
-    pub const ANY: Timeliness = Timeliness { stands_until: Time::NEVER, current_at: Time(0) };
+    pub const ANY: Timeliness = Timeliness { stands_until: Time::NEVER, timed: Vec::new() };
 }
 
 /// A run stays on the thread that began it, where a long body can hold it up until it has to start over.

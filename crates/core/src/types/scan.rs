@@ -42,12 +42,21 @@ pub struct Summary {
     /// The last epoch in which any other write was made, but to a list of garbage.
     pub(crate) written: Epoch,
     pub(crate) as_of: Epoch,
+    /// How many writes of any kind the homes have seen.
+    pub(crate) writes: u64,
 }
 
 impl Summary {
     /// Whether the two states differ only by objects that were swept, and the garbage that those left.
     pub fn is_only_swept_since(&self, earlier: &Summary) -> bool {
         self.written <= earlier.as_of
+    }
+
+    /// Whether nothing was written since an earlier state of the same view, but for so many writes that are known.
+    pub(crate) fn has_only(&self, writes: u64, earlier: &Summary) -> bool {
+        self.last_swept == earlier.last_swept
+            && (self.is_only_swept_since(earlier)
+                || writes > 0 && self.writes == earlier.writes.wrapping_add(writes))
     }
 
     /// With that of another shard.
@@ -58,6 +67,7 @@ impl Summary {
             last_swept: self.last_swept.max(other.last_swept),
             written: self.written.max(other.written),
             as_of: self.as_of.max(other.as_of),
+            writes: self.writes.wrapping_add(other.writes),
         }
     }
 }

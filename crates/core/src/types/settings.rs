@@ -185,11 +185,6 @@ impl Timing {
         self.body_limit * 2 + self.turn_deadline * 10
     }
 
-    /// For so long after a snapshot was asked for, a time to live may be told from it unchecked.
-    pub(crate) fn snapshot_freshness(&self) -> Duration {
-        Duration::from_millis(50) + self.widest_rtt * 3
-    }
-
     /// For how long a guest may keep from others a turn, a recalled object or the priority token, whatever its excuse.
     pub(crate) fn longest_hold(&self) -> Duration {
         self.longest_turn() * 2

@@ -1,7 +1,6 @@
 //! Starting a node, using it, and stopping it.
 
 use super::local_node::LocalNode;
-use super::stops;
 use super::transaction::Transaction;
 use crate::body::{Tx, nesting};
 use crate::config::Config;
@@ -44,10 +43,6 @@ impl Harbor {
                 result => {
                     // Done now, so that the restore's marker does not count among the first transaction's objects.
                     _ = result.as_ref().map(|()| harbor.check_for_restore(Duration::MAX));
-                    // The last process may have ended with no note.
-                    if let (Ok(()), Some(directory)) = (&result, harbor.runtime().directory.upgrade()) {
-                        stops::note(&directory, harbor.runtime(), harbor.node().stamper);
-                    }
                     return result.map(|()| harbor);
                 }
             }
@@ -250,20 +245,11 @@ impl Owner {
             // Dropping it would close the parent's line.
             return std::mem::forget(self.node.clone());
         }
-        let await_holders = |most| {
-            while self.node.runtime.directory.strong_count() > most {
-                std::thread::sleep(Duration::from_millis(1));
-            }
-        };
-        let is_first = !self.node.is_halted.swap(true, Relaxed);
-        let directory = is_first.then(|| self.node.runtime.directory.upgrade()).flatten();
+        self.node.is_halted.store(true, Relaxed);
         self.node.runtime.driver.lock().stop(Ok(()));
-        if let Some(directory) = directory {
-            // A write that is still under way may be a commit.
-            await_holders(1);
-            stops::note(&directory, &self.node.runtime, self.node.stamper);
+        while self.node.runtime.directory.strong_count() > 0 {
+            std::thread::sleep(Duration::from_millis(1));
         }
-        await_holders(0);
     }
 }
 

@@ -1,13 +1,14 @@
 //! What a [listing](super::survey) does about writers that keep it from catching up with expiry.
 //!
 //! Quick ones are *hushed*: members begin no turn until the listing is done. A slow body that holds an expired key is
-//! waited for with no hush, and only its like are lined up behind it. If ever new keys are held so, the hush is kept up
-//! until those bodies have ended.
+//! waited for with no hush, and only its like are lined up behind it. If it meets such bodies again, no body begins
+//! whose like have been slow. Only if that fails too is the hush of all kept up until they have ended.
 //!
-//! Invariant: a listing hushes for `longest_hush` at most, and then not for twice as long.
+//! Invariant: a listing hushes quick writers for `longest_hush` at most, and then not for twice as long.
 
 use super::handle::Harbor;
 use crate::config::random_bytes;
+use harbor_core::client::Hushing;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,10 @@ use std::time::{Duration, Instant};
 const FIRST_HUSH: Duration = Duration::from_millis(100);
 /// Lining slow bodies up is tried so often, at most, before all writers are hushed for them.
 const LINE_UPS: usize = 5;
+/// With more sweeps that are slow, it is not just those bodies that were under way. The machine may be to blame.
+const SLOW_SWEEPS: usize = 3;
+/// A hush of slow bodies is renewed so often, and each time is for as long as may be.
+const RENEWAL: Duration = Duration::from_millis(200);
 
 /// Holds writers up until it is dropped, or runs out.
 pub(super) struct Hush<'a> {
@@ -28,6 +33,8 @@ pub(super) struct Hush<'a> {
     /// The expired keys that slow bodies have held, and how many were new each time.
     slow_keys: BTreeSet<Vec<u8>>,
     newly_slow: Vec<usize>,
+    /// When it first asked for a hush of slow bodies, and when last.
+    of_slow: Option<(Instant, Instant)>,
 }
 
 impl Hush<'_> {
@@ -42,10 +49,12 @@ impl Hush<'_> {
             rests_until,
             slow_keys,
             newly_slow,
+            of_slow: None,
         }
     }
 
     pub fn keep_up(&mut self) {
+        self.keep_slow_bodies_waiting();
         let span = match self.asked {
             _ if self.rests_until.is_some_and(|until| Instant::now() < until) => return,
             Some((since, span)) if since.elapsed() < span / 2 => return,
@@ -57,7 +66,7 @@ impl Hush<'_> {
         let span = span.min(longest.saturating_sub(self.spent));
         if span.as_millis() > 0 {
             self.asked = Some((Instant::now(), span));
-            self.ask(span);
+            self.ask(Hushing::Turns, span);
         } else {
             // The members ration those of a guest that may only read.
             let rests = self.harbor.node().may_write();
@@ -67,6 +76,7 @@ impl Hush<'_> {
 
     /// Keeps it up, if it has begun or is due to.
     pub fn renew(&mut self) {
+        self.keep_slow_bodies_waiting();
         if self.asked.is_some() || self.outwaits_slow_bodies() {
             self.keep_up();
         }
@@ -77,14 +87,29 @@ impl Hush<'_> {
         let known = self.slow_keys.len();
         self.slow_keys.extend(keys);
         self.newly_slow.push(self.slow_keys.len() - known);
+        self.keep_slow_bodies_waiting();
         if !self.outwaits_slow_bodies() {
             self.end();
         }
         self.slow_keys.iter().cloned().collect()
     }
 
-    /// Whether lining them up has not helped.
+    /// A guest that may only read is granted no such hush.
+    fn keep_slow_bodies_waiting(&mut self) {
+        let (now, is_due) = (Instant::now(), self.of_slow.is_none_or(|(_, last)| last.elapsed() > RENEWAL));
+        if is_due && self.newly_slow.len() > 1 && self.harbor.node().may_write() {
+            self.of_slow = Some((self.of_slow.map_or(now, |(first, _)| first), now));
+            self.ask(Hushing::SlowBodies, self.harbor.runtime().timing.longest_hush());
+        }
+    }
+
+    /// Whether nothing less has helped.
     pub fn outwaits_slow_bodies(&self) -> bool {
+        let body_limit = self.harbor.runtime().timing.body_limit;
+        let is_young = self.of_slow.is_some_and(|(first, _)| first.elapsed() < body_limit + RENEWAL);
+        if is_young && self.newly_slow.len() <= SLOW_SWEEPS {
+            return false;
+        }
         let Some((first, later)) = self.newly_slow.split_first() else { return false };
         later.len() >= LINE_UPS || later.iter().any(|new| new * 2 > *first)
     }
@@ -96,17 +121,18 @@ impl Hush<'_> {
     fn end(&mut self) {
         if self.asked.is_some() {
             self.book();
-            self.ask(Duration::ZERO);
+            self.ask(Hushing::Turns, Duration::ZERO);
         }
     }
 
-    fn ask(&self, span: Duration) {
-        self.harbor.runtime().with_driver(|driver, now| driver.client_mut().hush(now, self.walk, span));
+    fn ask(&self, what: Hushing, span: Duration) {
+        self.harbor.runtime().with_driver(|driver, now| driver.client_mut().hush(now, what, self.walk, span));
     }
 }
 
 impl Drop for Hush<'_> {
     fn drop(&mut self) {
         self.end();
+        self.of_slow.inspect(|_| self.ask(Hushing::SlowBodies, Duration::ZERO));
     }
 }

@@ -1,5 +1,6 @@
 //! What all handles to one node share.
 
+use super::ageing::with_slack;
 use super::restore_check::RestoreCheck;
 use super::stamp::Stamper;
 use crate::body::Tx;
@@ -35,8 +36,8 @@ pub(crate) struct GuestTerms {
 impl LocalNode {
     pub fn new(runtime: Arc<Runtime>, begin_in_lull: BeginInLull) -> LocalNode {
         let restore_check = Arc::new(RestoreCheck::new(runtime.driver.lock().restore_alerts.clone()));
-        let (capacity, mut stamper) = (Arc::default(), Stamper::new(runtime.id));
-        stamper.horizon = super::stops::horizon(&runtime, stamper);
+        let retention = with_slack(runtime.config.settings.token_retention());
+        let (capacity, stamper) = (Arc::default(), Stamper::new(runtime.id).forgetting_after(retention));
         LocalNode {
             runtime,
             capacity,

@@ -1,7 +1,7 @@
 //! Receipts: the stored results of transactions that had an idempotency token.
 //!
-//! The library's lie in a fixed number of hidden objects. Each is a list, which the stamps of its receipts follow. One of
-//! Redis's is a key of its own, whose value ends with its stamp.
+//! The library's lie in a fixed number of hidden objects. Each is a list, which the stamps of its receipts follow, and then any
+//! [sightings](super::sighting). One of Redis's is a key of its own, whose value ends with its stamp.
 //! Either kind counts for as long as it is stored, which the rule of [ageing](super::ageing) decides.
 //!
 //! A list that overflows *spills* its largest results. Each goes to a hidden object that is named by its token's digest,
@@ -12,7 +12,7 @@ mod restoring;
 pub use restoring::WITHHELD;
 pub(crate) use restoring::{Restoring, withhold};
 
-use super::stamp::{Stamp, Stamper};
+use super::stamp::{BothClocks, Stamp, Stamper};
 use crate::body::Tx;
 use crate::encoding::age::Age;
 use crate::encoding::envelope::{Envelope, Kind};
@@ -24,8 +24,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 const LISTS: u32 = 1 << 22;
-/// A receipt has no second term. So that flag says that its stamp may be of another cluster's node, on the same machine.
-const RESTORED: Age = Age { is_ending: true, since: None };
 
 #[derive(Serialize, Deserialize)]
 struct Receipt {
@@ -36,11 +34,13 @@ struct Receipt {
     /// [`Kind::Placeholder`] if the result is spilled.
     kind: Kind,
     result: Vec<u8>,
+    #[serde(skip)]
+    sighting: Option<BothClocks>,
 }
 
 impl Receipt {
-    fn is_restored(&self) -> bool {
-        Age::decode(self.expires).is_some_and(|age| age.is_ending)
+    fn new(digest: [u8; 32], kind: Kind, result: Vec<u8>) -> Receipt {
+        Receipt { digest, expires: Age::NEW, kind, result, sighting: None }
     }
 
     /// No other hidden key has this length.
@@ -97,9 +97,8 @@ impl ReceiptList {
         body: impl FnOnce(&mut Tx) -> Result<(Kind, Vec<u8>)>,
     ) -> Result<(Kind, Vec<u8>)> {
         let mut receipts = self.read(tx)?;
-        if let Some((receipt, stamp)) =
-            receipts.extract_if(.., |(receipt, _)| receipt.digest == digest).next()
-            && (receipt.is_restored() || !stamper.has_outlived(stamp))
+        if let Some((receipt, _)) = receipts.extract_if(.., |(receipt, _)| receipt.digest == digest).next()
+            && !receipt.sighting.is_some_and(|sighting| stamper.has_outlived(sighting))
             && let Some(result) = receipt.result(tx)?
         {
             return match result {
@@ -108,14 +107,29 @@ impl ReceiptList {
             };
         }
         let (kind, result) = body(tx)?;
-        receipts
-            .push((Receipt { digest, expires: Age::NEW, kind, result: result.clone() }, stamper.stamp(tx)));
+        receipts.push((Receipt::new(digest, kind, result.clone()), stamper.stamp(tx)));
         self.write_or_spill(tx, &mut receipts).map(|()| (kind, result))
     }
 
     /// Whether the token has been used.
     pub fn has(self, tx: &mut Tx, digest: [u8; 32]) -> Result<bool> {
         Ok(self.read(tx)?.iter().any(|(receipt, _)| receipt.digest == digest))
+    }
+
+    /// The stamp of the token's receipt, unless that has a sighting by this clock.
+    pub fn unsighted(self, tx: &mut Tx, digest: [u8; 32], stamper: Stamper) -> Result<Option<Stamp>> {
+        let found = self.read(tx)?.into_iter().find(|(receipt, _)| receipt.digest == digest);
+        let is_sighted = |receipt: &Receipt| receipt.sighting.is_some_and(|(at, _)| stamper.has_taken(at));
+        Ok(found.filter(|(receipt, _)| !is_sighted(receipt)).map(|(_, stamp)| stamp))
+    }
+
+    /// For that use of the token, if it is still stored.
+    pub fn sight(self, tx: &mut Tx, digest: [u8; 32], stamp: Stamp, sighting: BothClocks) -> Result<()> {
+        let mut receipts = self.read(tx)?;
+        let found = receipts.iter_mut().find(|it| (it.0.digest, it.1) == (digest, stamp));
+        let Some((receipt, _)) = found else { return Ok(()) };
+        receipt.sighting = Some(sighting);
+        self.write_or_spill(tx, &mut receipts)
     }
 
     fn read(self, tx: &mut Tx) -> Result<Vec<(Receipt, Stamp)>> {
@@ -139,7 +153,14 @@ impl ReceiptList {
 
     /// `None` if it has no date anyway.
     pub fn undated(self, stored: &[u8]) -> Option<Vec<u8>> {
-        self.aged(stored, stored, |_| Some(Age::default()))
+        let (mut receipts, mut has_changed) = (self.decode(stored).ok()?, false);
+        for (receipt, _) in &mut receipts {
+            has_changed |= receipt.sighting.take().is_some();
+            if Age::decode(receipt.expires).is_some() {
+                has_changed |= std::mem::replace(&mut receipt.expires, Age::NEW) != Age::NEW;
+            }
+        }
+        has_changed.then(|| encode(&receipts))
     }
 
     fn write_or_spill(self, tx: &mut Tx, receipts: &mut [(Receipt, Stamp)]) -> Result<()> {
@@ -156,10 +177,13 @@ impl ReceiptList {
     }
 
     fn decode(self, bytes: &[u8]) -> Result<Vec<(Receipt, Stamp)>> {
-        let (receipts, stamps): (Vec<Receipt>, _) =
+        let (receipts, stamps): (Vec<Receipt>, &[u8]) =
             postcard::take_from_bytes(bytes).map_err(|error| self.key().encoding_error(error))?;
+        let sightings = stamps.get(receipts.len() * Stamp::BYTES..).unwrap_or_default();
+        let mut sightings = postcard::from_bytes::<Vec<_>>(sightings).unwrap_or_default().into_iter();
         let mut stamps = stamps.as_chunks().0.iter().copied().map(Stamp::from_bytes);
-        let stamped = |receipt: Receipt| {
+        let stamped = |mut receipt: Receipt| {
+            receipt.sighting = sightings.next().flatten();
             let stamp = stamps.next().unwrap_or(Stamp::unstamped(receipt.expires));
             (receipt, stamp)
         };
@@ -180,6 +204,10 @@ fn encode(stamped: &[(Receipt, Stamp)]) -> Vec<u8> {
     let receipts = Vec::from_iter(stamped.iter().map(|(receipt, _)| receipt));
     let mut bytes = postcard::to_stdvec(&receipts).expect("any receipt can be serialized");
     bytes.extend(stamped.iter().flat_map(|(_, stamp)| stamp.to_bytes()));
+    if receipts.iter().any(|receipt| receipt.sighting.is_some()) {
+        let sightings = Vec::from_iter(receipts.iter().map(|receipt| receipt.sighting));
+        bytes.extend(postcard::to_stdvec(&sightings).expect("numbers can be serialized"));
+    }
     bytes
 }
 
@@ -225,10 +253,28 @@ pub(super) mod tests {
 
     pub fn with(list: Option<Vec<u8>>, token: u8, stamp: Stamp) -> Vec<u8> {
         let mut receipts = list.map_or(Vec::new(), |list| ReceiptList([0; 4]).decode(&list).unwrap());
-        let receipt =
-            Receipt { digest: [token; 32], expires: Age::NEW, kind: Kind::String, result: Vec::new() };
-        receipts.push((receipt, stamp));
+        receipts.push((Receipt::new([token; 32], Kind::String, Vec::new()), stamp));
         encode(&receipts)
+    }
+
+    #[test]
+    fn a_token_of_an_earlier_boot_is_forgotten_a_term_after_its_first_repeat() {
+        let dir = tempfile::tempdir().unwrap();
+        let (harbor, term) = (Harbor::open(dir.path()).unwrap(), std::time::Duration::from_millis(1));
+        let digest = ring::digest::digest(&ring::digest::SHA256, b"nightly").as_ref().try_into().unwrap();
+        let (list, earlier) = (ReceiptList::of(&digest), Stamp { clock: 7, millis: 0 });
+        let (kind, result) = typed::encode(&1).unwrap();
+        let receipt =
+            move || Receipt { sighting: Some((earlier, 0)), ..Receipt::new(digest, kind, result.clone()) };
+        harbor.atomically(move |tx| list.write(tx, &[(receipt(), earlier)])).unwrap();
+        let runs_after_a_start = || {
+            std::thread::sleep(term * 5);
+            let stamper = harbor.node().stamper.forgetting_after(term);
+            harbor.atomically(move |tx| list.once(tx, digest, stamper, |_| Err(Error::abort("ran")))).is_err()
+        };
+        assert!(!runs_after_a_start());
+        assert_eq!(harbor.transaction().token("nightly").run(|_| Ok(2)).unwrap(), 1);
+        assert!(runs_after_a_start());
     }
 
     #[test]
@@ -296,7 +342,7 @@ pub(super) mod tests {
             let list = ReceiptList([0; 4]);
             let store = |stamp: Stamp, result: u8| {
                 let receipt = move |token, result| {
-                    (Receipt { digest: [token; 32], expires: 0, kind: Kind::String, result }, stamp)
+                    (Receipt { expires: 0, ..Receipt::new([token; 32], Kind::String, result) }, stamp)
                 };
                 let both = move || [receipt(1, vec![result; size + 1]), receipt(2, vec![0; size])];
                 harbor.atomically(move |tx| list.write_or_spill(tx, &mut both())).unwrap()

@@ -2,11 +2,13 @@
 
 use crate::body::Tx;
 use crate::config::random_bytes;
+use crate::encoding::envelope::unix_millis;
 use crate::os::{boot_name, millis_since_boot};
 use harbor_core::NodeId;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 /// Stands for the wall clock, by which releases before format 28 gave a receipt its end.
 const WALL_CLOCK: u64 = 0;
@@ -15,9 +17,12 @@ const WALL_CLOCK: u64 = 0;
 #[derive(Clone, Copy, Debug)]
 pub struct Stamper {
     clock: u64,
-    /// See [`horizon`](super::stops::horizon).
-    pub(super) horizon: Option<Stamp>,
+    /// A term before its node started.
+    horizon: Option<BothClocks>,
 }
+
+/// The monotonic one, and the Unix time.
+pub(super) type BothClocks = (Stamp, i64);
 
 /// A reading of such a clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,9 +40,24 @@ impl Stamper {
         Stamper { clock, horizon: None }
     }
 
-    /// Whether a receipt had had its time when this node started.
-    pub(super) fn has_outlived(self, stamp: Stamp) -> bool {
-        self.horizon.is_some_and(|horizon| horizon.is_before(stamp) == Some(false))
+    /// For a node that is starting.
+    pub(super) fn forgetting_after(self, term: Duration) -> Stamper {
+        let ((now, unix), term) = (self.both_clocks(), term.as_millis().try_into().unwrap_or(i64::MAX));
+        let horizon = (Stamp { millis: now.millis.saturating_sub(term), ..now }, unix.saturating_sub(term));
+        Stamper { horizon: Some(horizon), ..self }
+    }
+
+    /// Whether a receipt with this [sighting](super::sighting) had had its time when this node started.
+    pub(super) fn has_outlived(self, (stamp, unix): BothClocks) -> bool {
+        self.horizon.is_some_and(|horizon| stamp.is_before(horizon.0) == Some(true) && unix < horizon.1)
+    }
+
+    pub(super) fn has_taken(self, reading: Stamp) -> bool {
+        reading.clock == self.clock
+    }
+
+    pub(super) fn both_clocks(self) -> BothClocks {
+        (self.now(), unix_millis())
     }
 
     /// For a receipt that this run writes.
@@ -75,5 +95,20 @@ impl Stamp {
     /// `None` if they are of two clocks.
     pub(super) fn is_before(self, other: Stamp) -> Option<bool> {
         (self.clock == other.clock).then_some(self.millis < other.millis)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sighting_is_a_term_old_only_by_both_clocks_of_one_boot() {
+        let stamper = Stamper { clock: 1, horizon: Some((Stamp { clock: 1, millis: 500 }, 500)) };
+        let is_old = |(clock, millis, unix)| stamper.has_outlived((Stamp { clock, millis }, unix));
+        assert_eq!(
+            [(1, 499, 499), (1, 500, 0), (1, 0, 500), (2, 0, 0)].map(is_old),
+            [true, false, false, false]
+        );
     }
 }

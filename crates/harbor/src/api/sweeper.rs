@@ -11,7 +11,7 @@ use super::own_keys::TALLY;
 use super::receipts;
 use super::restore_check::{MARKER, read_marker};
 use super::scan::{Entry, Listing, Page};
-use super::tally::Tally;
+use super::tally::Meter;
 use crate::body::Tx;
 use crate::config::random_bytes;
 use crate::encoding::envelope::unix_millis;
@@ -47,8 +47,10 @@ struct Sweeper {
     has_met_work: bool,
     /// Whether the last pass, and this one, have met anything that ages. If so, each page advances the tally.
     has_met_ageing: [bool; 2],
-    /// See [`Tally::advanced`].
+    /// See [`Tally::advanced`](super::tally::Tally::advanced).
     was_down: bool,
+    /// Only while anything ages, since it keeps the node from sleeping.
+    meter: Option<Arc<Meter>>,
 }
 
 impl Harbor {
@@ -99,6 +101,7 @@ impl Sweeper {
             has_met_work: false,
             has_met_ageing: [false; 2],
             was_down,
+            meter: None,
         }
     }
 
@@ -188,31 +191,37 @@ impl Sweeper {
             (self.has_met_work, self.has_met_ageing[1]) = (true, true);
         }
         if self.has_met_ageing == [false; 2] {
+            self.meter = None;
             return Ok(0);
         }
-        let ageing = self.age_batch(Vec::new())?;
+        let (runtime, stamper) = (self.harbor.runtime(), self.harbor.node().stamper);
+        let new = || Arc::new(Meter::new(runtime.driver.lock().share_pulse(), stamper));
+        let meter = self.meter.get_or_insert_with(new).clone();
+        let ageing = self.age_batch(&meter, Vec::new())?;
         self.was_down = false;
         let is_due = |entry: &&Entry| {
             let seen = (entry.envelope, &entry.value[..]);
             ageing.change(entry.as_key(), seen, seen).is_some()
         };
         let due = Vec::from_iter(page.iter().filter(is_due));
-        in_batches(&due, |batch| self.age_batch(batch.iter().copied().cloned().collect()).map(|_| batch))?;
+        in_batches(&due, |batch| {
+            self.age_batch(&meter, batch.iter().copied().cloned().collect()).map(|_| batch)
+        })?;
         Ok(due.len())
     }
 
     /// It also advances the tally. Both even in a full cluster, for which receipts may be to blame.
-    fn age_batch(&self, seen: Vec<Entry>) -> Result<Ageing> {
+    fn age_batch(&self, meter: &Arc<Meter>, seen: Vec<Entry>) -> Result<Ageing> {
         let mut transaction = self.harbor.transaction().exempt();
         transaction.declare(MARKER, Mode::Read);
         seen.iter().map(Entry::as_key).chain([TALLY]).for_each(|key| transaction.declare(key, Mode::Write));
-        let (stamper, was_down) = (self.harbor.node().stamper, self.was_down);
+        let (meter, was_down) = (meter.clone(), self.was_down);
         let retention = self.harbor.config().settings.token_retention();
         transaction.run(move |tx| {
             if read_marker(tx)?.is_some() {
                 return Err(Error::Restoring);
             }
-            let ageing = Ageing { tally: Tally::advance(tx, stamper, was_down)?, retention };
+            let ageing = Ageing { tally: meter.advance(tx, was_down)?, retention };
             seen.iter().try_for_each(|seen| age_key(tx, ageing, seen)).map(|()| ageing)
         })
     }

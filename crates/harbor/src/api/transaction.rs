@@ -4,6 +4,7 @@ use super::local_node::LocalNode;
 use super::pending::Pending;
 use super::receipts::ReceiptList;
 use super::restore_check::{MARKER, read_marker};
+use super::sighting::with_sighting;
 use crate::body::Losses;
 use crate::body::alert::Alert;
 use crate::body::{Tx, nesting};
@@ -298,6 +299,7 @@ impl<'a> Transaction<'a> {
             ignores_memory_limit: self.is_exempt,
             is_rationed: self.is_rationed,
             shares_thread: self.shares_thread,
+            body_type: std::any::Any::type_id(&body),
             body: Arc::new(move |tx| {
                 tx.only_reads = may_write.as_ref().is_some_and(|may_write| !may_write.load(Relaxed));
                 if losses.call_for_lull(tx)
@@ -344,7 +346,7 @@ impl<'a> Transaction<'a> {
             }),
         };
         self.node.runtime.inbox.submit(match self.token {
-            Some(digest) => or_first_result(self.node, submission, digest),
+            Some(digest) => or_first_result(self.node, with_sighting(self.node, submission, digest), digest),
             None => submission,
         });
     }
@@ -357,7 +359,7 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
     let receipt = Want { object: node.runtime.hasher.id(list.key()), mode: Mode::Write };
     let (body, done, deadline, cancels) =
         (first.body.clone(), first.done, first.deadline, first.cancels.clone());
-    let (shares_thread, since) = (first.shares_thread, first.since);
+    let (shares_thread, since, body_type) = (first.shares_thread, first.since, first.body_type);
     let look_again = move |outcome: Outcome, trace| {
         if !matches!(outcome, Err(Error::Failed(Failure::TooLarge))) {
             return done(outcome, trace);
@@ -377,6 +379,7 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
             ignores_memory_limit: false,
             is_rationed: false,
             shares_thread,
+            body_type,
             body: Arc::new(move |tx| {
                 if list.has(tx, digest)? {
                     return body(tx);

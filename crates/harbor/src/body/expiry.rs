@@ -10,7 +10,8 @@
 //!
 //! Invariant: no key is verified or deleted here before the clock has passed its expiry, whatever moment a body brings.
 //!
-//! Under the priority token a body must not go on starting over. So it then waits for the keys that are about to expire.
+//! Under the priority token a body must not go on starting over. So it then waits for the keys that are about to expire. If it
+//! still loses, its node stops all other writers for its next run, to which no object is news.
 
 use super::appraisal::without_expired;
 use super::moment::Moment;
@@ -240,7 +241,8 @@ impl Tx {
         self.expiry.has_suspected |= has_expired;
         if !has_expired {
             // A key's expiry is a change that nobody need write.
-            self.wake_after(Duration::from_millis(expires.abs_diff(self.time()).saturating_add(1)));
+            let left = expires.saturating_sub(self.unix_millis()).max(0);
+            self.wake_after(Duration::from_millis(left.unsigned_abs() + 1));
         }
         Ok(has_expired)
     }

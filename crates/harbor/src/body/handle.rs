@@ -2,9 +2,10 @@
 
 use super::stopwatch::Stopwatch;
 use crate::encoding::keys::Names;
-use harbor_core::Time;
+use crate::os::Mutex;
 use harbor_core::client::{Handing, Objects, Step, Timeliness};
 use harbor_core::memory::Excuse;
+use harbor_core::{ObjectId, Time};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicIsize, AtomicU8, Ordering};
 use std::time::Duration;
@@ -26,7 +27,7 @@ pub struct RunHandle<F: ?Sized = dyn Fn() + Send + Sync> {
     bookkeeping: AtomicIsize,
     removes: AtomicBool,
     stands_until: AtomicI64,
-    current_at: AtomicI64,
+    timed: Mutex<Vec<ObjectId>>,
     /// Like `stands_until`, but only for its latest need. A Redis job may yet repeat that work, at a later time.
     pub(super) needs_until: AtomicI64,
     expired_before: AtomicI64,
@@ -47,7 +48,7 @@ impl RunHandle {
             removes: AtomicBool::new(false),
             stands_until: AtomicI64::new(i64::MAX),
             needs_until: AtomicI64::new(i64::MAX),
-            current_at: AtomicI64::new(i64::MIN),
+            timed: Mutex::default(),
             expired_before: AtomicI64::new(i64::MAX),
             on_wake,
         })
@@ -119,26 +120,26 @@ impl RunHandle {
         self.stands_until.fetch_min(until, Ordering::Relaxed);
     }
 
-    /// The run has told how long a key had left at this time, in Unix milliseconds.
-    pub fn note_time_to_live(&self, at: i64) {
-        self.current_at.fetch_max(at, Ordering::Relaxed);
+    pub(super) fn note_time_to_live(&self, object: ObjectId) {
+        self.timed.lock().push(object);
     }
 
-    /// Both by the node's clock, if `step` may lead to an answer. The wall clock is read after `now` was, so a pause
+    /// By the node's clock, if `step` may lead to an answer. The wall clock is read after `now` was, so a pause
     /// between the two can only make the limit earlier.
     pub fn take_standing(&self, step: &Step, now: Time, wall_clock: impl Fn() -> i64) -> Timeliness {
-        let take = |noted: &AtomicI64, none| {
-            let unix = Some(noted.swap(none, Ordering::Relaxed)).filter(|&unix| unix != none)?;
-            Some(Time(now.0.saturating_add_signed(unix.saturating_sub(wall_clock()).saturating_mul(1000))))
-        };
-        let (until, at) = match step {
+        let (until, mut timed) = match step {
             Step::Finished { .. } | Step::Confirm { .. } => {
-                (take(&self.stands_until, i64::MAX), take(&self.current_at, i64::MIN))
+                (&self.stands_until, std::mem::take(&mut *self.timed.lock()))
             }
-            Step::Need { .. } => (take(&self.needs_until, i64::MAX), None),
-            _ => (None, None),
+            Step::Need { .. } => (&self.needs_until, Vec::new()),
+            _ => return Timeliness::ANY,
         };
-        Timeliness { stands_until: until.unwrap_or(Time::NEVER), current_at: at.unwrap_or(Time(0)) }
+        let stands_until = match until.swap(i64::MAX, Ordering::Relaxed) {
+            i64::MAX => Time::NEVER,
+            unix => Time(now.0.saturating_add_signed(unix.saturating_sub(wall_clock()).saturating_mul(1000))),
+        };
+        timed.sort_unstable();
+        Timeliness { stands_until, timed }
     }
 
     pub(super) fn waker(self: &Arc<RunHandle>) -> std::task::Waker {

@@ -55,8 +55,14 @@ impl Tx {
         // A run may read on in one snapshot for long.
         let is_its_own = self.expiry.granted.contains(&(self.given(key).0, expires));
         let now = if self.snapshot_at.is_some() && !is_its_own { self.time() } else { self.present() };
-        self.handle.note_time_to_live(now);
+        self.note_time_to_live(key.name);
         Ok(Some(Duration::from_millis(expires.saturating_sub(now).try_into().unwrap_or(0))))
+    }
+
+    /// The run tells how long this key has left. A snapshot was cut at some earlier time, so it must be checked.
+    #[doc(hidden)]
+    pub fn note_time_to_live(&self, key: &[u8]) {
+        self.handle.note_time_to_live(self.hasher.id(Key::plain(&key)));
     }
 
     /// Like [`Tx::set`], but a key that has an expiry keeps it.

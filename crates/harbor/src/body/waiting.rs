@@ -2,6 +2,7 @@
 
 use super::tx::{Patience, Tx};
 use crate::error::{Error, Result, catching};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 impl Tx {
@@ -65,10 +66,21 @@ impl Tx {
         }
     }
 
-    /// If this run [retries](Tx::retry), the body runs again after `span` though nothing has changed. That is for a
-    /// condition that depends on the time. Of several calls, the shortest counts.
+    /// If this run [retries](Tx::retry), the body runs again `span` after this call, though nothing has changed. That is for a
+    /// condition that depends on the time. Of several calls, the earliest counts.
     pub fn wake_after(&mut self, span: Duration) {
-        self.patience.at_most = Some(self.patience.at_most.map_or(span, |other| other.min(span)));
+        let until = self.steady_time().saturating_add(span);
+        self.patience.until = Some(self.patience.until.map_or(until, |other| other.min(until)));
+    }
+
+    /// By a clock that nobody sets.
+    pub(super) fn steady_time(&self) -> Duration {
+        static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+        if self.is_simulated() {
+            Duration::from_millis(self.unix_millis().unsigned_abs())
+        } else {
+            ORIGIN.elapsed()
+        }
     }
 
     /// False once the transaction's [timeout](crate::Transaction::timeout) is up. To retry then is to fail.
@@ -84,13 +96,12 @@ impl Tx {
         body: impl FnOnce(&mut Tx) -> Result<T>,
     ) -> Result<T> {
         let left = || until.map(|until| until.saturating_duration_since(Instant::now()));
-        self.patience = Patience { is_over: left() == Some(Duration::ZERO), at_most: None };
+        self.patience = Patience { is_over: left() == Some(Duration::ZERO), until: None };
         let result = catching(|| body(self));
-        // Only now, since the wait is counted from the run's end.
         left().inspect(|&left| self.wake_after(left));
         match result {
             Err(Error::Retry) if self.patience.is_over => Err(Error::TimedOut),
-            Err(Error::Retry) if self.patience.at_most.is_none() && !self.has_read_more_than(own) => {
+            Err(Error::Retry) if self.patience.until.is_none() && !self.has_read_more_than(own) => {
                 Err(Error::abort("the body retried before it had read anything, so nothing could wake it"))
             }
             result => result,

@@ -58,12 +58,17 @@ impl Inbox {
     /// Calls the submission's callback here and now if the node is stopping.
     #[inline]
     pub fn submit(&self, submission: Submission) {
-        self.submit_open(Open::new(submission));
+        self.submit_open(Open::new(submission), false);
     }
 
-    fn submit_open(&self, open: Box<Open>) {
+    /// For one that completes a transaction which was let in. A node that shuts down still takes it.
+    pub fn submit_sequel(&self, submission: Submission) {
+        self.submit_open(Open::new(submission), true);
+    }
+
+    fn submit_open(&self, open: Box<Open>, is_sequel: bool) {
         let mut state = self.state.lock();
-        if !state.draining && !state.closed {
+        if (is_sequel || !state.draining) && !state.closed {
             state.inputs.push(Input::Submit(open));
             if !state.awaits_tick {
                 self.wake(state);

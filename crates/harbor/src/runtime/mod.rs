@@ -20,6 +20,7 @@ mod procedures;
 mod pulse;
 mod runs;
 mod shared;
+mod slow_bodies;
 mod state_log;
 pub(crate) mod stats;
 mod submission;

@@ -1,7 +1,7 @@
 //! Whether the node has just been paused. Any thread may ask, even before the driver has run again.
 
 use crate::encoding::envelope::unix_millis;
-use crate::os::Clock;
+use crate::os::{Clock, Mutex};
 use harbor_core::Time;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -17,6 +17,8 @@ pub struct Pulse {
     beat_at: AtomicU64,
     steady_from: AtomicU64,
     absences: AtomicU64,
+    /// The last beat, and the [time awake](Pulse::time_awake) by then.
+    awake: Mutex<(Time, Duration)>,
     /// In Unix milliseconds: when the next beat is overdue. That is never, unless the node is alone.
     overdue_at: AtomicI64,
 }
@@ -28,6 +30,7 @@ impl Pulse {
             beat_at: clock.now().0.into(),
             steady_from: 0.into(),
             absences: 0.into(),
+            awake: Mutex::new((clock.now(), Duration::ZERO)),
             overdue_at: i64::MAX.into(),
         }
     }
@@ -40,8 +43,20 @@ impl Pulse {
         if self.absences.swap(absences, SeqCst) != absences || is_late {
             self.steady_from.store((now + PAUSE).0, SeqCst);
         }
+        let mut awake = self.awake.lock();
+        *awake = (now.max(awake.0), awake.1 + Pulse::awake_in(now.max(awake.0) - awake.0));
         self.beat_at.store(now.max(last).0, SeqCst);
         self.overdue_at.store(wall.map_or(i64::MAX, |wall| wall + PAUSE.as_millis() as i64), SeqCst);
+    }
+
+    /// The time since it was made, without any gap between beats that may have been a pause or a leap of the clock.
+    pub(crate) fn time_awake(&self) -> Duration {
+        let (last, awake) = *self.awake.lock();
+        awake + Pulse::awake_in(self.clock.now().max(last) - last)
+    }
+
+    pub(crate) fn awake_in(gap: Duration) -> Duration {
+        if gap > PAUSE { Duration::ZERO } else { gap }
     }
 
     /// The time since the node's start.

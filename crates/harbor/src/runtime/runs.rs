@@ -1,6 +1,7 @@
 //! Open transactions: their bodies and callbacks, and the runs that the node has asked for.
 
 use super::cancel::Subscription;
+use super::slow_bodies::SlowBodies;
 use super::submission::{Outcome, Submission};
 use super::workers::{Demand, WorkerId, WorkerPool};
 use crate::body::handle::RunHandle;
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub(crate) struct Runs {
     /// Boxed, or doubling the table under overload would stop the node for long enough to end a view.
     pub(super) open: FxHashMap<TxnId, Box<Open>>,
+    pub(super) slow: SlowBodies,
 }
 
 pub(crate) struct Open {

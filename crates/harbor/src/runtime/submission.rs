@@ -8,7 +8,7 @@ use crate::encoding::keys::Names;
 use crate::error::Result;
 use harbor_core::Time;
 use harbor_core::client::{ProcedureCall, Reads, Trace, TxnId, Wants};
-use std::any::Any;
+use std::any::{Any, TypeId};
 use std::sync::{Arc, OnceLock};
 
 /// What a body returned, with its type erased.
@@ -38,13 +38,15 @@ pub(crate) struct Submission {
     pub is_rationed: bool,
     /// Other jobs may use the thread of a run that is paused.
     pub shares_thread: bool,
+    /// Bodies of one type are taken to be [alike](super::slow_bodies).
+    pub body_type: TypeId,
     pub body: Body,
     pub done: Box<dyn FnOnce(Outcome, Trace) + Send>,
 }
 
 impl Submission {
-    /// Another node's call, for which nobody here waits.
-    pub(super) fn hosted(now: Time, body: Body) -> Submission {
+    /// It declares nothing, and nobody waits for it.
+    pub(crate) fn bare(now: Time, body: Body) -> Submission {
         let (declared, names, call, deadline, id, permit, cancels) = Default::default();
         Submission {
             reads: Reads::Locked,
@@ -61,6 +63,7 @@ impl Submission {
             ignores_memory_limit: false,
             is_rationed: false,
             shares_thread: false,
+            body_type: TypeId::of::<()>(),
             body,
             done: Box::new(|_, _| {}),
         }

@@ -25,8 +25,10 @@ impl Driver {
         let within = submission.deadline.map(|deadline| deadline - now);
         let is_over_limit = submission.permit.as_ref().is_some_and(|permit| permit.is_over_limit);
         let id = submission.id.take().filter(|_| is_over_limit || self.client_mut().is_full());
+        let is_slow = self.runs.slow.include(now, submission.body_type);
         let accepted = self.guarded(|driver| {
-            driver.client_mut().submit(now, declared, submission.reads, within, submission.call.clone())
+            let call = submission.call.clone();
+            driver.client_mut().submit_expecting(now, declared, submission.reads, within, call, is_slow)
         });
         match accepted.unwrap_or(Err(Failure::Unavailable)) {
             Ok(txn) => {
@@ -50,7 +52,7 @@ impl Driver {
             Call::Run(id, objects, thread, handing) => self.start_run(id, objects, thread, handing),
             Call::Host(id, call, objects) => match self.procedures.host(call) {
                 Some(body) => {
-                    self.runs.open.insert(id.txn, Open::new(Submission::hosted(now, body)));
+                    self.runs.open.insert(id.txn, Open::new(Submission::bare(now, body)));
                     self.start_run(id, objects, Thread::Shared, Handing::Plain);
                 }
                 None => self.node_mut().hosted_run_ended(now, id, HostedRun::Refused),
@@ -75,6 +77,7 @@ impl Driver {
                 let open = self.runs.open.remove(&txn).expect("a transaction ends once");
                 self.workers.drop_claim(txn);
                 let took = if open.waiter.is_some() { trace.total() } else { now - open.submission.since };
+                self.runs.slow.note(now, open.submission.body_type, trace.body);
                 self.stats.record(now, took, trace, result.err(), &open.submission.names);
                 let result = result.map_err(|failure| match (failure, &open.waiter) {
                     (Failure::DeadlineMissed, _) if open.is_cancelled() => Error::Cancelled,

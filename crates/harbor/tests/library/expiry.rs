@@ -56,20 +56,47 @@ fn a_restored_token_is_not_judged_by_the_stops_of_its_new_node() {
 }
 
 #[test]
-fn a_nightly_token_is_forgotten_though_the_machine_reboots() {
+fn a_nightly_token_is_forgotten_though_its_node_notes_nothing_as_it_stops() {
     let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.2));
     let nights = Vec::from_iter((0..10).map(|night| {
         let answer = cluster.nodes[0].transaction().token("nightly").run(move |_| Ok(night)).unwrap();
         cluster.nodes[0].halt();
-        // A reboot voids it.
-        std::fs::remove_file(cluster.nodes[0].config().nodes[0].data_dir.join("stops")).unwrap();
+        // Nothing may rest on such a note.
+        _ = std::fs::remove_file(cluster.nodes[0].config().nodes[0].data_dir.join("stops"));
         std::thread::sleep(Duration::from_millis(250));
         cluster.restart_all();
         answer
     }));
-    harbor_known_bugs::expect_failure(1431, "did not run", || {
-        assert_eq!(nights, Vec::from_iter(0..10), "a night did not run")
-    });
+    assert_eq!(nights, Vec::from_iter(0..10), "a night did not run");
+}
+
+#[test]
+fn a_nightly_token_is_forgotten_though_it_was_restored() {
+    let (source, dir) = (one_node(), tempfile::tempdir().unwrap());
+    source.nodes[0].transaction().token("nightly").run(|_| Ok(0)).unwrap();
+    source.nodes[0].admin().save_backup(dir.path().join("backup")).unwrap();
+    let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.2));
+    cluster.nodes[0].admin().restore_backup(dir.path().join("backup"), false).unwrap();
+    for night in 1..5 {
+        let answer = cluster.nodes[0].transaction().token("nightly").run(move |_| Ok(night)).unwrap();
+        assert!(night == 1 || answer == night, "night {night} did not run");
+        cluster.nodes[0].halt();
+        std::thread::sleep(Duration::from_millis(250));
+        cluster.restart_all();
+    }
+}
+
+#[test]
+fn a_nightly_token_is_forgotten_though_it_commits_as_its_node_shuts_down() {
+    let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.2));
+    for night in 0..5 {
+        let slow = move |_: &mut Tx| Ok(night).inspect(|_| std::thread::sleep(Duration::from_millis(20)));
+        let answer = cluster.nodes[0].transaction().token("nightly").run_async(slow);
+        cluster.nodes[0].shutdown().unwrap();
+        assert_eq!(answer.wait().unwrap(), night);
+        std::thread::sleep(Duration::from_millis(250));
+        cluster.restart_all();
+    }
 }
 
 /// It is never up for long enough that its sweeper rests and comes again.
@@ -266,5 +293,5 @@ fn a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_
 fn a_body_whose_keys_keep_expiring_has_8_retries_at_most_though_each_run_takes_a_second() {
     let (runs, retries) = outlive_leases(1010);
     assert!(runs <= retries + 1, "{runs} runs, and {retries} retries");
-    harbor_known_bugs::expect_failure(154, "too many retries", || assert!(retries <= 8, "too many retries"));
+    assert!(retries <= 8, "too many retries");
 }

@@ -19,6 +19,7 @@ mod procedures;
 mod processes;
 mod salvage;
 mod shutdown;
+mod standstill;
 mod threads;
 mod transactions;
 mod values;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-fn cluster() -> Cluster {
+pub fn cluster() -> Cluster {
     Cluster::start(3, |config, dir| {
         with_guest_ports(config, dir);
         config.users = vec![User::new("viewer", "look", Role::ReadOnly)];
@@ -18,15 +18,15 @@ fn cluster() -> Cluster {
     })
 }
 
-fn viewer(cluster: &Cluster) -> Harbor {
+pub fn viewer(cluster: &Cluster) -> Harbor {
     Harbor::connect(&format!("harbor://viewer:look@{}", addresses(&cluster.config).join(","))).unwrap()
 }
 
-fn now() -> i64 {
+pub fn now() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
 }
 
-fn store_until(tx: &mut Tx, key: &str, expires: i64) -> Result<()> {
+pub fn store_until(tx: &mut Tx, key: &str, expires: i64) -> Result<()> {
     tx.set_stored(key, Some((Envelope { expires: Some(expires), ..Envelope::default() }, b"mine")))
 }
 
@@ -37,15 +37,15 @@ fn in_time(attempt: impl Fn(i64) -> bool) {
 
 /// Stops bodies until the test lets them go on.
 #[derive(Clone, Default)]
-struct Gate(Arc<[AtomicBool; 2]>);
+pub struct Gate(Arc<[AtomicBool; 2]>);
 
 impl Gate {
-    fn pass(&self) {
+    pub fn pass(&self) {
         self.0[0].store(true, SeqCst);
         eventually(|| self.0[1].load(SeqCst));
     }
 
-    fn while_a_body_waits<T>(&self, work: impl FnOnce() -> T) -> T {
+    pub fn while_a_body_waits<T>(&self, work: impl FnOnce() -> T) -> T {
         eventually(|| self.0[0].load(SeqCst));
         let result = work();
         self.0[1].store(true, SeqCst);
@@ -318,7 +318,7 @@ fn one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most() {
         }
         is_over.store(true, SeqCst);
     });
-    harbor_known_bugs::expect_failure(1073, "held up for", || assert!(held <= MOST, "held up for {held:?}"));
+    assert!(held <= MOST, "held up for {held:?}");
 }
 
 /// Whether a listing ends while they go on. Each worker calls `work` again and again, with a new key.
@@ -364,7 +364,7 @@ fn a_listing_ends_though_slow_bodies_hold_ever_new_keys_as_they_expire() {
 #[test]
 fn a_listing_ends_though_such_bodies_outlast_the_longest_hush() {
     let ends = listing_ends_beside_bodies_of(6000);
-    harbor_known_bugs::expect_failure(1520, "it starves", || assert!(ends, "it starves"));
+    assert!(ends, "it starves");
 }
 
 #[test]
@@ -407,5 +407,33 @@ fn a_body_is_not_refused_for_what_has_grown_too_large_after_its_time() {
             assert!(!reader.wait().unwrap());
             was_in_time
         });
+    }
+}
+
+/// The reader's clock moves by too little for any timer to notice.
+#[test]
+fn a_reader_is_told_no_time_to_live_of_a_lease_that_was_renewed_a_moment_before() {
+    let (cluster, gate, runs) = (cluster(), Gate::default(), Arc::new(AtomicU32::new(0)));
+    let (node, in_body, counted) = (&cluster.nodes[0], gate.clone(), runs.clone());
+    let lease_for = |hours: u32, key: &'static str| {
+        node.atomically(move |tx| tx.set_raw(key, "mine").and(tx.expire_after(key, hours * HOUR))).unwrap();
+    };
+    for renewed in ["lease", "other"] {
+        lease_for(1, "lease");
+        gate.0.iter().for_each(|flag| flag.store(false, SeqCst));
+        let (in_body, counted) = (in_body.clone(), counted.clone());
+        let reader = node.transaction().reads(["lease", "other"]).run_async(move |tx| {
+            let start = tx.unix_millis();
+            tx.simulate(move || start + 1, fastrand::Rng::new());
+            counted.fetch_add(1, SeqCst);
+            in_body.pass();
+            tx.get_raw("other").and(tx.time_to_live("lease"))
+        });
+        gate.while_a_body_waits(|| lease_for(100, renewed));
+        let is_renewed = reader.wait().unwrap() > Some(2 * HOUR);
+        assert_eq!(
+            (is_renewed, runs.swap(0, SeqCst)),
+            if renewed == "lease" { (true, 2) } else { (false, 1) }
+        );
     }
 }

@@ -19,7 +19,7 @@ fn compute_for(span: Duration) {
 }
 
 /// A process has one place for these, so the tests share it.
-static GILS: [Mutex<()>; 12] = [const { Mutex::new(()) }; 12];
+static GILS: [Mutex<()>; 22] = [const { Mutex::new(()) }; 22];
 
 fn locate_gils() {
     let range = GILS.as_ptr_range();
@@ -125,6 +125,27 @@ fn a_body_that_is_kept_from_running_does_not_keep_the_priority_token_for_ever() 
     // Nor does it come back for the token without end.
     assert!(lost <= MAX_RETRIES.into(), "it has lost {lost} runs");
     assert!(matches!(starved.wait(), Err(Error::Failed(Failure::TimeLimit))));
+}
+
+#[test]
+fn a_body_that_was_kept_from_running_in_run_after_run_commits_in_the_end() {
+    locate_gils();
+    let cluster = Cluster::start(1, |config, _| {
+        (config.settings.turn_deadline_ms, config.settings.body_limit_ms) = (Some(50.0), Some(200.0));
+    });
+    let (node, runs, (began, beginnings)) = (&cluster.nodes[0], AtomicUsize::new(0), mpsc::channel());
+    let held = Vec::from_iter(GILS[12..].iter().map(|gil| gil.lock().unwrap()));
+    let starved = node.transaction().writes(["berth"]).run_async(move |tx| {
+        let gil = GILS.get(12 + runs.fetch_add(1, SeqCst));
+        _ = began.send(());
+        drop(gil.map(Mutex::lock));
+        add(tx, "berth", 1)
+    });
+    for (_gil, ()) in held.into_iter().zip(beginnings) {
+        node.transaction().writes(["berth"]).run(|tx| add(tx, "berth", 1)).unwrap();
+    }
+    let outcome = starved.wait();
+    harbor_known_bugs::expect_failure(1226, "TimeLimit", || assert!(outcome.is_ok(), "{outcome:?}"));
 }
 
 #[test]

@@ -105,7 +105,7 @@ fn a_transaction_that_was_submitted_before_a_restore_does_not_see_part_of_it() {
     });
     let restore = harbor.admin().restore(1);
     restore.begin().unwrap();
-    restore.write(all(old.nodes[0].admin().backup())).unwrap();
+    restore.write(all(old.nodes[0].admin().backup())).and_then(|()| restore.end_tokens()).unwrap();
     drop(closed);
     let answer = early.wait();
     assert!(matches!(answer, Err(Error::Restoring)), "{answer:?}");
@@ -368,5 +368,5 @@ fn the_receipt_of_a_neighbour_leaves_room_for_all_that_may_be_written() {
 #[test]
 fn the_receipt_of_a_neighbour_leaves_room_for_all_that_may_be_read() {
     beside_a_large_receipt(63, 1).unwrap();
-    harbor_known_bugs::expect_failure(232, "TooLarge", || beside_a_large_receipt(64, 1).unwrap());
+    beside_a_large_receipt(64, 1).unwrap();
 }

@@ -250,3 +250,26 @@ fn a_follower_sees_creation_changes_deletion_and_expiry_in_order() {
     cluster.nodes[5].halt();
     assert!(blocking.next().unwrap().is_err() && blocking.next().is_none());
 }
+
+#[test]
+fn a_waking_counts_the_time_that_the_run_took() {
+    const WAIT: Duration = Duration::from_secs(8);
+    let cluster = crate::one_time::cluster();
+    let (node, began) = (&cluster.nodes[0], std::time::Instant::now());
+    node.atomically(|tx| tx.set_raw("lease", "mine").and(tx.expire_after("lease", WAIT))).unwrap();
+    let waiters = ["lease", "berth"].map(|key| {
+        node.transaction().writes([key]).run_async(move |tx| {
+            let left = WAIT.saturating_sub(began.elapsed());
+            match key {
+                "lease" if tx.get_raw(key)?.is_none() => return Ok(()),
+                "berth" if left.is_zero() => return Ok(()),
+                "berth" => tx.wake_after(left),
+                _ => {}
+            }
+            std::thread::sleep(left.saturating_sub(Duration::from_millis(500)));
+            tx.retry()
+        })
+    });
+    waiters.into_iter().for_each(|waiter| waiter.wait().unwrap());
+    assert!(began.elapsed() < WAIT * 18 / 10, "it waited twice");
+}

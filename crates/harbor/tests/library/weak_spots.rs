@@ -203,3 +203,20 @@ fn a_paused_reader_is_told_a_time_to_live_that_the_key_has_had() {
     let left = reader.wait().ok().flatten();
     assert!(left.is_none_or(|left| left > 9 * HOUR), "it was told {left:?}");
 }
+
+#[test]
+fn a_token_that_was_used_again_has_its_result_after_a_guests_backup_is_restored() {
+    let cluster = crate::Cluster::start(3, |config, dir| {
+        crate::guests::with_guest_ports(config, dir);
+        config.users = vec![harbor::config::User::new("viewer", "look", harbor::config::Role::ReadOnly)];
+        config.settings.token_retention_s = Some(3.0);
+    });
+    let (dir, guest) = (tempfile::tempdir().unwrap(), crate::one_time::viewer(&cluster));
+    let once = |node: usize| cluster.nodes[node].transaction().token("nightly").run(move |_| Ok(node));
+    once(0).unwrap();
+    guest.admin().save_backup(dir.path().join("backup")).unwrap();
+    crate::eventually(|| once(1).unwrap() == 1);
+    cluster.nodes[0].admin().restore_backup(dir.path().join("backup"), true).unwrap();
+    let repeat = once(2);
+    expect_failure(1559, "UnreadableResult", || assert!(repeat.is_ok(), "{repeat:?}"));
+}

@@ -69,7 +69,7 @@ pub fn ttl(keyspace: &mut Keyspace, args: &[Arg], unit: Unit) -> Outcome {
         Some(None) => -1,
         Some(Some(moment)) => {
             if matches!(unit, Unit::Ex | Unit::Px) {
-                keyspace.run_handle().note_time_to_live(keyspace.now());
+                keyspace.note_time_to_live(&args[1]);
             }
             (moment - unit.origin(keyspace.now())).saturating_add(unit.millis() / 2) / unit.millis()
         }

@@ -283,7 +283,12 @@ impl<B: Body> World<B> {
 
     pub fn hush(&mut self, node: NodeId, span: Duration) {
         let clock = self.clock(node);
-        self.process_mut(node).expect("the node is up").node.client_mut().hush(clock, 0, span);
+        self.process_mut(node).expect("the node is up").node.client_mut().hush(
+            clock,
+            harbor_core::client::Hushing::Turns,
+            0,
+            span,
+        );
         self.poll_soon(node);
     }
 

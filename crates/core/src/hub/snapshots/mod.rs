@@ -31,7 +31,7 @@ use super::sessions::SessionTable;
 use crate::admission::Waiting;
 use crate::context::Context;
 use crate::table::Map;
-use crate::types::client::{Failure, MAX_READ_BYTES};
+use crate::types::client::{Failure, MAX_HELD_BYTES};
 use crate::types::messages::{Cutoff, HomeAnswer, HomeQuestion, ToMember, ValueSource};
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -251,7 +251,7 @@ impl Snapshots {
         values: Vec<Value>,
     ) {
         let (ask, bytes) = (reader.asked.request.ask, values.iter().map(|value| value.len()).sum());
-        if bytes > MAX_READ_BYTES {
+        if bytes > MAX_HELD_BYTES {
             return cx.send(member, ToMember::Refused(ask, Failure::TooLarge));
         }
         let is_counted = bytes > cx.settings.limits.light_bytes();

@@ -4,7 +4,7 @@ use super::{TurnStage, Turns};
 use crate::context::Context;
 use crate::hub::object_table::ObjectTable;
 use crate::hub::sessions::SessionTable;
-use crate::types::client::{Failure, MAX_READ_BYTES, Mode};
+use crate::types::client::{Failure, MAX_HELD_BYTES, Mode};
 use crate::types::messages::{Grant, GrantId, ToMember};
 use crate::types::{MemberIndex, Rare};
 
@@ -20,7 +20,7 @@ impl Turns {
             return self.grant(cx, number, table, sessions);
         }
         let window = self.windows.entry(turn.member_index).or_default();
-        if turn.bytes > MAX_READ_BYTES {
+        if turn.bytes > MAX_HELD_BYTES {
             // Otherwise the writers ahead may yet make them smaller.
             if turn.is_first() {
                 cx.send(

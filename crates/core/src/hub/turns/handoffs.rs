@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::hub::object_table::ObjectTable;
 use crate::hub::sessions::SessionTable;
 use crate::types::Rare;
-use crate::types::client::MAX_READ_BYTES;
+use crate::types::client::MAX_HELD_BYTES;
 use crate::types::messages::{GrantId, ToMember};
 use crate::types::planted::Bug;
 use crate::types::{ObjectId, Time};
@@ -71,7 +71,7 @@ impl Turns {
             return;
         }
         let window = self.windows.entry(member_index).or_default();
-        if window.has_room(cx) && bytes <= MAX_READ_BYTES {
+        if window.has_room(cx) && bytes <= MAX_HELD_BYTES {
             window.fill(bytes - charged);
             self.get(grant.turn).bytes = bytes;
         } else {

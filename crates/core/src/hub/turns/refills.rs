@@ -8,7 +8,7 @@
 use super::{TurnStage, Turns};
 use crate::context::Context;
 use crate::hub::object_table::ObjectTable;
-use crate::types::client::MAX_READ_BYTES;
+use crate::types::client::MAX_HELD_BYTES;
 use crate::types::{MemberIndex, ObjectId, Rare};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,7 +34,7 @@ impl Turns {
     }
 
     pub fn is_too_large(&self, number: u64, table: &ObjectTable) -> bool {
-        self.turn(number).weigh(table) > MAX_READ_BYTES
+        self.turn(number).weigh(table) > MAX_HELD_BYTES
     }
 
     /// For a turn that could go on, but that some of its objects are hollow.

@@ -12,7 +12,7 @@ use super::accepted_records::AcceptedRecords;
 use super::directory::{Destination, Ticket};
 use super::snapshots::{Cutoff, HomeAnswer};
 use crate::types::charge::Charge;
-use crate::types::client::{Failure, Mode, Objects, ProcedureCall, TxnId, Want};
+use crate::types::client::{Failure, Hushing, Mode, Objects, ProcedureCall, TxnId, Want};
 use crate::types::ids::{CellId, Epoch, Incarnation, NodeId, ObjectId, Value};
 use crate::types::memory::Memory;
 use serde::{Deserialize, Serialize};
@@ -95,15 +95,21 @@ pub(crate) enum ToHub {
         hunger_ms: u32,
     },
     WithdrawClaim(ObjectId),
-    /// Ask every member to begin no turn for so long. Zero ends that.
+    /// Ask every member to hold that up for so long. Zero ends that.
     Hush {
+        what: Hushing,
         millis: u32,
     },
-    /// From any hub: one of its members has said that.
-    HushFor {
+    /// From any hub to the first: a guest that may only read has said that.
+    RationHush {
         asker: NodeId,
         millis: u32,
-        only_reads: bool,
+    },
+    /// From any hub: one of its members has said that, or with no asker, the ration allows it.
+    HushFor {
+        what: Hushing,
+        asker: Option<NodeId>,
+        millis: u32,
     },
 }
 
@@ -170,9 +176,9 @@ pub(crate) enum ToMember {
     },
     /// See [`ToHub::Hush`].
     Hush {
-        asker: NodeId,
+        what: Hushing,
+        asker: Option<NodeId>,
         millis: u32,
-        only_reads: bool,
     },
     /// What the hub has written for [`Report::expire_before`], and by which date.
     Expired {

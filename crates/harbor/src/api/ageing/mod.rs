@@ -1,5 +1,5 @@
 //! When a token's receipt, a placeholder or a script of `EVAL` ends. No writer and no reader has a say: each counts for as
-//! long as it is stored, unless a lone member has [stopped](super::stops) a term ago.
+//! long as it is stored, unless a lone member starts a term after it has [sighted](super::sighting) it.
 //!
 //! The [sweeper](super::sweeper) *dates* one by the [tally](super::tally), once a scan has shown it, and so after its commit.
 //! A *term* later it deletes a receipt. A placeholder or a script is then marked as ending, and has a second term, dated

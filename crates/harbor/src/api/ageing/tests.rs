@@ -1,8 +1,9 @@
 //! Random runs of the real rule over stored bytes, with three machines that all write and sweep, and clocks that misbehave.
 
 use super::*;
-use crate::api::tally::{LONGEST_SPAN, Tally};
+use crate::api::tally::{Tally, Writing};
 use crate::encoding::keys::REDIS_RECEIPTS;
+use crate::runtime::Pulse;
 use fastrand::Rng;
 
 const RETENTION: Duration = Duration::from_secs(60);
@@ -17,6 +18,8 @@ enum Planted {
     TrustLongSpans,
     RestoreDates,
     NeverRenew,
+    CountFourSecondsOfALeap,
+    TrustOwnClock,
 }
 
 type Value = Option<(Envelope, Vec<u8>)>;
@@ -25,30 +28,28 @@ type Value = Option<(Envelope, Vec<u8>)>;
 struct Machine {
     clock: Stamp,
     unix: i64,
+    awake: i64,
     /// Of its sweeper.
+    last: Option<Writing>,
     page: Vec<Value>,
-}
-
-/// A true time, and how often a monotonic clock had leapt by then.
-#[derive(Clone, Copy, Default)]
-struct Truth {
-    millis: i64,
-    leaps: i64,
 }
 
 struct World {
     rng: Rng,
     planted: Option<Planted>,
-    now: Truth,
+    /// The true time.
+    now: i64,
     machines: [Machine; 3],
     snapshots: [Machine; 3],
     tally: Tally,
+    /// The tally's last, and whose.
+    reading: Option<(usize, Writing)>,
     names: [Vec<u8>; 3],
     /// With what has yet to commit.
     latest: Vec<Value>,
     committed: Vec<Value>,
     /// Each key and token that is owed a term, from its commit if it has had that.
-    owed: Vec<(usize, u8, Option<Truth>)>,
+    owed: Vec<(usize, u8, Option<i64>)>,
 }
 
 const LIST: usize = 0;
@@ -68,8 +69,13 @@ impl World {
         self.latest[at].as_ref().is_some_and(|(_, value)| at != LIST || receipts::tests::lists(value, token))
     }
 
+    fn run_for(&mut self, millis: i64) {
+        self.pass(millis, None);
+        self.machines.iter_mut().for_each(|machine| machine.awake += millis);
+    }
+
     fn pass(&mut self, millis: i64, stands_still: Option<usize>) {
-        self.now.millis += millis;
+        self.now += millis;
         for (_, machine) in self.machines.iter_mut().enumerate().filter(|(at, _)| Some(*at) != stands_still) {
             machine.clock.millis += millis;
             machine.unix += millis;
@@ -109,9 +115,15 @@ impl World {
     }
 
     fn sweep(&mut self, machine: usize) -> Result<(), String> {
-        let Machine { mut clock, unix, page } = self.machines[machine].clone();
-        clock.clock *= u64::from(!self.is(Planted::TakeAllClocksForOne));
-        self.tally = self.tally.advanced(clock, unix, self.is(Planted::TrustLongSpans));
+        let Machine { clock, unix, awake, last, page } = self.machines[machine].clone();
+        let now = Writing { nonce: self.rng.u64(..), awake_millis: awake };
+        let last = match self.reading.replace((machine, now)) {
+            Some((_, other)) if self.is(Planted::TakeAllClocksForOne) => Some(other),
+            Some((by, other)) if self.is(Planted::TrustOwnClock) && by == machine => Some(other),
+            _ => last.filter(|_| !self.is(Planted::TrustLongSpans)),
+        };
+        self.machines[machine].last = Some(now);
+        self.tally = self.tally.advanced(last, now, (clock, unix), self.is(Planted::TrustLongSpans));
         let ageing = Ageing { tally: self.tally.millis, retention: RETENTION };
         let page = if self.is(Planted::DateBeforeTheCommit) { self.latest.clone() } else { page };
         for (at, seen) in page.iter().enumerate() {
@@ -126,8 +138,7 @@ impl World {
             }
         }
         for (at, token, since) in std::mem::take(&mut self.owed) {
-            let Truth { millis, leaps } = since.unwrap_or(self.now);
-            let had = self.now.millis - millis + (self.now.leaps - leaps) * LONGEST_SPAN;
+            let had = self.now - since.unwrap_or(self.now);
             if self.has(at, token) {
                 self.owed.push((at, token, since));
             } else if had < if at == WATCHED { PLACEHOLDER_TERM } else { RETENTION }.as_millis() as i64 {
@@ -138,21 +149,26 @@ impl World {
     }
 
     fn upset(&mut self, at: usize) {
-        let (span, before) = (self.rng.i64(1..400_000), self.machines[at].clock);
-        match self.rng.u8(..7) {
+        let span = self.rng.i64(1..400_000);
+        match self.rng.u8(..8) {
             0 => self.pass(span, None),
             1 => self.pass(span, Some(at)),
             2 => self.snapshots[at] = self.machines[at].clone(),
-            3 => {
-                self.machines[at] = self.snapshots[at].clone();
-                self.now.leaps += i64::from(self.machines[at].clock.is_before(before) != Some(true));
+            // The next return is then to a later snapshot.
+            3 => std::mem::swap(&mut self.machines[at], &mut self.snapshots[at]),
+            7 => self.machines[at] = self.snapshots[at].clone(),
+            4 => {
+                self.machines[at].clock = Stamp { clock: self.rng.u64(1..), millis: span };
+                self.machines[at].last = None;
             }
-            4 => self.machines[at].clock = Stamp { clock: self.rng.u64(1..), millis: span },
             5 => self.machines[at].unix += 1000 * (span - 200_000),
             _ => {
                 self.machines[at].clock.millis += span;
                 self.machines[at].unix += span;
-                self.now.leaps += 1;
+                self.machines[at].awake += match self.is(Planted::CountFourSecondsOfALeap) {
+                    true => span.min(4000),
+                    false => Pulse::awake_in(Duration::from_millis(span as u64)).as_millis() as i64,
+                };
             }
         }
     }
@@ -164,10 +180,11 @@ fn run(seed: u64, planted: Option<Planted>) -> Result<(), String> {
     let mut world = World {
         rng: Rng::with_seed(seed),
         planted,
-        now: Truth::default(),
+        now: 0,
         machines: [1, 2, 3].map(machine),
         snapshots: [1, 2, 3].map(machine),
         tally: Tally::default(),
+        reading: None,
         names: [vec![0; 4], [REDIS_RECEIPTS, b"invoice"].concat(), b"berth".into()],
         latest: vec![None; 3],
         committed: vec![None; 3],
@@ -179,7 +196,7 @@ fn run(seed: u64, planted: Option<Planted>) -> Result<(), String> {
     let mut sweeper = 0;
     for _ in 0..3000 {
         let (machine, span) = (world.rng.usize(..3), world.rng.i64(0..800));
-        world.pass(span, None);
+        world.run_for(span);
         if world.rng.u32(..faults) == 0 {
             world.upset(machine);
         }
@@ -198,7 +215,7 @@ fn run(seed: u64, planted: Option<Planted>) -> Result<(), String> {
     }
     // Left in peace, all goes in ten minutes.
     for _ in 0..300 {
-        world.pass(2000, None);
+        world.run_for(2000);
         world.commit();
         world.machines[0].page = world.committed.clone();
         world.sweep(0)?;
@@ -222,6 +239,8 @@ fn the_random_runs_find_each_planted_bug() {
         TrustLongSpans,
         RestoreDates,
         NeverRenew,
+        CountFourSecondsOfALeap,
+        TrustOwnClock,
     ] {
         assert!((0..SEEDS).any(|seed| run(seed, Some(bug)).is_err()), "{bug:?}");
     }

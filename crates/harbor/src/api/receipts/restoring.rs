@@ -4,7 +4,7 @@
 //! written. So each receipt is written twice: first [withheld](withhold), which keeps its token from being applied again, and as
 //! it is after all else.
 
-use super::{RESTORED, Receipt, ReceiptList, encode, is_of_one_token};
+use super::{Receipt, ReceiptList, encode, is_of_one_token};
 use crate::api::stamp::Stamp;
 use crate::body::Tx;
 use crate::encoding::age::Age;
@@ -43,7 +43,7 @@ impl Use {
     }
 
     fn listed(self, digest: [u8; 32]) -> (Receipt, Stamp) {
-        (Receipt { digest, expires: Age::NEW, kind: self.kind, result: self.result }, self.stamp)
+        (Receipt::new(digest, self.kind, self.result), self.stamp)
     }
 
     /// The one under the key of one token. A receipt that expires is from an older format.
@@ -97,9 +97,6 @@ enum Verdict {
 impl Restoring {
     /// Writes an entry of a backup. A list of receipts is added to the one that is stored, whose tokens the backup may lack.
     pub fn write(self, tx: &mut Tx, key: Key, envelope: Envelope, value: &[u8]) -> Result<()> {
-        let flagged = ReceiptList::at(key).and_then(|list| list.aged(value, value, |_| Some(RESTORED)));
-        // One of an earlier format would grow, and might not fit.
-        let value = flagged.as_deref().filter(|flagged| flagged.len() == value.len()).unwrap_or(value);
         if let Some(list) = ReceiptList::at(key)
             && let Some((_, stored)) = tx.read(key, Mode::Write)?
             && let (Ok(mut receipts), Ok(saved)) = (list.decode(&stored), list.decode(value))
@@ -115,7 +112,7 @@ impl Restoring {
                     Verdict::Saved => *kept = saved,
                     Verdict::Neither(other) => *kept = other.listed(saved.0.digest),
                 }
-                kept.0.expires = RESTORED.encode();
+                (kept.0.expires, kept.0.sighting) = (Age::NEW, None);
             }
             return list.write_or_spill(tx, &mut receipts);
         }

@@ -1,0 +1,119 @@
+//! A body that loses runs to the clock, even under the priority token, while others write.
+
+use crate::one_time::{Gate, cluster, now, store_until, viewer};
+use crate::{Cluster, add, eventually, read};
+use harbor::{Harbor, MAX_RETRIES, Mode, Result, Tx};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::mpsc;
+
+/// The token's holder waits out what expires within a second.
+const LIFE_MS: i64 = 1200;
+const TOKEN_FROM: u32 = 7;
+
+fn page(run: u32) -> String {
+    format!("page {run}")
+}
+
+/// Meanwhile each node keeps writing the time to the pages, and counts. None of those writes may be lost.
+fn beside_writers<T>(cluster: &Cluster, work: impl FnOnce() -> T) -> T {
+    let (is_over, written) = (&AtomicBool::new(false), &AtomicU32::new(0));
+    let result = std::thread::scope(|scope| {
+        for (node, first) in cluster.nodes.iter().zip(0..) {
+            let write = move |run| {
+                let keys = [page(run), "count".into()];
+                let body =
+                    move |tx: &mut Tx| tx.set_raw(page(run), now().to_string()).and(add(tx, "count", 1));
+                node.transaction().writes(keys).run(body).unwrap();
+                written.fetch_add(1, SeqCst);
+            };
+            scope.spawn(move || (first..).take_while(|_| !is_over.load(SeqCst)).for_each(|n| write(n % 12)));
+        }
+        scopeguard::defer!(is_over.store(true, SeqCst));
+        work()
+    });
+    assert_eq!(read(&cluster.nodes[0], "count"), Some(written.load(SeqCst).into()));
+    result
+}
+
+/// In each of its first ten runs a body finds a lease alive, and discovers a new key once that has ended. Returns its retries.
+fn outlive_leases(
+    node: &Harbor,
+    lease: impl Fn(&mut Tx, u32, i64) -> Result<Option<i64>> + Send + Sync + 'static,
+) -> u8 {
+    let (runs, (tell, told)) = (AtomicU32::new(0), mpsc::channel());
+    let body = move |tx: &mut Tx| {
+        let run = runs.fetch_add(1, SeqCst) + 1;
+        let life = if run < TOKEN_FROM { 100 } else { LIFE_MS };
+        let Some(expires) = lease(tx, run, life)?.filter(|_| run <= 10) else { return Ok(false) };
+        eventually(|| now() > expires + 20);
+        let written =
+            tx.get_raw(page(run))?.map(|time| str::from_utf8(&time).unwrap().parse::<i64>().unwrap());
+        Ok(written > Some(expires))
+    };
+    node.transaction().submit(body, move |outcome, trace| _ = tell.send((outcome, trace.retries)));
+    let (saw_later_write, retries) = told.recv().unwrap();
+    assert!(!saw_later_write.unwrap(), "it saw a lease, and a write from after that had ended");
+    retries
+}
+
+fn own_lease(tx: &mut Tx, commits_early: bool, life: i64) -> Result<Option<i64>> {
+    tx.prefetch(["lease", "mark"], Mode::Write)?;
+    if commits_early {
+        add(tx, "mark", 1).and_then(|_| tx.commit_retaining())?;
+    }
+    let expires = now() + life;
+    store_until(tx, "lease", expires)?;
+    Ok(tx.get_raw("lease")?.map(|_| expires))
+}
+
+#[test]
+fn a_body_that_outlives_its_leases_has_8_retries_at_most_beside_writers() {
+    for commits_early in [false, true] {
+        let cluster = cluster();
+        let lease = move |tx: &mut Tx, _, life| own_lease(tx, commits_early, life);
+        let retries = beside_writers(&cluster, || outlive_leases(&cluster.nodes[1], lease));
+        assert!(retries <= MAX_RETRIES, "{retries} retries");
+    }
+}
+
+#[test]
+fn a_guest_that_may_only_read_has_8_retries_at_most_though_it_outlives_leases() {
+    let cluster = cluster();
+    let (viewer, start) = (viewer(&cluster), now());
+    let end = move |number: i64| start + 200 * number;
+    let store = move |tx: &mut Tx| (0..300).try_for_each(|n| store_until(tx, &format!("lease {n}"), end(n)));
+    cluster.nodes[0].transaction().writes((0..300).map(|n| format!("lease {n}"))).run(store).unwrap();
+    let lease = move |tx: &mut Tx, _, life: i64| {
+        // This takes it out of snapshots.
+        tx.confirm()?;
+        let number = (now() + life - start) / 200 + 1;
+        Ok(tx.get_raw(format!("lease {number}"))?.map(|_| end(number)))
+    };
+    let retries = beside_writers(&cluster, || outlive_leases(&viewer, lease));
+    harbor_known_bugs::expect_failure(1610, "retries", || {
+        assert!(retries <= MAX_RETRIES, "{retries} retries")
+    });
+}
+
+/// The charts are too large only once the lease has ended.
+#[test]
+fn the_tokens_holder_is_not_refused_for_what_has_grown_too_large_after_its_time() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let (node, gate, runs) = (&cluster.nodes[0], Gate::default(), AtomicU32::new(0));
+    let (in_body, charts) = (gate.clone(), || (0..70).map(|chart: u8| [chart]));
+    let reader = node.transaction().writes(["lease"]).run_async(move |tx| {
+        let run = runs.fetch_add(1, SeqCst) + 1;
+        let life = if run < TOKEN_FROM { 100 } else { 2 * LIFE_MS };
+        let expires = if run > TOKEN_FROM { None } else { own_lease(tx, false, life)? };
+        expires.inspect(|expires| eventually(|| now() > expires + 20));
+        if run < TOKEN_FROM {
+            tx.get_raw(page(run))?;
+        }
+        in_body.pass();
+        tx.prefetch(charts().filter(|_| expires.is_some()), Mode::Read)
+    });
+    gate.while_a_body_waits(|| {
+        charts().for_each(|chart| node.atomically(move |tx| tx.set_raw(chart, vec![0; 1_000_000])).unwrap())
+    });
+    reader.wait().unwrap();
+}
