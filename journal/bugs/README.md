@@ -658,7 +658,6 @@ At e4d223f it was busy during the first two.
 | [1472](1472-salvage-drops-live-members.md) | A salvage with one lost write drops a sorted set's live members | fixed |
 | [1572](1572-clients-without-tls-need-no-insecure.md) | `clients = false` takes passwords in the clear without `insecure` | fixed |
 | [1573](1573-slow-block-gets-nil-for-ever.md) | A contended block that is over the time limit may get nil for ever | fixed |
-| [1620](1620-block-runs-after-a-watch-of-too-many-keys.md) | A block runs unguarded after a `WATCH` of over 10,000 keys | fixed |
 | [1621](1621-stalled-pipeline-is-broken.md) | A half-run pipeline that stalls loses its connection, and a stock client sends it all again | limit |
 | [1622](1622-watch-loop-that-no-node-knows-again.md) | A `WATCH` loop loses its bound if no node can know its retry | open |
 | [1623](1623-refused-connection-serves-no-more.md) | A Redis client that has read `TRYAGAIN` must send again on another connection | limit |
@@ -672,3 +671,4 @@ At e4d223f it was busy during the first two.
 | [1610](1610-read-only-guest-outlives-its-keys.md) | A read-only guest's body whose keys keep expiring may have over 8 retries | open |
 | [1611](1611-time-limit-on-values-that-never-were.md) | `TimeLimit` can rest on values that never became durable | fixed |
 | [1612](1612-members-ration-a-hush-out-of-step.md) | A read-only guest's listing of a busy cache may never end | fixed |
+| [1710](1710-block-runs-after-a-watch-of-too-many-keys.md) | A block runs unguarded after a `WATCH` that is over a size limit | fixed |
