@@ -16,4 +16,4 @@
 
 **Cost.** No cluster can see at once that a command was killed, so the word outlasts it by 10 s, or by longer if its last order is delayed. A change with the word waits up to 3 s for each new leader.
 
-**What is left** is in [1550](1550-word-outlasts-its-command-briefly.md).
+**What was left** is mended in [1550](1550-word-outlasts-its-command-briefly.md).

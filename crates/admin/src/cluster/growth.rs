@@ -194,7 +194,7 @@ impl Cluster {
              and add the machine afresh",
             words::nodes(removed)
         );
-        Ok(())
+        if how.old_copies_destroyed { self.confirm_word() } else { Ok(()) }
     }
 }
 

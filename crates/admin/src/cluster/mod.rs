@@ -6,9 +6,11 @@ mod growth;
 mod joiners;
 mod membership;
 pub mod ports;
+mod word;
 
 pub use growth::Addition;
 pub use membership::Absentees;
+pub use word::end_word_at_suspension;
 
 use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport};
 use crate::{Client, words};

@@ -74,8 +74,8 @@ struct Add {
 #[derive(clap::Args)]
 struct Word {
     /// Your word that no snapshot or copy of a data directory from before the change ends will ever be started. Resume
-    /// copies only once the command says "Added" or "Removed" (for `replace`, both). If it is interrupted, your
-    /// word lapses: `status` says whether it still holds. It is needed if those that remain of some earlier members would be a minority
+    /// copies only once the command says "Added" or "Removed" (for `replace`, both). If it is killed or suspended,
+    /// your word ends at once. It is needed if those that remain of some earlier members would be a minority
     // It gains changes of any size. It is off because a minority on such copies could start a second cluster, which no
     // node can detect. Give it once they are destroyed. See journal/founding.md.
     #[arg(long)]
@@ -83,6 +83,7 @@ struct Word {
 }
 
 pub fn run(args: ClusterArgs) -> Result<()> {
+    harbor_admin::cluster::end_word_at_suspension()?;
     match args.command {
         #[cfg(feature = "bench")]
         Action::Launcher(command) => harbor_bench::launcher::run(command),

@@ -253,6 +253,7 @@ fn a_disk_that_feigns_its_flushes_loses_acknowledged_writes() {
     disks.cut_power();
     cluster.run("cluster down");
     fs::write(cluster.dir().join("node-0.kept-marks"), "").unwrap();
+    fs::remove_file(crate::older_copies::spare_marks(&cluster)).unwrap();
     disks.power_on().unwrap();
     cluster.run("cluster up");
     assert_eq!(cluster.redis::<String>(0, "GET berth:1").unwrap(), "Aurora");

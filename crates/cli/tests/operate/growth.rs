@@ -1,8 +1,10 @@
 //! A cluster grows only so far that no minority on old disks could start a second one.
 
-use crate::support::{Bank, Cluster, eventually};
+use crate::support::{Bank, Cluster, eventually, expect, signal};
 use harbor::{Error, Harbor, NodeId};
 use harbor_admin::cluster::addresses::on_free_ports;
+use rustix::process::Signal;
+use std::process::Stdio;
 use std::time::Duration;
 
 const WORD: &str = "--old-copies-destroyed";
@@ -70,6 +72,22 @@ fn a_minority_on_old_disks_with_old_files_does_not_serve() {
     first[0].wait_until_serving(Duration::from_secs(10)).expect_err("there are two clusters");
     (3..6).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
     assert_eq!(eventually(|| cluster.redis::<String>(3, "GET berth:1")), "Aurora");
+}
+
+/// The operator may have made copies meanwhile.
+#[test]
+fn a_command_that_was_suspended_does_not_give_its_word_again() {
+    let cluster = Cluster::up("--nodes 1");
+    let hosts = "--hosts 127.0.0.1,127.0.0.1";
+    let adding = cluster.command(&format!("cluster add {hosts} {WORD}")).stderr(Stdio::piped()).spawn().unwrap();
+    eventually(|| expect(cluster.config().nodes.len() == 3, || "they are not listed".to_owned()));
+    [Signal::STOP, Signal::CONT].into_iter().for_each(|which| signal(adding.id().into(), which));
+    (1..3).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    let said = String::from_utf8(adding.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("was suspended"), "{said}");
+    cluster.refuses("cluster add", WORD);
+    cluster.run(&format!("cluster add {WORD}"));
+    cluster.wait_for_states("up up up");
 }
 
 #[test]

@@ -230,7 +230,32 @@ fn an_older_copy_of_the_whole_folder_is_not_served() {
     fs::write(&kept, old_marks).unwrap();
     cluster.run("cluster fault kill nodes:0-1");
     let served = berth_after_a_start(&cluster);
-    harbor_known_bugs::expect_failure(1450, "it serves the older copy", || {
-        assert_ne!(served.as_deref(), Some("Aurora"), "it serves the older copy");
-    });
+    assert_ne!(served.as_deref(), Some("Aurora"), "it serves the older copy");
+}
+
+/// Its spare is gone too, as when a container is made anew.
+#[test]
+fn an_orderly_stop_that_finds_a_copy_of_the_whole_folder_hands_on_its_own_marks() {
+    let cluster = Cluster::up("--nodes 1");
+    let [path, copy, kept] = ["node-0", "copy", "node-0.kept-marks"].map(|name| cluster.dir().join(name));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    let old_marks = fs::read(&kept).unwrap();
+    copy_files(&path, &copy);
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    cluster.run("cluster fault pause nodes:0-1");
+    copy_files(&copy, &path);
+    fs::write(&kept, old_marks).unwrap();
+    cluster.run("cluster fault heal");
+    stop_while_idle(&cluster);
+    eventually(|| expect(path.with_extension("handed-marks").exists(), || "it has left none".to_owned()));
+    cluster.run("cluster down");
+    fs::remove_file(spare_marks(&cluster)).unwrap();
+    assert_eq!(berth_after_a_start(&cluster), None);
+}
+
+/// Where node 0 has last said that they are.
+pub fn spare_marks(cluster: &Cluster) -> String {
+    let log = cluster.log(0);
+    let mut places = log.split([' ', '"', '\n']).filter(|word| word.ends_with(".spare-marks"));
+    places.next_back().expect("its log names them").to_owned()
 }

@@ -29,10 +29,14 @@ pub enum Command {
     AddVouched(Vec<Member>),
     /// [`Command::Remove`] with no bound, on the same word.
     RemoveVouched(Vec<NodeId>),
-    /// [`Command::AddVouched`] for a command that may be interrupted: the word lapses unless this is repeated every few seconds.
+    /// [`Command::AddVouched`] for a command that may be interrupted. It only announces the word, which [`Command::Confirm`]
+    /// gives. That lapses unless this is repeated every few seconds.
     AddVouchedBriefly(Vec<Member>),
     /// The same for [`Command::RemoveVouched`]. A removal that needs the word lapses with it.
     RemoveVouchedBriefly(Vec<NodeId>),
+    /// The word that every copy of a disk which exists now is destroyed, from one who has seen this [`Growth::stage`].
+    /// It says nothing of later copies, so it stays true however late it comes. At any other stage it is dropped.
+    Confirm(u64),
 }
 
 /// How long the operator's word is to hold. The newest order about a node decides.
@@ -98,14 +102,31 @@ pub struct Growth {
     pub vouched_for: BTreeSet<NodeId>,
     /// Those of them for whom it holds only while it is repeated.
     pub briefly: BTreeSet<NodeId>,
+    /// It rises with each order and each change of members.
+    pub stage: u64,
+    /// Whether every copy from before this stage is destroyed.
+    pub is_confirmed: bool,
 }
 
 impl Growth {
-    /// Whether the `members` may change to the `next`.
+    /// Whether the `members` may change to the `next`, once any word that is announced has been confirmed.
     pub fn allows(&self, members: &BTreeSet<NodeId>, next: &BTreeSet<NodeId>) -> bool {
-        members == next
-            || self.has_word_for(members, next)
-            || next.len() <= most_members(self.veterans.after(members, next).fewest())
+        self.has_word_for(members, next) || self.keeps_bound(members, next)
+    }
+
+    /// Whether they may now. A copy that is made after the word shows the order, and a start from it waits for all the `next`.
+    pub(crate) fn allows_now(&self, members: &BTreeSet<NodeId>, next: &BTreeSet<NodeId>) -> bool {
+        self.has_lasting_word_for(members, next)
+            || self.is_confirmed && self.has_word_for(members, next)
+            || self.keeps_bound(members, next)
+    }
+
+    fn keeps_bound(&self, members: &BTreeSet<NodeId>, next: &BTreeSet<NodeId>) -> bool {
+        members == next || next.len() <= most_members(self.veterans.after(members, next).fewest())
+    }
+
+    pub(crate) fn begin_stage(&mut self) {
+        (self.stage, self.is_confirmed) = (self.stage.saturating_add(1), false);
     }
 
     pub(crate) fn word(&self, node: NodeId) -> Word {
@@ -123,7 +144,11 @@ impl Growth {
         self.briefly.extend((word == Word::Brief).then_some(node));
     }
 
-    pub(crate) fn has_word_for(&self, members: &BTreeSet<NodeId>, next: &BTreeSet<NodeId>) -> bool {
+    pub(crate) fn has_lasting_word_for(&self, members: &BTreeSet<NodeId>, next: &BTreeSet<NodeId>) -> bool {
+        members.symmetric_difference(next).any(|&node| self.word(node) == Word::Lasting)
+    }
+
+    fn has_word_for(&self, members: &BTreeSet<NodeId>, next: &BTreeSet<NodeId>) -> bool {
         members.symmetric_difference(next).any(|node| self.vouched_for.contains(node))
     }
 }

@@ -44,8 +44,20 @@ pub struct Growth {
     pub fresh_ids: bool,
     /// Copies that the operator has said to be destroyed are never put back.
     pub keeps_word: bool,
+    pub word_ends: WordEnds,
     /// A node of the start has the newest cluster file. Otherwise every file is as old as the disks.
     pub heeds_newest_file: bool,
+}
+
+/// From when on the disks may be copied again. A command may be killed at any time.
+#[derive(Clone, Copy, PartialEq)]
+pub enum WordEnds {
+    AfterChange,
+    /// The command has seen that a majority has its order.
+    AfterOrder,
+    /// The same, and yet the membership before the change is forgotten.
+    UnnoticedAfterOrder,
+    BeforeOrder,
 }
 
 /// A bit for each node.
@@ -69,8 +81,8 @@ pub struct State {
     veterans: Veterans,
     /// The joiners and leavers for whom the operator has said that the old copies are destroyed.
     vouched_for: Set,
-    /// The first stage that a copy of a disk may show.
-    oldest_copy: usize,
+    /// The least of the history that a copy of each node's disk may have.
+    oldest_copies: Vec<usize>,
 }
 
 /// Each is stored `on` these disks.
@@ -119,7 +131,7 @@ impl Model for Growth {
             ordered: 0,
             veterans: Veterans::default(),
             vouched_for: 0,
-            oldest_copy: 0,
+            oldest_copies: vec![0; self.nodes],
         };
         (1..=self.nodes).map(founded).collect()
     }
@@ -195,8 +207,18 @@ impl Model for Growth {
                     next.disks[node] = next.disks[node].max(state.ordered);
                 }
                 if (to ^ members) & state.vouched_for != 0 {
-                    next.veterans = Veterans::default();
-                    next.oldest_copy = if self.keeps_word { state.history.len() } else { 0 };
+                    next.veterans = match self.word_ends {
+                        WordEnds::AfterChange | WordEnds::UnnoticedAfterOrder => Veterans::default(),
+                        _ => Veterans::default().after(&nodes(members), &nodes(to)),
+                    };
+                    next.oldest_copies = match self.word_ends {
+                        _ if !self.keeps_word => vec![0; self.nodes],
+                        WordEnds::AfterChange => vec![state.history.len() + 1; self.nodes],
+                        WordEnds::BeforeOrder => {
+                            state.disks.iter().map(|&has| has.min(state.ordered - 1)).collect()
+                        }
+                        _ => state.disks.clone(),
+                    };
                 } else if self.follows_changes || state.veterans == Veterans::default() {
                     next.veterans = self.veterans(state, to);
                 }
@@ -282,7 +304,7 @@ impl Growth {
         let put_back =
             ids(here).filter(|&node| state.disks[node] > stage + 1).fold(0, |all, node| all | 1 << node);
         // A copy may show this stage or an earlier one.
-        (put_back == 0 || stage >= state.oldest_copy).then_some(gone | put_back)
+        ids(put_back).all(|node| state.oldest_copies[node] <= stage + 1).then_some(gone | put_back)
     }
 }
 
@@ -294,7 +316,7 @@ impl State {
     fn twins(&self) -> Vec<(usize, usize)> {
         let are_alike = |&(first, second): &(usize, usize)| {
             let sets = self.history.iter().flat_map(|stage| [stage.members, stage.joining]);
-            self.disks[first] == self.disks[second]
+            [&self.disks, &self.oldest_copies].iter().all(|of| of[first] == of[second])
                 && sets.chain([self.vouched_for]).all(|set| set >> first & 1 == set >> second & 1)
         };
         let pairs = (0..self.disks.len()).flat_map(|second| (0..second).map(move |first| (first, second)));

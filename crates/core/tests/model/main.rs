@@ -11,7 +11,7 @@ mod spans;
 
 use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
 use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
-use growth::{Growth, ONE_CLUSTER};
+use growth::{Growth, ONE_CLUSTER, WordEnds};
 use harbor_core::quorum::{
     early_votes, has_heard_enough, has_lost_nothing, is_first_disk, largest_minority, may_be_durable,
     may_hide_growth, may_keep_code, most_members, witnesses, write_quorum,
@@ -167,6 +167,7 @@ const GROWTH: Growth = Growth {
     founds_once: true,
     fresh_ids: true,
     keeps_word: true,
+    word_ends: WordEnds::AfterChange,
     heeds_newest_file: false,
 };
 
@@ -190,6 +191,13 @@ fn one_cluster_never_becomes_two_as_it_grows_and_shrinks() {
 }
 
 #[test]
+fn one_cluster_never_becomes_two_though_each_command_is_killed_after_its_word() {
+    for growth in [GROWTH, LONG, WIDE] {
+        stays_one_cluster(Growth { word_ends: WordEnds::AfterOrder, ..growth });
+    }
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn one_cluster_never_becomes_two_in_longer_histories() {
     for (nodes, steps) in [(8, 3), (7, 4), (6, 5), (5, 6)] {
@@ -210,6 +218,8 @@ fn each_rule_of_founding_is_needed() {
         Growth { doubts_gaps: false, ..GROWTH },
         Growth { founds_once: false, ..GROWTH },
         Growth { keeps_word: false, ..GROWTH },
+        Growth { word_ends: WordEnds::BeforeOrder, ..GROWTH },
+        Growth { word_ends: WordEnds::UnnoticedAfterOrder, ..GROWTH },
         Growth { fresh_ids: false, ..BROKEN_WORD },
         Growth { witnesses: |members| witnesses(members) - 1, ..GROWTH },
         Growth { bounds_removals: false, ..GROWTH },

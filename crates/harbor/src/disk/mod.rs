@@ -51,7 +51,7 @@ pub(crate) struct Disk {
     borrowed: Option<Borrowed>,
     lent: Lent,
     pool: BlockingPool,
-    /// For a hub's rounds, which must not wait behind reads.
+    /// For a hub's rounds, which must not wait behind reads. A lone node has none, and syncs its spare marks here.
     writer: BlockingPool,
     on_finished: Arc<dyn Fn(Finished) + Send + Sync>,
     /// Files that are open, or have work.
@@ -279,6 +279,11 @@ impl Disk {
     pub fn finish(&mut self, Finished(Batch { file, ids, handle }, result): Finished) {
         let result = result.map_err(|error| format!("{}: {error}", self.directory.path_of(file).display()));
         self.bytes_read += result.as_ref().map_or(0, |data| data.len() as u64);
+        if file == File::OuterMarks
+            && let Some(sync) = self.directory.outer_marks.sync_spare()
+        {
+            self.writer.run(sync);
+        }
         let results = std::iter::repeat_n(result, ids.len());
         self.done.extend(ids.into_iter().zip(results).map(|(id, result)| (id, file, result)));
         let queue = self.files.get_mut(&file).expect("it was busy");

@@ -2,6 +2,9 @@
 //!
 //! A lone node *keeps* them up to date while it runs. Any node that finds its files gone *hands* them on as well, under a
 //! name that no copy of a running node has, so whatever is still copying does not write over them.
+//!
+//! A copy of the folder above takes what lies beside the directory too. So the kept marks have a *spare* in the user's own
+//! folder. No commit waits for that disk's sync: the page cache outlasts a kill, and [`OuterMarks::sync_spare`] follows.
 
 use crate::os::{Syncs, fill_standard_streams, sync_all, write_private};
 use harbor_core::disk::{ALIGN, Op};
@@ -10,18 +13,35 @@ use rustix::process::geteuid;
 use siphasher::sip::SipHasher;
 use std::fs::{self, DirBuilder};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub(super) const HANDED_MARKS: &str = "handed-marks";
 const KEPT_MARKS: &str = "kept-marks";
+const SPARE_MARKS: &str = "spare-marks";
+/// The spare's disk may be the system's, which is not to be kept busy.
+const SPARE_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct OuterMarks {
     directory: PathBuf,
-    /// The user's own folder, for when nothing can be written beside the directory.
+    /// The user's own folder: for the spare, and for when nothing can be written beside the directory.
     refuge: PathBuf,
     kept: Mutex<KeptMarks>,
+    /// What was last kept.
+    last: Mutex<Vec<u8>>,
+    spare: Mutex<Spare>,
+    is_syncing_spare: AtomicBool,
+}
+
+#[derive(Default)]
+struct Spare {
+    file: Option<Arc<fs::File>>,
+    is_unsynced: bool,
+    is_new: bool,
+    has_warned: bool,
 }
 
 enum KeptMarks {
@@ -33,11 +53,17 @@ enum KeptMarks {
 
 impl OuterMarks {
     pub fn of(directory: &Path) -> OuterMarks {
-        let refuge = format!("/var/tmp/harbor-{}", geteuid().as_raw()).into();
+        // systemd sets that for a service, whose /var/tmp may go with each process.
+        let cache = std::env::var_os("CACHE_DIRECTORY").and_then(|all| std::env::split_paths(&all).next());
+        let folder = cache.filter(|it| it.is_absolute()).unwrap_or_else(|| "/var/tmp".into());
+        let refuge = folder.join(format!("harbor-{}", geteuid().as_raw()));
         OuterMarks {
             directory: directory.components().collect(),
             refuge,
             kept: Mutex::new(KeptMarks::NotYet),
+            last: Mutex::default(),
+            spare: Mutex::default(),
+            is_syncing_spare: AtomicBool::new(false),
         }
     }
 
@@ -46,7 +72,11 @@ impl OuterMarks {
             Op::Write { data, .. } => self.keep(&data),
             // The directory's own marks say as much.
             Op::Remove => _ = self.discard(),
-            _ => return self.read(),
+            _ => {
+                let places = Vec::from_iter(self.found().map(|place| place.display().to_string()));
+                tracing::info!("an earlier process has noted how far the log went, in {}", places.join(" and "));
+                return self.read();
+            }
         }
         Ok(Vec::new())
     }
@@ -87,6 +117,52 @@ impl OuterMarks {
         );
         if were_kept && has_all() {
             self.found().for_each(|place| _ = fs::remove_file(place));
+        } else if were_kept && let Err(error) = self.put(HANDED_MARKS, &self.last.lock()) {
+            tracing::warn!("cannot note how far the log went: {error}");
+        }
+    }
+
+    /// Call it after each write. Returns the work of syncing the spare, which blocks, unless that is under way.
+    pub fn sync_spare(self: &Arc<Self>) -> Option<impl FnOnce() + use<>> {
+        let marks = (!self.is_syncing_spare.swap(true, Ordering::SeqCst)).then(|| self.clone())?;
+        Some(move || {
+            while let Some((file, is_new)) = marks.take_unsynced_spare() {
+                _ = file.sync_data();
+                for folder in marks.refuge.ancestors().take(if is_new { 2 } else { 0 }) {
+                    _ = fs::File::open(folder).and_then(|folder| folder.sync_all());
+                }
+                std::thread::sleep(SPARE_PAUSE);
+            }
+        })
+    }
+
+    fn take_unsynced_spare(&self) -> Option<(Arc<fs::File>, bool)> {
+        let mut spare = self.spare.lock();
+        let file = spare.file.clone().filter(|_| std::mem::take(&mut spare.is_unsynced));
+        self.is_syncing_spare.store(file.is_some(), Ordering::SeqCst);
+        Some((file?, std::mem::take(&mut spare.is_new)))
+    }
+
+    fn keep_spare(&self, marks: &[u8]) {
+        let ([_, place], mut spare) = (self.places(SPARE_MARKS), self.spare.lock());
+        let named = spare.file.take().filter(|file| file.metadata().is_ok_and(|it| it.nlink() > 0));
+        spare.is_new |= named.is_none();
+        let create = || {
+            fill_standard_streams();
+            _ = DirBuilder::new().mode(0o700).create(&self.refuge);
+            if !self.has_refuge() {
+                return Err(io::Error::other("its folder cannot be made, or is another user's"));
+            }
+            tracing::info!("a note of how far the log has gone is kept in {}", place.display());
+            fs::File::options().write(true).create(true).truncate(false).mode(0o600).open(&place).map(Arc::new)
+        };
+        match named.map_or_else(create, Ok).and_then(|file| file.write_all_at(marks, 0).map(|()| file)) {
+            Ok(file) => (spare.file, spare.is_unsynced) = (Some(file), true),
+            Err(_) if std::mem::replace(&mut spare.has_warned, true) => {}
+            Err(error) => tracing::warn!(
+                "a copy that is put in the place of the folder above the data may go unnoticed: {}",
+                at(&place)(error)
+            ),
         }
     }
 
@@ -101,14 +177,17 @@ impl OuterMarks {
 
     fn keep(&self, marks: &[u8]) {
         let mut kept = self.kept.lock();
+        if matches!(*kept, KeptMarks::Closed) {
+            return;
+        }
+        marks.clone_into(&mut self.last.lock());
+        self.keep_spare(marks);
         let overwrite = |place: &Path, file: &fs::File, syncs: Syncs| {
             file.write_all_at(marks, 0).and_then(|()| syncs.overwrites(file))?;
             io::Result::Ok(fs::metadata(place)?.ino() == file.metadata()?.ino())
         };
-        match &*kept {
-            KeptMarks::In(place, file, syncs) if overwrite(place, file, *syncs).unwrap_or(false) => return,
-            KeptMarks::Closed => return,
-            KeptMarks::NotYet | KeptMarks::In(..) | KeptMarks::Nowhere => {}
+        if matches!(&*kept, KeptMarks::In(place, file, syncs) if overwrite(place, file, *syncs).unwrap_or(false)) {
+            return;
         }
         fill_standard_streams();
         let open = |place| Ok((fs::File::options().write(true).open(&place)?, place));
@@ -149,8 +228,9 @@ impl OuterMarks {
     }
 
     fn found(&self) -> impl Iterator<Item = PathBuf> {
+        let [_, spare] = self.places(SPARE_MARKS);
         let outside = [KEPT_MARKS, HANDED_MARKS].into_iter().flat_map(|kind| self.places(kind));
-        let places = outside.chain([self.directory.join(HANDED_MARKS)]);
+        let places = outside.chain([spare, self.directory.join(HANDED_MARKS)]);
         places.filter(|place| place.is_file() && (!place.starts_with(&self.refuge) || self.has_refuge()))
     }
 }

@@ -17,7 +17,7 @@ impl ClusterState {
         let (members, next) = (ids(self.members()), ids(next));
         let needed = if next.is_subset(&members) { witnesses(next.len()) } else { next.len() };
         members == next
-            || next.difference(&self.growth.unaware).count() >= needed && self.growth.allows(&members, &next)
+            || next.difference(&self.growth.unaware).count() >= needed && self.growth.allows_now(&members, &next)
     }
 
     /// Whether these could leave too. An order that waited for the operator's word would hold up every cold start.
@@ -44,6 +44,7 @@ impl ClusterState {
 
     /// Comes before the order's own joiners are listed: they get no log without it.
     pub(super) fn await_witnesses(&mut self) {
+        self.growth.begin_stage();
         let expected = self.members().iter().chain(self.view_members()).chain(&self.joining);
         self.growth.unaware = expected.map(|member| member.id).collect();
     }
@@ -51,12 +52,21 @@ impl ClusterState {
     /// The newest view's membership has just become the cluster's.
     pub(super) fn note_membership(&mut self) {
         let (before, members) = (ids(&self.members_before), ids(self.members()));
-        if self.growth.has_word_for(&before, &members) {
-            self.growth.veterans = Veterans::default();
-        } else if before != members {
-            self.growth.veterans = self.growth.veterans.after(&before, &members);
+        if before != members {
+            self.growth.veterans = match self.growth.has_lasting_word_for(&before, &members) {
+                true => Veterans::default(),
+                false => self.growth.veterans.after(&before, &members),
+            };
+            self.growth.begin_stage();
         }
         self.forget_settled_orders();
+    }
+
+    /// The present membership counts until the word is confirmed once more, after the change.
+    pub(super) fn confirm(&mut self, stage: u64) {
+        if stage == self.growth.stage {
+            (self.growth.veterans, self.growth.is_confirmed) = (Veterans::default(), true);
+        }
     }
 
     pub(super) fn forget_settled_orders(&mut self) {

@@ -210,6 +210,7 @@ impl ClusterState {
             Command::WriteOff(nodes) => {
                 self.is_live() || self.members_among(nodes).all(|node| self.written_off.contains(&node))
             }
+            Command::Confirm(stage) => *stage != self.growth.stage || self.growth.is_confirmed,
             Command::StepDown => true,
         }
     }
@@ -257,6 +258,7 @@ impl ClusterState {
                 self.remove(&nodes, word)
             }
             Command::WriteOff(nodes) => self.write_off(&nodes),
+            Command::Confirm(stage) => self.confirm(stage),
             Command::StepDown => {}
         }
     }

@@ -1,7 +1,7 @@
 //! Ends the operator's word that old copies are destroyed, once the command that gave it has fallen silent.
 //!
-//! Invariant: a leader begins no change on a brief word that it has not lately heard itself. The log cannot say how
-//! old one is: the cluster may have been stopped, and its disks copied, since it was stored.
+//! Safety does not rest on this, but on [`Command::Confirm`]. It keeps an order that can no longer be carried out from
+//! holding up cold starts, and a change from beginning long after its command has ended.
 
 use crate::types::membership::{Command, Growth, Word};
 use crate::types::{NodeId, Time};

@@ -4,7 +4,7 @@
 use super::harness::{Cluster, Disk, members, ms};
 use crate::types::NodeId;
 use crate::types::disk::File;
-use crate::types::membership::Command;
+use crate::types::membership::{Command, Growth};
 use crate::types::messages::ClusterState;
 use crate::types::quorum::largest_minority;
 use crate::views::consensus::decode;
@@ -23,6 +23,22 @@ fn order(cluster: &mut Cluster, command: Command) -> Vec<u16> {
     cluster.run(ms(4000));
     assert!(cluster.is_settled(&[]));
     cluster.view().members.iter().map(|member| member.id.0).collect()
+}
+
+/// As a command that runs to its end: it repeats its order, and confirms its word at each stage that it sees.
+fn order_with_word(cluster: &mut Cluster, command: Command) -> Vec<u16> {
+    for _ in 0..20 {
+        cluster.command(cluster.leader(), command.clone());
+        confirm(cluster);
+        cluster.run(ms(200));
+        cluster.settle(ms(3000));
+    }
+    cluster.view().members.iter().map(|member| member.id.0).collect()
+}
+
+fn confirm(cluster: &mut Cluster) {
+    let stage = cluster.status(cluster.leader()).growth.stage;
+    cluster.command(cluster.leader(), Command::Confirm(stage));
 }
 
 fn add(nodes: std::ops::Range<usize>) -> Command {
@@ -252,7 +268,7 @@ fn joiners_that_come_late_do_not_join_on_the_word_of_an_interrupted_command() {
         cluster.run(ms(20_000));
         let growth = cluster.status(cluster.leader()).growth;
         assert!(cluster.view().members.len() < 3 && growth.vouched_for.is_empty());
-        assert_eq!(order(&mut cluster, command), [0, 1, 2]);
+        assert_eq!(order_with_word(&mut cluster, command), [0, 1, 2]);
     }
 }
 
@@ -265,9 +281,32 @@ fn copies_made_just_after_a_command_was_killed_do_not_serve_alone() {
     cluster.start(2);
     cluster.run(ms(20_000));
     order(&mut cluster, add(3..6));
-    harbor_known_bugs::expect_failure(1550, "two views with one id", || {
-        put_back_a_minority(&mut cluster, old, 2, false)
-    });
+    put_back_a_minority(&mut cluster, old, 2, false);
+}
+
+/// Its last words are still on their way when the disks are copied.
+#[test]
+fn a_word_that_comes_late_covers_no_copy_that_was_made_after_it() {
+    for has_seen_its_order in [false, true] {
+        let mut cluster = founded(1, 6);
+        let command = Command::AddVouchedBriefly(members(3, 1, 1).split_off(1));
+        if has_seen_its_order {
+            order(&mut cluster, command.clone());
+        }
+        let (stage, old) = (cluster.status(0).growth.stage, disks(&cluster));
+        order(&mut cluster, command);
+        let grown = order(&mut cluster, Command::Confirm(stage)).len();
+        assert_eq!(grown, if has_seen_its_order { 3 } else { 1 });
+        assert_eq!(order(&mut cluster, add(3..6)).len(), grown);
+        put_back_a_minority(&mut cluster, old, 1, false);
+    }
+}
+
+#[test]
+fn a_word_that_is_confirmed_after_its_change_lifts_the_bound() {
+    let mut cluster = founded(1, 6);
+    order_with_word(&mut cluster, Command::AddVouchedBriefly(members(3, 1, 1).split_off(1)));
+    assert_eq!(order(&mut cluster, add(3..6)).len(), 6);
 }
 
 #[test]
@@ -290,7 +329,7 @@ fn a_removal_that_needs_the_word_ends_with_it() {
         cluster.settle(ms(10_000));
         assert_eq!(cluster.view().members.len(), 4);
         order(&mut cluster, Command::RemoveVouchedBriefly(founders.clone()));
-        assert_eq!(order(&mut cluster, Command::RemoveVouchedBriefly(founders)), [0, 2, 3]);
+        assert_eq!(order_with_word(&mut cluster, Command::RemoveVouchedBriefly(founders)), [0, 2, 3]);
     }
 }
 
@@ -299,8 +338,9 @@ fn a_word_that_is_repeated_outlasts_the_leader_that_it_removes() {
     let mut cluster = founded(3, 3);
     let command = Command::RemoveVouchedBriefly(vec![NodeId(cluster.leader() as u16)]);
     order(&mut cluster, command.clone());
-    assert_eq!(order(&mut cluster, command).len(), 2);
-    assert_eq!(cluster.status(cluster.leader()).growth, Default::default());
+    assert_eq!(order_with_word(&mut cluster, command).len(), 2);
+    let growth = cluster.status(cluster.leader()).growth;
+    assert_eq!(growth, Growth { stage: growth.stage, is_confirmed: true, ..Growth::default() });
 }
 
 /// What node 0 knows, and the same after an upgrade. Of the history of three founders, format 29 kept only that number.
