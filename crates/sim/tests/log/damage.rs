@@ -258,7 +258,14 @@ fn a_damaged_last_write_is_missed_though_it_was_coded_or_a_hub_wrote_it() {
 fn a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_marks() {
     let (mut story, hub) = without_a_lent_write();
     ruin_marks(&mut story, hub);
-    harbor_known_bugs::expect_failure(1500, "an old value", || expect_gap(&mut story));
+    expect_gap(&mut story);
+}
+
+#[test]
+fn a_damaged_last_write_is_missed_though_the_hub_that_wrote_it_has_lost_its_disk() {
+    let (mut story, hub) = without_a_lent_write();
+    story.wipe(hub);
+    expect_gap(&mut story);
 }
 
 /// With its hub.

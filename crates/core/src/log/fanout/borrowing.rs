@@ -2,7 +2,8 @@
 //!
 //! Invariant: a lender is counted for an epoch only once it has taken the receipt. That alone keeps writes safe.
 //!
-//! Invariant: the hub's marks must say that the lender had the epoch whole, since the lender's own do not.
+//! Invariant: two marks must say that the lender had the epoch whole: the hub's, and one that the next round puts in the
+//! lender's segment. The first outlasts that file, and the second the hub's disk.
 //!
 //! Invariant: it must also have been heard since the epoch was whole. So a hub that is cut off from its members
 //! acknowledges nothing, though it has their files. A busy member speaks in every tick anyway, and any other is pinged.
@@ -11,7 +12,7 @@ use super::Fanout;
 use super::member_stream::MemberStream;
 use crate::context::Context;
 use crate::log::store::{MarkFile, Pen};
-use crate::types::disk::{File, LentWrite, LoanId, Op, OpId, YES};
+use crate::types::disk::{ALIGN, File, LentWrite, LoanId, Op, OpId, YES};
 use crate::types::messages::ToLogServer;
 use crate::types::planted::Bug;
 use crate::types::recovery_point::{Progress, ViewTag};
@@ -35,8 +36,14 @@ pub(super) struct Rounds {
 struct Round {
     op: OpId,
     began: Time,
-    /// Each write's member, by its place in the cell; its loan; and its last epoch.
-    writes: Vec<(usize, LoanId, Epoch)>,
+    /// Each write's member, by its place in the cell, and its loan.
+    writes: Vec<(usize, LoanId, Written)>,
+}
+
+/// With the last epoch.
+enum Written {
+    Record(Epoch),
+    Mark(Epoch),
 }
 
 impl Rounds {
@@ -60,7 +67,7 @@ impl Fanout {
             stream.unacknowledged.iter().map(|sent| sent.epoch).filter(|&epoch| epoch > stream.written);
         stream.written =
             unwritten.take_while(|epoch| pen.synced.contains(epoch)).last().unwrap_or(stream.written);
-        stream.pen = Some(Box::new(pen));
+        (stream.pen, stream.is_returning) = (Some(Box::new(pen)), false);
         self.rounds.has_unwritten = true;
     }
 
@@ -94,14 +101,24 @@ impl Fanout {
     ) {
         (self.rounds.last_took, self.rounds.has_uncounted) = (cx.now - round.began, true);
         let progress = self.progress();
-        for ((member, loan, last), &answer) in round.writes.into_iter().zip(answers) {
+        for ((member, loan, written), &answer) in round.writes.into_iter().zip(answers) {
             let stream = &mut self.streams[member];
             let Some(pen) = stream.pen.as_ref().filter(|pen| pen.loan == loan) else { continue };
             if answer != YES && !cx.planted(Bug::CountWithoutReceipt) {
                 stream.return_loan(cx, progress);
                 continue;
             }
-            stream.written = last;
+            let last = match written {
+                Written::Record(last) => last,
+                Written::Mark(last) => {
+                    stream.self_marked = last;
+                    if stream.is_returning {
+                        stream.return_loan(cx, progress);
+                    }
+                    continue;
+                }
+            };
+            (stream.written, self.rounds.has_unwritten) = (last, true);
             marks.note_lent(stream.member, (tag, last));
             // The hub's own log sets the pace of its checkpoints.
             if pen.has_much_unread() || stream.member == cx.me {
@@ -122,12 +139,19 @@ impl Fanout {
         for (member, stream) in self.streams.iter_mut().enumerate() {
             if let Some((write, last)) = stream.next_write(cx, tag, progress) {
                 self.rounds.has_unwritten |= last.next() < stream.next;
-                writes.push((member, write.loan, last));
+                writes.push((member, write.loan, Written::Record(last)));
                 lent.push(write);
             }
+            if let Some(pen) = stream.pen.as_ref().filter(|_| stream.self_marked < stream.written) {
+                writes.push((member, pen.loan, Written::Mark(stream.written)));
+                lent.push(pen.mark(cx.settings.disk_salt, (tag, stream.written)));
+                cx.note_copied(ALIGN);
+            }
+        }
+        if writes.iter().any(|(.., written)| matches!(written, Written::Record(_))) {
+            cx.reached(Rare::HubWritesForMembers);
         }
         if !writes.is_empty() {
-            cx.reached(Rare::HubWritesForMembers);
             let op = cx.disk(File::Borrowed, Op::WriteLent(lent));
             self.rounds.current = Some(Round { op, began: cx.now, writes });
         }
@@ -147,7 +171,8 @@ impl Fanout {
         let stream = &self.streams[member];
         let written = stream.unacknowledged.iter().take_while(|sent| sent.epoch <= stream.written);
         let heard = written.clone().take_while(|sent| stream.is_heard(cx, sent.at));
-        let marked = heard.clone().map(|sent| sent.epoch).take_while(|&epoch| epoch <= stream.marked);
+        let is_marked = |&epoch: &Epoch| epoch <= stream.marked.min(stream.self_marked);
+        let marked = heard.clone().map(|sent| sent.epoch).take_while(is_marked);
         let epochs: SmallVec<[Epoch; 2]> = marked.collect();
         if written.count() > heard.count() {
             self.rounds.has_uncounted = true;
@@ -186,7 +211,7 @@ impl MemberStream {
         let pen = self.pen.as_mut()?;
         let mut unwritten = self.unacknowledged.iter().filter(|sent| sent.epoch > self.written).peekable();
         unwritten.peek()?;
-        let mut bytes = 0;
+        let (mut bytes, loan) = (0, pen.loan);
         let fitting = unwritten.map_while(|sent| {
             bytes += sent.bytes;
             Some(((tag, sent.epoch), sent.batch.clone().filter(|_| bytes <= LONGEST_RECORD)?))
@@ -196,6 +221,7 @@ impl MemberStream {
         let write = last.and_then(|_| pen.write(cx.settings.disk_salt, progress, &batches));
         match &write {
             Some(write) => cx.note_copied(write.data.len()),
+            None if self.self_marked < self.written => (pen.loan, self.is_returning) = (loan, true),
             None => self.return_loan(cx, progress),
         }
         write.zip(last)
@@ -205,6 +231,7 @@ impl MemberStream {
     fn return_loan(&mut self, cx: &mut Context, progress: Option<Progress>) {
         let Some(pen) = self.pen.take() else { return };
         cx.send_now(self.member, ToLogServer::Returned(pen.loan));
+        self.written = self.written.min(self.self_marked);
         for sent in self.unacknowledged.iter().filter(|sent| sent.epoch > self.written) {
             let (epoch, batch) = (sent.epoch, sent.batch.clone().expect("a lender's batches are kept"));
             cx.send_now(self.member, ToLogServer::Store { epoch, batch, progress: progress.map(Box::new) });

@@ -38,6 +38,10 @@ pub(super) struct MemberStream {
     pub told: Epoch,
     /// The last epoch that the hub's marks say it has had.
     pub marked: Epoch,
+    /// The same by the mark in its own segment.
+    pub self_marked: Epoch,
+    /// Its loan is to be returned, once that mark is written.
+    pub is_returning: bool,
     /// It was last pinged when this epoch was the next.
     pub pinged_before: Epoch,
     /// The member is caught up once the log is trimmed to this epoch.
@@ -81,6 +85,8 @@ impl MemberStream {
             written_at_check: Epoch(0),
             told: Epoch(0),
             marked: Epoch(0),
+            self_marked: Epoch(0),
+            is_returning: false,
             pinged_before: Epoch(0),
             needs: None,
         }

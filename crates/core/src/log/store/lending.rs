@@ -12,7 +12,7 @@ use super::FragmentStore;
 use super::pen::{Pen, READINGS_IN_A_SEGMENT, Receipt};
 use super::record::{Key, Listing};
 use crate::context::Context;
-use crate::types::disk::{File, LoanId, Op, OpId, YES};
+use crate::types::disk::{ALIGN, File, LoanId, Op, OpId, YES};
 use crate::types::messages::ToFanout;
 use crate::types::planted::Bug;
 use crate::types::{Epoch, Incarnation, Rare, Time};
@@ -67,7 +67,7 @@ impl FragmentStore {
                     return;
                 }
                 self.segments.prepare(cx);
-                let room = cx.settings.limits.segment_bytes / READINGS_IN_A_SEGMENT;
+                let room = (cx.settings.limits.segment_bytes / READINGS_IN_A_SEGMENT).max(ALIGN as u64);
                 self.segments.end().map(|(segment, _)| segment).filter(|_| self.segments.has_room(cx, room))
             }
             [_] if self.is_lent() => self.segments.next_to_lend(cx),
@@ -194,14 +194,15 @@ impl FragmentStore {
             return ToFanout::LendNext { after: self.lending.loans[0].id, loan, segment };
         }
         self.queue.clear();
-        let len = cx.settings.limits.segment_bytes;
+        let len = cx.settings.limits.segment_bytes - ALIGN as u64;
         let (_, offset) = self.segments.end().expect("the open segment is lent");
+        assert!(offset <= len, "a mark would be written over a record");
         let pen = Pen {
             loan,
             owner: cx.me,
             label: self.label,
             listing: self.listing.clone().expect("a segment is open"),
-            offset: offset.min(len) as u32,
+            offset: offset as u32,
             len: len as u32,
             next: None,
             synced: synced.to_vec(),

@@ -62,6 +62,11 @@ impl LogMarks {
         file.chunks(SECTOR).filter_map(|slot| LogMarks::in_slot(salt, node, slot)).reduce(LogMarks::merged)
     }
 
+    /// What a hub writes at the end of a lender's segment.
+    pub fn lent_page(salt: u32, lender: NodeId, held: Key) -> Vec<u8> {
+        LogMarks { held: Some(held), ..LogMarks::default() }.to_slot(salt, lender).repeat(ALIGN / SECTOR)
+    }
+
     /// The newest batch that each disk is known to have had whole, if these are the marks of `owner`.
     pub fn held_by_each(&self, owner: NodeId) -> impl Iterator<Item = (NodeId, Key)> {
         let lent = self.lent.iter().map(|&(lender, epoch)| (lender, (self.lent_in, epoch)));
@@ -161,6 +166,11 @@ impl MarkFile {
         self.wanted.held = self.wanted.held.max(Some(key));
     }
 
+    /// A hub has marked this in a segment, so it is on the disk. The file has yet to say so.
+    pub fn note_found(&mut self, held: Option<Key>) {
+        (self.wanted.held, self.synced.held) = (self.wanted.held.max(held), self.synced.held.max(held));
+    }
+
     pub fn note_lent(&mut self, lender: NodeId, key: Key) {
         self.wanted.note_lent(lender, key);
     }
@@ -222,7 +232,7 @@ impl MarkFile {
             self.as_read.extend(&read.witness(cx.me));
             (self.synced, self.seems_ruined) = (std::mem::take(&mut self.synced).merged(read), false);
         } else if self.is_loaded() && self.seems_ruined {
-            self.synced = LogMarks { were_lost: true, found: 1, ..LogMarks::default() };
+            self.synced = LogMarks { were_lost: true, found: 1, held: self.synced.held, ..LogMarks::default() };
         }
         self.wanted = self.synced.clone();
     }

@@ -1,5 +1,6 @@
 //! A hub's hold on one member's lent segments: it makes the very records that the member would have.
 
+use super::LogMarks;
 use super::record::{Address, Draft, Key, Label, Listing, RecordEntry};
 use crate::types::disk::{ALIGN, LentWrite, LoanId};
 use crate::types::recovery_point::Progress;
@@ -21,7 +22,7 @@ pub(in crate::log) struct Pen {
     pub(super) label: Label,
     pub(super) listing: Listing,
     pub(super) offset: u32,
-    /// How much of each segment is lent.
+    /// How much of each segment is lent for records. The next page is for the member's mark.
     pub(super) len: u32,
     /// The segment to go on with.
     pub next: Option<(LoanId, u32)>,
@@ -41,7 +42,7 @@ pub(super) struct Receipt {
 
 impl Pen {
     pub fn decode(bytes: &[u8]) -> Option<Pen> {
-        let is_aligned = |pen: &Pen| (pen.offset as usize).is_multiple_of(ALIGN);
+        let is_aligned = |pen: &Pen| ((pen.offset | pen.len) as usize).is_multiple_of(ALIGN);
         postcard::from_bytes(bytes).ok().filter(is_aligned)
     }
 
@@ -73,6 +74,12 @@ impl Pen {
         let bytes = postcard::to_extend(&receipt, Vec::with_capacity(128)).expect("it is plain data");
         self.listing.records.push(receipt.entry);
         Some(LentWrite { loan: self.loan, offset, data, receipt: bytes })
+    }
+
+    /// The member's own mark that it has had this batch whole. It must not be written before that is durable.
+    pub fn mark(&self, salt: u32, held: Key) -> LentWrite {
+        let data = LogMarks::lent_page(salt, self.owner, held);
+        LentWrite { loan: self.loan, offset: self.len.into(), data, receipt: Vec::new() }
     }
 
     /// Whether the member should read its receipts, so as to trim its log, and lend its next segment in time.

@@ -4,7 +4,7 @@
 //! that was read. Anything else may have changed while the disk took its time.
 
 use super::record::{self, Address, DiskRecord, Key, OtherVersion};
-use super::{DiskPlace, FragmentStore};
+use super::{DiskPlace, FragmentStore, LogMarks};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, File, Op, OpId};
 use crate::types::recovery_point::{Span, ViewTag};
@@ -84,6 +84,13 @@ impl Reading {
 
     pub(super) fn records(&self, cx: &Context) -> Result<Vec<DiskRecord<'_>>, OtherVersion> {
         record::read_all(cx.settings.disk_salt, self.start, &self.pages)
+    }
+
+    /// Of a whole segment: what a hub has marked in it. The file may have grown, or the size of segments have changed.
+    pub(super) fn lent_mark(&self, cx: &Context) -> Option<Key> {
+        let ends = [self.pages.len(), cx.settings.limits.segment_bytes as usize];
+        let pages = ends.into_iter().filter_map(|end| self.pages.get(end.checked_sub(ALIGN)?..end));
+        pages.filter_map(|page| LogMarks::read(cx.settings.disk_salt, cx.me, page)?.held).max()
     }
 
     pub(super) fn weight(&self) -> u64 {

@@ -5,7 +5,7 @@
 //! corrupt, so it counts toward being caught up only once it has been read back: the *audit*.
 
 use super::Reading;
-use super::record::{DiskRecord, Label, Listing, OtherVersion};
+use super::record::{DiskRecord, Key, Label, Listing, OtherVersion};
 use crate::context::Context;
 use crate::types::disk::{ALIGN, OpId};
 use crate::types::planted::Bug;
@@ -38,6 +38,8 @@ pub(super) struct StartupFindings {
     pub with_leftovers: BTreeSet<u32>,
     /// The newest label, and its segment.
     pub label: Option<(Label, u32)>,
+    /// The newest batch that a hub has marked. One in a listed segment would say no more than the listing.
+    pub lent_mark: Option<Key>,
 }
 
 enum StartupStep {
@@ -75,6 +77,7 @@ impl StartupScan {
                 }
             }
             StartupStep::Whole(segment) => {
+                self.findings.lent_mark = self.findings.lent_mark.max(reading.lent_mark(cx));
                 let newest = records.iter().map(|record| (record.label, segment)).chain(self.findings.label);
                 self.findings.label = newest.max_by_key(|(label, _)| label.serial);
                 // What is older than its opening record is left over from an earlier use.
