@@ -37,7 +37,7 @@ What is left is arithmetic. An epoch of N members has ⌊N/2⌋ disks to spare, 
 A standby's pages and a hurried checkpoint's epochs are now no larger than a link's window. Through the simulator's tiny ones, a commit had waited 8 s behind them.
 
 ## What it costs
-- Until the checkpoint, an even cluster has no disk to spare beyond f. If it loses f disks and its power, it may need all members to start.
+- An even cluster [must have a disk to spare](bugs/1200-change-of-members-spends-the-spare-disk.md) beyond f. So a change to an even size is a rewrite after all, if members have missed epochs.
 - Each step logs all the data once, in the background. From 5 to 10 takes three.
 - A cluster that has grown may have a third fewer homes than a new one of its size.
 

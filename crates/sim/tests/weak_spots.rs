@@ -33,7 +33,7 @@ fn an_epoch_that_keeps_its_code_outlasts_all_that_an_even_cluster_may_start_with
     let (old, new, k) = (5, 6, 2);
     let (lost, missing) = (largest_minority(new), 1);
     let is_readable = !may_keep_code(old, 0, new, 0) || write_quorum(old, k) - lost - missing >= k;
-    expect_failure(1200, "too few", || assert!(is_readable, "too few fragments are left"));
+    assert!(is_readable, "too few fragments are left");
 }
 
 #[test]

@@ -41,10 +41,20 @@ pub fn may_have_been_acknowledged(members: usize, lost: usize, is_marked: bool) 
     }
 }
 
-/// Whether an epoch may keep its code, once so many of its own members are `gone`, and there are so many `members`. It must
-/// outlast a minority of those. But joiners that come in the place of dead members count against it, as the dead did.
-pub fn may_keep_code(coded_for: usize, gone: usize, members: usize, for_the_dead: usize) -> bool {
+/// Whether an epoch outlasts a minority of the `members`, once so many of its own are `gone`. But joiners that come in the
+/// place of dead members count against it, as the dead did.
+pub fn outlasts_a_minority(coded_for: usize, gone: usize, members: usize, for_the_dead: usize) -> bool {
     (coded_for / 2).checked_sub(gone).is_some_and(|spare| spare + for_the_dead >= largest_minority(members))
+}
+
+/// How many disks a cold start can do without: a minority that is lost, and any that it may spare.
+pub fn most_absent(members: usize) -> usize {
+    largest_minority(members) + members - fewest_to_start(members)
+}
+
+/// Whether it outlasts all of those, though only a write quorum may have it. If it is one short, it must be seen on more.
+pub fn may_keep_code(coded_for: usize, gone: usize, members: usize, for_the_dead: usize) -> bool {
+    (coded_for / 2).checked_sub(gone).is_some_and(|spare| spare + for_the_dead >= most_absent(members))
 }
 
 /// How many of those that are known to be behind must vote in a cold start, beside the `others` who are there.

@@ -5,7 +5,7 @@
 use super::format::Format;
 use super::ids::{Epoch, Incarnation, LARGEST_COUNT, NodeId, ViewId};
 use super::membership::Member;
-use super::quorum::may_keep_code;
+use super::quorum::outlasts_a_minority;
 use serde::{Deserialize, Serialize};
 
 /// Which epochs of earlier views count, once and for all. `views` stores it and does not look inside.
@@ -160,7 +160,7 @@ impl RecoveryPoint {
         let is_owed = |Roster { members, .. }: &&Roster| {
             let gone = members.iter().filter(|&&id| !self.has_member(id));
             members.binary_search(&node).is_err()
-                && !may_keep_code(members.len(), gone.count(), self.members.len(), 0)
+                && !outlasts_a_minority(members.len(), gone.count(), self.members.len(), 0)
         };
         self.history.rosters_from(log_start).iter().rfind(is_owed).map(|roster| roster.last)
     }

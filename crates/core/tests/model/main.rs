@@ -239,6 +239,7 @@ const SPANS: Spans = Spans {
     changes: 2,
     k: 1,
     may_keep_code,
+    counts_holders: true,
     stand_ins_owe: true,
     asks_who_stays: true,
     awaits_disks: true,
@@ -266,6 +267,13 @@ fn old_epochs_outlast_as_many_losses_as_the_status_allows() {
 #[ignore = "takes minutes"]
 fn old_epochs_outlast_as_many_losses_in_longer_histories() {
     [Spans { nodes: 7, ..SPANS }, Spans { changes: 3, ..SPANS }].into_iter().for_each(keeps_the_log);
+}
+
+#[test]
+fn an_even_cluster_would_have_no_disk_to_spare_if_holders_were_not_counted() {
+    let (spans, property) = (Spans { counts_holders: false, ..SPANS }, spans::SPARES_ONE);
+    let checker = spans.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+    checker.discovery(property).expect("the weakened rule went unnoticed");
 }
 
 #[test]

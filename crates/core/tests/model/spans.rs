@@ -1,15 +1,16 @@
 //! The log while the members change: old epochs keep their code, until a checkpoint has made them needless.
 //!
-//! Each membership logs one epoch, on a bare write quorum, and any `k` disks rebuild it. A removed member's disk is
+//! Each membership logs one epoch, on a bare write quorum or on all, and any `k` disks rebuild it. A removed member's disk is
 //! erased at once. Disks hear one by one that a checkpoint has ended, and a recovery believes the best of those that are left.
 
 use crate::growth::{Set, first, ids, size, subsets};
-use harbor_core::quorum::{largest_minority, write_quorum};
+use harbor_core::quorum::{largest_minority, most_absent, outlasts_a_minority, write_quorum};
 use stateright::{Model, Property};
 
 pub const MARGIN_IS_TRUE: &str = "the log outlasts a minority, less those who have not caught up";
 pub const RECOVERS: &str = "no more than a minority has been emptied, so the next recovery does not refuse";
-const ONE_IS_FREE: &str = "a member that comes or goes alone needs no rewrite";
+pub const SPARES_ONE: &str = "the log outlasts all that a start may do without, if all have caught up";
+const ONE_IS_FREE: &str = "a member that comes or goes alone needs no rewrite, if all have the log";
 const KEEPS_TWO_CODES: &str = "the log has epochs of two earlier memberships";
 
 #[derive(Clone, Copy)]
@@ -18,6 +19,8 @@ pub struct Spans {
     pub changes: u8,
     pub k: usize,
     pub may_keep_code: fn(usize, usize, usize, usize) -> bool,
+    /// An epoch that is short only of the disk that a start may spare is kept, if it is seen on one more.
+    pub counts_holders: bool,
     /// A joiner in a dead member's place is not caught up before the checkpoint.
     pub stand_ins_owe: bool,
     /// A change keeps the old epochs only if those who stay can rebuild them.
@@ -43,6 +46,8 @@ pub struct State {
     know_it: Set,
     /// Emptied, and not caught up.
     behind: Set,
+    /// Whether any disk has been emptied, or a dead member replaced. Either counts against the minority.
+    was_emptied: bool,
     ever: Set,
     changes: u8,
 }
@@ -60,12 +65,13 @@ impl Model for Spans {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let founded = |founders| {
+        let founded = |(founders, is_on_all)| {
             let ever = first(founders, Set::MAX);
-            let log = vec![Epoch { coded_for: ever, on: first(self.quorum(ever), ever) }];
-            State { log, is_trimmed: false, know_it: 0, behind: 0, ever, changes: 0 }
+            let on = if is_on_all { ever } else { first(self.quorum(ever), ever) };
+            let log = vec![Epoch { coded_for: ever, on }];
+            State { log, is_trimmed: false, know_it: 0, behind: 0, was_emptied: false, ever, changes: 0 }
         };
-        (1..=self.nodes).map(founded).collect()
+        (1..=self.nodes).flat_map(|founders| [(founders, false), (founders, true)]).map(founded).collect()
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -98,12 +104,12 @@ impl Model for Spans {
                 let replaces_the_dead = !leavers_report && size(to) == size(state.members());
                 let for_the_dead = if replaces_the_dead { size(to & !state.members()) } else { 0 };
                 let may_keep = |epoch: &Epoch| {
-                    (self.may_keep_code)(
-                        size(epoch.coded_for),
-                        size(epoch.coded_for & !to),
-                        size(to),
-                        for_the_dead,
-                    ) && (!self.asks_who_stays || self.outlasts(epoch, 0))
+                    let (coded_for, gone) = (size(epoch.coded_for), size(epoch.coded_for & !to));
+                    let is_seen = size(epoch.on) + for_the_dead >= self.k(epoch.coded_for) + most_absent(size(to));
+                    ((self.may_keep_code)(coded_for, gone, size(to), for_the_dead)
+                        || outlasts_a_minority(coded_for, gone, size(to), for_the_dead)
+                            && (is_seen || !self.counts_holders))
+                        && (!self.asks_who_stays || self.outlasts(epoch, 0))
                 };
                 let are_too_many =
                     self.counts_emptied && size(state.behind & to) > largest_minority(size(to));
@@ -111,11 +117,13 @@ impl Model for Spans {
                     (next.log, next.behind) = (Vec::new(), 0);
                 }
                 next.log.push(Epoch { coded_for: to, on });
+                next.was_emptied |= for_the_dead > 0;
                 (next.is_trimmed, next.know_it, next.behind) = (false, 0, next.behind & to);
                 (next.ever, next.changes) = (state.ever | to, state.changes + 1);
             }
             Step::Wipe(node) => {
                 next.log.iter_mut().for_each(|epoch| epoch.on &= !node);
+                next.was_emptied = true;
                 (next.behind, next.know_it) = (state.behind | node, state.know_it & !node);
             }
             Step::Checkpoint => next.is_trimmed = true,
@@ -132,10 +140,17 @@ impl Model for Spans {
                     state.needed(state.know_it & !lost != 0).iter().all(|epoch| spans.outlasts(epoch, lost))
                 })
             }),
+            Property::always(SPARES_ONE, |spans: &Spans, state: &State| {
+                let members = size(state.members());
+                let is_sound = !state.was_emptied && spans.can_lose(state) == largest_minority(members);
+                let outlasts = |epoch: &Epoch| size(epoch.on) >= spans.k(epoch.coded_for) + most_absent(members);
+                !is_sound || state.needed(state.is_trimmed).iter().all(outlasts)
+            }),
             Property::always(ONE_IS_FREE, |spans: &Spans, state: &State| {
                 let is_settled = state.needed(state.is_trimmed).len() == 1 && state.behind == 0;
+                let is_on_all = state.needed(true)[0].on == state.members();
                 let others = (0..spans.nodes).map(|node| state.members() ^ 1 << node);
-                others.filter(|&to| is_settled && to != 0).all(|to| {
+                others.filter(|&to| is_settled && to != 0 && (is_on_all || size(to) % 2 == 1)).all(|to| {
                     let next = spans.next_state(state, Step::Change { to, on: to, leavers_report: true });
                     next.is_some_and(|next| next.log.len() == 2)
                 })
@@ -153,7 +168,7 @@ impl Spans {
     fn can_lose(&self, state: &State) -> usize {
         let members = state.members();
         let is_short = |epoch: &&Epoch| {
-            !(self.may_keep_code)(size(epoch.coded_for), size(epoch.coded_for & !members), size(members), 0)
+            !outlasts_a_minority(size(epoch.coded_for), size(epoch.coded_for & !members), size(members), 0)
         };
         let short = state.needed(state.is_trimmed && !self.awaits_disks).iter().filter(is_short);
         let owing = short.fold(0, |all, epoch| all | members & !epoch.coded_for) & !state.know_it;

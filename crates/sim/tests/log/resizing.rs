@@ -52,6 +52,28 @@ fn a_minority_may_be_lost_as_soon_as_a_member_has_joined() {
 }
 
 #[test]
+fn a_cluster_that_has_just_become_even_starts_without_one_beside_a_lost_minority() {
+    for has_missed_writes in [false, true] {
+        let mut story = Story::with(small_log(Setup::new(3)));
+        let (hub, others) = hub_and_others(&story);
+        if has_missed_writes {
+            story.pause(others[0]);
+        }
+        fill(&mut story, hub, OBJECTS);
+        story.run_for(ms(2000));
+        story.resume(others[0]);
+        story.run_for(ms(2000));
+        grow(&mut story, 1);
+        assert_eq!(earlier(&story).is_empty(), has_missed_writes, "it is logged afresh only if it must be");
+        story.run_for(ms(5));
+        cut_all_power(&mut story);
+        story.wipe(hub);
+        [hub, others[0], NodeId(3)].into_iter().for_each(|node| story.start(node));
+        expect_filled(&mut story, OBJECTS);
+    }
+}
+
+#[test]
 fn a_minority_may_be_lost_as_soon_as_the_home_has_left() {
     for nodes in 2..=8 {
         let mut story = filled(Setup::new(nodes), OBJECTS);

@@ -86,6 +86,15 @@ impl Reports {
         let timing = &cx.settings.timing;
         let (plan, grace) = match (verdict, &view.previous) {
             (Ok(plan), None) => return Some(plan),
+            // A late member may make the rewrite needless, or lack the room for it.
+            (Ok(plan), Some(_)) if plan.rewrite && missing > 0 => {
+                let (_, over) = *self.grace.get_or_insert((cx.now + timing.widest_rtt * 2 + timing.suspect_after, false));
+                if !over {
+                    return None;
+                }
+                let previous = view.previous.as_ref().filter(|_| follows_failed_recovery(view));
+                return Some(previous.into_iter().fold(plan, |plan, previous| self.shorten_tail(previous, plan)));
+            }
             // A late member may show that the tail can be shorter still.
             (Ok(plan), Some(previous)) if plan.last > plan.durable && follows_failed_recovery(view) => {
                 (self.shorten_tail(previous, plan), timing.widest_rtt * 2 + timing.suspect_after / 8)
@@ -219,7 +228,7 @@ impl Reports {
         }
         let end = (
             previous.history.tag().view,
-            self.extent(previous, &previous.members, self.progress(previous)).0,
+            self.extent(previous, &previous.members, self.progress(previous), 0).0,
         );
         damaged
             .into_iter()
@@ -253,17 +262,17 @@ impl Reports {
         let (log_start, durable) = (progress.log_start, progress.durable);
         let sources =
             tables.iter().map(|table| table.filter(|table| table.0.next() >= log_start).map(|table| table.1));
-        let (last, gaps) = self.extent(previous, &previous.members, progress);
-        let is_whole_on = |members: &[Member]| self.extent(previous, members, progress).1.is_empty();
-        let rewrite = rewrite::is_needed(view, previous, log_start, &self.reports, is_whole_on);
+        let (last, gaps) = self.extent(previous, &previous.members, progress, 0);
+        let is_whole_without = |spare| self.extent(previous, &view.members, progress, spare).1.is_empty();
+        let rewrite = rewrite::is_needed(view, previous, log_start, &self.reports, is_whole_without);
         (Plan { log_start, durable, last, sources: sources.collect(), rewrite }, gaps)
     }
 
-    /// By the reports of these members: the last epoch that counts, and the gaps before it.
-    fn extent(&self, previous: &RecoveryPoint, members: &[Member], progress: Progress) -> (Epoch, Vec<Span>) {
+    /// By the reports of these members: the last epoch that counts, and the gaps before it, with fragments to `spare`.
+    fn extent(&self, previous: &RecoveryPoint, members: &[Member], progress: Progress, spare: usize) -> (Epoch, Vec<Span>) {
         let Progress { log_start, durable, .. } = progress;
         let (mut next, mut gaps) = (log_start, Vec::new());
-        for span in self.rebuildable(previous, members).into_iter().filter(|span| span.last >= log_start) {
+        for span in self.rebuildable(previous, members, spare).into_iter().filter(|span| span.last >= log_start) {
             if span.first > next.max(durable.next()) {
                 break;
             }
@@ -295,8 +304,8 @@ impl Reports {
         Plan { last: first_dropped.map_or(plan.last, before), ..plan }
     }
 
-    /// The epochs of which these members have reported k fragments, in order.
-    fn rebuildable(&self, previous: &RecoveryPoint, members: &[Member]) -> Vec<Span> {
+    /// The epochs of which these members have reported k fragments and so many to `spare`, in order.
+    fn rebuildable(&self, previous: &RecoveryPoint, members: &[Member], spare: usize) -> Vec<Span> {
         let mut changes: BTreeMap<Epoch, isize> =
             previous.history.view_spans.iter().map(|view_span| (view_span.first, 0)).collect();
         for run in self.reports_of(members).flat_map(|(_, report)| &report.runs) {
@@ -307,7 +316,7 @@ impl Reports {
         let steps = changes.iter().zip(changes.keys().skip(1)).filter_map(|((&first, change), &end)| {
             holders += change;
             let k = previous.history.view_span_of(first)?.k;
-            (holders >= k as isize).then_some(Span { first, last: before(end) })
+            (holders >= (k + spare) as isize).then_some(Span { first, last: before(end) })
         });
         steps.collect()
     }

@@ -1,13 +1,13 @@
 //! Whether a recovery must log the whole state afresh, which pauses commits for as long as that takes.
 //!
-//! Invariant: each epoch that keeps its code outlasts a minority of the members. Only a joiner that took a dead member's
-//! place counts among that minority, as the dead one did: it is not caught up while the log needs such an epoch.
+//! Invariant: each epoch that keeps its code outlasts a minority of the members, and the one more that an even cluster may
+//! start without. Only a joiner that took a dead member's place counts among that minority, as the dead one did: it is not caught up while the log needs such an epoch.
 //! And no more than a minority of the members counts as lost, or the next recovery would refuse.
 //! `tests/model/spans.rs` checks both.
 
 use crate::types::membership::Member;
 use crate::types::messages::RecoveryReport;
-use crate::types::quorum::{largest_minority, may_keep_code};
+use crate::types::quorum::{largest_minority, may_keep_code, most_absent, outlasts_a_minority};
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::View;
 use crate::types::{Epoch, Format, NodeId};
@@ -22,13 +22,14 @@ fn is_certain(view: &View, RecoveryPoint { history, .. }: &RecoveryPoint) -> boo
     history.format != Format::NEWEST || view.shards.len() != history.shards
 }
 
-/// `is_whole_on` says whether these members have reported enough of every epoch that is known to be durable.
+/// `is_whole_without` says whether the view's members have reported enough of every epoch that is known to be durable, and
+/// so many fragments more.
 pub(super) fn is_needed(
     view: &View,
     previous: &RecoveryPoint,
     log_start: Epoch,
     reports: &BTreeMap<NodeId, RecoveryReport>,
-    is_whole_on: impl Fn(&[Member]) -> bool,
+    is_whole_without: impl Fn(usize) -> bool,
 ) -> bool {
     let history = &previous.history;
     if is_certain(view, previous) {
@@ -49,15 +50,17 @@ pub(super) fn is_needed(
     let replaces_the_dead =
         view.members.len() == old.len() && !leavers.iter().any(|node| reports.contains_key(node));
     let for_the_dead = if replaces_the_dead { leavers.len() } else { 0 };
-    let may_keep = |coded_for: &Vec<NodeId>| {
-        may_keep_code(
-            coded_for.len(),
-            coded_for.iter().filter(is_gone).count(),
-            view.members.len(),
-            for_the_dead,
-        )
+    let holds_for_all = |rule: fn(usize, usize, usize, usize) -> bool| {
+        let earlier = history.rosters_from(log_start).iter().map(|roster| &roster.members);
+        earlier.chain([&old]).all(|coded_for| {
+            rule(coded_for.len(), coded_for.iter().filter(is_gone).count(), view.members.len(), for_the_dead)
+        })
     };
-    let earlier = history.rosters_from(log_start).iter().map(|roster| &roster.members);
-    // More than a minority of those who stay may be behind already. This is the last view that can ask the leavers.
-    !(earlier.chain([&old]).all(may_keep) && is_whole_on(&view.members))
+    if holds_for_all(may_keep_code) {
+        // More than a minority of those who stay may be behind already. This is the last view that can ask the leavers.
+        return !is_whole_without(0);
+    }
+    // Most epochs are on every disk, and not only on a write quorum.
+    !(holds_for_all(outlasts_a_minority)
+        && is_whole_without(most_absent(view.members.len()).saturating_sub(for_the_dead)))
 }
