@@ -463,3 +463,8 @@ A reader who had written none of them read every change to an older test, and ac
 - The simulated operator keeps its word in every repeat of an order. It had judged the need anew each time, and a repeat without the word now takes it back. So in seed 410 of the waiters it undid its own change without end. No judge, limit or seed changed.
 - `a_caller_that_only_leaves_callbacks_is_held_back` has its 60 s for each 10,000 commits, not for all 66,536. They take 37 s of processor time, and it failed at a load of 80. That is weaker.
 - `init_makes_a_cluster_that_runs_and_keeps_strangers_out` demanded that an `add` of a member's host is refused. That now succeeds and adds nothing ([894](bugs/894-interrupted-add-cannot-be-repeated.md)). It demands that, and the refusal of a host that is given twice or to `replace`.
+- Three tests of the brief word in `views/tests/growth.rs` end with a command that also confirms its word, as a real one now does. Their faults and verdicts are the same.
+- `a_disk_that_feigns_its_flushes_loses_acknowledged_writes` and `an_older_copy_that_was_once_started_is_not_served` delete the lone node's spare marks too.
+- The model of spans demands a change with no rewrite, to an even size, only where every member has the log. That is weaker, by the cost of bug 1200's fix. It also demands the spare disk.
+- The store's walk also writes lenders' marks, and its pens have a page less. So the first seeds that show its six planted bugs were searched anew. It runs the old seeds too.
+- `an_upgrade_does_not_fill_the_disk_of_an_emptied_node` lets the start of that node fail. Its verdict is the same.

@@ -23,11 +23,24 @@ A rewrite frees nothing until it is over. Bugs [860](bugs/860-an-interrupted-rew
 | **The root, once the homes have loaded** | It knows the size and k. The leader goes back to the old members or shards, blames nobody, and tries a change of members again later |
 | **For an upgrade, each node too, at its start** | By the time of the root's check, Raft has written and the directories are marked. A node knows only its directory's size, which may be three times the copy's |
 
+## In a live view
+Each member tells its hub what it can still store (`log/space.rs`). Its *share* is its part of the tables, and its *reserve* an eighth of that and two segments.
+
+| When | Then |
+|---|---|
+| Any member lacks room for a log of three shares and four reserves | The log's budget shrinks, down to a share and a quarter |
+| A member has less free than twice its log | It packs its records, as for a rewrite |
+| Any has under three shares free | A checkpoint goes in slices, each a third of the least room |
+| No majority has room for that least budget and two reserves | Writes that add data are refused |
+| No majority has one reserve free | So are writes that remove nothing, until checkpoints have made room |
+
+Refusing by the least room would let one full disk stop all writes. Holding writes back, in place of refusing them, would hang the deletions that make room.
+At first a checkpoint kept its usual pace, of twice the writes at most. Beside cold data that could not hold so short a log, and 86% of overwrites were refused. A quicker one made large records, and the ends of segments that those wasted left the disks full for good, with a log that was within its budget. Hence the packing.
+
 ## What is left
-- A node whose disk is empty or far behind asks for too little at its start, and so do all if k falls because members are written off. The root then makes the upgrade wait for room, but the way back is shut.
-- An upgrade goes on if a write quorum has room. Any other member then fills its disk, and stops.
-- A checkpoint goes [in slices](bugs/1120-a-checkpoint-for-new-members-fills-the-disks.md) by the room on its home's own disk, and [the least](bugs/1031-an-emptied-home-fills-the-other-disks.md) that was reported to the view's recovery. A member with far less that did not report it can still fill its disk.
+- A minority whose disks fill still stops.
 - Another program can take the space after the check. Nodes in separate containers on one file system do not see that they share it.
+- A burst that is larger than two reserves may be under way before the refusal is heard.
 
 ## What we got wrong
 - We assumed that the view after a refusal [keeps the old shards](bugs/1030-one-short-disk-stops-the-cluster-after-a-setting.md), and that a cold start [waits for a node that refuses](bugs/1036-even-upgrade-has-no-way-on-or-back.md). We had tested only removals, and an odd cluster.

@@ -1,6 +1,6 @@
 # 1081. An upgraded cluster keeps a dead member that the bound would let go
 
-**Status:** open
+**Status:** limit
 
 **Found by.** A tester of changes of members, on real processes at 3a34da86. It came with db2eca2d.
 
@@ -14,4 +14,8 @@
 
 **Test.** `an_upgraded_cluster_of_six_keeps_a_newcomer_that_may_have_come_first` in `crates/core/src/views/tests/growth.rs` has both histories. It replaces a test that demanded the removal. `an_upgraded_cluster_of_five_may_remove_its_newcomers` needs both estimates.
 
-**Why it is still open.** A tester of the fix found the argument incomplete. It covers only growth from three to six, does not show that both histories store the same state, and assumes that old copies come back with the old program. No test is expected to fail for it.
+**Three doubts of a tester,** and their answers.
+
+- *Do both histories store the same?* `format_29_stores_the_same_whichever_joiner_came_first` gives one order for all three joiners, lets them come both ways, and restarts the cluster. Members, orders and generations are then equal. A restart drops Raft's entries, and a checkpoint the earlier epochs. Only counts of views and epochs differ, and any failure or write raises those too.
+- *Other sizes?* `an_upgraded_cluster_refuses_just_the_removals_that_some_order_of_its_joiners_forbids` tries every removal after every growth from one to six founders. The upgrade refuses exactly those that some order of joining makes unsafe. At first it refused a few more, since it took the present size for an earlier one. If members were removed or written off before the upgrade, format 29 does not say who was a founder either, and the estimate is only shown to be safe.
+- *Would old copies run the old program?* An image of a host or a container has it, and the promise covers those. A removed node may run anything.

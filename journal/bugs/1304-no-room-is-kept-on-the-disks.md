@@ -1,6 +1,6 @@
 # 1304. No room is kept on the disks, so writes can stop every node
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The author of [the checks of room](../room.md), by reading.
 
@@ -11,6 +11,15 @@
 **Tried.** Each member told its hub how large its log could grow. Writes that add data were refused, as at the memory limit, once no majority had room for the log's budget and a margin: about four times the data.
 That refused a cluster whose disks were half empty, which `bug_861_a_rewrite_that_cannot_fit_waits_for_room_while_the_old_members_serve` forbids. And a look every 2 s came too late for this bug's own test. It was taken out.
 
-**Proposed fix,** not tried. First let the log's budget shrink to the room, so that data need be refused only when that is nearly gone. Measure at each new segment. Allocate a rewrite's segments before it begins.
+**Fix.** Members report their room, and three steps follow as it runs out ([the reasons](../room.md#in-a-live-view)). The log's budget shrinks. Then writes that add data are refused, as at the memory limit. Then so are all writes that remove nothing, until a checkpoint has made room. A refusal begins only when the members that have room are no majority. `status` names those that are short.
 
-**Test.** `writes_that_do_not_fit_on_the_disks_stop_no_node` in `crates/sim/tests/log/room.rs` is expected to fail. Restores and rewrites have no test, and were only read.
+| Elsewhere | Verdict |
+|---|---|
+| A restore | Its writes are refused as any others are. Read, not run |
+| A checkpoint, a late report | [1421](1421-catching-up-fills-other-disks.md), [1420](1420-rewrite-skips-a-late-report.md) |
+| A minority's disks fill | Those nodes stop, as at any failed write. One disk must not stop all writes |
+| Another program takes the space between two looks, or during a rewrite | The node stops. Segments that are allocated beforehand would narrow that for a rewrite, and were not built |
+
+**Test.** `writes_that_do_not_fit_on_the_disks_stop_no_node`, and the two on disks that are nearly full, in `crates/sim/tests/log/room.rs`.
+
+**Cost.** Data is refused once a member's disk cannot hold one and a half times its share, and 12 MiB. Near that, checkpoints write up to eight times what transactions do.

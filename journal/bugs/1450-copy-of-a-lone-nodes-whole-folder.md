@@ -14,6 +14,7 @@
 
 | Elsewhere | Verdict |
 |---|---|
+| One note is of a copy that was once started, and higher than the other | Each is a witness by itself. At first the higher hid the lower |
 | A note that is root's, and cannot be read | The start fails, and names the file. To pass over it could serve an older copy |
 | A note that is a link | It is read through the link, and the first write puts a file in its place |
 | One ruined `marks` in a pair | It stops nothing: a lost mark is no proof that an epoch was marked (`the_marks_of_every_node_may_be_ruined_in_turn`) |

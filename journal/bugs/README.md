@@ -558,7 +558,7 @@ At e4d223f it was busy during the first two.
 | [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |
 | [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | fixed |
 | [1080](1080-word-outlasts-its-command.md) | The operator's word outlasts an interrupted command | fixed |
-| [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | open |
+| [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | limit |
 | [1082](1082-upgrade-steps-omit-old-copies.md) | The upgrade's steps omitted the condition on old copies | fixed |
 | [1090](1090-older-dict-takes-a-records-value.md) | An older `dict`'s upgrade runs on the values of the record after it | fixed |
 | [1091](1091-salvage-brings-back-popped-members.md) | A salvage with one lost write brings back a sorted set's popped members | fixed |
@@ -566,7 +566,7 @@ At e4d223f it was busy during the first two.
 | [1130](1130-forged-value-stops-every-restore.md) | One well-formed value of a guest stops every restore | fixed |
 | [1131](1131-salvage-misses-a-short-branch.md) | A salvage says "Complete" beside a disk of a short branch | fixed |
 | [1150](1150-copy-written-over-a-running-node.md) | A lone node may still serve an older copy that was put under it | fixed |
-| [1200](1200-change-of-members-spends-the-spare-disk.md) | During a change of members, an even cluster has no disk to spare | open |
+| [1200](1200-change-of-members-spends-the-spare-disk.md) | During a change of members, an even cluster has no disk to spare | fixed |
 | [1201](1201-flushall-is-not-atomic.md) | `FLUSHALL` is not atomic | fixed |
 | [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | fixed |
 | [1203](1203-idle-nodes-serve-though-large-writes-stall.md) | Idle nodes say that they serve though no large write can commit | open |
@@ -600,8 +600,8 @@ At e4d223f it was busy during the first two.
 | [1301](1301-old-logs-have-no-addresses.md) | In a log of formats 26 to 29, a neighbour's record still passes every check | fixed |
 | [1302](1302-pair-refuses-for-an-unacknowledged-write.md) | A pair refuses to serve for a damaged write that was never acknowledged | fixed |
 | [1303](1303-checkpoint-fills-the-smaller-disks.md) | The checkpoint after a change of members fills disks that have less room than its home's | fixed |
-| [1304](1304-no-room-is-kept-on-the-disks.md) | No room is kept on the disks, so writes can stop every node | open |
-| [1305](1305-upgrade-misjudges-a-nodes-room.md) | An upgrade misjudges the room that a node needs | open |
+| [1304](1304-no-room-is-kept-on-the-disks.md) | No room is kept on the disks, so writes can stop every node | fixed |
+| [1305](1305-upgrade-misjudges-a-nodes-room.md) | An upgrade misjudges the room that a node needs | fixed |
 | [1306](1306-salvage-misses-a-trimmed-branch.md) | A salvage misses a branch that the history no longer records | fixed |
 | [1307](1307-salvage-does-not-name-a-lost-collection.md) | A salvage does not name a collection whose own key is lost | open |
 | [1308](1308-dbsize-counts-bad-objects.md) | `DBSIZE` counts the entries of bad objects | fixed |
@@ -618,10 +618,10 @@ At e4d223f it was busy during the first two.
 | [1319](1319-read-only-guest-can-hush-all-writers.md) | A read-only guest can hold up all writers by asking for a hush | fixed |
 | [1320](1320-too-large-weighs-later-objects.md) | `TooLarge` may rest on objects that came after the run's time | fixed |
 | [1520](1520-listing-starves-beside-very-slow-bodies.md) | A listing can starve beside bodies of over four seconds | fixed |
-| [1500](1500-lenders-have-no-marks-of-their-own.md) | Members whose hub writes for them have no marks of their own | open |
+| [1500](1500-lenders-have-no-marks-of-their-own.md) | Members whose hub writes for them have no marks of their own | fixed |
 | [1530](1530-turn-on-cached-keys-ends-early.md) | A `WATCH` turn on cached keys ends in half its time | fixed |
-| [1420](1420-rewrite-skips-a-late-report.md) | A removal that lacks room goes on if the short member reports late | open |
-| [1421](1421-catching-up-fills-other-disks.md) | One node's catching up fills the disks of sound nodes | open |
+| [1420](1420-rewrite-skips-a-late-report.md) | A removal that lacks room goes on if the short member reports late | fixed |
+| [1421](1421-catching-up-fills-other-disks.md) | One node's catching up fills the disks of sound nodes | fixed |
 | [1422](1422-waiting-node-marks-its-directory.md) | A waiting node shuts the old release out, merely to delete a spare segment | fixed |
 | [1400](1400-timeout-comes-late.md) | A waiter's timeout comes late by as long as its run took | fixed |
 | [1410](1410-spoiled-receipts-refuse-new-tokens.md) | One forged byte in a list of receipts fails new tokens for good | fixed |
@@ -630,7 +630,7 @@ At e4d223f it was busy during the first two.
 | [1413](1413-follow-repeats-an-equal-value.md) | `follow` gives an equal value again | open |
 | [1414](1414-guest-plants-a-script.md) | `EVALSHA` runs text that a guest has planted | open |
 | [1423](1423-add-waits-beyond-the-bound.md) | `cluster add` waits for minutes if the bound on growth falls meanwhile | fixed |
-| [1550](1550-word-outlasts-its-command-briefly.md) | The operator's word outlasts a killed command by ten seconds | open |
+| [1550](1550-word-outlasts-its-command-briefly.md) | The operator's word outlasts a killed command by ten seconds | fixed |
 | [1551](1551-block-runs-on-a-new-connection.md) | After a refused `WATCH`, a client that reconnects by itself runs its block unguarded | fixed |
 | [1552](1552-retried-redis-write-that-could-be-spared.md) | Two kinds of retried Redis write still count twice, though they need not | fixed |
 | [1553](1553-retry-without-a-token.md) | A Redis write that is sent again without a token can count twice | limit |
@@ -651,7 +651,7 @@ At e4d223f it was busy during the first two.
 | [1431](1431-nightly-token-outlasts-a-reboot.md) | After a reboot or a restore, a short-lived program may never forget a token | fixed |
 | [1570](1570-wake-up-is-late-by-its-run.md) | Some wake-ups come late by as long as their run took | fixed |
 | [1571](1571-script-flush-is-not-atomic.md) | `SCRIPT FLUSH` is not atomic | fixed |
-| [1450](1450-copy-of-a-lone-nodes-whole-folder.md) | A lone node serves an older copy of its whole folder | open |
+| [1450](1450-copy-of-a-lone-nodes-whole-folder.md) | A lone node serves an older copy of its whole folder | fixed |
 | [1440](1440-node-stays-out-of-service-after-a-flush.md) | A node stays out of service after a flush | fixed |
 | [1441](1441-second-flushall-fails.md) | Of two `FLUSHALL`s at once, one fails | fixed |
 | [1442](1442-watch-hangs-after-a-flush.md) | A contended `WATCH` hangs for good after a flush | fixed |

@@ -130,6 +130,14 @@ pub(crate) fn explain(trouble: &Trouble, may_write_off: bool) -> Problem {
             ),
             "Make room there, but delete nothing in a data directory.".into(),
         ),
+        Trouble::LowOnDisk { short, refuses } => (
+            format!(
+                "disk space is running out on {}, {}",
+                nodes(short.clone()),
+                if *refuses { "so writes are refused" } else { "and a node stops if its disk fills" }
+            ),
+            "Delete keys, or make room there, but delete nothing in a data directory.".into(),
+        ),
         Trouble::AwaitsAdmission { leader } => {
             return remark(format!("waiting for the leader, node {leader}, to admit this node"));
         }

@@ -4,6 +4,7 @@ pub mod addresses;
 mod coordinator;
 mod growth;
 mod joiners;
+mod listener;
 mod membership;
 pub mod ports;
 mod word;

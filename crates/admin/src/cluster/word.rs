@@ -1,7 +1,7 @@
 //! The operator's word that old copies are destroyed. It holds only while the command that gives it runs.
 
 use super::Cluster;
-use super::membership::{REPEAT_EVERY, listener};
+use super::listener::{REPEAT_EVERY, listener};
 use crate::monitor::ClusterPoll;
 use anyhow::{Result, ensure};
 use harbor::internal::Command;
@@ -30,7 +30,8 @@ impl Confirmations {
              `harbor cluster add` or `remove` with --old-copies-destroyed to finish the change"
         );
         let growth = poll.leaders_views().map(|views| &views.growth).filter(|growth| !growth.is_confirmed);
-        let is_due = |stage: &u64| self.0.is_none_or(|(last, at)| last != *stage || at.elapsed() > REPEAT_EVERY);
+        let is_due =
+            |stage: &u64| self.0.is_none_or(|(last, at)| last != *stage || at.elapsed() > REPEAT_EVERY);
         if let Some(stage) = growth.map(|growth| growth.stage).filter(is_due)
             && let Some(node) = listener(poll, &poll.status(cluster.config()))
             && cluster.give(node, &Command::Confirm(stage)).is_ok()

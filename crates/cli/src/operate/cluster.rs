@@ -28,6 +28,9 @@ enum Action {
         node: Vec<u16>,
         #[command(flatten)]
         word: Word,
+        /// Take back a removal that still waits. First stop the command that gave it
+        #[arg(long, conflicts_with = "old_copies_destroyed")]
+        cancel: bool,
     },
     /// Add a member in another's rack, and remove that other, running or not
     Replace {
@@ -97,7 +100,13 @@ pub fn run(args: ClusterArgs) -> Result<()> {
             }
             cluster.add(&args.hosts, how).map(announce_added)
         }),
-        Action::Remove { dir, node, word } => change_members(&dir, |cluster| {
+        Action::Remove { dir, node, cancel: true, .. } => {
+            let nodes = Vec::from_iter(node.into_iter().map(NodeId));
+            open(&dir)?.cancel_removal(&nodes)?;
+            println!("Not to be removed: {}.", words::nodes(nodes));
+            Ok(())
+        }
+        Action::Remove { dir, node, word, .. } => change_members(&dir, |cluster| {
             remove(cluster, &Vec::from_iter(node.into_iter().map(NodeId)), &word)
         }),
         Action::Replace { dir, node, host, word } => change_members(&dir, |cluster| {

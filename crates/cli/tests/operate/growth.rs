@@ -78,16 +78,40 @@ fn a_minority_on_old_disks_with_old_files_does_not_serve() {
 #[test]
 fn a_command_that_was_suspended_does_not_give_its_word_again() {
     let cluster = Cluster::up("--nodes 1");
-    let hosts = "--hosts 127.0.0.1,127.0.0.1";
-    let adding = cluster.command(&format!("cluster add {hosts} {WORD}")).stderr(Stdio::piped()).spawn().unwrap();
-    eventually(|| expect(cluster.config().nodes.len() == 3, || "they are not listed".to_owned()));
+    let lock = harbor_admin::cluster::lock(&cluster.dir()).unwrap();
+    let adding =
+        cluster.command(&format!("cluster add --nodes 2 {WORD}")).stderr(Stdio::piped()).spawn().unwrap();
+    eventually(|| {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", adding.id())).unwrap();
+        let caught = status.lines().find_map(|line| line.strip_prefix("SigCgt:\t")).unwrap();
+        let has_begun = u64::from_str_radix(caught, 16).unwrap() >> (Signal::CONT.as_raw() - 1) & 1 == 1;
+        expect(has_begun, || "it would not notice".to_owned())
+    });
     [Signal::STOP, Signal::CONT].into_iter().for_each(|which| signal(adding.id().into(), which));
-    (1..3).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    drop(lock);
     let said = String::from_utf8(adding.wait_with_output().unwrap().stderr).unwrap();
     assert!(said.contains("was suspended"), "{said}");
     cluster.refuses("cluster add", WORD);
     cluster.run(&format!("cluster add {WORD}"));
     cluster.wait_for_states("up up up");
+}
+
+#[test]
+fn a_removal_that_waits_can_be_cancelled() {
+    let cluster = Cluster::only_a_file(4);
+    let mut members = Vec::from_iter((0..4).map(|id| Harbor::start(cluster.config(), NodeId(id)).unwrap()));
+    cluster.wait_until_healthy();
+    // It is needed as a witness.
+    drop(members.remove(2));
+    let leaving = |member: &Harbor| member.inspect().membership().leaving;
+    eventually(|| {
+        members[0].admin().remove_nodes(&[NodeId(3)]).unwrap();
+        expect(members.iter().all(|member| leaving(member) == [NodeId(3)]), || "it is not stored".to_owned())
+    });
+    cluster.run("cluster remove --node 3 --cancel");
+    let _back = eventually(|| Harbor::start(cluster.config(), NodeId(2)));
+    cluster.wait_for_states("up up up up");
+    assert_eq!(leaving(&members[0]), []);
 }
 
 #[test]

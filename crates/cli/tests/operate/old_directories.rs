@@ -151,14 +151,16 @@ fn an_upgrade_does_not_fill_the_disk_of_an_emptied_node() {
     reserve.set_len(reserve.metadata().unwrap().len().saturating_sub(256 << 10)).unwrap();
     rustix::fs::syncfs(&reserve).unwrap();
 
-    (0..7).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    // It may refuse to start.
+    cluster.command("cluster start --node 0").output().unwrap();
+    (1..7).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
     let has_filled = eventually(|| match cluster.log(0) {
         log if log.contains("No space left") => Ok(true),
         log if log.contains("free disk space") => Ok(false),
         log => Err(log),
     });
     cluster.run("cluster down");
-    harbor_known_bugs::expect_failure(1305, "has filled", || assert!(!has_filled, "its disk has filled"));
+    assert!(!has_filled, "its disk has filled");
 }
 
 /// Each cut comes later than the last, and the next start finds what that one has left.

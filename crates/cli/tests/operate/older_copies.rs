@@ -87,6 +87,7 @@ fn an_older_copy_that_was_once_started_is_not_served() {
     for (from, to) in [(&path, &own), (&copy, &path), (&kept, &notes)] {
         fs::rename(from, to).unwrap();
     }
+    fs::remove_file(spare_marks(&cluster)).unwrap();
     cluster.run("cluster up");
     eventually(|| cluster.redis::<()>(0, "SET berth:2 Corona"));
     cluster.run("cluster down");

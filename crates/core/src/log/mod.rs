@@ -28,6 +28,7 @@ pub mod salvage;
 mod scan;
 mod scatter;
 mod server;
+mod space;
 mod standby;
 mod store;
 mod writer;
@@ -290,9 +291,13 @@ impl Log {
         cluster.answering.saturating_sub(cluster.needy).into()
     }
 
-    /// On a hub: how full the homes are.
+    /// On a hub: how full the homes are, or the disks.
     pub fn memory(&self) -> Memory {
-        self.writer().map(|writer| writer.fanout.cluster().memory.news()).unwrap_or_default()
+        let Some((roles, writer)) = self.roles.as_ref().zip(self.writer()) else { return Memory::default() };
+        let cluster = writer.fanout.cluster();
+        let disks =
+            Memory { level: cluster.fullness_of_disks(roles.view.members.len()), ..Memory::default() };
+        cluster.memory.and(disks).news()
     }
 
     /// On a hub: the shards that were still being rebuilt, when it last heard.
@@ -342,7 +347,8 @@ impl Log {
                 .roles
                 .as_ref()
                 .and_then(LogRoles::trouble)
-                .or_else(|| Some(self.lack_of_room.clone()?.1)),
+                .or_else(|| Some(self.lack_of_room.clone()?.1))
+                .or_else(|| tables.and_then(|(roles, writer)| writer.lack_of_space(&roles.view))),
         }
     }
 

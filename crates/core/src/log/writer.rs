@@ -122,11 +122,10 @@ impl LogWriter {
         from: NodeId,
         message: LogMessage,
     ) {
-        // A report that is too late for the root's plan is in time for a checkpoint.
         if let LogMessage::Hub(ToFanout::Report(report)) = &message
             && let Some(room) = report.room
         {
-            self.fanout.note_room(cx, room);
+            self.fanout.note_room_for_rewrite(cx, view, from, room);
         }
         match (message, &mut self.phase) {
             (LogMessage::Closed { epoch, writes }, phase) if view.is_hub(from) => {
@@ -191,9 +190,10 @@ impl LogWriter {
             LogMessage::Loader(ToLoader::Updates { shard, first, updates }) => {
                 loader.add_updates(shard.into(), first, updates)
             }
-            LogMessage::Loader(ToLoader::Carry(last))
+            LogMessage::Loader(ToLoader::Carry(last, room))
                 if from == view.root && loader.is_done() && matches!(self.phase, WriterPhase::Loading) =>
             {
+                self.fanout.ask_room_for_rewrite(room);
                 let tails = std::mem::take(&mut loader.tails);
                 self.home.open(cx, view, replicas, &loader.plan, tails, last);
                 self.phase = WriterPhase::Carrying(last);
@@ -242,7 +242,9 @@ impl LogWriter {
                 self.longest_log = self.longest_log.max(log_bytes);
                 // Until an epoch has told the size of all tables, its own must do for a guess.
                 let table_bytes = self.fanout.table_bytes().unwrap_or(self.bytes * view.shards.len() as u64);
-                let is_bloated = |log_bytes| checkpoint::is_bloated(cx, view, log_bytes, table_bytes);
+                let shortage = self.fanout.cluster().shortage;
+                let is_bloated =
+                    |log_bytes| checkpoint::is_bloated(cx, view, log_bytes, table_bytes, shortage);
                 self.bloated = is_bloated(log_bytes)
                     || is_bloated(self.longest_log) && self.fanout.has_untrimmed_member();
             }
@@ -275,6 +277,12 @@ impl LogWriter {
             return Some(Trouble::Rebuilding { shard, shards: view.shards.len() });
         }
         (view.k == 1 && view.members.len() >= THROTTLED_FROM).then_some(Trouble::Throttled)
+    }
+
+    pub fn lack_of_space(&self, view: &View) -> Option<Trouble> {
+        let refuses = self.fanout.cluster().fullness_of_disks(view.members.len()) > Fullness::Roomy;
+        let short = self.fanout.tight_members();
+        (!short.is_empty()).then_some(Trouble::LowOnDisk { short, refuses })
     }
 
     fn applicable(&self) -> Epoch {

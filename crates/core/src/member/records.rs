@@ -35,7 +35,7 @@ impl LocalMember {
         let excuse = txn.run.as_ref().map(|run| run.excuse).unwrap_or_default();
         if self.is_overdrawn && AddedBytes::of(sizes).exceeds(0)
             || self.memory.is_full()
-                && !excuse.covers(bytes as isize - replaced.sum::<usize>() as isize, self.memory)
+                && self.memory.refuses(bytes, bytes as isize - replaced.sum::<usize>() as isize, excuse)
         {
             return match confirms {
                 true => self.confirm(cx, id, true),

@@ -265,7 +265,7 @@ pub enum Failure {
     )]
     TooLarge,
     #[error(
-        "the cluster is at its memory limit; delete something, or raise the limit (or else a guest has too many keys in open transactions)"
+        "the cluster is at its memory limit, or its disks are nearly full; delete something, or make room (or else a guest has too many keys in open transactions)"
     )]
     OutOfMemory,
 }

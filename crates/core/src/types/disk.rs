@@ -71,7 +71,7 @@ pub enum Op {
 
 pub const YES: u8 = 1;
 
-/// Says by how many bytes this node's files may grow. It is asked only when much of the state may have to be logged again.
+/// Says by how many bytes this node's files may grow. It is asked for each segment, and now and then.
 pub type Gauge = Box<dyn Fn() -> u64 + Send>;
 
 /// The room that a member must have before a recovery sends it so many bytes. The slack is for records' heads and padding,

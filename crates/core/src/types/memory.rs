@@ -73,6 +73,8 @@ pub(crate) enum Fullness {
     OverReserve,
     /// Over the limit and two reserves.
     OverCeiling,
+    /// Most disks have no room even to overwrite. Before that, they count as [`Fullness::OverReserve`].
+    DisksFull,
 }
 
 /// The state of one home's memory, or of all.
@@ -118,7 +120,13 @@ impl Memory {
 
     /// Whether one that also removes something is too.
     pub(crate) fn is_at_ceiling(self) -> bool {
-        self.level == Fullness::OverCeiling
+        self.level >= Fullness::OverCeiling
+    }
+
+    /// Whether a record of so many `bytes` is refused, which adds so many to the data.
+    pub(crate) fn refuses(self, bytes: usize, growth: isize, excuse: Excuse) -> bool {
+        let only_logs = bytes > 0 && growth >= 0 && !excuse.removes;
+        self.is_full() && !excuse.covers(growth, self) || self.level == Fullness::DisksFull && only_logs
     }
 
     /// Whether objects that have ended take room that is needed.
@@ -142,7 +150,7 @@ pub struct Excuse {
 }
 
 impl Excuse {
-    pub(crate) fn covers(self, growth: isize, memory: Memory) -> bool {
+    fn covers(self, growth: isize, memory: Memory) -> bool {
         growth <= self.bytes || self.removes && !memory.is_at_ceiling()
     }
 }

@@ -126,7 +126,7 @@ impl MessageKind {
             Message::Log(LogMessage::Hub(ToFanout::Report(_))) => MessageKind::RecoveryReport,
             Message::Log(LogMessage::Loader(ToLoader::Plan(_))) => MessageKind::RecoveryPlan,
             Message::Log(LogMessage::Loader(ToLoader::Updates { .. })) => MessageKind::RecoveryUpdates,
-            Message::Log(LogMessage::Loader(ToLoader::Carry(_))) => MessageKind::RecoveryCarry,
+            Message::Log(LogMessage::Loader(ToLoader::Carry(..))) => MessageKind::RecoveryCarry,
             Message::Log(
                 LogMessage::Hub(ToFanout::Fetch(..)) | LogMessage::Member(ToLogServer::Fetch(_)),
             ) => MessageKind::RecoveryFetch,

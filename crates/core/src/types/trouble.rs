@@ -74,6 +74,11 @@ pub enum Trouble {
         short: Vec<NodeId>,
         needed: u64,
     },
+    /// These members have no disk space for more data. The cluster `refuses` that, if the rest are no majority.
+    LowOnDisk {
+        short: Vec<NodeId>,
+        refuses: bool,
+    },
 }
 
 impl Trouble {

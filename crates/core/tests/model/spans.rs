@@ -10,7 +10,8 @@ use stateright::{Model, Property};
 pub const MARGIN_IS_TRUE: &str = "the log outlasts a minority, less those who have not caught up";
 pub const RECOVERS: &str = "no more than a minority has been emptied, so the next recovery does not refuse";
 pub const SPARES_ONE: &str = "the log outlasts all that a start may do without, if all have caught up";
-const ONE_IS_FREE: &str = "a member that comes or goes alone needs no rewrite, if all have the log";
+const ONE_IS_FREE: &str =
+    "a member that comes or goes alone needs no rewrite, if more than a quorum has the log";
 const KEEPS_TWO_CODES: &str = "the log has epochs of two earlier memberships";
 
 #[derive(Clone, Copy)]
@@ -105,7 +106,8 @@ impl Model for Spans {
                 let for_the_dead = if replaces_the_dead { size(to & !state.members()) } else { 0 };
                 let may_keep = |epoch: &Epoch| {
                     let (coded_for, gone) = (size(epoch.coded_for), size(epoch.coded_for & !to));
-                    let is_seen = size(epoch.on) + for_the_dead >= self.k(epoch.coded_for) + most_absent(size(to));
+                    let is_seen =
+                        size(epoch.on) + for_the_dead >= self.k(epoch.coded_for) + most_absent(size(to));
                     ((self.may_keep_code)(coded_for, gone, size(to), for_the_dead)
                         || outlasts_a_minority(coded_for, gone, size(to), for_the_dead)
                             && (is_seen || !self.counts_holders))
@@ -143,14 +145,17 @@ impl Model for Spans {
             Property::always(SPARES_ONE, |spans: &Spans, state: &State| {
                 let members = size(state.members());
                 let is_sound = !state.was_emptied && spans.can_lose(state) == largest_minority(members);
-                let outlasts = |epoch: &Epoch| size(epoch.on) >= spans.k(epoch.coded_for) + most_absent(members);
+                let outlasts =
+                    |epoch: &Epoch| size(epoch.on) >= spans.k(epoch.coded_for) + most_absent(members);
                 !is_sound || state.needed(state.is_trimmed).iter().all(outlasts)
             }),
             Property::always(ONE_IS_FREE, |spans: &Spans, state: &State| {
                 let is_settled = state.needed(state.is_trimmed).len() == 1 && state.behind == 0;
-                let is_on_all = state.needed(true)[0].on == state.members();
+                let is_on_more = size(state.needed(true)[0].on & state.members()) == size(state.members())
+                    && spans.quorum(state.members()) < size(state.members());
+                let spares_one = |to: Set| most_absent(size(to)) > largest_minority(size(to));
                 let others = (0..spans.nodes).map(|node| state.members() ^ 1 << node);
-                others.filter(|&to| is_settled && to != 0 && (is_on_all || size(to) % 2 == 1)).all(|to| {
+                others.filter(|&to| is_settled && to != 0 && (is_on_more || !spares_one(to))).all(|to| {
                     let next = spans.next_state(state, Step::Change { to, on: to, leavers_report: true });
                     next.is_some_and(|next| next.log.len() == 2)
                 })

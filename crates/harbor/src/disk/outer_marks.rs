@@ -74,7 +74,10 @@ impl OuterMarks {
             Op::Remove => _ = self.discard(),
             _ => {
                 let places = Vec::from_iter(self.found().map(|place| place.display().to_string()));
-                tracing::info!("an earlier process has noted how far the log went, in {}", places.join(" and "));
+                tracing::info!(
+                    "an earlier process has noted how far the log went, in {}",
+                    places.join(" and ")
+                );
                 return self.read();
             }
         }
@@ -154,7 +157,13 @@ impl OuterMarks {
                 return Err(io::Error::other("its folder cannot be made, or is another user's"));
             }
             tracing::info!("a note of how far the log has gone is kept in {}", place.display());
-            fs::File::options().write(true).create(true).truncate(false).mode(0o600).open(&place).map(Arc::new)
+            fs::File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .mode(0o600)
+                .open(&place)
+                .map(Arc::new)
         };
         match named.map_or_else(create, Ok).and_then(|file| file.write_all_at(marks, 0).map(|()| file)) {
             Ok(file) => (spare.file, spare.is_unsynced) = (Some(file), true),
@@ -186,7 +195,8 @@ impl OuterMarks {
             file.write_all_at(marks, 0).and_then(|()| syncs.overwrites(file))?;
             io::Result::Ok(fs::metadata(place)?.ino() == file.metadata()?.ino())
         };
-        if matches!(&*kept, KeptMarks::In(place, file, syncs) if overwrite(place, file, *syncs).unwrap_or(false)) {
+        if matches!(&*kept, KeptMarks::In(place, file, syncs) if overwrite(place, file, *syncs).unwrap_or(false))
+        {
             return;
         }
         fill_standard_streams();

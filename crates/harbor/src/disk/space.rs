@@ -5,10 +5,15 @@ use crate::config::Config;
 use crate::error::Result;
 use harbor_core::Format;
 use harbor_core::disk::{File, Gauge, room_for_copy};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fs, io};
+
+/// Counting the sharers takes a system call for each node of the cluster.
+const RECOUNT_FOR_EACH_NODE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Space {
     pub directory: Arc<Directory>,
@@ -18,6 +23,9 @@ pub(crate) struct Space {
 impl Space {
     /// The first start on an older format logs all data afresh. Ask before the directory is marked, so that there is a way back.
     pub fn check_upgrade(&self, format: Format, files: &[(File, u64)], segment_bytes: u64) -> Result<()> {
+        if files.is_empty() {
+            return self.check_first_segments(segment_bytes);
+        }
         if format == Format::NEWEST {
             return Ok(());
         }
@@ -34,20 +42,44 @@ impl Space {
         )))
     }
 
+    /// What else an empty node needs, it hears from the cluster. But it must mark its disk before it can ask.
+    fn check_first_segments(&self, segment_bytes: u64) -> Result<()> {
+        let (free, _) =
+            self.directory.free_bytes_and_device().map_err(|error| self.directory.problem(error))?;
+        if free >= 2 * segment_bytes {
+            return Ok(());
+        }
+        let needed = (2 * segment_bytes).div_ceil(1 << 20);
+        Err(self
+            .directory
+            .problem(format!("a node needs {needed} MiB of free disk space to begin with; make room")))
+    }
+
     /// It does not keep the directory locked. Space that cannot be measured is not known to exist.
     pub fn into_gauge(self) -> Gauge {
         let (directory, config) = (Arc::downgrade(&self.directory), self.config);
+        let counted = Cell::new(None::<(Instant, u64)>);
         Box::new(move || {
-            let space = directory.upgrade().map(|directory| Space { directory, config: config.clone() });
-            space.and_then(|space| space.share().ok()).unwrap_or(0)
+            let Some(Ok((free, device))) = directory.upgrade().map(|it| it.free_bytes_and_device()) else {
+                return 0;
+            };
+            let recent = counted
+                .get()
+                .filter(|(at, _)| at.elapsed() < RECOUNT_FOR_EACH_NODE * config.nodes.len() as u32);
+            let (at, sharers) = recent.unwrap_or_else(|| (Instant::now(), sharers(&config, device)));
+            counted.set(Some((at, sharers)));
+            free / sharers
         })
     }
 
     /// The file system's free bytes, divided among the cluster's nodes that are on it: they all write their copies at once.
     fn share(&self) -> io::Result<u64> {
         let (free, device) = self.directory.free_bytes_and_device()?;
-        let directories = self.config.nodes.iter().filter_map(|node| fs::metadata(&node.data_dir).ok());
-        let sharers = BTreeSet::from_iter(directories.filter(|it| it.dev() == device).map(|it| it.ino()));
-        Ok(free / sharers.len().max(1) as u64)
+        Ok(free / sharers(&self.config, device))
     }
+}
+
+fn sharers(config: &Config, device: u64) -> u64 {
+    let directories = config.nodes.iter().filter_map(|node| fs::metadata(&node.data_dir).ok());
+    BTreeSet::from_iter(directories.filter(|it| it.dev() == device).map(|it| it.ino())).len().max(1) as u64
 }

@@ -1,9 +1,9 @@
 //! Logging the state afresh, on disks that have an end.
 
 use super::*;
+use harbor_core::client::Failure;
 use harbor_core::trouble::Trouble;
-use harbor_known_bugs::expect_failure;
-use harbor_sim::ms;
+use harbor_sim::{Outcome, ms};
 
 const OBJECTS: i64 = 100;
 const VALUE_BYTES: u64 = 70_000;
@@ -114,12 +114,10 @@ fn bug_1303_a_checkpoint_fills_no_disk_that_has_less_room_than_its_homes() {
 fn writes_that_do_not_fit_on_the_disks_stop_no_node() {
     let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = SEGMENT));
     STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(COPY / 2)));
-    expect_failure(1304, "has filled", || {
-        for n in 0..OBJECTS {
-            story.submit(NodeId(0), txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
-            expect_no_disk_to_fill(&mut story, ms(50));
-        }
-    });
+    for n in 0..OBJECTS {
+        story.submit(NodeId(0), txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
+        expect_no_disk_to_fill(&mut story, ms(50));
+    }
 }
 
 #[test]
@@ -159,16 +157,14 @@ fn bug_1031_a_home_on_an_empty_disk_does_not_fill_the_others() {
 
 #[test]
 fn a_rewrite_fills_no_disk_of_a_member_that_reports_late() {
-    expect_failure(1420, "has filled", || {
-        for late in STAYERS {
-            let (mut story, _) = shrinking(3, [2 * COPY; 3]);
-            leave_free(&mut story, late, COPY / 2);
-            story.pause(late);
-            story.run_for(ms(20));
-            story.resume(late);
-            expect_no_disk_to_fill(&mut story, ms(120_000));
-        }
-    });
+    for late in STAYERS {
+        let (mut story, _) = shrinking(3, [2 * COPY; 3]);
+        leave_free(&mut story, late, COPY / 2);
+        story.pause(late);
+        story.run_for(ms(20));
+        story.resume(late);
+        expect_no_disk_to_fill(&mut story, ms(120_000));
+    }
 }
 
 #[test]
@@ -179,5 +175,79 @@ fn one_nodes_catching_up_fills_no_other_disk() {
     story.kill(others[1]);
     story.wipe(others[1]);
     story.start(others[1]);
-    expect_failure(1421, "has filled", || expect_no_disk_to_fill(&mut story, ms(60_000)));
+    expect_no_disk_to_fill(&mut story, ms(60_000));
+    assert!(story.is_caught_up(others[1]));
+}
+
+/// Whether it was taken.
+fn write(story: &mut Story, n: i64, bytes: u64) -> bool {
+    let id = story.submit(NodeId(0), txn().padded_to(bytes as usize).set(&format!("stack{n}"), n + 1));
+    let outcome = story.wait_for(id).outcome;
+    assert!(STAYERS.iter().all(|&node| story.is_up(node)), "a disk has filled");
+    assert!(matches!(outcome, Outcome::Committed | Outcome::Failed(Failure::OutOfMemory)), "{outcome:?}");
+    outcome == Outcome::Committed
+}
+
+#[test]
+fn disks_that_are_nearly_full_refuse_more_data_and_go_on_with_what_they_have() {
+    for bytes in [3_000, 20_000, VALUE_BYTES] {
+        let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = SEGMENT));
+        STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(COPY)));
+        let taken = (0..).take_while(|&n| write(&mut story, n, bytes)).count() as i64;
+        assert!(taken as u64 * bytes > COPY / 4, "only {taken} of {bytes} bytes fit");
+        let hub = story.view().cells[0].hub;
+        assert!(matches!(status(&story, hub).trouble, Some(Trouble::LowOnDisk { refuses: true, .. })));
+        // Several times what the disks hold, beside data that is never overwritten.
+        let overwrites = 4 * COPY / bytes;
+        let refused = (0..overwrites).filter(|&n| !write(&mut story, n as i64 % 5, bytes)).count() as u64;
+        assert!(refused < overwrites / 2, "{refused} of {overwrites} were refused, at {bytes} bytes");
+        (0..taken).for_each(|n| story.expect(&format!("stack{n}"), n + 1));
+        (0..taken).for_each(|n| assert!(write(&mut story, n, 8), "it cannot shrink"));
+        expect_no_disk_to_fill(&mut story, ms(5000));
+        assert!(write(&mut story, taken, bytes));
+        assert_eq!(status(&story, hub).trouble, None);
+    }
+}
+
+#[test]
+fn one_disk_that_is_nearly_full_has_no_write_refused_until_it_is_needed() {
+    let mut story = filled(Setup::new(3));
+    let (_, others) = hub_and_others(&story);
+    leave_free(&mut story, others[0], 8 * SEGMENT);
+    story.run_for(ms(3000));
+    assert!(write(&mut story, OBJECTS, 100));
+    story.kill(others[1]);
+    story.run_for(ms(3000));
+    let refused = story.submit(others[0], txn().set("berth", 1));
+    assert_eq!(story.wait_for(refused).outcome, Outcome::Failed(Failure::OutOfMemory));
+}
+
+#[test]
+fn a_removal_that_waits_for_room_can_be_taken_back() {
+    let (mut story, _) = shrinking(3, [COPY / 2; 3]);
+    story.run_for(ms(5000));
+    let (leader, leavers) = (story.leader().expect("there is a leader"), story.view().members[3..].to_vec());
+    story.command(leader, Command::Add(leavers));
+    story.run_for(ms(1000));
+    STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, None));
+    assert!(!story.happens_within(ms(120_000), |story| story.view().members.len() < 5));
+}
+
+/// The root does not wait so long for its report.
+#[test]
+fn a_rewrite_leaves_out_a_member_that_comes_very_late_and_lacks_room() {
+    let mut story = filled(Setup::new(9));
+    let late = *story.plain_members().iter().find(|node| node.0 < 5).expect("one has no role");
+    leave_free(&mut story, late, COPY / 4);
+    story.pause(late);
+    story.run_for(ms(3000));
+    let leader = story.leader().expect("there is a leader");
+    story.command(leader, Command::RemoveVouched((5..9).map(NodeId).collect()));
+    let log_bytes = |story: &Story| story.node(story.view().root).map_or(0, |node| node.log_bytes());
+    story.run_until("the members change", |story| story.view().members.len() == 5);
+    let old = log_bytes(&story);
+    story.run_until("the copy has begun", |story| log_bytes(story) > old + SEGMENT);
+    story.resume(late);
+    assert!(!story.happens_within(ms(10_000), |story| !story.is_up(late)), "its disk has filled");
+    assert!(story.serves_newest(late));
 }

@@ -46,6 +46,10 @@ pub(super) struct MemberStream {
     pub pinged_before: Epoch,
     /// The member is caught up once the log is trimmed to this epoch.
     pub needs: Option<Epoch>,
+    /// The bytes that it can still store, and those of its log.
+    pub room: Option<(u64, u64)>,
+    pub is_tight: bool,
+    pub room_for_rewrite: u64,
 }
 
 /// A batch that was sent to the member, or that the hub is to write for it.
@@ -89,6 +93,9 @@ impl MemberStream {
             is_returning: false,
             pinged_before: Epoch(0),
             needs: None,
+            room: None,
+            is_tight: false,
+            room_for_rewrite: 0,
         }
     }
 
@@ -105,8 +112,10 @@ impl MemberStream {
     }
 
     pub fn attach(&mut self, may_lend: bool) {
-        let (state, sent) = (StreamState::Answering, self.sent);
-        *self = MemberStream { state, sent, may_lend, ..MemberStream::new(self.member) };
+        let (state, &mut MemberStream { sent, room, room_for_rewrite, .. }) =
+            (StreamState::Answering, &mut *self);
+        *self =
+            MemberStream { state, sent, may_lend, room, room_for_rewrite, ..MemberStream::new(self.member) };
     }
 
     /// Marks the stream as broken. Returns false if it already was.

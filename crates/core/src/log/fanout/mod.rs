@@ -7,6 +7,7 @@ mod fetches;
 mod ledger;
 mod member_stream;
 mod quorum;
+mod room;
 
 use super::store::Pen;
 use super::{block, code};
@@ -24,6 +25,7 @@ use fetches::FetchRelay;
 use ledger::Ledger;
 use member_stream::MemberStream;
 use quorum::Quorum;
+use room::Rooms;
 use serde_bytes::ByteBuf;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -33,6 +35,7 @@ pub(super) struct Fanout {
     /// In the order of the cell's members.
     streams: Vec<MemberStream>,
     rounds: Rounds,
+    rooms: Rooms,
     fetches: FetchRelay,
     pub ledger: Ledger,
     /// The epochs from `first` on. Each stays until it is both complete and durable.
@@ -73,6 +76,7 @@ impl Fanout {
         Fanout {
             streams: view.cells[cell].members.iter().map(|&member| MemberStream::new(member)).collect(),
             rounds: Rounds::default(),
+            rooms: Rooms::default(),
             fetches: FetchRelay::default(),
             ledger: Ledger::default(),
             slots: VecDeque::new(),
@@ -96,6 +100,7 @@ impl Fanout {
 
     pub fn go_live(&mut self, progress: Progress) {
         self.progress = Some(progress);
+        self.ask_room_for_rewrite(None);
         // A recovery may have logged all the tables again. That must not set the pace of a checkpoint.
         self.ledger.logged = 0;
     }
@@ -157,13 +162,6 @@ impl Fanout {
         }
     }
 
-    pub fn note_room(&mut self, cx: &Context, bytes: u64) {
-        let room_log2 = bytes.max(1).ilog2() as u8;
-        if self.state.room_log2.is_none_or(|least| room_log2 < least) {
-            (self.state.room_log2, self.tell_at) = (Some(room_log2), self.tell_at.min(cx.now + linger(cx)));
-        }
-    }
-
     /// How many members answer and how many must, if too few do.
     pub fn shortfall(&self) -> Option<(usize, usize)> {
         let answering = usize::from(self.quorum.cluster.answering);
@@ -212,10 +210,12 @@ impl Fanout {
                 self.streams[stream].needs = needs;
                 self.review_cell(cx);
             }
-            (
-                ToFanout::Stored(_) | ToFanout::Needs(_) | ToFanout::Lend(_) | ToFanout::LendNext { .. },
-                None,
-            ) => {}
+            (ToFanout::Room { free, log }, Some(stream)) => {
+                self.streams[stream].room = Some((free, log));
+                self.review_cell(cx);
+            }
+            (ToFanout::Stored(_) | ToFanout::Needs(_) | ToFanout::Room { .. }, None) => {}
+            (ToFanout::Lend(_) | ToFanout::LendNext { .. }, None) => {}
             (ToFanout::Report(report), _) => cx.send(view.root, ToRoot::Report(from, report)),
             (ToFanout::Fetch(members, fetch), _) if from == view.root => {
                 self.fetches.ask(cx, members, &fetch)
@@ -309,6 +309,7 @@ impl Fanout {
                 .flatten()
                 .map(|cell_fragments| cell_fragments.table_bytes)
                 .reduce(u64::saturating_add);
+            self.follow_tables(cx, view);
             self.announced_start = self.log_start();
             self.send_to_all(cx, view);
         }
@@ -324,7 +325,7 @@ impl Fanout {
         let (Some(first), progress) = (self.first, self.progress()) else { return };
         let (log_start, stream) = (self.log_start(), &mut self.streams[member]);
         stream.is_put_off = false;
-        while stream.has_room(cx) {
+        while stream.has_room(cx) && !self.rooms.leaves_out(stream) {
             let epoch = stream.next.max(first);
             let slot = self.slots.get_mut((epoch.0 - first.0) as usize);
             let Some(slot) = slot.filter(|slot| slot.missing == 0) else { return };
@@ -416,12 +417,13 @@ impl Fanout {
     }
 
     fn review_cell(&mut self, cx: &Context) {
+        let shortage = self.review_rooms(cx);
         let answering = || self.streams.iter().filter(|stream| stream.is_answering());
         let needs = || answering().filter_map(|stream| stream.needs);
         let (answering, needy) = (answering().count() as u16, needs().count() as u16);
         let lending =
             self.streams.iter().filter(|stream| stream.is_answering() && stream.pen.is_some()).count() as u16;
-        let state = CellState { answering, lending, needy, needs: needs().max(), ..self.state };
+        let state = CellState { answering, lending, needy, needs: needs().max(), shortage, ..self.state };
         if std::mem::replace(&mut self.state, state) != state {
             self.tell_at = self.tell_at.min(cx.now + linger(cx));
         }

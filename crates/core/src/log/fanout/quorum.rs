@@ -6,7 +6,7 @@
 
 use super::aggregators::Aggregators;
 use crate::context::Context;
-use crate::types::messages::{CellState, ToFanout};
+use crate::types::messages::{CellState, Shortage, ToFanout};
 use crate::types::view::{Cell, View};
 use crate::types::{Epoch, NodeId};
 use std::collections::BTreeMap;
@@ -76,7 +76,7 @@ impl Quorum {
                 lending: all.lending.saturating_add(cell.lending),
                 needy: all.needy.saturating_add(cell.needy),
                 needs: all.needs.max(cell.needs),
-                room_log2: all.room_log2.into_iter().chain(cell.room_log2).min(),
+                shortage: all.shortage.into_iter().chain(cell.shortage).reduce(Shortage::and),
                 memory: all.memory.and(cell.memory),
             });
         }

@@ -14,17 +14,16 @@ use crate::log::block::weight;
 use crate::log::fanout::Fanout;
 use crate::log::objects::PARTS;
 use crate::log::replica::Replica;
+use crate::log::space::Needs;
 use crate::log::store::FragmentStore;
 use crate::types::Rare;
 use crate::types::disk::ALIGN;
-use crate::types::messages::CheckpointEntry;
+use crate::types::messages::{CheckpointEntry, Shortage};
 use crate::types::planted::Bug;
 use crate::types::recovery_point::ENDLESS;
 use crate::types::view::View;
 use crate::types::{Epoch, ObjectId};
 
-/// How large the log may grow, as a multiple of the objects in it. `journal/log.md` has the trade-off.
-const LOG_GROWTH: f64 = 3.0;
 /// Roughly how many objects that need no logging a checkpoint may skip in one epoch.
 const SKIPS_PER_EPOCH: usize = 8192;
 /// The most that all disks together are given in an epoch that holds only a hurried checkpoint.
@@ -32,12 +31,20 @@ const HURRIED_EPOCH_BYTES: usize = 12 << 20;
 /// Within that, a hurried checkpoint takes no more epochs than this, however large the table.
 const HURRIED_EPOCHS: u64 = 1024;
 
+/// For each byte that transactions write, where the log is so short that most of what it trims must be logged again.
+const PRESSED_PACE: usize = 8;
+
 /// The checkpoint of one shard.
 pub(super) struct Checkpointer {
     /// The blocks from this epoch on rebuild the shard.
     pub log_start: Epoch,
     checkpoint: Option<Checkpoint>,
+    /// The last slice that it has heeded, and where that ends.
+    slice_end: Option<(Measured, Option<Epoch>)>,
 }
+
+/// The log's start and the least room, when a slice was measured.
+type Measured = (Epoch, u64);
 
 struct Checkpoint {
     target: Epoch,
@@ -63,22 +70,22 @@ pub(in crate::log) struct TrimTarget {
     pub members_since: Epoch,
     /// Once the log is trimmed to this epoch, all members are caught up, and all of it is coded for them.
     needed: Epoch,
-    /// A log start, and how far toward `needed` the next checkpoint may go from there, if disk space is short.
-    slice: Option<(Epoch, Option<Slice>)>,
-    /// The size of the home's log as the view began, when the members reported their room.
-    first_log_bytes: Option<u64>,
+    /// How far the next checkpoint may go, if disk space is short.
+    slice: Option<(Measured, Option<Slice>)>,
+    /// Whether a member's disk is so full that the log must be held at its least budget.
+    is_pressed: bool,
     /// Whether so many are not caught up that a few more failures would stop the cluster.
     urgent: bool,
 }
 
 impl Checkpointer {
     pub fn new(log_start: Epoch) -> Checkpointer {
-        Checkpointer { log_start, checkpoint: None }
+        Checkpointer { log_start, checkpoint: None, slice_end: None }
     }
 
     /// Logs every object, for a new log id.
     pub fn rewriting(log_start: Epoch) -> Checkpointer {
-        Checkpointer { log_start, checkpoint: Some(Checkpoint::to(ENDLESS)) }
+        Checkpointer { log_start, checkpoint: Some(Checkpoint::to(ENDLESS)), slice_end: None }
     }
 
     /// The checkpoint's next entries. The shard has taken `written` bytes of writes since the last call.
@@ -94,11 +101,10 @@ impl Checkpointer {
         if !replica.is_complete() {
             return Vec::new();
         }
-        let slice = trim.slice.and_then(|(_, slice)| slice).filter(|_| self.checkpoint.is_none());
-        let end = slice.and_then(|slice| slice.end(replica, self.log_start));
-        let needed = end.map_or(trim.needed, |end| end.min(trim.needed));
+        let end = self.follow_slice(trim, replica);
         // An entry that belongs to an epoch before the target would be trimmed with it.
-        let targets = [trim.target, needed].into_iter().filter(|&target| target <= replica.through.next());
+        let targets = [trim.target, trim.needed].map(|target| target.min(end));
+        let targets = targets.into_iter().filter(|&target| target <= replica.through.next());
         if let Some(target) = targets.max().filter(|&target| target > self.log_start) {
             self.checkpoint.get_or_insert_with(|| Checkpoint::to(target));
         }
@@ -111,6 +117,18 @@ impl Checkpointer {
             self.checkpoint = None;
         }
         entries
+    }
+
+    /// Returns the furthest target that there is room for. A checkpoint that is under way is cut down to that: what it
+    /// has walked so far owes nothing to the epochs before any earlier target either.
+    fn follow_slice(&mut self, trim: &TrimTarget, replica: &Replica) -> Epoch {
+        let Some((measured, Some(slice))) = trim.slice else { return ENDLESS };
+        self.slice_end.take_if(|(known, _)| *known != measured);
+        let (_, end) = self.slice_end.get_or_insert_with(|| (measured, slice.end(replica, self.log_start)));
+        let end = end.unwrap_or(ENDLESS);
+        self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.target = checkpoint.target.min(end));
+        self.checkpoint.take_if(|checkpoint| checkpoint.target <= self.log_start);
+        end
     }
 
     /// The next `bytes` of a rewrite, or a little more.
@@ -166,7 +184,8 @@ impl TrimTarget {
         fanout: &Fanout,
         table_bytes: u64,
     ) {
-        let (budget, cluster, ledger) = (budget(cx, view, table_bytes), fanout.cluster(), &fanout.ledger);
+        let (cluster, ledger) = (fanout.cluster(), &fanout.ledger);
+        let budget = Needs::new(cx, table_bytes, view.k).budget(cluster.shortage);
         let sent = if cx.planted(Bug::MeasureOwnDisk) { 0 } else { ledger.log_bytes() };
         self.excess = store.log_bytes().max(sent) as f64 / budget - 1.0;
         self.growth = (ledger.logged - self.logged) as f64 / table_bytes.max(1) as f64;
@@ -174,21 +193,20 @@ impl TrimTarget {
         self.needed = cluster.needs.unwrap_or_default().max(self.members_since);
         self.urgent = 4 * usize::from(cluster.needy) >= view.f();
         let log_start = store.synced_progress().log_start;
-        let grown = store.log_bytes().saturating_sub(*self.first_log_bytes.get_or_insert(store.log_bytes()));
-        if self.needed <= log_start {
-            self.slice = None;
-        } else if self.slice.is_none_or(|(from, _)| from != log_start) {
-            let share = table_bytes / view.k as u64;
-            let reported = cluster.room_log2.and_then(|log2| 1u64.checked_shl(log2.into()));
-            let least_room = reported.map(|room| room.saturating_sub(grown));
-            self.slice = Some((log_start, Slice::measure(cx, store, least_room, share)));
-        }
         if self.excess > 0.0 && self.chosen_at != Some(log_start) {
             self.chosen_at = Some(log_start);
             let over = |log_bytes: u64| (log_bytes as f64 - 0.875 * budget) as u64;
             let targets =
                 [store.log_start_to_free(over(store.log_bytes())), ledger.log_start_to_free(over(sent))];
             self.target = targets[0].max(targets[1]);
+        }
+        self.is_pressed = self.excess > 0.0 && cluster.shortage.is_some_and(|it| it.tight > 0);
+        // A slice takes a third of the room, or twice that. So if less than a quarter is left, it was measured wrongly.
+        let room = cluster.least_room();
+        if self.needed.max(self.target) <= log_start {
+            self.slice = None;
+        } else if self.slice.is_none_or(|((from, was), _)| from != log_start || room < was / 4) {
+            self.slice = Some(((log_start, room), Slice::measure(store, room, table_bytes / view.k as u64)));
         }
     }
 
@@ -216,19 +234,25 @@ impl TrimTarget {
         let fill = hurried_bytes(cx, view, table_bytes) / if self.urgent { 1 } else { 4 };
         let hurried =
             fill.min(cx.settings.limits.window_bytes).max(page).saturating_sub(written).max(written / 4);
-        if self.needed > log_start { steady.max(hurried) } else { steady }.max(1)
+        let hurried = if self.needed > log_start || self.is_pressed { hurried } else { 0 };
+        let pressed =
+            if self.is_pressed { (PRESSED_PACE * cost).min(cx.settings.limits.window_bytes) } else { 0 };
+        steady.max(hurried).max(pressed).max(1)
     }
-}
-
-/// How large one member's log may grow.
-fn budget(cx: &Context, view: &View, table_bytes: u64) -> f64 {
-    LOG_GROWTH * table_bytes as f64 / view.k as f64 + 2.0 * cx.settings.limits.segment_bytes as f64
 }
 
 /// Whether the log is so far over its budget, as after a mass deletion, that trimming is worth epochs of its
 /// own. A log that has just been trimmed is far below this, so an idle cluster does come to rest.
-pub(in crate::log) fn is_bloated(cx: &Context, view: &View, log_bytes: u64, table_bytes: u64) -> bool {
-    log_bytes as f64 > 2.0 * budget(cx, view, table_bytes) + (32 * ALIGN) as f64
+/// A full disk takes no writes that would bring epochs, so there any excess is enough.
+pub(in crate::log) fn is_bloated(
+    cx: &Context,
+    view: &View,
+    log_bytes: u64,
+    table_bytes: u64,
+    shortage: Option<Shortage>,
+) -> bool {
+    let times = if shortage.is_some_and(|it| it.full > 0) { 1.0 } else { 2.0 };
+    log_bytes as f64 > times * Needs::new(cx, table_bytes, view.k).budget(shortage) + (32 * ALIGN) as f64
 }
 
 /// What a shard of this size logs in an epoch when nothing else waits.

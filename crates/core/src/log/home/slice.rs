@@ -1,6 +1,5 @@
 //! How much one checkpoint may log again, where the disks have no room for a whole copy of the data.
 
-use crate::context::Context;
 use crate::log::block::weight;
 use crate::log::objects::PARTS;
 use crate::log::replica::Replica;
@@ -9,8 +8,6 @@ use crate::types::Epoch;
 
 /// So many of a table's objects stand for all. They are in the order of their hashes.
 const SAMPLE: usize = 1 << 14;
-/// Each slice walks the whole table. So what is only supposed of other members' room causes about this many at most.
-const MOST_SLICES: u64 = 32;
 
 #[derive(Clone, Copy)]
 pub(super) struct Slice {
@@ -23,19 +20,10 @@ pub(super) struct Slice {
 }
 
 impl Slice {
-    /// `None` if each member can take its whole `share` of the tables. `least_room` is of those that have reported theirs.
-    pub fn measure(
-        cx: &Context,
-        store: &FragmentStore,
-        least_room: Option<u64>,
-        share: u64,
-    ) -> Option<Slice> {
-        let own = store.room_left(cx);
-        // A disk like this one has less room, if it holds what this one lacks.
-        let others =
-            own.saturating_sub(share.saturating_sub(store.log_bytes())).min(least_room.unwrap_or(own));
+    /// `None` if each member can take its whole `share` of the tables.
+    pub fn measure(store: &FragmentStore, least_room: u64, share: u64) -> Option<Slice> {
         // A third: in a live view as much again may go unused in segments, and transactions write too.
-        let bytes = (own / 3).min((others / 3).max(share / MOST_SLICES)).max(1);
+        let bytes = (least_room / 3).max(1);
         let from = store.synced_progress().log_start;
         (bytes < share).then(|| Slice {
             from,

@@ -126,19 +126,22 @@ impl RecoveryCoordinator {
         // store while the change can still be taken back.
         let added = if plan.rewrite { longest_rewrite.max(1) } else { view.changes_members().into() };
         let carried = Epoch(plan.last.0.saturating_add(added));
-        if plan.rewrite
-            && let Err(lack) = room::check(cx, view, &self.reports, all_bytes, carried.0 - plan.durable.0)
-        {
-            self.lack_of_room = Some(lack);
-            cx.complain(Complaint::NoRoom);
-            return Time::NEVER;
-        }
+        let epochs = carried.0 - plan.durable.0;
+        let room =
+            match plan.rewrite.then(|| room::check(cx, view, &self.reports, all_bytes, epochs)).transpose() {
+                Ok(room) => room,
+                Err(lack) => {
+                    self.lack_of_room = Some(lack);
+                    cx.complain(Complaint::NoRoom);
+                    return Time::NEVER;
+                }
+            };
         self.carried = Some(carried);
         if !self.rebuilding.is_empty() {
             self.fetcher.turn_to_rebuilds();
             self.announce_rebuilds(cx, view);
         }
-        tell_hubs(cx, view, ToLoader::Carry(carried));
+        tell_hubs(cx, view, ToLoader::Carry(carried, room));
         Time::NEVER
     }
 

@@ -88,12 +88,15 @@ impl Reports {
             (Ok(plan), None) => return Some(plan),
             // A late member may make the rewrite needless, or lack the room for it.
             (Ok(plan), Some(_)) if plan.rewrite && missing > 0 => {
-                let (_, over) = *self.grace.get_or_insert((cx.now + timing.widest_rtt * 2 + timing.suspect_after, false));
+                let (_, over) =
+                    *self.grace.get_or_insert((cx.now + timing.widest_rtt * 2 + timing.suspect_after, false));
                 if !over {
                     return None;
                 }
                 let previous = view.previous.as_ref().filter(|_| follows_failed_recovery(view));
-                return Some(previous.into_iter().fold(plan, |plan, previous| self.shorten_tail(previous, plan)));
+                return Some(
+                    previous.into_iter().fold(plan, |plan, previous| self.shorten_tail(previous, plan)),
+                );
             }
             // A late member may show that the tail can be shorter still.
             (Ok(plan), Some(previous)) if plan.last > plan.durable && follows_failed_recovery(view) => {
@@ -269,10 +272,18 @@ impl Reports {
     }
 
     /// By the reports of these members: the last epoch that counts, and the gaps before it, with fragments to `spare`.
-    fn extent(&self, previous: &RecoveryPoint, members: &[Member], progress: Progress, spare: usize) -> (Epoch, Vec<Span>) {
+    fn extent(
+        &self,
+        previous: &RecoveryPoint,
+        members: &[Member],
+        progress: Progress,
+        spare: usize,
+    ) -> (Epoch, Vec<Span>) {
         let Progress { log_start, durable, .. } = progress;
         let (mut next, mut gaps) = (log_start, Vec::new());
-        for span in self.rebuildable(previous, members, spare).into_iter().filter(|span| span.last >= log_start) {
+        for span in
+            self.rebuildable(previous, members, spare).into_iter().filter(|span| span.last >= log_start)
+        {
             if span.first > next.max(durable.next()) {
                 break;
             }

@@ -73,6 +73,17 @@ impl LogMarks {
         self.held.map(|key| (owner, key)).into_iter().chain(lent)
     }
 
+    /// Slot by slot: the outer marks are several files end to end, and some may have come with a copy.
+    fn witness_of(salt: u32, node: NodeId, file: &[u8]) -> Witness {
+        let mut slots = Vec::from_iter(file.chunks(SECTOR));
+        slots.dedup();
+        let mut witness = Witness::default();
+        for marks in slots.into_iter().filter_map(|slot| LogMarks::in_slot(salt, node, slot)) {
+            witness.extend(&marks.witness(node));
+        }
+        witness
+    }
+
     fn witness(&self, owner: NodeId) -> Witness {
         let quorums = self.quorum.map(|(tag, quorum)| (tag, quorum.into()));
         Witness { held: self.held_by_each(owner).collect(), quorums: quorums.into_iter().collect() }
@@ -229,10 +240,11 @@ impl MarkFile {
 
     fn load(&mut self, cx: &Context, file: &[u8]) {
         if let Some(read) = LogMarks::read(cx.settings.disk_salt, cx.me, file) {
-            self.as_read.extend(&read.witness(cx.me));
+            self.as_read.extend(&LogMarks::witness_of(cx.settings.disk_salt, cx.me, file));
             (self.synced, self.seems_ruined) = (std::mem::take(&mut self.synced).merged(read), false);
         } else if self.is_loaded() && self.seems_ruined {
-            self.synced = LogMarks { were_lost: true, found: 1, held: self.synced.held, ..LogMarks::default() };
+            self.synced =
+                LogMarks { were_lost: true, found: 1, held: self.synced.held, ..LogMarks::default() };
         }
         self.wanted = self.synced.clone();
     }

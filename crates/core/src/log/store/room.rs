@@ -17,19 +17,19 @@ impl FragmentStore {
 
     /// How many bytes it can store after [`FragmentStore::free_dead`].
     pub fn room(&self, cx: &Context, history: &History, current: ViewTag) -> u64 {
-        self.room_beside(cx, |key| !is_dead(key, history, current, self.progress()))
+        let kept = self.index.iter().filter(|&(&key, _)| !is_dead(key, history, current, self.progress()));
+        let kept = BTreeSet::from_iter(kept.map(|(_, place)| place.segment));
+        let in_use: u64 = kept.into_iter().filter_map(|segment| self.segments.len_in_use(segment)).sum();
+        (cx.free_space)().saturating_add(self.segments.bytes() - in_use)
     }
 
     /// How many more bytes it can store.
     pub fn room_left(&self, cx: &Context) -> u64 {
-        self.room_beside(cx, |_| true)
+        (cx.free_space)().saturating_add(self.segments.free_bytes())
     }
 
-    fn room_beside(&self, cx: &Context, is_kept: impl Fn(Key) -> bool) -> u64 {
-        let kept = self.index.iter().filter(|&(&key, _)| is_kept(key));
-        let kept = BTreeSet::from_iter(kept.map(|(_, place)| place.segment));
-        let in_use: u64 = kept.into_iter().filter_map(|segment| self.segments.len_in_use(segment)).sum();
-        (cx.free_space)().saturating_add(self.segments.bytes() - in_use)
+    pub fn segment_count(&self) -> usize {
+        self.segments.count()
     }
 }
 

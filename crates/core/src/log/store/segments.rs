@@ -61,6 +61,14 @@ impl Segments {
         self.files.values().map(|file| file.len).sum()
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        self.files.values().filter(|file| file.uses == 0).map(|file| file.len).sum()
+    }
+
+    pub fn count(&self) -> usize {
+        self.files.len()
+    }
+
     /// Its length, if anything in it is needed.
     pub fn len_in_use(&self, segment: u32) -> Option<u64> {
         self.files.get(&segment).filter(|file| file.uses > 0).map(|file| file.len)
@@ -71,7 +79,7 @@ impl Segments {
     }
 
     pub fn set_packing(&mut self, packs: bool) {
-        self.packing = packs.then_some(0);
+        self.packing = packs.then(|| self.packing.unwrap_or(0));
     }
 
     /// Whether a record of this length goes in the open segment.

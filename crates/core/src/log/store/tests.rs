@@ -9,15 +9,15 @@ use crate::types::{Incarnation, NodeId};
 
 /// The first seed in which each shows. Some take too long to search for in every run.
 const CATCHES: [(Bug, u64); 6] = [
-    (Bug::ReuseBorrowedSegment, 4),
+    (Bug::ReuseBorrowedSegment, 13),
     (Bug::LendOverLateRecord, 1),
-    (Bug::WriteBehindLateListing, 12_219),
-    (Bug::ListOlderCopy, 4848),
-    (Bug::LendOverStray, 2),
-    (Bug::LendRestOverStray, 188),
+    (Bug::WriteBehindLateListing, 4088),
+    (Bug::ListOlderCopy, 177_046),
+    (Bug::LendOverStray, 0),
+    (Bug::LendRestOverStray, 227),
 ];
 /// These showed one each in an earlier form of the walk.
-const OLD_CATCHES: [u64; 2] = [11_889, 38_095];
+const OLD_CATCHES: [u64; 4] = [4848, 11_889, 12_219, 38_095];
 const SEEDS: u64 = 2000;
 const STEPS: usize = 1500;
 
@@ -103,6 +103,11 @@ impl Walk {
         let is_busy = |pen: &Pen| self.rounds.iter().any(|(write, _)| write.loan == pen.loan);
         if !self.store.is_loaded() || self.pen.as_ref().is_some_and(is_busy) {
             return;
+        }
+        if let Some(pen) = self.pen.as_ref().filter(|_| self.rng.u8(..8) == 0) {
+            let mark = pen.mark(self.cx.settings.disk_salt, (ViewTag::default(), Epoch(0)));
+            self.check_lent_pages(&mark);
+            return self.rounds.push((mark, false));
         }
         let log_start = Epoch(self.next.saturating_sub(self.rng.u64(..8)));
         self.progress.log_start = self.progress.log_start.max(log_start);

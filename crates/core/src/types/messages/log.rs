@@ -75,6 +75,8 @@ pub(crate) enum ToFanout {
     LendNext { after: LoanId, loan: LoanId, segment: u32 },
     /// From a member: it is caught up once the log is trimmed to this epoch.
     Needs(Option<Epoch>),
+    /// From a member: it can store so many bytes more, and its log has so many.
+    Room { free: u64, log: u64 },
     /// From a member, for the root.
     Report(Box<RecoveryReport>),
     /// From the root, for these members.
@@ -110,10 +112,21 @@ pub(crate) struct CellState {
     /// How many of those wait to be caught up, and the log start that would make them all so.
     pub needy: u16,
     pub needs: Option<Epoch>,
-    /// The binary logarithm of the least disk space that any has reported in this view. Every count carries it, so it is short.
-    pub room_log2: Option<u8>,
+    /// `None` while all have ample disk space. Every count carries it, so it is short then.
+    pub shortage: Option<Shortage>,
     /// The hub's, as a home.
     pub memory: Memory,
+}
+
+/// Of the members that answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Shortage {
+    /// The fewest pages that one can still store, and the fewest that its log can have in all.
+    pub least_free: u32,
+    pub least_capacity: u32,
+    /// How many have no room for more data, and how many of those for no write at all.
+    pub tight: u16,
+    pub full: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -228,7 +241,7 @@ pub(crate) struct RecoveryReport {
     pub runs: Vec<Span>,
     /// The shards of which it has a table, each as of some epoch.
     pub tables: Vec<(usize, Epoch)>,
-    /// How many bytes of this view it can store. It says so only if the view may log the state afresh, or it is not caught up.
+    /// How many bytes of this view it can store. It says so only if the view may log the state afresh.
     pub room: Option<u64>,
 }
 
@@ -244,7 +257,8 @@ pub(crate) enum ToLoader {
         updates: Vec<ShardUpdate>,
     },
     /// Every home is loaded. Write the tail again, and any tables, in the epochs through this one.
-    Carry(Epoch),
+    /// A rewrite goes only to members that have reported so much room.
+    Carry(Epoch, Option<u64>),
     /// These shards have yet to be rebuilt, while the rest serve.
     Rebuilding(Vec<usize>),
     /// From any hub: it has lately seen the recovery get further.

@@ -17,7 +17,8 @@ impl ClusterState {
         let (members, next) = (ids(self.members()), ids(next));
         let needed = if next.is_subset(&members) { witnesses(next.len()) } else { next.len() };
         members == next
-            || next.difference(&self.growth.unaware).count() >= needed && self.growth.allows_now(&members, &next)
+            || next.difference(&self.growth.unaware).count() >= needed
+                && self.growth.allows_now(&members, &next)
     }
 
     /// Whether these could leave too. An order that waited for the operator's word would hold up every cold start.
@@ -86,7 +87,9 @@ impl ClusterState {
         let unnamed = members.iter().copied().filter(|node| !self.orders.contains_key(node)).collect();
         let removed = self.seen_off().count();
         let spare = members.len().saturating_sub(fewest.saturating_sub(removed));
-        let may_spare_one = (1..=members.len() + removed).any(|size| fewest_to_start(size) < size);
+        // The present membership is reckoned with at the next change.
+        let largest = if removed == 0 { members.len().saturating_sub(1) } else { members.len() + removed };
+        let may_spare_one = (1..=largest).any(|size| fewest_to_start(size) < size);
         self.growth.veterans = Veterans::at_least([(members, spare), (unnamed, may_spare_one.into())]);
         self.await_witnesses();
         self.forget_settled_orders();

@@ -6,8 +6,10 @@ use crate::types::NodeId;
 use crate::types::disk::File;
 use crate::types::membership::{Command, Growth};
 use crate::types::messages::ClusterState;
-use crate::types::quorum::largest_minority;
+use crate::types::quorum::{fewest_to_start, largest_minority, most_members};
+use crate::types::veterans::Veterans;
 use crate::views::consensus::decode;
+use std::collections::BTreeSet;
 
 /// `size` machines, all running, of which the `first` are the members.
 fn founded(first: usize, size: usize) -> Cluster {
@@ -375,4 +377,54 @@ fn an_upgraded_cluster_of_six_keeps_a_newcomer_that_may_have_come_first() {
         before_and_after_an_upgrade(&cluster).map(|state| state.may_remove(&[NodeId(5)]))
     });
     assert_eq!([together, first], [[true, false], [false, false]]);
+}
+
+/// Once it has restarted, only its count of views differs, which any failure raises too.
+#[test]
+fn format_29_stores_the_same_whichever_joiner_came_first() {
+    let [together, first] = [0..0, 3..5].map(|late| {
+        let mut cluster = founded(3, 6);
+        late.clone().for_each(|node| cluster.kill(node));
+        assert_eq!(order(&mut cluster, add(3..6)).len(), 6 - late.len());
+        late.for_each(|node| cluster.start(node));
+        cluster.run(ms(4000));
+        (0..6).for_each(|node| cluster.kill(node));
+        (0..6).for_each(|node| cluster.start(node));
+        cluster.settle(ms(10_000));
+        let [state, _] = before_and_after_an_upgrade(&cluster);
+        assert!(state.newest.as_ref().is_some_and(|newest| newest.members.is_none()));
+        let generations = Vec::from_iter((0..6).map(|node| state.generations.newest(NodeId(node))));
+        let orders = (state.orders, state.joining, state.leaving, state.written_off);
+        (
+            state.members_before,
+            state.former,
+            generations,
+            orders,
+            state.growth.unaware,
+            state.growth.vouched_for,
+        )
+    });
+    assert_eq!(together, first);
+}
+
+#[test]
+fn an_upgraded_cluster_refuses_just_the_removals_that_some_order_of_its_joiners_forbids() {
+    let set = |bits: u32| BTreeSet::from_iter((0..16).filter(|node| bits >> node & 1 == 1).map(NodeId));
+    for founders in 1..=6 {
+        for size in founders + 1..=most_members(fewest_to_start(founders)) {
+            let (first, all) = ((1 << founders) - 1, (1 << size) - 1);
+            let mut upgraded = ClusterState::genesis(&members(size, 1, 1));
+            upgraded.orders.extend(set(all - first).into_iter().map(|joiner| (joiner, 1)));
+            upgraded.reckon_veterans(fewest_to_start(founders));
+            let histories = Vec::from_iter((0..1 << (size - founders)).map(|early: u32| {
+                let between = set(first | early << founders);
+                let veterans = Veterans::default().after(&set(first), &between).after(&between, &set(all));
+                Growth { veterans, ..Growth::default() }
+            }));
+            for next in (1..all).map(set) {
+                let is_safe = histories.iter().all(|growth| growth.allows(&set(all), &next));
+                assert_eq!(upgraded.growth.allows(&set(all), &next), is_safe, "{founders}, {size}, {next:?}");
+            }
+        }
+    }
 }

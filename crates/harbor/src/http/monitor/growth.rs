@@ -86,7 +86,8 @@ pub(super) fn stored_removal(poll: &ClusterPoll) -> Option<Problem> {
     let (members, next) = staying(views, &views.membership.members, &[]);
     let advice = match views.growth.allows(&members, &next) {
         false => format!("But {}. Then give the command again, with --old-copies-destroyed.", too_few_stay()),
-        true => "That happens by itself, once enough of the others are up.".into(),
+        true => "That happens by itself, once enough of the others are up and have room. `harbor cluster remove --cancel` \
+                 takes the order back.".into(),
     };
     let what = format!("To be removed, and still needed: {}.", words::nodes(leaving.clone()));
     Some(Problem { what, advice: Some(advice) })

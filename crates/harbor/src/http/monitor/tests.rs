@@ -159,6 +159,7 @@ fn what_one_node_says_of_itself_gives_up_no_disk() {
         Trouble::FewAnswer { answering: 1, needed: 2 },
         Trouble::Throttled,
         Trouble::NoRoom { short: vec![node], needed: 1 },
+        Trouble::LowOnDisk { short: vec![node], refuses: true },
     ];
     let halts =
         [Halt::Replaced, Halt::Outgrown, Halt::OtherBranch].map(|halt| troubles::describe_halt(&halt));

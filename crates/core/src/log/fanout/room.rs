@@ -1,0 +1,68 @@
+//! What a hub knows of its members' disk space.
+//!
+//! Invariant: no member is sent any of a rewrite before it has reported the room for all of it.
+
+use super::Fanout;
+use super::member_stream::MemberStream;
+use crate::context::Context;
+use crate::log::space::Needs;
+use crate::types::NodeId;
+use crate::types::messages::Shortage;
+use crate::types::view::View;
+
+#[derive(Default)]
+pub(super) struct Rooms {
+    /// What the rewrite that is under way takes of each member.
+    for_rewrite: Option<u64>,
+    /// The size of the tables by which the members were last judged, and the view's k.
+    judged_by: (u64, usize),
+}
+
+impl Rooms {
+    pub fn leaves_out(&self, stream: &MemberStream) -> bool {
+        self.for_rewrite.is_some_and(|needed| stream.room_for_rewrite < needed)
+    }
+
+    pub fn shortage_of(&self, cx: &Context, stream: &MemberStream) -> Option<Shortage> {
+        let ((table_bytes, k), (free, log)) =
+            (self.judged_by, stream.room.filter(|_| stream.is_answering())?);
+        Needs::new(cx, table_bytes, k.max(1)).shortage(free, log)
+    }
+}
+
+impl Fanout {
+    /// `None` once the view is live, or if it does not rewrite.
+    pub fn ask_room_for_rewrite(&mut self, needed: Option<u64>) {
+        self.rooms.for_rewrite = needed;
+    }
+
+    /// A later report counts the rewrite's own beginning as taken.
+    pub fn note_room_for_rewrite(&mut self, cx: &mut Context, view: &View, member: NodeId, room: u64) {
+        let Ok(member) = self.streams.binary_search_by_key(&member, |stream| stream.member) else { return };
+        self.streams[member].room_for_rewrite = self.streams[member].room_for_rewrite.max(room);
+        self.send_batches(cx, view, member);
+    }
+
+    /// While a table is being rebuilt, its size is not known.
+    pub(super) fn follow_tables(&mut self, cx: &Context, view: &View) {
+        let (old, _) = self.rooms.judged_by;
+        if let Some(new) = self.table_bytes.filter(|&new| new != u64::MAX && new.abs_diff(old) > old / 64) {
+            self.rooms.judged_by = (new, view.k);
+            self.review_cell(cx);
+        }
+    }
+
+    /// Those of this cell that have no room for more data.
+    pub fn tight_members(&self) -> Vec<NodeId> {
+        self.streams.iter().filter(|stream| stream.is_tight).map(|stream| stream.member).collect()
+    }
+
+    pub(super) fn review_rooms(&mut self, cx: &Context) -> Option<Shortage> {
+        let shortages = self.streams.iter_mut().filter_map(|stream| {
+            let shortage = self.rooms.shortage_of(cx, stream);
+            stream.is_tight = shortage.is_some_and(|it| it.tight > 0);
+            shortage
+        });
+        shortages.reduce(Shortage::and)
+    }
+}

@@ -1,0 +1,128 @@
+//! The members' disk space in a live view. `journal/room.md` has the reasons.
+//!
+//! Each member tells its hub how much it has. As that runs out, the log is kept shorter, then writes that add data are
+//! refused, and at last all but those that remove some. Only the first heeds a minority: that must not stop the cluster.
+
+use super::store::FragmentStore;
+use crate::context::Context;
+use crate::types::Time;
+use crate::types::disk::ALIGN;
+use crate::types::memory::Fullness;
+use crate::types::messages::{CellState, Shortage, ToFanout};
+use std::time::Duration;
+
+/// Another program may take the space. An idle member sets no timer for this.
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// How large the log may grow, as a multiple of the objects in it. `journal/log.md` has the trade-off.
+const LOG_GROWTH: f64 = 3.0;
+/// And how short it is kept at best. Checkpoints then write several times as much as transactions do.
+const LEAST_LOG_GROWTH: f64 = 1.25;
+
+/// A member's side. It begins afresh with each greeting.
+#[derive(Default)]
+pub(super) struct Meter {
+    /// When it last measured, and how many segments the log and its files had.
+    measured: Option<(Time, [u64; 2])>,
+    told: Option<u64>,
+    is_short: bool,
+}
+
+impl Meter {
+    /// A file that was being removed has still counted. That matters only where room is short.
+    pub fn note_disk_done(&mut self) {
+        self.measured.take_if(|_| self.is_short);
+    }
+
+    /// What to tell the hub, if the room has changed by much. Only for a live view.
+    pub fn news(&mut self, cx: &Context, store: &mut FragmentStore) -> Option<ToFanout> {
+        let size = [store.log_bytes() / cx.settings.limits.segment_bytes, store.segment_count() as u64];
+        if self.measured.is_some_and(|(at, was)| was == size && cx.now - at < MEASURE_EVERY) {
+            return None;
+        }
+        self.measured = Some((cx.now, size));
+        let free = store.room_left(cx);
+        self.is_short = free / 2 < store.log_bytes() + 8 * cx.settings.limits.segment_bytes;
+        // Otherwise up to half of each segment may go unused, and the hub would reckon with room that no record can have.
+        store.set_packing(self.is_short);
+        self.told.is_none_or(|told| told.abs_diff(free) > told / 16).then(|| {
+            self.told = Some(free);
+            ToFanout::Room { free, log: store.log_bytes() }
+        })
+    }
+}
+
+/// What one member needs.
+#[derive(Clone, Copy)]
+pub(super) struct Needs {
+    /// Of all the tables.
+    share: f64,
+    segment: f64,
+}
+
+impl Needs {
+    pub fn new(cx: &Context, table_bytes: u64, k: usize) -> Needs {
+        Needs { share: table_bytes as f64 / k as f64, segment: cx.settings.limits.segment_bytes as f64 }
+    }
+
+    /// How large its log may grow.
+    pub fn budget(self, shortage: Option<Shortage>) -> f64 {
+        let fitting =
+            shortage.map_or(f64::MAX, |it| bytes_in(it.least_capacity) as f64 - 4.0 * self.reserve());
+        fitting.clamp(self.log_of(LEAST_LOG_GROWTH), self.log_of(LOG_GROWTH))
+    }
+
+    /// For a member that can store `free` bytes more, beside a `log` of so many.
+    pub fn shortage(self, free: u64, log: u64) -> Option<Shortage> {
+        let capacity = free.saturating_add(log);
+        let is_full = (free as f64) < self.reserve();
+        let is_tight = is_full || (capacity as f64) < self.log_of(LEAST_LOG_GROWTH) + 2.0 * self.reserve();
+        let pages = |bytes: u64| u32::try_from(bytes / ALIGN as u64).unwrap_or(u32::MAX);
+        ((free as f64) < self.log_of(LOG_GROWTH) + 4.0 * self.reserve()).then(|| Shortage {
+            least_free: pages(free),
+            least_capacity: pages(capacity),
+            tight: is_tight.into(),
+            full: is_full.into(),
+        })
+    }
+
+    fn log_of(self, growth: f64) -> f64 {
+        growth * self.share + 2.0 * self.segment
+    }
+
+    /// For a checkpoint's next slice, and for the writes that are on their way as a refusal begins.
+    fn reserve(self) -> f64 {
+        self.share / 8.0 + 2.0 * self.segment
+    }
+}
+
+impl Shortage {
+    pub(super) fn and(self, other: Shortage) -> Shortage {
+        Shortage {
+            least_free: self.least_free.min(other.least_free),
+            least_capacity: self.least_capacity.min(other.least_capacity),
+            tight: self.tight.saturating_add(other.tight),
+            full: self.full.saturating_add(other.full),
+        }
+    }
+}
+
+impl CellState {
+    /// Of a whole cluster of so many `members`. It is full if those that have room are no majority.
+    pub(super) fn fullness_of_disks(self, members: usize) -> Fullness {
+        let are_needed =
+            |short: u16| short > 0 && 2 * usize::from(self.answering.saturating_sub(short)) <= members;
+        match self.shortage {
+            Some(Shortage { full, .. }) if are_needed(full) => Fullness::DisksFull,
+            Some(Shortage { tight, .. }) if are_needed(tight) => Fullness::OverReserve,
+            _ => Fullness::Roomy,
+        }
+    }
+
+    pub(super) fn least_room(self) -> u64 {
+        self.shortage.map_or(u64::MAX, |it| bytes_in(it.least_free))
+    }
+}
+
+fn bytes_in(pages: u32) -> u64 {
+    u64::from(pages) * ALIGN as u64
+}
