@@ -672,3 +672,4 @@ At e4d223f it was busy during the first two.
 | [1611](1611-time-limit-on-values-that-never-were.md) | `TimeLimit` can rest on values that never became durable | fixed |
 | [1612](1612-members-ration-a-hush-out-of-step.md) | A read-only guest's listing of a busy cache may never end | fixed |
 | [1710](1710-block-runs-after-a-watch-of-too-many-keys.md) | A block runs unguarded after a `WATCH` that is over a size limit | fixed |
+| [1706](1706-abandoned-write-behind-hung-disks.md) | While the majority's disks hang, a Redis write that its client has abandoned is applied later | open |

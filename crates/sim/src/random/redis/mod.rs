@@ -18,6 +18,8 @@ mod expired_keys;
 #[cfg(test)]
 mod expiry;
 mod history;
+#[cfg(test)]
+mod hung_disks;
 pub mod large;
 mod model;
 mod runtime;
