@@ -673,3 +673,7 @@ At e4d223f it was busy during the first two.
 | [1612](1612-members-ration-a-hush-out-of-step.md) | A read-only guest's listing of a busy cache may never end | fixed |
 | [1710](1710-block-runs-after-a-watch-of-too-many-keys.md) | A block runs unguarded after a `WATCH` that is over a size limit | fixed |
 | [1706](1706-abandoned-write-behind-hung-disks.md) | While the majority's disks hang, a Redis write that its client has abandoned is applied later | open |
+| [1702](1702-copy-of-a-founder-discards-the-notes.md) | A copy from before the first start discards the notes | fixed |
+| [1703](1703-missing-marks-pass-for-unwritten.md) | Marks that are cut short or missing pass for never written | open |
+| [1704](1704-second-copy-erases-the-handed-marks.md) | A second copy overwrites the handed marks with the first copy's | fixed |
+| [1705](1705-stale-note-refuses-a-rollback.md) | A stale note keeps a cluster from a rollback | fixed |

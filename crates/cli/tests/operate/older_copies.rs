@@ -260,3 +260,81 @@ pub fn spare_marks(cluster: &Cluster) -> String {
     let mut places = log.split([' ', '"', '\n']).filter(|word| word.ends_with(".spare-marks"));
     places.next_back().expect("its log names them").to_owned()
 }
+
+#[test]
+fn a_copy_from_before_the_first_start_is_not_served() {
+    let cluster = Cluster::only_a_file(1);
+    let [path, copy] = ["node-0", "copy"].map(|name| cluster.dir().join(name));
+    copy_files(&path, &copy);
+    cluster.run("cluster start --node 0");
+    eventually(|| cluster.redis::<()>(0, "SET berth:1 Aurora"));
+    cluster.run("cluster down");
+    fs::remove_dir_all(&path).and_then(|()| fs::rename(&copy, &path)).unwrap();
+    cluster.refuses("cluster start --node 0", "a copy from before the node's first start");
+}
+
+#[test]
+fn a_second_copy_does_not_erase_the_marks_that_were_handed_on() {
+    let cluster = Cluster::up("--nodes 2");
+    let [path, copy, note] = ["node-0", "copy", "node-0.handed-marks"].map(|name| cluster.dir().join(name));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    copy_files(&path, &copy);
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    cluster.run("cluster fault kill nodes:1-2");
+    let [first, second] = ["first", "second"].map(|name| {
+        let (next, aside) = (cluster.dir().join("next"), cluster.dir().join(name));
+        copy_files(&copy, &next);
+        fs::rename(&path, aside).and_then(|()| fs::rename(next, &path)).unwrap();
+        stop_while_idle(&cluster);
+        eventually(|| expect(path.join("handed-marks").exists(), || "it has handed on none".to_owned()));
+        cluster.run("cluster down");
+        let marks = fs::read(&note).unwrap();
+        let loads = cluster.log(0).matches("an earlier process has noted").count();
+        cluster.run("cluster start --node 0");
+        eventually(|| {
+            let has_read = cluster.log(0).matches("an earlier process has noted").count() > loads;
+            let is_open = cluster.command("status").output().is_ok();
+            expect(has_read && is_open, || "it has not read its marks".to_owned())
+        });
+        marks
+    });
+    assert!(first.chunks(512).all(|slot| second.chunks(512).any(|kept| kept == slot)), "a mark is gone");
+}
+
+#[test]
+fn an_orderly_stop_removes_the_note_of_a_node_that_was_started_empty() {
+    let cluster = Cluster::up("--nodes 3");
+    let [path, note] = ["node-0", "node-0.handed-marks"].map(|name| cluster.dir().join(name));
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.run("cluster fault kill nodes:0-1");
+    fs::write(&note, [0; 512]).and_then(|()| fs::remove_dir_all(&path)).unwrap();
+    cluster.run("cluster start --node 0");
+    cluster.wait_for_states("up up up");
+    eventually(|| cluster.redis::<()>(0, "SET berth:1 Borealis"));
+    eventually(|| expect(path.join("marks").exists(), || "it has marked nothing".to_owned()));
+    stop_while_idle(&cluster);
+    eventually(|| expect(!note.exists(), || "its note is left".to_owned()));
+}
+
+#[test]
+fn a_lone_node_does_not_serve_without_its_last_write_though_its_marks_are_gone() {
+    let cluster = Cluster::up("--nodes 1");
+    let path = cluster.dir().join("node-0");
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    cluster.redis::<()>(0, "SET berth:1 Borealis").unwrap();
+    cluster.run("cluster down");
+    for marks in [path.join("marks"), path.with_extension("kept-marks"), spare_marks(&cluster).into()] {
+        fs::remove_file(marks).unwrap();
+    }
+    for file in fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut bytes = fs::read(&file).unwrap();
+        if let Some(at) = bytes.windows(8).position(|text| text == b"Borealis") {
+            bytes[at / 4096 * 4096..].fill(0);
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    let served = berth_after_a_start(&cluster);
+    harbor_known_bugs::expect_failure(1703, "an old value", || {
+        assert!(served.is_none(), "it serves an old value")
+    });
+}

@@ -390,6 +390,11 @@ impl LogRoles {
     }
 }
 
+/// Whether these bytes hold any marks of that node.
+pub fn has_marks(salt: u32, node: NodeId, bytes: &[u8]) -> bool {
+    store::LogMarks::read(salt, node, bytes).is_some()
+}
+
 /// How many bytes of writes one hub should put in one epoch. With a bare majority every member stores
 /// everything, and this is the throttle.
 pub(crate) fn epoch_allowance(view: &View) -> usize {

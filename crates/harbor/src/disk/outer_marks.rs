@@ -7,10 +7,11 @@
 //! folder. No commit waits for that disk's sync: the page cache outlasts a kill, and [`OuterMarks::sync_spare`] follows.
 
 use crate::os::{Syncs, fill_standard_streams, sync_all, write_private};
-use harbor_core::disk::{ALIGN, Op};
+use harbor_core::disk::{ALIGN, Op, SECTOR};
 use parking_lot::Mutex;
 use rustix::process::geteuid;
 use siphasher::sip::SipHasher;
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
@@ -34,6 +35,8 @@ pub(super) struct OuterMarks {
     last: Mutex<Vec<u8>>,
     spare: Mutex<Spare>,
     is_syncing_spare: AtomicBool,
+    /// The core has then read no notes, and so removes none.
+    began_empty: AtomicBool,
 }
 
 #[derive(Default)]
@@ -64,6 +67,7 @@ impl OuterMarks {
             last: Mutex::default(),
             spare: Mutex::default(),
             is_syncing_spare: AtomicBool::new(false),
+            began_empty: AtomicBool::new(false),
         }
     }
 
@@ -73,15 +77,35 @@ impl OuterMarks {
             // The directory's own marks say as much.
             Op::Remove => _ = self.discard(),
             _ => {
-                let places = Vec::from_iter(self.found().map(|place| place.display().to_string()));
-                tracing::info!(
-                    "an earlier process has noted how far the log went, in {}",
-                    places.join(" and ")
-                );
+                tracing::info!("an earlier process has noted how far the log went, in {}", self.names());
                 return self.read();
             }
         }
         Ok(Vec::new())
+    }
+
+    /// The order to found has discarded the notes, so any of this node's that a founder has are from after that.
+    pub fn begin_empty(&self, is_founder: bool, is_ours: impl Fn(&[u8]) -> bool) -> io::Result<()> {
+        self.began_empty.store(true, Ordering::SeqCst);
+        if is_founder && is_ours(&self.read()?) {
+            return Err(io::Error::other(format!(
+                "it is a copy from before the node's first start, and lacks acknowledged writes. Put the node's own \
+                 directory back, or to begin with no data, delete {}",
+                self.names()
+            )));
+        }
+        if is_founder { self.discard() } else { Ok(()) }
+    }
+
+    fn names(&self) -> String {
+        Vec::from_iter(self.found().map(|place| place.display().to_string())).join(" and ")
+    }
+
+    /// These marks may be a copy's own, and say less than the notes that they are to replace. Each slot stands alone.
+    fn with_earlier(&self, marks: &[u8]) -> Vec<u8> {
+        let earlier = self.read().unwrap_or_default();
+        let slots = BTreeSet::from_iter(earlier.chunks_exact(SECTOR).chain(marks.chunks_exact(SECTOR)));
+        Vec::from_iter(slots).concat()
     }
 
     /// All that there are, end to end.
@@ -101,6 +125,7 @@ impl OuterMarks {
         if let Err(error) = ours.read_to_end(&mut marks) {
             return tracing::error!("cannot read how far the log went: {error}");
         }
+        let marks = self.with_earlier(&marks);
         let outside = self.put(HANDED_MARKS, &marks);
         let is_beside = outside.as_ref().is_ok_and(|place| !place.starts_with(&self.refuge));
         let inside = (is_copy || is_ours && !is_beside).then(|| self.directory.join(HANDED_MARKS));
@@ -118,9 +143,10 @@ impl OuterMarks {
             std::mem::replace(&mut *kept, KeptMarks::Closed),
             KeptMarks::In(..) | KeptMarks::Nowhere
         );
-        if were_kept && has_all() {
+        if (were_kept || self.began_empty.load(Ordering::SeqCst)) && has_all() {
             self.found().for_each(|place| _ = fs::remove_file(place));
-        } else if were_kept && let Err(error) = self.put(HANDED_MARKS, &self.last.lock()) {
+        } else if were_kept && let Err(error) = self.put(HANDED_MARKS, &self.with_earlier(&self.last.lock()))
+        {
             tracing::warn!("cannot note how far the log went: {error}");
         }
     }

@@ -108,6 +108,9 @@ impl Driver {
             Footing::Member(directory) => {
                 let borrowed = directory.borrowed_segments()?;
                 let (format, files) = directory.claim(config, id)?;
+                if files.is_empty() {
+                    directory.begin_empty(|marks| harbor_core::has_marks(settings.disk_salt, id, marks))?;
+                }
                 let space = Space { directory: directory.clone(), config: config.clone() };
                 space.check_upgrade(format, &files, settings.limits.segment_bytes)?;
                 let on_finished = move |batch| for_disk.post(Input::Disk(batch));
