@@ -13,6 +13,11 @@ fn lose_both_ways(story: &mut Story, a: NodeId, b: NodeId) {
     story.lose_large_packets(b, a);
 }
 
+fn lose_however_cut(story: &mut Story, a: NodeId, b: NodeId) {
+    story.lose_large_packets_however_cut(a, b);
+    story.lose_large_packets_however_cut(b, a);
+}
+
 /// It gets an answer, and soon commits with no more changes of view.
 #[track_caller]
 fn expect_recovery(story: &mut Story, member: NodeId, case: &str) {
@@ -67,7 +72,7 @@ fn a_member_whose_every_link_loses_large_packets_refuses_and_the_others_carry_on
     for nodes in [5, 40] {
         let mut story = Story::new(nodes);
         let (member, view) = (story.plain_members()[0], story.view());
-        story.nodes().into_iter().for_each(|node| lose_both_ways(&mut story, member, node));
+        story.nodes().into_iter().for_each(|node| lose_however_cut(&mut story, member, node));
         for _ in 0..3 {
             let ticket = story.submit(member, chart());
             assert!(story.happens_within(ms(20_000), |story| story.outcome(ticket).is_some()), "no answer");
@@ -263,10 +268,11 @@ fn the_others_serve_if_every_link_of_their_hub_loses_large_packets() {
 fn detours_that_work_do_not_add_up_to_a_refusal() {
     let mut story = Story::new(9);
     let (member, hub) = member_and_hub(&story);
-    lose_both_ways(&mut story, member, hub);
+    lose_however_cut(&mut story, member, hub);
     story.commit(member, chart());
     let waiter = story.submit(member, txn().await_value("jobs", 1..=1));
-    for _ in 0..10 {
+    // A record may pass just before the member hears of the break, and then that round needs no detour.
+    for _ in 0..20 {
         for node in story.nodes().into_iter().filter(|node| ![member, hub].contains(node)) {
             story.break_link(member, node, Lane::Data);
         }

@@ -670,8 +670,8 @@ fn an_odd_cluster_starts_beside_one_disk_that_hangs_at_every_write() {
 #[test]
 fn no_node_says_that_it_serves_while_large_writes_cannot_reach_a_majority() {
     let (mut story, [client, other]) = (Story::new(2), [0, 1].map(NodeId));
-    story.lose_large_packets(client, other);
-    story.lose_large_packets(other, client);
+    story.lose_large_packets_however_cut(client, other);
+    story.lose_large_packets_however_cut(other, client);
     let (mut tickets, mut claims) = (Vec::new(), 0);
     for second in 0..50 {
         tickets.push(story.submit(client, txn().add("berth", 1).padded_to(3000)));
@@ -686,8 +686,8 @@ fn no_node_says_that_it_serves_while_large_writes_cannot_reach_a_majority() {
 #[test]
 fn nodes_that_have_waited_in_vain_serve_again_with_no_new_transaction() {
     let (mut story, [client, other]) = (Story::new(2), [0, 1].map(NodeId));
-    story.lose_large_packets(client, other);
-    story.lose_large_packets(other, client);
+    story.lose_large_packets_however_cut(client, other);
+    story.lose_large_packets_however_cut(other, client);
     for _ in 0..15 {
         story.submit(client, txn().add("berth", 1).padded_to(3000));
         story.run_for(ms(1000));

@@ -58,7 +58,7 @@ fn a_majority_serves_beside_several_nodes_whose_data_connections_keep_being_rese
     }
     tickets
         .retain(|(node, ticket)| !sick.contains(node) && story.outcome(*ticket) != Some(Outcome::Committed));
-    expect_failure(670, "sound nodes refused", || assert_eq!(tickets, [], "sound nodes refused"));
+    assert_eq!(tickets, [], "sound nodes refused");
 }
 
 /// `experiments/peak/backlog.toml` in small, on machines that lose a third of their time. Returns the last second's p99.

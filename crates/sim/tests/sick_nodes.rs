@@ -1,7 +1,6 @@
 //! A *sick* node answers every heartbeat and call, but its data links carry nothing.
 
 use harbor_core::{Lane, NodeId, Rare, Time};
-use harbor_known_bugs::expect_failure;
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, txn};
 
 fn start(nodes: usize) -> Story {
@@ -207,7 +206,12 @@ fn refusals_after_a_cold_start(fault: impl Fn(&mut Story, NodeId, NodeId)) -> us
 #[test]
 fn a_cold_start_ends_beside_a_node_that_loses_large_packets() {
     let refusals = refusals_after_a_cold_start(|story, from, to| story.lose_large_packets(from, to));
-    expect_failure(246, "the majority refused", || assert_eq!(refusals, 0, "the majority refused"));
+    assert_eq!(refusals, 0, "the majority refused");
+}
+
+#[test]
+fn a_cold_start_ends_beside_a_node_whose_large_packets_stick_in_a_proxy() {
+    assert_eq!(refusals_after_a_cold_start(|story, from, to| story.lose_large_packets_unseen(from, to)), 0);
 }
 
 #[test]

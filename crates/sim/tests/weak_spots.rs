@@ -67,7 +67,7 @@ fn a_node_whose_large_writes_failed_does_not_say_that_it_serves_once_it_is_idle(
     commits(&mut story);
     story.run_for(ms(30_000));
     let (claims, commits) = (story.is_serving(client), commits(&mut story));
-    expect_failure(1203, "its word", || assert_eq!(claims, commits, "its word does not hold"));
+    assert_eq!(claims, commits, "its word does not hold");
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn a_wrong_mtu_pauses_commits_only_at_first() {
         (0..seconds).filter(is_paused).count()
     };
     let [_, later] = [120, 900].map(pauses_in);
-    expect_failure(1221, "paused again", || assert_eq!(later, 0, "they were paused again"));
+    assert_eq!(later, 0, "they were paused again");
 }
 
 #[test]

@@ -4,6 +4,8 @@
 use super::outbox::Outbox;
 use crate::types::Rare;
 use crate::types::inspect::Counters;
+use crate::types::messages::PathWord;
+use crate::types::packet::{Body, Lane};
 use crate::types::settings::Settings;
 use crate::types::{Effect, NodeId, Time};
 
@@ -20,5 +22,9 @@ pub(crate) struct LinkContext<'a> {
 impl LinkContext<'_> {
     pub(super) fn reached(&mut self, rare: Rare) {
         self.counters.count(rare);
+    }
+
+    pub(super) fn send_on_path(&mut self, to: NodeId, lane: Lane, word: PathWord) {
+        self.effects.push(Effect::Send(to, self.outbox.packet(Body::Path { lane, word: word.into() })));
     }
 }

@@ -5,13 +5,15 @@
 //! nobody. A probe also shows either end any gap in the link, and its echo times it. What to do about a silent
 //! peer is for each part to say: fence it, log without it, or end the view.
 
-use crate::types::Time;
+use crate::types::{Incarnation, Time};
 use crate::types::settings::Timing;
 use std::time::Duration;
 
 #[derive(Default)]
 pub(super) struct Health {
     pub heard: Time,
+    /// The one that sent the last packet.
+    pub process: Option<Incarnation>,
     /// Since the first probe that nothing has followed.
     silence: Option<Silence>,
     pub speed: LinkSpeed,

@@ -13,6 +13,8 @@
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
 //! | [`routes`], [`relays`] | the way through a third node, between the leader and members whose links to it are dead |
 //! | [`detours`] | the same for the data of a member whose link to its hub stalls |
+//! | [`paths`] | which links keep breaking, and what trials have shown that their paths carry |
+//! | [`trickle`] | packets in small pieces, one at a time, where nothing larger passes |
 //! | [`proofs`] | (no state) the signatures on what a third node brings |
 
 mod context;
@@ -21,6 +23,7 @@ mod flow;
 mod health;
 mod outbox;
 mod pace;
+mod paths;
 mod peers;
 mod probes;
 mod proofs;
@@ -29,6 +32,7 @@ mod reroutes;
 mod routes;
 mod send_queue;
 mod steps;
+mod trickle;
 
 pub(crate) use context::LinkContext;
 pub(crate) use health::LinkSpeed;
@@ -38,7 +42,7 @@ pub(crate) use steps::TickStep;
 use crate::types::Rare;
 use crate::types::batch::Batch;
 use crate::types::membership::Generation;
-use crate::types::messages::{ControlMessage, Message, MessagePart, RelayedPacket};
+use crate::types::messages::{ControlMessage, Message, MessagePart, PathWord, RelayedPacket};
 use crate::types::packet::{Body, Lane, Packet, Reroute, RerouteKind};
 use crate::types::planted::Bug;
 use crate::types::view::View;
@@ -137,18 +141,50 @@ impl Links {
                     cx.outbox.note_busy_link(cx.now);
                 }
             }
-            Body::Data { .. } | Body::Reroute { .. } => {}
+            Body::Data { .. } | Body::Reroute { .. } | Body::Path { .. } => {}
         }
         None
     }
 
     /// Notes a packet that has come over the link itself, and by no route.
     pub fn hear_directly(cx: &mut LinkContext, from: NodeId, packet: &Packet) {
+        cx.outbox.paths.hear(cx.now, &cx.settings.timing, from, packet.sender);
         if let Body::Control(message) = &packet.body {
             cx.outbox.routes.hear_directly(from, message);
         } else if !cx.outbox.detours.by_peer.is_empty() {
             relays::follow(cx, from, packet, None);
         }
+    }
+
+    /// Returns the packets that a piece ends, to be received in their turn.
+    #[cold]
+    pub fn receive_on_path(
+        cx: &mut LinkContext,
+        (from, sender): (NodeId, Incarnation),
+        lane: Lane,
+        word: PathWord,
+    ) -> Vec<Packet> {
+        match word {
+            PathWord::Call { number, is_silent, .. } => {
+                if is_silent {
+                    cx.outbox.paths.note_silence(cx.now, &cx.settings.timing, from);
+                }
+                cx.send_on_path(from, Lane::Control, PathWord::Echo(number))
+            }
+            PathWord::Echo(number) => paths::hear_echo(cx, from, number),
+            PathWord::Piece { number, parts } => return trickle::receive(cx, (from, sender), lane, number, parts),
+            PathWord::Receipt { to, number } if to == cx.outbox.incarnation => {
+                cx.outbox.trickles.hear_receipt(from, lane, number)
+            }
+            PathWord::Receipt { .. } => {}
+        }
+        Vec::new()
+    }
+
+    /// For any lane's own connection, whether or not a route goes around it.
+    pub fn connection_broken(cx: &mut LinkContext, peer: NodeId, lane: Lane) {
+        cx.outbox.trickles.link_broken(peer, lane);
+        paths::link_broken(cx, peer, lane);
     }
 
     /// If the hub answers, `via` becomes the tested way.
@@ -193,14 +229,16 @@ impl Links {
 
     /// Sends what is due, and returns when it next needs a call.
     pub fn flush(&mut self, cx: &mut LinkContext) -> Time {
-        let wake = self.send_what_is_due(cx);
+        let wake = self.send_what_is_due(cx).min(paths::tick(cx));
         relays::forget_silent_ways(cx);
-        if relays::divert(cx) { cx.now + Duration::from_micros(1) } else { wake }
+        let wake = if relays::divert(cx) { cx.now + Duration::from_micros(1) } else { wake };
+        wake.min(trickle::divert(cx))
     }
 
     /// Puts packets on their routes, for effects that leave before the flush. Those of the data lane then wait for it.
     pub fn divert(cx: &mut LinkContext) {
         relays::divert(cx);
+        trickle::divert(cx);
     }
 
     fn send_what_is_due(&mut self, cx: &mut LinkContext) -> Time {

@@ -9,6 +9,8 @@
 use super::detours::Detours;
 use super::flow::Flow;
 use super::pace::Pace;
+use super::paths::Paths;
+use super::trickle::Trickles;
 use super::peers::{PeerSlot, Peers};
 use super::routes::Routes;
 use super::send_queue::SendQueue;
@@ -46,6 +48,8 @@ pub(crate) struct Outbox {
     pub pace: Pace,
     pub routes: Routes,
     pub detours: Detours,
+    pub(super) paths: Paths,
+    pub(super) trickles: Trickles,
     pub signer: Option<Box<dyn Signer>>,
 }
 
@@ -69,6 +73,8 @@ impl Outbox {
             pace: Pace::default(),
             routes: Routes::default(),
             detours: Detours::default(),
+            paths: Paths::default(),
+            trickles: Trickles::default(),
             signer: None,
         }
     }
@@ -110,8 +116,16 @@ impl Outbox {
         let (silence, is_due) = health.look(now, timing, credit.busy_at, after);
         if is_due {
             self.probe(now, peer);
+            if silence >= timing.longest_round_trip() && !self.is_on_line(peer) {
+                self.paths.note_silence(now, timing, peer);
+            }
         }
         silence
+    }
+
+    /// A line has no other lanes, and so no trials.
+    fn is_on_line(&self, peer: NodeId) -> bool {
+        self.me.is_seat() || peer.is_seat()
     }
 
     /// Asks for an echo, at once.
@@ -138,6 +152,18 @@ impl Outbox {
     /// When a single packet to that peer was last seen to be long on its way.
     pub fn narrow_at(&self, peer: NodeId) -> Time {
         self.peers.get(peer).map_or(Time(0), |peer| peer.credit.narrow_at)
+    }
+
+    /// Whether the data link with that peer works and breaks, again and again.
+    pub fn flaps(&self, now: Time, timing: &Timing, peer: NodeId) -> bool {
+        self.paths.flaps(peer, |at| now - at < timing.longest_round_trip())
+    }
+
+    /// Whether that link passes a call, and still is unfit for a role: it flaps, or trickles either way.
+    pub fn is_poor(&self, now: Time, timing: &Timing, peer: NodeId) -> bool {
+        self.flaps(now, timing, peer)
+            || self.paths.must_trickle(peer)
+            || self.trickles.heard_at(peer).is_some_and(|at| now - at < 2 * timing.longest_round_trip())
     }
 
     pub fn hear_of_busy_link(&mut self, now: Time) {
@@ -275,6 +301,7 @@ impl Outbox {
     pub(super) fn follows(&mut self, now: Time, from: NodeId, sender: Incarnation, number: u64) -> bool {
         let PeerSlot { incoming, health, .. } = self.peers.entry(from);
         health.hear(now);
+        health.process = Some(sender);
         let expected = incoming.expected.replace((sender, number.wrapping_add(1)));
         let follows = expected.unwrap_or((sender, 0)) == (sender, number);
         if !follows {

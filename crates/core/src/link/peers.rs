@@ -74,6 +74,10 @@ impl Peers {
         self.get(peer).map_or(Time(0), |peer| peer.health.heard)
     }
 
+    pub(super) fn process(&self, peer: NodeId) -> Option<Incarnation> {
+        self.get(peer)?.health.process
+    }
+
     /// Whether a watcher has probed that peer, and nothing has come from it since.
     pub fn is_probed(&self, peer: NodeId) -> bool {
         self.get(peer).is_some_and(|peer| peer.health.is_probed())

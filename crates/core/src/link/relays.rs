@@ -151,10 +151,14 @@ fn send(cx: &mut LinkContext, hop: NodeId, lane: Lane, relayed: RelayedPacket) {
             cx.effects.push(Effect::Send(hop, cx.outbox.control(ControlMessage::Relayed(relayed))))
         }
         Lane::Data => cx.outbox.push(hop, relayed.into(), None),
+        Lane::Trial | Lane::TrialInSegments => unreachable!("a trial goes by no route"),
     }
 }
 
 fn must_go_directly(packet: &Packet) -> bool {
     use ControlMessage::{LinkWorks, Relayed, TestLink};
-    matches!(&packet.body, Body::Control(message) if matches!(**message, Relayed(_) | TestLink | LinkWorks))
+    match &packet.body {
+        Body::Control(message) => matches!(**message, Relayed(_) | TestLink | LinkWorks),
+        body => matches!(body, Body::Path { .. }),
+    }
 }

@@ -1,16 +1,36 @@
 //! The signs by which the two ends of a link tell one that is slow from one that is dead.
 
 use super::Node;
+use crate::link::Links;
 use crate::roles::Roles;
-use crate::types::messages::ControlMessage;
-use crate::types::packet::{Body, Packet, Signal};
-use crate::types::{NodeId, Time};
+use crate::types::messages::{Complaint, ControlMessage, PathWord};
+use crate::types::packet::{Body, Lane, Packet, Signal};
+use crate::types::{Incarnation, NodeId, Time};
 
 impl Node {
     /// For each read on the data lane that brings more of a packet, but not its end. That tells a narrow link from a dead one.
     pub fn receive_unfinished(&mut self, now: Time, from: NodeId) {
         self.client.cx.advance(now);
         self.client.receive_unfinished(from);
+    }
+
+    #[cold]
+    pub(super) fn receive_on_path(&mut self, from: (NodeId, Incarnation), lane: Lane, word: PathWord) {
+        for packet in Links::receive_on_path(&mut self.client.cx.for_links(), from, lane, word) {
+            Links::hear_directly(&mut self.client.cx.for_links(), from.0, &packet);
+            self.open(from.0, packet);
+        }
+    }
+
+    /// A role holder whose links flap so widely that no majority is left need not wait for the view to stall.
+    pub(super) fn complain_if_links_flap(&mut self, broken: NodeId) {
+        let cx = &self.client.cx;
+        let flaps = |peer| cx.outbox.flaps(cx.now, &cx.settings.timing, peer);
+        if let Some(view) = self.view.as_ref().filter(|view| flaps(broken) && view.needs(cx.me))
+            && 2 * view.members.iter().filter(|member| flaps(member.id)).count() >= view.members.len()
+        {
+            self.complaints.push(Complaint::Link(cx.me));
+        }
     }
 
     #[cold]

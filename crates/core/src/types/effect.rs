@@ -13,6 +13,8 @@ pub enum Effect {
     /// Packets on one lane must not be reordered or duplicated. Whenever some may have been lost, or the
     /// peer cannot be reached, call [`Node::link_broken`](crate::Node::link_broken).
     Send(NodeId, Packet),
+    /// Close that peer's [lanes for trials](crate::Lane::FOR_TRIALS), and act on what has been found.
+    EndTrial(NodeId, crate::TrialEnd),
     /// For a line between a guest and a member.
     Line(LineId, LineOp),
     Disk(OpId, File, Op),

@@ -4,7 +4,7 @@ use super::batch::Batch;
 use super::ids::{Incarnation, NodeId, ViewId};
 use super::membership::Generation;
 use super::messages::{
-    ColdMessage, ControlMessage, LogMessage, Message, ToFanout, ToHub, ToLoader, ToLogServer, ToMember,
+    ColdMessage, ControlMessage, LogMessage, Message, PathWord, ToFanout, ToHub, ToLoader, ToLogServer, ToMember,
     ToStandby,
 };
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,10 @@ pub(crate) enum Body {
         reroute: Reroute,
     },
     Flow(Signal),
+    Path {
+        lane: Lane,
+        word: Box<PathWord>,
+    },
 }
 
 /// Each lane between two nodes is a connection of its own, so that a backlog of data delays no heartbeat.
@@ -80,6 +84,15 @@ pub(crate) enum Body {
 pub enum Lane {
     Control,
     Data,
+    /// For the calls that show whether large packets pass. It is open only during a trial.
+    Trial,
+    /// The same, but the driver always sends small segments.
+    TrialInSegments,
+}
+
+impl Lane {
+    pub const FOR_WORK: [Lane; 2] = [Lane::Control, Lane::Data];
+    pub const FOR_TRIALS: [Lane; 2] = [Lane::Trial, Lane::TrialInSegments];
 }
 
 /// The messages that a test can pick out of a link's traffic.
@@ -152,8 +165,14 @@ impl Packet {
             | Body::Reroute { reroute: Reroute { kind: RerouteKind::Copy { messages, .. }, .. }, .. } => {
                 messages.read().any(|message| MessageKind::of(message) == Some(kind))
             }
-            Body::Reroute { .. } | Body::Flow(_) => false,
+            Body::Reroute { .. } | Body::Flow(_) | Body::Path { .. } => false,
         }
+    }
+
+    /// Whether it is a piece of a packet for the data lane, and does not end that.
+    pub fn is_unfinished_piece(&self) -> bool {
+        let Body::Path { lane: Lane::Data, word } = &self.body else { return false };
+        matches!(&**word, PathWord::Piece { parts, .. } if parts.last().is_some_and(|part| !part.is_last))
     }
 
     /// Whether a hot object's next step waits for it.
@@ -187,6 +206,7 @@ impl Packet {
         match &self.body {
             Body::Control(message) if !matches!(**message, DataCall(_) | DataReply(_)) => Lane::Control,
             Body::Control(_) | Body::Data { .. } | Body::Reroute { .. } | Body::Flow(_) => Lane::Data,
+            Body::Path { lane, .. } => *lane,
         }
     }
 }

@@ -1,19 +1,29 @@
 //! When a driver should send small segments, since the path to a peer may lose large ones with no word.
 //!
 //! A wrong MTU does that. The connection opens, carries small packets, and times out at the first large one, as would
-//! every one after it. So after a timeout the link sends small segments for a while. A partition looks the same at
-//! first, and small segments cost processor time, so the first while is short.
+//! every one after it. So after a timeout the link sends small segments, until a trial has shown whether it must. A
+//! partition looks the same at first and may get no trial, and small segments cost processor time, so that guess soon lapses.
 
 use super::Time;
+use super::packet::Lane;
 use std::time::Duration;
 
-const FIRST_TERM: Duration = Duration::from_secs(15);
-const LATER_TERM: Duration = Duration::from_secs(600);
+const TERM: Duration = Duration::from_secs(15);
+
+/// What a driver must do at the end of a trial.
+#[derive(Clone, Copy, Debug)]
+pub struct TrialEnd {
+    /// For [`LinkPath::note_trial`] on both lanes for work, unless the trial has shown nothing.
+    pub needs_small_segments: Option<bool>,
+    /// Break the data link. It is stuck at a large packet, and behind a proxy it may never time out.
+    pub is_stuck: bool,
+}
 
 /// What a driver knows of one link's path, in the direction in which it sends.
 #[derive(Clone, Copy, Default)]
 pub struct LinkPath {
-    small_until: Option<Time>,
+    guessed_until: Option<Time>,
+    has_failed_trial: bool,
 }
 
 impl LinkPath {
@@ -22,12 +32,19 @@ impl LinkPath {
 
     /// A connection has timed out. Unless it `had_opened`, small segments fare no better.
     pub fn note_timeout(&mut self, now: Time, had_opened: bool) {
-        let recurs = self.small_until.is_some_and(|until| now < until + LATER_TERM);
-        self.small_until = had_opened.then(|| now + if recurs { LATER_TERM } else { FIRST_TERM });
+        self.guessed_until = had_opened.then(|| now + TERM);
     }
 
-    pub fn needs_small_segments(&self, now: Time) -> bool {
-        Some(now) < self.small_until
+    pub fn note_trial(&mut self, needs_small_segments: bool) {
+        *self = LinkPath { guessed_until: None, has_failed_trial: needs_small_segments };
+    }
+
+    pub fn needs_small_segments(&self, now: Time, lane: Lane) -> bool {
+        match lane {
+            Lane::Control | Lane::Data => self.has_failed_trial || Some(now) < self.guessed_until,
+            Lane::Trial => false,
+            Lane::TrialInSegments => true,
+        }
     }
 }
 
@@ -36,14 +53,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn large_segments_are_soon_tried_again_unless_they_have_failed_twice() {
-        let (mut path, again) = (LinkPath::default(), Time(0) + FIRST_TERM);
+    fn large_segments_are_soon_tried_again_unless_they_have_failed_a_trial() {
+        let (mut path, later) = (LinkPath::default(), Time(0) + TERM);
         path.note_timeout(Time(0), true);
-        assert!(path.needs_small_segments(Time(0)) && !path.needs_small_segments(again));
-        path.note_timeout(again, true);
-        assert!(
-            path.needs_small_segments(again + FIRST_TERM) && !path.needs_small_segments(again + LATER_TERM)
-        );
+        assert!(path.needs_small_segments(Time(0), Lane::Data) && !path.needs_small_segments(later, Lane::Data));
+        path.note_trial(true);
+        assert!(path.needs_small_segments(later + 1000 * TERM, Lane::Data));
+        path.note_trial(false);
+        assert!(!path.needs_small_segments(Time(0), Lane::Data));
     }
 
     #[test]
@@ -51,6 +68,6 @@ mod tests {
         let mut path = LinkPath::default();
         path.note_timeout(Time(0), true);
         path.note_timeout(Time(1), false);
-        assert!(!path.needs_small_segments(Time(1)));
+        assert!(!path.needs_small_segments(Time(1), Lane::Data));
     }
 }

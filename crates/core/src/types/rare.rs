@@ -70,6 +70,8 @@ rare_events! {
     ObjectWaitsForRoomOnLink: "hub: an object waits for room on its link",
     LinkWaitsForCredit: "link: a link waits for credit",
     MessageCameInParts: "link: a message came in parts",
+    PathTried: "link: a path is tried with a large packet",
+    PieceTrickled: "link: a piece is sent on a link that loses large packets",
     PacketRelayed: "link: a packet is relayed around a dead link",
     PacketLacksProof: "link: a packet that a third node brought lacks proof of its sender",
     PacketsRerouted: "link: packets are rerouted",

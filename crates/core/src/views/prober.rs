@@ -12,6 +12,8 @@ pub(super) struct Prober {
     nonce: u64,
     reach: Reach,
     until: Time,
+    /// Their links pass a call, and are known to be no better than stuck ones.
+    poor: Vec<NodeId>,
     /// When it began, by the links' clock, if it tests the data lane.
     tests_data_since: Option<Time>,
     /// The leader, until it has been told.
@@ -32,6 +34,7 @@ impl Prober {
         if nonce != self.nonce {
             (self.nonce, self.until) = (nonce, cx.now + wait.min(cx.timeouts.calm));
             self.reach = Reach { unheard: nodes.clone(), ..Reach::default() };
+            self.poor.clear();
             self.tests_data_since = tests_data.then_some(cx.node.now);
         }
         self.owed_to = Some(leader);
@@ -42,7 +45,12 @@ impl Prober {
         if nonce == self.nonce && self.reach.unheard.remove(&from) {
             self.reach.caught_up += usize::from(is_caught_up);
             // A route carries data only among nodes that are in one view.
-            if self.tests_data_since.is_some() && cx.node.outbox.routes.via(from).is_none() {
+            if cx.node.outbox.routes.via(from).is_some() {
+                return;
+            }
+            if cx.node.outbox.is_poor(cx.node.now, &cx.node.settings.timing, from) {
+                self.poor.push(from);
+            } else if self.tests_data_since.is_some() {
                 self.reach.stuck.insert(from);
                 cx.send(from, ControlMessage::DataCall(nonce));
             }
@@ -60,6 +68,7 @@ impl Prober {
         if let Some(leader) = self.owed_to.take_if(|_| is_over) {
             // A reply may be behind large values that are still moving.
             self.reach.stuck.retain(|&node| Some(cx.node.outbox.busy_at(node)) < self.tests_data_since);
+            self.reach.stuck.extend(&self.poor);
             cx.send(leader, ControlMessage::ProbeResult(self.nonce, self.reach.clone()));
         }
         if self.owed_to.is_some() { self.until } else { Time::NEVER }

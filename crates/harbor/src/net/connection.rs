@@ -150,12 +150,12 @@ impl Net {
         let Some(connection) = self.connections.get_mut(&token) else { return Ok(()) };
         let (taken, mut blocked) = connection.socket.write(&connection.preamble)?;
         connection.preamble.drain(..taken);
-        let link = connection.link.and_then(|id| self.links.get_mut(&id));
-        if let Some(link) = link.filter(|link| link.route.connection() == Some(token))
+        let link = connection.link.and_then(|id| Some((self.links.get_mut(&id)?, id.1)));
+        if let Some((link, lane)) = link.filter(|(link, _)| link.route.connection() == Some(token))
             && connection.preamble.is_empty()
             && !connection.awaits_challenge()
         {
-            connection.socket.has_small_segments = link.path.needs_small_segments(now);
+            connection.socket.has_small_segments = link.path.needs_small_segments(now, lane);
             while !blocked && link.outbox.has_ready() {
                 let taken;
                 (taken, blocked) = connection.socket.write_pieces(&mut link.outbox.ready())?;

@@ -101,7 +101,7 @@ impl Net {
             // A role holder, but not towards another, nor for a packet that is waited for: it might be late.
             Lane::Data => self.holds_role && !role_holders.contains(&id.0) && !is_awaited,
             // The leader, which dialled everyone when it stood for election.
-            Lane::Control => !matches!(link.route, Route::Accepted(_)),
+            Lane::Control | Lane::Trial | Lane::TrialInSegments => !matches!(link.route, Route::Accepted(_)),
         };
         let due = now + conditions.delay(link.place, delay_here);
         let sent_at = (conditions.network.is_some() && !delay_here).then(os::uptime);

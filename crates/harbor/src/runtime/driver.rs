@@ -331,6 +331,7 @@ impl Driver {
             let Ok(resources) = &mut self.resources else { break };
             match effect {
                 Effect::Send(to, packet) => self.send(now, to, packet),
+                Effect::EndTrial(peer, end) => resources.net.end_trial(now, peer, end),
                 Effect::Line(line, op) => self.operate_line(line, op),
                 Effect::Disk(id, file, op) => {
                     resources.disk.as_mut().expect("a guest stores nothing").push(id, file, op)

@@ -342,22 +342,38 @@ impl<B: Body> World<B> {
 
     /// Holds each lane from its first packet with a message of that kind.
     pub fn hold_from(&mut self, from: NodeId, to: NodeId, kind: MessageKind) {
-        for ends in Ends::both_lanes(from, to) {
+        for ends in Ends::all_lanes(from, to) {
             self.network.hold(ends, Some(Box::new(move |packet| packet.carries(kind))));
         }
     }
 
     /// That link loses every packet that would not fit an Ethernet frame, until [`World::carry_large_packets`].
     pub fn lose_large_packets(&mut self, from: NodeId, to: NodeId) {
-        for ends in Ends::both_lanes(from, to) {
-            self.network.stick_at(ends, Box::new(|packet| packet.bytes() > 1400));
+        self.lose_packets_over(from, to, 1400);
+    }
+
+    pub fn lose_packets_over(&mut self, from: NodeId, to: NodeId, bytes: usize) {
+        for ends in Ends::all_lanes(from, to) {
+            self.network.stick_at(ends, Box::new(move |packet| packet.bytes() > bytes));
         }
+    }
+
+    /// Like [`World::lose_large_packets`], but no connection times out: a proxy has acknowledged the packet.
+    pub fn lose_large_packets_unseen(&mut self, from: NodeId, to: NodeId) {
+        self.lose_large_packets(from, to);
+        Ends::all_lanes(from, to).for_each(|ends| self.network.hide_timeouts(ends));
+    }
+
+    /// Like [`World::lose_large_packets`], but large data does not pass in pieces either.
+    pub fn lose_large_packets_however_cut(&mut self, from: NodeId, to: NodeId) {
+        let is_lost = |cargo: &Cargo| cargo.bytes() > 1400 || cargo.packet().is_some_and(|it| it.is_unfinished_piece());
+        Ends::all_lanes(from, to).for_each(|ends| self.network.stick_at(ends, Box::new(is_lost)));
     }
 
     /// For good, that link's MTU is less than its ends believe. Small segments get past this, and not past
     /// [`World::lose_large_packets`], which is like such a fault beyond a proxy.
     pub fn lose_large_segments(&mut self, from: NodeId, to: NodeId) {
-        for ends in Ends::both_lanes(from, to) {
+        for ends in Ends::all_lanes(from, to) {
             self.network.limit_mtu(ends, Box::new(|packet| packet.bytes() > 1400));
         }
     }
@@ -369,21 +385,21 @@ impl<B: Body> World<B> {
     /// For good, each connection between the two carries only so much, each way.
     pub fn narrow_link(&mut self, a: NodeId, b: NodeId, bytes_a_second: u32) {
         let takes = move |packet: &Cargo| Duration::from_secs(packet.bytes() as u64) / bytes_a_second;
-        for ends in Ends::both_lanes(a, b).into_iter().chain(Ends::both_lanes(b, a)) {
+        for ends in Ends::all_lanes(a, b).chain(Ends::all_lanes(b, a)) {
             self.network.narrow(ends, Box::new(takes));
         }
     }
 
     /// That link loses this share of its packets, each way. They are sent again, as by TCP.
     pub fn lose_packets(&mut self, a: NodeId, b: NodeId, share: f64) {
-        for ends in Ends::both_lanes(a, b).into_iter().chain(Ends::both_lanes(b, a)) {
+        for ends in Ends::all_lanes(a, b).chain(Ends::all_lanes(b, a)) {
             self.network.set_loss(ends, share);
         }
     }
 
     /// Whether a hold is keeping something back now.
     pub fn is_holding(&self, from: NodeId, to: NodeId) -> bool {
-        Ends::both_lanes(from, to).into_iter().any(|ends| self.network.holds_packets(ends))
+        Ends::all_lanes(from, to).any(|ends| self.network.holds_packets(ends))
     }
 
     /// The first packet that a hold keeps back, for [`World::deliver`].

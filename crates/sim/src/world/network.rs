@@ -6,7 +6,7 @@
 
 use super::agenda::Agenda;
 use fastrand::Rng;
-use harbor_core::{Lane, LinkPath, NodeId, Time};
+use harbor_core::{Lane, LinkPath, NodeId, Time, TrialEnd};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::fmt::Debug;
@@ -109,7 +109,9 @@ struct Link<P> {
     hold: Hold<P>,
     /// Such a packet never gets through, and blocks the connection as a cut does.
     sticks_at: Option<Trigger<P>>,
-    /// The same, unless its sender uses small segments.
+    /// A proxy has acknowledged that packet, so the connection does not time out.
+    sticks_unseen: bool,
+    /// The same as `sticks_at`, unless its sender uses small segments.
     exceeds_mtu: Option<Trigger<P>>,
     /// What the sending process has made of its timeouts.
     path: LinkPath,
@@ -150,8 +152,8 @@ impl Ends {
         Ends { from: self.to, to: self.from, lane: self.lane }
     }
 
-    pub fn both_lanes(from: NodeId, to: NodeId) -> [Ends; 2] {
-        [Lane::Control, Lane::Data].map(|lane| Ends { from, to, lane })
+    pub fn all_lanes(from: NodeId, to: NodeId) -> impl Iterator<Item = Ends> {
+        Lane::FOR_WORK.into_iter().chain(Lane::FOR_TRIALS).map(move |lane| Ends { from, to, lane })
     }
 }
 
@@ -188,6 +190,17 @@ impl<P: Debug> Network<P> {
         if self.links[link].in_flight.len() == 1 {
             self.look_at(link, self.links[link].next_read(now + delay, at));
         }
+    }
+
+    pub fn end_trial(&mut self, now: Time, from: NodeId, to: NodeId, end: TrialEnd) {
+        Lane::FOR_TRIALS.into_iter().for_each(|lane| self.reset(now, Ends { from, to, lane }));
+        for (lane, is_needed) in Lane::FOR_WORK.into_iter().filter_map(|lane| Some((lane, end.needs_small_segments?))) {
+            let link = self.link(Ends { from, to, lane });
+            self.links[link].path.note_trial(is_needed);
+        }
+        if end.is_stuck {
+ self.reset(now, Ends { from, to, lane: Lane::Data });
+}
     }
 
     /// Draws the fate of the next packet on a lossy link. It needs its acknowledgement too. TCP doubles its wait after each loss, and gives up in the end.
@@ -273,6 +286,9 @@ impl<P: Debug> Network<P> {
             return None;
         }
         let deadline = *link.blocked_since.get_or_insert(now) + self.model.timeout;
+        if can_open && link.sticks_unseen {
+            return None;
+        }
         if now < deadline {
             self.look_at(index, deadline);
             return None;
@@ -297,6 +313,7 @@ impl<P: Debug> Network<P> {
                 blocked_since: None,
                 hold: Hold::No,
                 sticks_at: None,
+                sticks_unseen: false,
                 exceeds_mtu: None,
                 path: LinkPath::default(),
                 loss: 0.0,
@@ -456,6 +473,11 @@ impl<P: Debug> Network<P> {
         self.links[link].sticks_at = Some(trigger);
     }
 
+    pub fn hide_timeouts(&mut self, ends: Ends) {
+        let link = self.link(ends);
+        self.links[link].sticks_unseen = true;
+    }
+
     pub fn limit_mtu(&mut self, ends: Ends, exceeds: Trigger<P>) {
         let link = self.link(ends);
         self.links[link].exceeds_mtu = Some(exceeds);
@@ -518,7 +540,7 @@ impl<P: Debug> Link<P> {
     fn is_stuck(&self, now: Time) -> bool {
         let Some((_, Item::Packet(packet))) = self.in_flight.front() else { return false };
         let holds = |trigger: &Option<Trigger<P>>| trigger.as_ref().is_some_and(|holds| holds(packet));
-        holds(&self.sticks_at) || holds(&self.exceeds_mtu) && !self.path.needs_small_segments(now)
+        holds(&self.sticks_at) || holds(&self.exceeds_mtu) && !self.path.needs_small_segments(now, self.ends.lane)
     }
 
     fn is_held(&mut self) -> bool {

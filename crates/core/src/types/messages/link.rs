@@ -1,6 +1,6 @@
 //! What the two ends of a link say about the link itself.
 
-use crate::types::ids::NodeId;
+use crate::types::ids::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -40,4 +40,15 @@ pub(crate) enum ProbeMessage {
     Probe { sent_us: u64 },
     /// `is_busy`: some link of the sender's is carrying large values.
     Echo { sent_us: u64, is_busy: bool },
+}
+
+/// About the path itself. These go by no route, and in no pieces.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PathWord {
+    /// Of a trial. The echo comes on the control lane. If the data link `is_silent`, the receiver tries its own way too.
+    Call { number: u64, is_silent: bool, padding: ByteBuf },
+    Echo(u64),
+    /// Of encoded packets, on a link that trickles.
+    Piece { number: u64, parts: Vec<MessagePart> },
+    Receipt { to: Incarnation, number: u64 },
 }
