@@ -631,7 +631,7 @@ fn a_disk_that_reads_slowly_does_not_count_as_hung_at_a_start() {
 fn a_cold_start_goes_on_though_every_write_takes_over_four_seconds() {
     let mut story = restarted_with_slow_disks(3, 0..3, ms(4200));
     let serves = story.happens_within(ms(900_000), |story| story.is_serving(NodeId(1)));
-    harbor_known_bugs::expect_failure(234, "it never serves", || assert!(serves, "it never serves"));
+    assert!(serves, "it never serves");
 }
 
 #[test]
@@ -664,7 +664,7 @@ fn an_odd_cluster_starts_beside_one_disk_that_hangs_at_every_write() {
     story.command(NodeId(0), Command::WriteOff(vec![NodeId(1)]));
     story.run_until("a write-off has ended the wait", |story| story.is_serving(NodeId(0)));
     assert_eq!(story.read_on(NodeId(0), "berth"), 7);
-    harbor_known_bugs::expect_failure(234, "it never serves", || assert!(serves, "it never serves"));
+    assert!(serves, "it never serves");
 }
 
 #[test]

@@ -89,7 +89,7 @@ fn an_idle_hub_that_could_commit_with_a_node_whose_reads_hang_says_that_it_serve
     story.run_for(ms(15_000));
     let claims = story.is_serving(hub);
     story.commit(hub, txn().add("berth", 1));
-    expect_failure(1204, "it denied", || assert!(claims, "it denied that it serves"));
+    assert!(claims, "it denied that it serves");
 }
 
 #[test]

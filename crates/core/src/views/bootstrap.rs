@@ -28,6 +28,8 @@ use std::time::Duration;
 
 /// How often the time for an attempt may double. It then outlasts two writes that are too slow to count.
 const DOUBLINGS: u32 = 3;
+/// No disk is believed to take longer for a write.
+pub(super) const LONGEST_WRITE: Duration = Duration::from_mins(1);
 
 /// Every node without a leader has one, in case it turns out to be the coordinator.
 #[derive(Default)]
@@ -255,7 +257,9 @@ impl BootstrapCoordinator {
             here.get(&voter_id.node()).is_some_and(|presence| presence.voter_id == voter_id)
         };
         let could_elect = state.voter_config.has_majority(alive);
-        if !(awaits_one || could_elect) || cx.now - since >= cx.timeouts.calm {
+        // Each founder saves its new log first.
+        let writes = if could_elect { 2 * cx.timeouts.writes_of_election() } else { Duration::ZERO };
+        if !(awaits_one || could_elect) || cx.now - since >= cx.timeouts.calm + writes {
             self.call_the_roll(cx, here.into_keys().collect(), written_off, could_elect);
         }
     }
@@ -321,10 +325,11 @@ impl BootstrapCoordinator {
         for spare in attempt.spare_voters(best) {
             send(cx, spare.member.id, ColdMessage::Abstain(spare.voter_id));
         }
-        attempt.deadline = cx.now + (attempt.deadline - cx.now) * (1 << self.overdue.min(DOUBLINGS));
+        let write = attempt.pledges.values().map(|presence| presence.write).max().unwrap_or_default().min(LONGEST_WRITE);
+        attempt.deadline = cx.now + (attempt.deadline - cx.now) * (1 << self.overdue.min(DOUBLINGS)) + 3 * write;
         let (group_number, enrol) = (attempt.group_number(best), best.log.group_number == 0);
         for (&node, presence) in &attempt.pledges {
-            send(cx, node, ColdMessage::Confirm { voter_id: presence.voter_id, group_number, enrol });
+            send(cx, node, ColdMessage::Confirm { voter_id: presence.voter_id, group_number, enrol, write });
         }
     }
 

@@ -17,7 +17,7 @@ pub(crate) struct LogCondition {
     pub lacks_epoch: bool,
     /// It has found damage, and has not caught up since.
     pub is_damaged: bool,
-    /// For each kind of operation on the disk, when the one that is under way began.
+    /// For each kind of operation on the disk, when the one that is under way began: a write, a read, a flush for others.
     pub busy_since: [Option<Time>; 3],
 }
 
@@ -50,6 +50,12 @@ impl SelfCheck {
     /// Whether an operation on the disk has been out for that long.
     pub fn hangs_for(&self, cx: &ControlContext, store: &RaftStore, span: Duration) -> bool {
         store.busy_for(cx.now).max(self.waiting_for(cx.now)) >= span && !cx.node.planted(Bug::HideHungDisk)
+    }
+
+    /// For a disk that hangs. Until its log is loaded, it stores nothing either way.
+    pub fn only_reads_hang(&self, cx: &ControlContext, store: &RaftStore) -> bool {
+        let [write, _, flush] = self.waiting_since.map(|since| cx.now - since.unwrap_or(cx.now));
+        !self.log.is_loading && store.busy_for(cx.now).max(write).max(flush) < cx.timeouts.longest_write
     }
 
     pub fn condition(&self, cx: &ControlContext, store: &RaftStore) -> Condition {

@@ -86,6 +86,9 @@ pub(super) struct Timeouts {
     pub longest_write: Duration,
     /// One that takes this long is slow.
     pub slow_write: Duration,
+    /// How long a write is known to take, on a slow disk that this node must wait for: its own, or one that a cold
+    /// start needs. Whoever waits for writes allows that much more for each. It is zero for a good disk.
+    pub write: Duration,
     /// A node that lags by this much is not waited for.
     pub lag: Duration,
     /// Everybody waits for a role holder, so it may lag by only this much.
@@ -111,6 +114,7 @@ impl Timeouts {
             longest_stall: unit * 4 + timing.widest_rtt,
             longest_write: unit * 6,
             slow_write: unit * 3,
+            write: Duration::ZERO,
             lag: unit / 4 + 2 * timing.widest_rtt,
             holder_lag: unit / 20 + timing.widest_rtt,
             lag_period: unit / 2,
@@ -119,6 +123,15 @@ impl Timeouts {
             calm: unit * 10,
             size: (members as f32 / 500.0).min(1.0),
         }
+    }
+
+    pub fn allow_for_writes(&mut self, write: Duration) {
+        self.write = if write >= self.slow_write { write } else { Duration::ZERO };
+    }
+
+    /// The candidate saves its vote, and then each voter does. Either may find a write under way.
+    pub fn writes_of_election(&self) -> Duration {
+        4 * self.write
     }
 }
 

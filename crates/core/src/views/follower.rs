@@ -107,7 +107,7 @@ impl Follower {
     /// For a node that has just taken a voter id, or given up leading: no leader, and no rank but `number`.
     pub fn start_over(&mut self, cx: &ControlContext, number: usize) {
         let rank = SuccessionRank { is_watched: false, number: number as u16 };
-        let next_campaign = cx.now + 2 * cx.timeouts.timeout + turn(cx.timeouts, rank);
+        let next_campaign = cx.now + 2 * cx.timeouts.timeout + cx.timeouts.writes_of_election() + turn(cx.timeouts, rank);
         *self = Follower { trusted_until: cx.now, rank, next_campaign, ..Follower::default() };
     }
 
@@ -194,6 +194,7 @@ impl Follower {
     /// Gives an election that is under way the time to finish. If it fails, those who waited must not all
     /// stand at once: with a bare majority, any two candidates split the vote.
     fn hold_off(&mut self, timeouts: Timeouts, until: Time) {
+        let until = until + timeouts.writes_of_election();
         self.next_campaign =
             self.next_campaign.max(until + timeouts.grace * u32::from(self.rank.number % STAGGER));
     }
@@ -227,7 +228,7 @@ impl Follower {
         self.lookout.note_sign(cx.now);
         (self.campaigns, self.deferred, self.campaign_by) = (self.campaigns + 1, false, None);
         let pause = (cx.timeouts.timeout + turn(cx.timeouts, self.rank)) * self.campaigns.min(2);
-        self.next_campaign = cx.now + pause + cx.timeouts.grace.mul_f32(cx.node.rng.f32());
+        self.next_campaign = cx.now + pause + cx.timeouts.writes_of_election() + cx.timeouts.grace.mul_f32(cx.node.rng.f32());
         self.next_campaign
     }
 }

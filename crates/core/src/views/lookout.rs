@@ -30,7 +30,7 @@ impl Lookout {
     /// Returns when to call again. If that is now, the node should stand for election: its `turn` has come, or nobody is ahead.
     pub fn tick(&mut self, cx: &mut ControlContext, members: &[Member], led_until: Time, turn: Time) -> Time {
         let wait = cx.timeouts.timeout;
-        let call_at = self.last_sign.max(led_until) + wait * PATIENCE;
+        let call_at = self.last_sign.max(led_until) + wait * PATIENCE + cx.timeouts.writes_of_election();
         if self.stand_at.is_none() && call_at + 2 * wait >= turn {
             return turn;
         }

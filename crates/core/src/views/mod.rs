@@ -115,6 +115,7 @@ impl Views {
         act: impl FnOnce(&mut Control, &mut ControlContext, &mut RaftStore) -> T,
     ) -> T {
         let mut cx = ControlContext::new(node_cx, &mut self.clock, self.control.state().members().len());
+        cx.timeouts.allow_for_writes(self.store.usual_write().max(self.control.joining.founders_write));
         let result = act(&mut self.control, &mut cx, &mut self.store);
         let incarnation = cx.node.incarnation;
         while let Some(message) = cx.to_self.pop_front() {
@@ -143,7 +144,7 @@ impl Views {
 
     pub fn disk_done(&mut self, node_cx: &mut Context, op: OpId, data: Vec<u8>) {
         self.act(node_cx, |control, cx, store| {
-            if let Err(error) = store.disk_done(cx.node.me, op, &data) {
+            if let Err(error) = store.disk_done(cx.now, cx.node.me, op, &data) {
                 cx.node.effects.push(Effect::Stop(Halt::Unusable(error)));
             } else if let Some(log) = store.take_loaded().filter(|log| log.group_number > 0) {
                 let configured = cx.node.settings.members.iter().chain(&cx.node.settings.joiners);

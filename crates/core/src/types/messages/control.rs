@@ -198,6 +198,8 @@ pub(crate) struct Ack {
     pub load: Load,
     /// Its transactions have waited for a whole lease, and nothing has become durable.
     pub waits_in_vain: bool,
+    /// Only its reads hang, so it can still store the epochs of a view that it is in.
+    pub only_reads_hang: bool,
 }
 
 /// What the leader cannot see of a node's speed.
@@ -241,6 +243,8 @@ pub(crate) enum ColdMessage {
         voter_id: VoterId,
         group_number: u64,
         enrol: bool,
+        /// The longest that any of the founders takes for a write.
+        write: Duration,
     },
     Confirmed(VoterId),
     /// Just before `Pledged`: I know that I have not caught up.
@@ -272,6 +276,8 @@ pub(crate) struct Presence {
     pub witness: Box<Witness>,
     /// It may not found a cluster: it was not asked to, or has seen signs that there was one.
     pub knows_of_a_cluster: bool,
+    /// How long a write takes on its disk.
+    pub write: Duration,
 }
 
 /// Why the current view cannot go on.

@@ -40,6 +40,8 @@ pub(crate) struct RaftStore {
     stale_since: Option<Time>,
     /// When this process last began a write.
     written_at: Option<Time>,
+    /// How long its last two writes took.
+    took: [Option<Duration>; 2],
 }
 
 struct RaftWrite {
@@ -93,9 +95,9 @@ impl RaftStore {
 
     /// An error is for the operator: the file is whole, but not ours to use. The store then never ends its load, so the
     /// node neither speaks for this disk nor writes over it.
-    pub fn disk_done(&mut self, me: NodeId, op: OpId, data: &[u8]) -> Result<(), String> {
+    pub fn disk_done(&mut self, now: Time, me: NodeId, op: OpId, data: &[u8]) -> Result<(), String> {
         if let Some(writing) = self.writing.take_if(|writing| writing.op == op) {
-            self.durable = writing.serves;
+            (self.durable, self.took) = (writing.serves, [Some(now - writing.since), self.took[0]]);
         } else if let Some(at) = self.reading.iter().position(|&(read, _)| read == op) {
             let copy = decode(me, data)?.filter(|copy| copy.sequence > self.sequence);
             let (_, number) = self.reading.swap_remove(at);
@@ -127,6 +129,11 @@ impl RaftStore {
 
     pub fn is_saved(&self) -> bool {
         self.has_saved(self.asked)
+    }
+
+    /// How long a write takes on this disk. One long write is chance.
+    pub fn usual_write(&self) -> Duration {
+        self.took.into_iter().flatten().min().unwrap_or_default()
     }
 
     pub fn busy_for(&self, now: Time) -> Duration {

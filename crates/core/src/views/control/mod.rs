@@ -46,6 +46,8 @@ pub(super) struct Control {
     next_presence: Time,
     /// Whether its disk is too slow for a cold start, as of the last check.
     is_too_slow_to_start: bool,
+    /// When it last had a leader and a live view.
+    served_at: Time,
     /// Its disk has hung in a cold start, and may again. Until then the others may start without it.
     keeps_out_until: Time,
     /// What the bootstrap coordinator last said, and when.
@@ -84,6 +86,7 @@ impl Control {
             coordinator: None,
             next_presence: Time(0),
             is_too_slow_to_start: false,
+            served_at: Time(0),
             keeps_out_until: Time(0),
             verdict: None,
             strangers: Map::default(),
@@ -162,10 +165,17 @@ impl Control {
     fn check_self(&mut self, cx: &mut ControlContext, store: &RaftStore) {
         self.joining.saving_for = store.busy_for(cx.now);
         // If the others have not started without it by now, they may be as slow. A leader would then wait twice as long.
-        let is_needed = self.follower.leaderless_for(cx.now) >= 5 * cx.timeouts.calm;
-        let limit = cx.timeouts.longest_write * if is_needed { 2 } else { 1 };
+        // A founding is no start, so only a live view sets this back.
+        if self.joining.admitted && self.state().is_live() && self.leader(cx.node.me, cx.now).is_some() {
+            self.served_at = cx.now;
+        }
+        let limit = match cx.now - self.served_at >= 5 * cx.timeouts.calm {
+            true => 2 * cx.timeouts.longest_write.max(store.usual_write()),
+            false => cx.timeouts.longest_write,
+        };
         self.is_too_slow_to_start = self.self_check.hangs_for(cx, store, limit);
         let condition = self.self_check.condition(cx, store);
+        self.joining.only_reads_hang = condition == Condition::DiskHangs && self.self_check.only_reads_hang(cx, store);
         if std::mem::replace(&mut self.joining.condition, condition).can_work() != condition.can_work() {
             self.tell_leader(cx);
         }

@@ -77,6 +77,7 @@ pub(super) struct Peer {
     /// As it last said.
     pub prefers_roles: bool,
     pub waits_in_vain: bool,
+    pub only_reads_hang: bool,
     /// As its last answer said. A request to join does not say.
     pub condition: Option<Condition>,
 }
@@ -290,7 +291,7 @@ impl FailureDetector {
         let is_waited_for = self.most_disks_are_slow
             && peer.identity == Some(identity)
             && !peer.is_down()
-            && hangs_since.is_some_and(|since| cx.now - since < cx.timeouts.longest_write);
+            && hangs_since.is_some_and(|since| cx.now - since < cx.timeouts.longest_write.max(2 * cx.timeouts.write));
         let news = peer.hear(cx.now, identity, if is_waited_for { peer.standing } else { standing });
         (peer.condition, peer.hangs_since) = (Some(condition), hangs_since);
         news

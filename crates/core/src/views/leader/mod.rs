@@ -181,6 +181,7 @@ impl Leader {
         self.news |= self.detector.hear_answer(cx, from, (sender, ack.voter_id), standing, ack.condition);
         let Some(peer) = self.detector.peers.get_mut(&from) else { return };
         (peer.prefers_roles, peer.waits_in_vain) = (ack.prefers_roles, ack.waits_in_vain);
+        peer.only_reads_hang = ack.only_reads_hang;
         if let Some(sent) = ack.heartbeat_sent_us {
             self.detector.note_speed(cx, from, Time(sent), ack.load);
         }
@@ -265,10 +266,11 @@ impl Leader {
                 self.times_stuck = 0;
             }
         }
-        let patience = (3 * cx.timeouts.calm).saturating_mul(4u32.saturating_pow(self.times_stuck));
+        let patience = (3 * cx.timeouts.calm + 4 * cx.timeouts.write).saturating_mul(4u32.saturating_pow(self.times_stuck));
         let is_stuck = cx.now - self.idle_at > patience && self.can_admit_nobody(group);
         self.times_stuck += u32::from(is_stuck);
-        if !has_majority || holds_them_up || is_stuck || store.busy_for(cx.now) > cx.timeouts.calm {
+        let longest_write = cx.timeouts.calm.max(2 * cx.timeouts.write);
+        if !has_majority || holds_them_up || is_stuck || store.busy_for(cx.now) > longest_write {
             cx.node.reached(Rare::LeaderGaveUp);
             group.step_down();
             return cx.now;
@@ -311,7 +313,7 @@ impl Leader {
 
     /// A member that hears a leader takes it that a majority works, unless it is told this.
     fn warn_if_too_few_work(&mut self, cx: &mut ControlContext, state: &ClusterState) {
-        if cx.now >= self.next_warning && self.detector.too_few_work(state.view_members()) {
+        if cx.now >= self.next_warning && self.detector.too_few_work(state.view_members(), self.view_changer.is_content()) {
             self.next_warning = cx.now + cx.timeouts.slow_heartbeat / 2;
             for node in self.peers_where(|peer| !peer.is_down()) {
                 cx.send(node, ControlMessage::TooFewWork);
