@@ -1,5 +1,6 @@
 //! Links that are dead for good, though the leader reaches everybody.
 
+use harbor_core::views::{Cell, Command};
 use harbor_core::{Lane, MessageKind, NodeId, Rare};
 use harbor_sim::{MachineModel, Outcome, Setup, Story, Ticket, ms, txn};
 use std::collections::BTreeSet;
@@ -474,4 +475,22 @@ fn answers_that_leave_before_a_poll_take_their_route() {
     assert_eq!(leader.status().views.down, []);
     expect_all_serve(&mut story, 0, ms(1000));
     assert!(story.reached(Rare::PacketRelayed) > 0);
+}
+
+/// The probe before the view that takes the rack back opens thousands of links at once.
+#[test]
+fn slow_handshakes_after_the_restart_of_a_rack_are_no_partition() {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(96).spread(3, 4) });
+    let (view, leader) = (story.view(), story.leader().unwrap());
+    let is_plain = |cell: &&Cell| !cell.members.contains(&leader) && !cell.members.contains(&view.root);
+    let rack = view.cells.iter().find(is_plain).unwrap().members.clone();
+    rack.iter().for_each(|&node| story.command(node, Command::StepDown));
+    story.run_for(ms(1000));
+    rack.iter().for_each(|&node| story.restart(node));
+    story.run_for(ms(1000));
+    let (probes, id) = (story.reached(Rare::TookConnectivityProbe), story.view().id);
+    story.slow_handshakes(ms(1500));
+    story.run_for(ms(30_000));
+    assert!(story.reached(Rare::TookConnectivityProbe) > probes && story.view().id > id);
+    assert_eq!(story.reached(Rare::AssignedAroundDeadLinks), 0, "{}", story.describe());
 }

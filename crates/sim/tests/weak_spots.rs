@@ -111,7 +111,7 @@ fn the_last_in_line_is_soon_elected_if_only_it_reaches_a_majority() {
     leave_between(&mut story, last);
     let booking = story.submit(last, txn().add("berth", 1));
     let outcome = story.wait_for(booking).outcome;
-    expect_failure(1220, "it refused", || assert_eq!(outcome, Outcome::Committed, "it refused"));
+    assert_eq!(outcome, Outcome::Committed, "it refused");
 }
 
 #[test]

@@ -14,6 +14,13 @@ impl Node {
         self.client.receive_unfinished(from);
     }
 
+    /// That peer's machine has taken a connection whose handshake `goes_on`; or that has ended, well or not.
+    pub fn note_handshake(&mut self, peer: NodeId, lane: Lane, goes_on: bool) {
+        if Lane::FOR_WORK.contains(&lane) {
+            self.views.note_handshake(peer, lane, goes_on);
+        }
+    }
+
     #[cold]
     pub(super) fn receive_on_path(&mut self, from: (NodeId, Incarnation), lane: Lane, word: PathWord) {
         for packet in Links::receive_on_path(&mut self.client.cx.for_links(), from, lane, word) {

@@ -6,7 +6,7 @@
 use super::breaks::Breaks;
 use super::consensus::{Group, RaftStore};
 use super::context::{ControlContext, Timeouts};
-use super::lookout::Lookout;
+use super::lookout::{Canvass, Lookout};
 use crate::types::Rare;
 use crate::types::messages::{
     ClusterState, ControlMessage, IndirectHeartbeat, RaftKind, RaftMessage, SuccessionRank,
@@ -48,6 +48,7 @@ pub(super) struct Follower {
     breaks: Breaks,
     hellos_sent: usize,
     pub lookout: Lookout,
+    canvass: Canvass,
 }
 
 impl Follower {
@@ -163,6 +164,9 @@ impl Follower {
         if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) {
             self.lookout.note_sign(cx.now);
         }
+        if message.kind == RaftKind::PreVoted {
+            self.canvass.hear(message.from.node());
+        }
         match message.kind {
             RaftKind::PreVote if self.is_led(cx.now) => {
                 self.ask_leader(cx);
@@ -225,6 +229,7 @@ impl Follower {
             return cx.now + cx.timeouts.fast_heartbeat;
         }
         cx.node.reached(Rare::Campaign);
+        self.canvass.end(cx, group.state().members());
         self.lookout.note_sign(cx.now);
         (self.campaigns, self.deferred, self.campaign_by) = (self.campaigns + 1, false, None);
         let pause = (cx.timeouts.timeout + turn(cx.timeouts, self.rank)) * self.campaigns.min(2);

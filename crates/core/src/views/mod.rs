@@ -142,6 +142,10 @@ impl Views {
         self.act(node_cx, |control, cx, _| control.link_broken(cx, peer, lane));
     }
 
+    pub fn note_handshake(&mut self, peer: NodeId, lane: Lane, goes_on: bool) {
+        self.control.prober.note_handshake(peer, lane, goes_on);
+    }
+
     pub fn disk_done(&mut self, node_cx: &mut Context, op: OpId, data: Vec<u8>) {
         self.act(node_cx, |control, cx, store| {
             if let Err(error) = store.disk_done(cx.now, cx.node.me, op, &data) {

@@ -3,6 +3,7 @@
 
 use super::context::ControlContext;
 use crate::types::messages::{ControlMessage, Reach};
+use crate::types::packet::Lane;
 use crate::types::{NodeId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,6 +13,10 @@ pub(super) struct Prober {
     nonce: u64,
     reach: Reach,
     until: Time,
+    /// Those whose machines have taken a connection that is still in its handshake, and all of whom that was true in this
+    /// probe. Thousands of handshakes at once take seconds, and show no dead link.
+    in_handshake: BTreeSet<(NodeId, Lane)>,
+    excused: BTreeSet<NodeId>,
     /// Their links pass a call, and are known to be no better than stuck ones.
     poor: Vec<NodeId>,
     /// When it began, by the links' clock, if it tests the data lane.
@@ -35,6 +40,7 @@ impl Prober {
             (self.nonce, self.until) = (nonce, cx.now + wait.min(cx.timeouts.calm));
             self.reach = Reach { unheard: nodes.clone(), ..Reach::default() };
             self.poor.clear();
+            self.excused = self.in_handshake.iter().map(|&(peer, _)| peer).collect();
             self.tests_data_since = tests_data.then_some(cx.node.now);
         }
         self.owed_to = Some(leader);
@@ -57,6 +63,15 @@ impl Prober {
         }
     }
 
+    pub fn note_handshake(&mut self, peer: NodeId, lane: Lane, goes_on: bool) {
+        if goes_on {
+            self.in_handshake.insert((peer, lane));
+            self.excused.insert(peer);
+        } else {
+            self.in_handshake.remove(&(peer, lane));
+        }
+    }
+
     pub fn hear_data_reply(&mut self, from: NodeId, nonce: u64) {
         if nonce == self.nonce {
             self.reach.stuck.remove(&from);
@@ -68,8 +83,11 @@ impl Prober {
         if let Some(leader) = self.owed_to.take_if(|_| is_over) {
             // A reply may be behind large values that are still moving.
             self.reach.stuck.retain(|&node| Some(cx.node.outbox.busy_at(node)) < self.tests_data_since);
-            self.reach.stuck.extend(&self.poor);
-            cx.send(leader, ControlMessage::ProbeResult(self.nonce, self.reach.clone()));
+            let mut reach = self.reach.clone();
+            reach.unheard.retain(|node| !self.excused.contains(node));
+            reach.stuck.retain(|node| !self.excused.contains(node));
+            reach.stuck.extend(&self.poor);
+            cx.send(leader, ControlMessage::ProbeResult(self.nonce, reach));
         }
         if self.owed_to.is_some() { self.until } else { Time::NEVER }
     }

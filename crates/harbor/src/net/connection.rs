@@ -173,6 +173,12 @@ impl Net {
                 if blocked { READABLE | WRITABLE } else { READABLE },
             )?;
         }
+        if let Some(id) = connection.link.filter(|_| !connection.greeted)
+            && connection.socket.is_handshaking()
+            && connection.socket.is_connected()
+        {
+            self.note_handshake(id, true);
+        }
         Ok(())
     }
 
@@ -357,7 +363,11 @@ impl Net {
             self.events.push(Event::SharesDevice(id.0, hello.speaker.incarnation));
         }
         self.note_stream(now, token, id, hello)?;
+        if dialled {
+            self.note_handshake(id, false);
+        }
         let link = self.links.entry(id).or_default();
+        link.missed_greeting = false;
         (link.place, link.same_machine, link.failures) = (hello.speaker.place, same_machine, 0);
         self.guest_addresses.extend(hello.guest.clone().map(|address| (id.0, address)));
         self.refusal.take_if(|(peer, _)| *peer == id.0);
@@ -400,7 +410,8 @@ impl Net {
         if self.connections.get(&token).is_some_and(|connection| !connection.greeted) {
             self.ready(now, token, READABLE);
         }
-        if self.connections.get(&token).is_some_and(|connection| !connection.greeted) {
+        if let Some(connection) = self.connections.get(&token).filter(|connection| !connection.greeted) {
+            connection.link.into_iter().for_each(|id| self.links.entry(id).or_default().missed_greeting = true);
             self.close(now, token, Hangup::Quietly);
         }
     }

@@ -48,6 +48,10 @@ pub(super) struct Link {
     pub newest_stream: Option<(Incarnation, u64)>,
     /// Breaks since the peer last greeted us.
     pub failures: u32,
+    /// As the core has last been told.
+    pub is_in_handshake: bool,
+    /// A connection has waited for its greeting in vain, and none has had one since.
+    pub missed_greeting: bool,
     /// It is dialled at a stored address on which the cluster file casts doubt: this disk may be a copy.
     pub may_lead_to_the_original: bool,
     pub no_dial_before: Time,

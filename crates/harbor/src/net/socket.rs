@@ -99,6 +99,10 @@ impl Socket {
         self.loan.is_some() || self.tls.as_ref().is_some_and(|session| session.is_handshaking())
     }
 
+    pub fn is_connected(&self) -> bool {
+        self.stream.peer_addr().is_ok()
+    }
+
     /// Reads once, and returns the step of the handshake that follows. When that has run, call [`Socket::take_back`].
     pub fn lend(&mut self, scratch: &mut [u8]) -> io::Result<Option<impl FnOnce() + Send + use<>>> {
         if self.loan.is_some() {

@@ -19,6 +19,7 @@ struct End {
     heard: Vec<Option<u64>>,
     batches: Vec<harbor_core::Batch>,
     shares_device: bool,
+    handshakes: Vec<bool>,
 }
 
 /// Each test has loopback addresses of its own, so a port stays free while its node is down.
@@ -74,6 +75,7 @@ impl End {
             heard: Vec::new(),
             batches: Vec::new(),
             shares_device: false,
+            handshakes: Vec::new(),
         }
     }
 
@@ -99,13 +101,18 @@ impl End {
         self.net.flush(now);
         let sharing = self.net.events.extract_if(.., |event| matches!(event, Event::SharesDevice(..)));
         self.shares_device |= sharing.count() > 0;
-        self.net.events.retain(|event| !matches!(event, Event::Unfinished(_)));
+        self.net.events.retain(|event| {
+            if let Event::Handshake(.., goes_on) = event {
+                self.handshakes.push(*goes_on);
+            }
+            !matches!(event, Event::Unfinished(_) | Event::Handshake(..))
+        });
         self.heard.extend(self.net.events.drain(..).map(|event| match event {
             Event::Packet(_, mut packet) => {
                 self.batches.extend(packet.batch_mut().map(std::mem::take).filter(|batch| !batch.is_empty()));
                 Some(number(&packet))
             }
-            Event::Broken(..) | Event::SharesDevice(..) | Event::Unfinished(_) => None,
+            Event::Broken(..) | Event::SharesDevice(..) | Event::Unfinished(_) | Event::Handshake(..) => None,
         }));
     }
 
@@ -611,5 +618,24 @@ fn measure_injected_delay() {
         });
         let [least, median, p90] = [0, 50, 90].map(|percent| trips[trips.len() * percent / 100]);
         println!("round trip of {wide} ms: least {least:.2?}, median {median:.2?}, p90 {p90:.2?}");
+    }
+}
+
+#[test]
+fn a_handshake_is_told_of_while_a_busy_peer_leaves_it_waiting_but_not_after_one_has_come_to_nothing() {
+    for mut config in both_kinds() {
+        let _files = with_tls(&mut config);
+        let (mut a, mut b) = (End::new(&config, 0), End::new(&config, 1));
+        a.send(1);
+        while a.handshakes.is_empty() {
+            a.step();
+        }
+        a.net.tick(a.clock.now() + Duration::from_secs(11));
+        a.step();
+        assert_eq!(a.handshakes, [true, false]);
+        a.net.links.values_mut().for_each(|link| link.no_dial_before = Time(0));
+        a.send(2);
+        run_until(&mut a, &mut b, |a, b| a.net.links.values().all(|link| !link.missed_greeting) && b.heard.contains(&Some(2)));
+        assert_eq!(a.handshakes, [true, false]);
     }
 }

@@ -295,6 +295,7 @@ impl Driver {
                 net::Event::Packet(from, packet) => node.receive(now, from, packet),
                 net::Event::Unfinished(from) => node.receive_unfinished(now, from),
                 net::Event::Broken(peer, lane) => node.link_broken(now, peer, lane),
+                net::Event::Handshake(peer, lane, goes_on) => node.note_handshake(peer, lane, goes_on),
                 net::Event::SharesDevice(peer, incarnation) => node.shares_device(peer, incarnation),
             }
         }

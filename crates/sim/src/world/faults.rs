@@ -378,6 +378,11 @@ impl<B: Body> World<B> {
         }
     }
 
+    /// From now on, each new connection takes that much longer to open.
+    pub fn slow_handshakes(&mut self, each: Duration) {
+        self.network.handshake = each;
+    }
+
     pub fn carry_large_packets(&mut self) {
         self.network.unstick(self.now);
     }

@@ -145,6 +145,7 @@ enum Event {
     /// With how long the flush takes that follows.
     LentWritesLand(Duration),
     BodyDone(Box<Played>),
+    Handshake(NodeId, Lane, bool),
     DialOverdue(LineId),
     LineExpires(NodeId, LineId),
 }
@@ -153,6 +154,7 @@ enum Input<B> {
     Packet(NodeId, Packet),
     Line(NodeId, LineId, Box<LineWord>),
     Unfinished(NodeId),
+    Handshake(NodeId, Lane, bool),
     Broken(NodeId, Lane),
     Disk(OpId, File, OpResult),
     Played(Played),
@@ -334,6 +336,7 @@ impl<B: Body> World<B> {
         {
             match event {
                 Event::Wake => self.wake(node),
+                Event::Handshake(peer, lane, goes_on) => self.give(node, Input::Handshake(peer, lane, goes_on)),
                 Event::DialOverdue(line) => self.end_dial_if_overdue(node, line),
                 Event::LineExpires(peer, line) => {
                     self.give(node, Input::Line(peer, line, Box::new(LineWord::Close)))
@@ -379,6 +382,7 @@ impl<B: Body> World<B> {
             Input::Packet(from, packet) => member(node).receive(clock, from, packet),
             Input::Line(from, line, word) => self.hear_on_line(id, from, line, *word),
             Input::Unfinished(from) => member(node).receive_unfinished(clock, from),
+            Input::Handshake(peer, lane, goes_on) => member(node).note_handshake(peer, lane, goes_on),
             Input::Broken(peer, _) if is_of_guest => lines.lose(node, clock, peer),
             Input::Broken(peer, lane) => member(node).link_broken(clock, peer, lane),
             Input::Disk(op, file, result) => member(node).disk_done(clock, op, file, result),
@@ -551,7 +555,14 @@ impl<B: Body> World<B> {
         if self.hosts.are_modelled() {
             return self.queue_packet(to, Cargo::Packet(packet));
         }
-        self.network.send(self.now, Ends { from, to, lane: packet.lane() }, Cargo::Packet(packet));
+        let ends = Ends { from, to, lane: packet.lane() };
+        if let Some(takes) = self.network.slow_handshake(ends) {
+            let life = self.machine(from).life;
+            for (at, goes_on) in [(self.now, true), (self.now + takes, false)] {
+                self.agenda.add(at, (from, life, Event::Handshake(to, ends.lane, goes_on)));
+            }
+        }
+        self.network.send(self.now, ends, Cargo::Packet(packet));
     }
 
     fn obey(&mut self, id: NodeId, call: Call) {
@@ -709,6 +720,7 @@ impl<B: Body> fmt::Debug for Input<B> {
             Input::Packet(from, packet) => write!(f, "n{from} {packet:?}"),
             Input::Line(from, line, word) => write!(f, "n{from} {line:?} {word:?}"),
             Input::Unfinished(from) => write!(f, "more of a packet from n{from}"),
+            Input::Handshake(peer, lane, goes_on) => write!(f, "{lane:?} handshake with n{peer} goes on: {goes_on}"),
             Input::Broken(peer, lane) => write!(f, "{lane:?} link with n{peer} broken"),
             Input::Disk(op, file, result) => {
                 write!(f, "{op:?} on {file:?}: {:?}", result.as_ref().map(Vec::len))

@@ -25,6 +25,8 @@ pub(crate) struct Network<P> {
     agenda: Agenda<usize>,
     cuts: Vec<Cut>,
     cuts_made: u64,
+    /// How much longer each new connection takes to open.
+    pub handshake: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -168,6 +170,7 @@ impl<P: Debug> Network<P> {
             agenda: Agenda::default(),
             cuts: Vec::new(),
             cuts_made: 0,
+            handshake: Duration::ZERO,
         }
     }
 
@@ -179,8 +182,9 @@ impl<P: Debug> Network<P> {
         let link = self.link(ends);
         let mut delay = self.delay(ends);
         if self.links[link].connection == Connection::Closed {
+            // The handshake goes there and back first.
+            delay = 3 * delay + self.slow_handshake(ends).unwrap_or_default();
             self.links[link].connection = Connection::Opening;
-            delay *= 3; // The handshake goes there and back first.
         }
         let (mut at, Link { takes, in_flight, .. }) = (now + delay, &self.links[link]);
         if let Some(takes) = takes {
@@ -190,6 +194,17 @@ impl<P: Debug> Network<P> {
         if self.links[link].in_flight.len() == 1 {
             self.look_at(link, self.links[link].next_read(now + delay, at));
         }
+    }
+
+    /// How long the next packet would wait for a slow handshake that the other machine has taken.
+    pub fn slow_handshake(&self, ends: Ends) -> Option<Duration> {
+        let is_slow = !self.handshake.is_zero() && self.is_running(ends.to) && !self.is_blocked(ends);
+        let connection = |ends| self.link_index.get(&ends).map(|&link| self.links[link].connection);
+        let is_new = || {
+            connection(ends).is_none_or(|it| it == Connection::Closed)
+                && !matches!(connection(ends.reversed()), Some(Connection::To(_)))
+        };
+        (is_slow && is_new()).then_some(self.handshake)
     }
 
     pub fn end_trial(&mut self, now: Time, from: NodeId, to: NodeId, end: TrialEnd) {

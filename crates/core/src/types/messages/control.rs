@@ -96,6 +96,8 @@ pub(crate) enum ControlMessage {
     /// These two go on the data lane, to test it. They carry a connectivity probe's nonce.
     DataCall(u64),
     DataReply(u64),
+    /// From a candidate that keeps finding no majority: these do not answer me. If they answer you, stand yourself.
+    Unreached(Vec<NodeId>),
 }
 
 /// Whether a node can do its work.

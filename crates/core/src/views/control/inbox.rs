@@ -93,6 +93,16 @@ impl Control {
                     self.follower.lookout.note_sign(cx.now);
                 }
             }
+            ControlMessage::Unreached(nodes) => {
+                if self.leader(cx.node.me, cx.now).is_none() && !self.joining.abstains(cx) {
+                    self.follower.lookout.call_unreached(cx, &nodes);
+                }
+            }
+            ControlMessage::Reply { nonce: lookout::UNREACHED_NONCE, is_caught_up } => {
+                if is_caught_up && self.leader(cx.node.me, cx.now).is_none() {
+                    self.follower.lookout.hear_unreached(cx);
+                }
+            }
             ControlMessage::Reply { nonce, is_caught_up } => {
                 self.prober.hear_reply(cx, from, nonce, is_caught_up)
             }

@@ -28,7 +28,7 @@ pub(super) struct Control {
     pub joining: Joining,
     pub requests: LeaderRequests,
     follower: Follower,
-    prober: Prober,
+    pub prober: Prober,
     stranded: Stranded,
     /// With the term that it leads.
     leader: Option<(u64, Leader)>,

@@ -13,9 +13,9 @@ impl FailureDetector {
     }
 
     /// Whether a majority of them must include some whose disks hang, or that get nothing committed. It decides only
-    /// what nodes say of their health. While the view `goes_on`, nobody needs to read.
-    pub fn too_few_work(&self, members: &[Member], goes_on: bool) -> bool {
-        let stores = |peer: &Peer| peer.is_ready() || goes_on && peer.only_reads_hang && !peer.is_down();
+    /// what nodes say of their health. While the view `is_live`, nobody needs to read.
+    pub fn too_few_work(&self, members: &[Member], is_live: bool) -> bool {
+        let stores = |peer: &Peer| peer.is_ready() || is_live && peer.only_reads_hang && !peer.is_down();
         let peers = members.iter().filter_map(|member| self.peers.get(&member.id));
         self.peers.values().any(|peer| peer.has_hung_disk() || peer.waits_in_vain)
             && 2 * peers.filter(|peer| stores(peer) && !peer.waits_in_vain).count() <= members.len()

@@ -313,7 +313,7 @@ impl Leader {
 
     /// A member that hears a leader takes it that a majority works, unless it is told this.
     fn warn_if_too_few_work(&mut self, cx: &mut ControlContext, state: &ClusterState) {
-        if cx.now >= self.next_warning && self.detector.too_few_work(state.view_members(), self.view_changer.is_content()) {
+        if cx.now >= self.next_warning && self.detector.too_few_work(state.view_members(), state.is_live()) {
             self.next_warning = cx.now + cx.timeouts.slow_heartbeat / 2;
             for node in self.peers_where(|peer| !peer.is_down()) {
                 cx.send(node, ControlMessage::TooFewWork);

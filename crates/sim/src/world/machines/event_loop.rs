@@ -164,6 +164,7 @@ impl<B: Body> World<B> {
                 }
                 Input::Broken(..)
                 | Input::Unfinished(_)
+                | Input::Handshake(..)
                 | Input::Played(_)
                 | Input::Woken(_)
                 | Input::Command(_)
