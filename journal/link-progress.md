@@ -29,7 +29,7 @@ In the simulator a sick hub now costs one view for two, and is not tried again w
 | **Use the finding only to place a view that is due anyway** | It ends no view, and costs no vote. But the fallback and detours stay, for [faults that pass a call](bugs/670-faults-that-pass-a-call.md), so `views/` grew |
 
 ## Small segments
-The kernel gives up a connection whose bytes go unacknowledged for 4 s. If it had opened, the link then writes 1 kB at a time, with `MSG_EOR`, for 15 s. If it times out again after that, it does so for ten minutes (`types/path.rs`).
+The kernel gives up a connection whose bytes go unacknowledged for 4 s. If it had opened, the link then writes 1 kB at a time, with `MSG_EOR`, for 15 s. A [trial](#trials) ends or prolongs that (`types/path.rs`).
 A dial that times out shows a partition, and ends that.
 
 | Option | Verdict |
@@ -38,6 +38,23 @@ A dial that times out shows a partition, and ends that.
 | **Small writes** | They can be undone. A partition of about 4 to 8 s costs up to 15 s of them |
 
 The simulator's older fault, `lose_large_packets`, stops a large packet however it is cut, and we left it so. `lose_large_segments` is the wrong MTU.
+
+## Trials
+Small segments do not get past a proxy that joins them, and their term lapsed, so work found the fault again and again ([246](bugs/246-cold-start-beside-a-sick-node.md), [1221](bugs/1221-wrong-mtu-pauses-again-and-again.md)).
+Now a node asks the path itself, on connections that it closes afterwards (`link/paths.rs`). It sends a small call, and then one of 10 kB. That is lost if a later call on the control lane is answered first, after 1.2 s.
+It then tries the same in small segments. If that fails too, both lanes *trickle*: 900 bytes, a receipt, and so on (`link/trickle.rs`).
+
+A trial follows a break after which the same process is soon heard, a second break, or 1.2 s of silence on the data lane. After a silence the other end tries its way too, and a bad finding breaks the link, since a proxy may keep it open for ever.
+
+| Option | Verdict |
+|---|---|
+| Trickle after so many timeouts, for a term | Not built. A flaky partition would slow a sound link a thousandfold, and the end of each term would stall a bad one |
+| Smaller packets and a smaller window in `link/flow.rs` | Not built. It misses the control lane, relayed packets and reroutes |
+| Trickle in the driver | Not built. The simulator would only assume that it works |
+| A trial after every break | Not built. A restart of a hub would cost a handshake more for each of its links |
+| **Trials, and pieces below all other layers** | The simulator's fault is unchanged. A trial that wrongly fails costs 12 s of pieces |
+
+A control lane that sticks in a proxy, while no data is awaited, brings no trial. It counts as a dead link, and gets a route. Guests' lines have no trials.
 
 ## On real nodes
 [`bad_loopback.py`](../experiments/link-progress/bad_loopback.py) runs three nodes over TCP on a private loopback, whose queue makes the fault on every link. One client writes for 75 s, with 2 s between writes. One run each, in debug builds, on a busy machine.

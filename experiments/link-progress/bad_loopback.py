@@ -1,6 +1,6 @@
 """Large writes on three real nodes, over a private loopback that loses large segments, or is narrow.
 
-Usage, as root: unshare -n python3 bad_loopback.py PATH_TO_HARBOR mtu|narrow
+Usage, as root: unshare -n python3 bad_loopback.py PATH_TO_HARBOR mtu|pieces|narrow
 """
 
 import re
@@ -14,6 +14,7 @@ from pathlib import Path
 # Each with the size of the value. A token bucket drops what is larger than its burst.
 FAULTS = {
     "mtu": ("tbf rate 1gbit burst 1400 limit 10000000", 20_000),
+    "pieces": ("tbf rate 1gbit burst 1060 limit 10000000", 20_000),
     "narrow": ("tbf rate 1mbit burst 3000 latency 30ms", 250_000),
 }
 

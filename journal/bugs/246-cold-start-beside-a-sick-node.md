@@ -1,6 +1,6 @@
 # 246. A cold start never ends beside a node that loses large packets
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester, at 32882645. It is older than that, and is what is left of [bug 227](227-recovery-beside-a-sick-minority.md).
 
@@ -8,15 +8,12 @@
 
 **Cause.** With k = 1, the hub's report alone puts that epoch in the tail, and only the hub can supply it. The fix of bug 227 leaves an epoch out only on the word of members that vouch for their disks, and after a power cut none does.
 
-**Tried.** No safe rule can leave it out in an odd cluster. The same reports come if the epoch was acknowledged on three disks, of which two were then put back. Only the operator can say that the third is not needed.
-Not built: `status` could name the member that does not supply. The same holds without a power cut, if restarted and faulty nodes are together more than a minority.
+**Tried.** No safe rule can leave it out in an odd cluster. The same reports come if the epoch was acknowledged on three disks, of which two were then put back.
+[Small segments](../link-progress.md#small-segments) mended a wrong MTU, but not where a proxy joins them again.
 
-**Fix, for a wrong MTU.** After a timeout a link sends [small segments](../link-progress.md#small-segments), so the hub can supply its epoch. That does not help where a proxy joins them again.
+**Fix.** The epoch is fetched after all. A link that breaks or falls silent gets a [trial](../link-progress.md#trials), and if no large packet passes, it sends small pieces, one at a time.
 
-**Test.** `a_cold_start_ends_beside_a_node_whose_mtu_is_wrong` passes. With a fault that no size of segment gets past, `a_cold_start_ends_beside_a_node_that_loses_large_packets` in `crates/sim/tests/sick_nodes.rs` is expected to fail.
+**Test.** `a_cold_start_ends_beside_a_node_that_loses_large_packets` in `crates/sim/tests/sick_nodes.rs`, with only its mark removed. The one after it has a proxy that hides the timeout. `crates/sim/tests/paths.rs` tests the rule.
+Three older tests needed a fault that no large write gets past, and now use `lose_large_packets_however_cut`. A fourth counts detours, uses that too, and has twice the rounds.
 
-**Review.** The remedy was run on three and on five real nodes. Stopping the faulty node was not enough, but `status` then named it. After `write-off` the others served within a second, with every confirmed write, and without the large one, which was never confirmed. The node later joined again on its old disk.
-
-**Cost.** None.
-
-**Known issue.** After a power cut, a node whose large packets are lost beyond a proxy may keep the cluster from serving until that fault ends, if it alone had stored a large write. `status` then says only that a view has not finished its recovery. Mend the MTU; or stop that node and then run `harbor cluster write-off` for it, since stopping it is not enough.
+**Cost.** Such a link carries 900 bytes for each round trip. It takes 4 to 15 s to find that out. A path that loses the packets of a TLS handshake carries nothing, and counts as dead.
