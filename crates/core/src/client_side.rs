@@ -215,7 +215,8 @@ impl Client {
         let cx = &mut self.cx;
         match *probe {
             ProbeMessage::Probe { sent_us } => {
-                let is_busy = cx.now - cx.outbox.any_busy_at() < cx.settings.timing.suspect_after;
+                let is_busy = cx.now - cx.outbox.any_busy_at() < cx.settings.timing.suspect_after
+                    || cx.sync_timer.pace(cx.now) >= cx.settings.timing.longest_round_trip();
                 cx.send_now(from, ProbeMessage::Echo { sent_us, is_busy });
             }
             ProbeMessage::Echo { is_busy, .. } => {

@@ -94,10 +94,10 @@ fn no_sound_link_trickles_after_kills_partitions_and_resets() {
     assert!(story.reached(Rare::PathTried) > 0 && story.reached(Rare::PieceTrickled) == 0);
 }
 
-/// Its links to the others have carried only a probe's calls.
+/// With no timeout, a link may still be stuck from before, and that shows only when it is next used.
 #[test]
 fn a_node_that_has_found_one_bad_path_tries_the_rest_before_they_get_work() {
-    for (name, fault) in &FAULTS[..3] {
+    for (name, fault) in &FAULTS[..2] {
         let mut story = with_every_link(5, 0, *fault);
         late_writes(&mut story, 120);
         let hub = story.view().root;

@@ -30,7 +30,7 @@ fn expect_cold_start(nodes: u16, slow: Range<u16>, each: u64, seed: u64) {
     slow_down(&mut story, slow.clone(), each);
     let case = format!("{slow:?} of {nodes}, {each} ms, seed {seed}");
     let serves = story.happens_within(ms(100 * each), |story| story.is_serving(client));
-    println!("CASE {case}: {serves} {:?} {:?} {:?}", story.now(), write(&mut story, client), story.view().id);
+    println!("CASE {case}: {serves} {:?} {:?}", story.now(), write(&mut story, client));
 }
 
 #[test]

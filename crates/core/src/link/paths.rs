@@ -139,8 +139,10 @@ impl Paths {
 
     fn plan(&mut self, peer: NodeId, at: Time) {
         let path = self.by_peer.entry(peer).or_default();
-        if path.next_trial.is_none() && !self.trials.contains_key(&peer) {
-            path.next_trial = Some(at);
+        if path.next_trial.is_none_or(|planned| at < planned) && !self.trials.contains_key(&peer) {
+            if let Some(planned) = path.next_trial.replace(at) {
+                self.due.remove(&(planned, peer));
+            }
             self.due.insert((at, peer));
         }
     }

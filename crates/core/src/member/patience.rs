@@ -18,7 +18,7 @@ impl LocalMember {
         self.lease.note_recovery(cx.outbox.view());
     }
 
-    /// `peer` says that its links carry large values. Over slow links that may outlast `give_up_after`.
+    /// `peer` says that its links carry large values, or that its slow disk keeps writing. Either may outlast `give_up_after`.
     pub fn hear_of_transfer(&mut self, cx: &Context, peer: NodeId) {
         if self.hub == Some(peer) {
             self.lease.note_transfer(cx.outbox.view(), cx.settings.timing.give_up_after);

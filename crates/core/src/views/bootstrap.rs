@@ -14,7 +14,7 @@
 
 use super::best_log::{Best, forked, objection};
 use super::consensus::FIRST_GROUP;
-use super::context::ControlContext;
+use super::context::{ControlContext, SLOWEST_WRITE};
 use super::crash_loops::CrashLoops;
 use crate::types::Rare;
 use crate::types::membership::Member;
@@ -28,8 +28,6 @@ use std::time::Duration;
 
 /// How often the time for an attempt may double. It then outlasts two writes that are too slow to count.
 const DOUBLINGS: u32 = 3;
-/// No disk is believed to take longer for a write.
-pub(super) const LONGEST_WRITE: Duration = Duration::from_mins(1);
 
 /// Every node without a leader has one, in case it turns out to be the coordinator.
 #[derive(Default)]
@@ -325,7 +323,7 @@ impl BootstrapCoordinator {
         for spare in attempt.spare_voters(best) {
             send(cx, spare.member.id, ColdMessage::Abstain(spare.voter_id));
         }
-        let write = attempt.pledges.values().map(|presence| presence.write).max().unwrap_or_default().min(LONGEST_WRITE);
+        let write = attempt.pledges.values().map(|presence| presence.write).max().unwrap_or_default().min(SLOWEST_WRITE);
         attempt.deadline = cx.now + (attempt.deadline - cx.now) * (1 << self.overdue.min(DOUBLINGS)) + 3 * write;
         let (group_number, enrol) = (attempt.group_number(best), best.log.group_number == 0);
         for (&node, presence) in &attempt.pledges {

@@ -59,7 +59,7 @@ impl SelfCheck {
     }
 
     pub fn condition(&self, cx: &ControlContext, store: &RaftStore) -> Condition {
-        if self.hangs_for(cx, store, cx.timeouts.longest_write) {
+        if self.hangs_for(cx, store, cx.timeouts.own_longest_write()) {
             Condition::DiskHangs
         } else if self.log.is_loading && !cx.node.planted(Bug::HideLoad) {
             Condition::Loading

@@ -8,6 +8,9 @@ use crate::types::{NodeId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// No disk is believed to take longer for every write.
+pub(super) const SLOWEST_WRITE: Duration = Duration::from_mins(1);
+
 pub(super) struct ControlContext<'a> {
     pub node: &'a mut Context,
     /// By the [`Clock`], not by `node_cx.now`.
@@ -89,6 +92,7 @@ pub(super) struct Timeouts {
     /// How long a write is known to take, on a slow disk that this node must wait for: its own, or one that a cold
     /// start needs. Whoever waits for writes allows that much more for each. It is zero for a good disk.
     pub write: Duration,
+    own_write: Duration,
     /// A node that lags by this much is not waited for.
     pub lag: Duration,
     /// Everybody waits for a role holder, so it may lag by only this much.
@@ -115,6 +119,7 @@ impl Timeouts {
             longest_write: unit * 6,
             slow_write: unit * 3,
             write: Duration::ZERO,
+            own_write: Duration::ZERO,
             lag: unit / 4 + 2 * timing.widest_rtt,
             holder_lag: unit / 20 + timing.widest_rtt,
             lag_period: unit / 2,
@@ -125,8 +130,14 @@ impl Timeouts {
         }
     }
 
-    pub fn allow_for_writes(&mut self, write: Duration) {
-        self.write = if write >= self.slow_write { write } else { Duration::ZERO };
+    pub fn allow_for_writes(&mut self, own: Duration, others: Duration) {
+        [self.own_write, self.write] =
+            [own, own.max(others)].map(|it| if it >= self.slow_write { it.min(SLOWEST_WRITE) } else { Duration::ZERO });
+    }
+
+    /// A disk hangs if one operation takes that long. One that is steadily slow does not.
+    pub fn own_longest_write(&self) -> Duration {
+        self.longest_write.max(2 * self.own_write)
     }
 
     /// The candidate saves its vote, and then each voter does. Either may find a write under way.

@@ -115,7 +115,8 @@ impl Views {
         act: impl FnOnce(&mut Control, &mut ControlContext, &mut RaftStore) -> T,
     ) -> T {
         let mut cx = ControlContext::new(node_cx, &mut self.clock, self.control.state().members().len());
-        cx.timeouts.allow_for_writes(self.store.usual_write().max(self.control.joining.founders_write));
+        let own_write = self.store.usual_write().max(cx.node.sync_timer.steady_pace(cx.node.now));
+        cx.timeouts.allow_for_writes(own_write, self.control.joining.founders_write);
         let result = act(&mut self.control, &mut cx, &mut self.store);
         let incarnation = cx.node.incarnation;
         while let Some(message) = cx.to_self.pop_front() {

@@ -38,7 +38,7 @@ pub(crate) enum RelayKind {
 pub(crate) enum ProbeMessage {
     /// On the sender's clock. It comes back in the echo.
     Probe { sent_us: u64 },
-    /// `is_busy`: some link of the sender's is carrying large values.
+    /// `is_busy`: some link of the sender's is carrying large values, or its disk is slow and keeps writing.
     Echo { sent_us: u64, is_busy: bool },
 }
 

@@ -3,7 +3,7 @@
 use super::Control;
 use crate::types::messages::{ColdMessage, ControlMessage};
 use crate::types::{NodeId, Time};
-use crate::views::bootstrap::{BootstrapCoordinator, LONGEST_WRITE, Orders, is_worth_asking_around};
+use crate::views::bootstrap::{BootstrapCoordinator, Orders, is_worth_asking_around};
 use crate::views::consensus::RaftStore;
 use crate::views::context::ControlContext;
 use std::sync::Arc;
@@ -56,7 +56,7 @@ impl Control {
             ColdMessage::AskForStranded => self.stranded.hear_coordinator(cx, from),
             ColdMessage::Abstain(voter_id) => self.joining.hear_of_spare_vote(voter_id),
             ColdMessage::Confirm { voter_id, group_number, enrol, write } => {
-                self.joining.founders_write = write.min(LONGEST_WRITE);
+                self.joining.founders_write = write;
                 self.joining.confirm(store, voter_id, group_number, enrol)
             }
             ColdMessage::Verdict(verdict) => self.verdict = Some((verdict, cx.now)),

@@ -170,7 +170,7 @@ impl Control {
             self.served_at = cx.now;
         }
         let limit = match cx.now - self.served_at >= 5 * cx.timeouts.calm {
-            true => 2 * cx.timeouts.longest_write.max(store.usual_write()),
+            true => cx.timeouts.own_longest_write().max(2 * cx.timeouts.longest_write),
             false => cx.timeouts.longest_write,
         };
         self.is_too_slow_to_start = self.self_check.hangs_for(cx, store, limit);

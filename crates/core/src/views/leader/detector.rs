@@ -39,7 +39,7 @@ pub(super) struct FailureDetector {
     pub peers: BTreeMap<NodeId, Peer>,
     pub usual_delay: Duration,
     usual_sync: Duration,
-    most_disks_are_slow: bool,
+    pub most_disks_are_slow: bool,
     next_fast_heartbeat: Time,
     next_slow_heartbeat: Time,
 }
@@ -291,7 +291,7 @@ impl FailureDetector {
         let is_waited_for = self.most_disks_are_slow
             && peer.identity == Some(identity)
             && !peer.is_down()
-            && hangs_since.is_some_and(|since| cx.now - since < cx.timeouts.longest_write.max(2 * cx.timeouts.write));
+            && hangs_since.is_some_and(|since| cx.now - since < cx.timeouts.own_longest_write());
         let news = peer.hear(cx.now, identity, if is_waited_for { peer.standing } else { standing });
         (peer.condition, peer.hangs_since) = (Some(condition), hangs_since);
         news

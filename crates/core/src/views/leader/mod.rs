@@ -269,7 +269,9 @@ impl Leader {
         let patience = (3 * cx.timeouts.calm + 4 * cx.timeouts.write).saturating_mul(4u32.saturating_pow(self.times_stuck));
         let is_stuck = cx.now - self.idle_at > patience && self.can_admit_nobody(group);
         self.times_stuck += u32::from(is_stuck);
-        let longest_write = cx.timeouts.calm.max(2 * cx.timeouts.write);
+        let longest_write = cx.timeouts.calm.max(cx.timeouts.own_longest_write());
+        // No other leader would be quicker.
+        let longest_write = longest_write * if self.detector.most_disks_are_slow { 2 } else { 1 };
         if !has_majority || holds_them_up || is_stuck || store.busy_for(cx.now) > longest_write {
             cx.node.reached(Rare::LeaderGaveUp);
             group.step_down();
