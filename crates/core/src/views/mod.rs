@@ -117,6 +117,7 @@ impl Views {
         let mut cx = ControlContext::new(node_cx, &mut self.clock, self.control.state().members().len());
         let own_write = self.store.usual_write().max(cx.node.sync_timer.steady_pace(cx.node.now));
         cx.timeouts.allow_for_writes(own_write, self.control.joining.founders_write);
+        cx.node.slow_write = cx.timeouts.write;
         let result = act(&mut self.control, &mut cx, &mut self.store);
         let incarnation = cx.node.incarnation;
         while let Some(message) = cx.to_self.pop_front() {

@@ -14,6 +14,7 @@ use crate::types::view::{Cell, View};
 use crate::types::{Epoch, NodeId, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 /// How many segments' worth one hub decodes in one batch, about: 8 MiB by default.
 const BATCH_SEGMENTS: u64 = 4;
@@ -62,6 +63,11 @@ struct DealtBatch {
     k: usize,
 }
 
+/// How long a fetch may show no headway. Its first read may wait for a few writes.
+fn patience(cx: &Context) -> Duration {
+    2 * cx.settings.timing.suspect_after + 4 * cx.slow_write
+}
+
 impl Fetcher {
     /// Puts off the next repeat: what was asked for may be on its way, and asking again would only queue
     /// more.
@@ -73,7 +79,7 @@ impl Fetcher {
         let timeout = cx.settings.timing.suspect_after;
         let doublings = if self.is_rebuilding { self.slow_misses } else { self.misses }.min(8);
         if cx.now - self.asked_at < timeout * (LONGEST_WAIT << doublings) {
-            self.deadline = cx.now + timeout * 2;
+            self.deadline = cx.now + patience(cx);
         } else {
             self.may_be_slow = !self.is_rebuilding;
         }
@@ -147,7 +153,7 @@ impl Fetcher {
             self.batches.push_back(batch);
         }
         self.may_be_slow = false;
-        (self.asked_at, self.deadline) = (cx.now, cx.now + cx.settings.timing.suspect_after * 2);
+        (self.asked_at, self.deadline) = (cx.now, cx.now + patience(cx));
         self.wake()
     }
 

@@ -8,6 +8,7 @@
 use crate::types::messages::Complaint;
 use crate::types::view::{Cell, Placement};
 use crate::types::{NodeId, ViewId};
+use crate::views::context::Timeouts;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ const LAST_RESORTS: u64 = 1;
 const SHARE_OF_LAST_RESORTS: u64 = 4;
 /// But no more than so many, or a sick leader would go on long after such a cause had passed.
 const MOST_LAST_RESORTS: u64 = 4;
+/// With its reads, and those that it waits behind.
+const WRITES_OF_A_RECOVERY: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Fallback {
@@ -107,8 +110,8 @@ impl Fallback {
     }
 
     /// How long a view gets to recover before a complaint of a stall ends it.
-    pub fn time_to_recover(&self, timeout: Duration) -> Duration {
-        timeout * (1 << self.failures.min(3))
+    pub fn time_to_recover(&self, timeouts: Timeouts) -> Duration {
+        timeouts.timeout * (1 << self.failures.min(3)) + WRITES_OF_A_RECOVERY * timeouts.write
     }
 
     /// Forgets past failures, once a view has served for long enough.

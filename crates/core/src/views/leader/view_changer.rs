@@ -261,7 +261,7 @@ impl ViewChanger {
                 || restarted
                 || peer.standing == Standing::Retiring && up > 0
         };
-        let had_its_chance = cx.now - self.entered >= self.fallback.time_to_recover(cx.timeouts.timeout);
+        let had_its_chance = cx.now - self.entered >= self.fallback.time_to_recover(cx.timeouts);
         let ends_view = |complaint: &Complaint| match complaint {
             Complaint::Link(_) => true,
             Complaint::Stalled => had_its_chance && !self.can_recover_anyway(placement, members, detector),
