@@ -40,7 +40,12 @@ fn large_writes_come_to_commit_with_no_more_pauses_whatever_loses_large_packets(
         for (nodes, seed) in [2, 3, 5].into_iter().flat_map(|nodes| (0..3).map(move |seed| (nodes, seed))) {
             let mut story = with_every_link(nodes, seed, fault);
             late_writes(&mut story, 120);
-            assert_eq!(late_writes(&mut story, 200), 0, "{name}, {nodes} nodes, seed {seed}\n{}", story.describe());
+            assert_eq!(
+                late_writes(&mut story, 200),
+                0,
+                "{name}, {nodes} nodes, seed {seed}\n{}",
+                story.describe()
+            );
         }
     }
 }
@@ -85,7 +90,9 @@ fn no_sound_link_trickles_after_kills_partitions_and_resets() {
         match round % 3 {
             0 => story.restart(node),
             1 => _ = story.isolate(&[node]),
-            _ => Lane::FOR_WORK.into_iter().for_each(|lane| story.break_link(node, NodeId((node.0 + 1) % 5), lane)),
+            _ => Lane::FOR_WORK
+                .into_iter()
+                .for_each(|lane| story.break_link(node, NodeId((node.0 + 1) % 5), lane)),
         }
         late_writes(&mut story, 1 + round / 3);
         story.heal();

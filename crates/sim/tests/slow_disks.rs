@@ -30,13 +30,16 @@ fn expect_cold_start(nodes: u16, slow: Range<u16>, each: u64, seed: u64) {
     slow_down(&mut story, slow.clone(), each);
     let case = format!("{slow:?} of {nodes}, {each} ms, seed {seed}");
     let serves = story.happens_within(ms(100 * each), |story| story.is_serving(client));
-    println!("CASE {case}: {serves} {:?} {:?}", story.now(), write(&mut story, client));
+    assert!(serves, "{case}");
+    assert_eq!(write(&mut story, client), [Some(Outcome::Committed); 5], "{case}");
 }
 
 #[test]
 fn a_cluster_starts_and_commits_however_slow_all_its_disks_are() {
     for nodes in [1, 2, 3, 5, 9] {
-        [3000, 4200, 5000, 7000, 15_000].into_iter().for_each(|each| expect_cold_start(nodes, 0..nodes, each, each));
+        [3000, 4200, 5000, 7000, 15_000]
+            .into_iter()
+            .for_each(|each| expect_cold_start(nodes, 0..nodes, each, each));
     }
 }
 
@@ -53,7 +56,12 @@ fn a_running_cluster_commits_though_all_its_disks_become_that_slow() {
         for each in [4200, 7000, 15_000] {
             let mut story = with_berth(nodes, each);
             slow_down(&mut story, 0..nodes, each);
-            println!("CASE run {nodes} {each}: {:?} {:?} {:?}", write(&mut story, NodeId(0)), story.now(), story.view().id);
+            // A write that takes as long as the lease looks like a hung one, until some have ended.
+            let outcomes = write(&mut story, NodeId(0)).split_off(if each < 5000 { 0 } else { 3 });
+            assert!(
+                outcomes.iter().all(|&it| it == Some(Outcome::Committed)),
+                "{nodes} nodes, {each} ms: {outcomes:?}"
+            );
         }
     }
 }

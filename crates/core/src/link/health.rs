@@ -5,8 +5,8 @@
 //! nobody. A probe also shows either end any gap in the link, and its echo times it. What to do about a silent
 //! peer is for each part to say: fence it, log without it, or end the view.
 
-use crate::types::{Incarnation, Time};
 use crate::types::settings::Timing;
+use crate::types::{Incarnation, Time};
 use std::time::Duration;
 
 #[derive(Default)]

@@ -172,7 +172,9 @@ impl Links {
                 cx.send_on_path(from, Lane::Control, PathWord::Echo(number))
             }
             PathWord::Echo(number) => paths::hear_echo(cx, from, number),
-            PathWord::Piece { number, parts } => return trickle::receive(cx, (from, sender), lane, number, parts),
+            PathWord::Piece { number, parts } => {
+                return trickle::receive(cx, (from, sender), lane, number, parts);
+            }
             PathWord::Receipt { to, number } if to == cx.outbox.incarnation => {
                 cx.outbox.trickles.hear_receipt(from, lane, number)
             }

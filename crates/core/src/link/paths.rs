@@ -82,9 +82,13 @@ struct Trial {
 enum Step {
     /// The small call shows that the connection is open.
     Small,
-    Large { is_resent: bool },
+    Large {
+        is_resent: bool,
+    },
     /// That is overdue. A call on the control lane shows that the peer still answers.
-    Check { large_call: u64 },
+    Check {
+        large_call: u64,
+    },
 }
 
 impl Paths {
@@ -111,7 +115,14 @@ impl Paths {
 
     /// A restart explains a break, and so does one long partition. Those get no trial, since they break many links at once.
     #[cold]
-    fn end_silence(&mut self, now: Time, soon: Duration, peer: NodeId, process: Incarnation, silence: &Silence) {
+    fn end_silence(
+        &mut self,
+        now: Time,
+        soon: Duration,
+        peer: NodeId,
+        process: Incarnation,
+        silence: &Silence,
+    ) {
         let path = self.by_peer.entry(peer).or_default();
         let is_same = path.process.replace(process) == Some(process);
         if !is_same {
@@ -159,7 +170,11 @@ pub(super) fn link_broken(cx: &mut LinkContext, peer: NodeId, lane: Lane) {
         let path = paths.by_peer.entry(peer).or_default();
         path.process = path.process.or(last_heard);
         paths.silence(cx.now, peer).broken[lane] = true;
-    } else if paths.trials.get(&peer).is_some_and(|it| (it.lane, it.step) == (lane, Step::Large { is_resent: false })) {
+    } else if paths
+        .trials
+        .get(&peer)
+        .is_some_and(|it| (it.lane, it.step) == (lane, Step::Large { is_resent: false }))
+    {
         // The peer may have hung up at the end of a trial of its own.
         call(cx, peer, lane, Step::Large { is_resent: true });
     }
@@ -192,7 +207,9 @@ pub(super) fn tick(cx: &mut LinkContext) -> Time {
 #[cold]
 fn run_trials(cx: &mut LinkContext) -> Time {
     let overdue = cx.outbox.paths.trials.iter().filter(|(_, trial)| trial.overdue_at <= cx.now);
-    for (peer, lane, step, large_call) in Vec::from_iter(overdue.map(|(&peer, it)| (peer, it.lane, it.step, it.call))) {
+    for (peer, lane, step, large_call) in
+        Vec::from_iter(overdue.map(|(&peer, it)| (peer, it.lane, it.step, it.call)))
+    {
         match step {
             Step::Large { .. } => call(cx, peer, lane, Step::Check { large_call }),
             Step::Small | Step::Check { .. } => end_trial(cx, peer, None),

@@ -27,6 +27,8 @@ pub(super) struct Trickles {
     receivers: BTreeMap<(NodeId, Lane), Receiver>,
     /// No link that has ceased to trickle had sent more pieces. No number comes twice, so no gap can hide.
     highest_count: u64,
+    /// Some link has lost two pieces in a row. The fault may lie at this end, so all send the least size.
+    is_narrowest: bool,
 }
 
 #[derive(Default)]
@@ -40,7 +42,7 @@ struct Sender {
     sent_at: Time,
     /// The piece that lacks its receipt.
     awaited: Option<u64>,
-    is_awaited_large: bool,
+    awaited_bytes: usize,
     /// How many connections in a row have broken at a piece of over the least size.
     losses: u8,
 }
@@ -54,9 +56,11 @@ struct Receiver {
 
 impl Trickles {
     pub fn begin(&mut self, peer: NodeId) {
-        let losses = self.senders.values().map(|sender| sender.losses).max().unwrap_or_default();
+        self.is_narrowest &= !self.senders.is_empty();
         for lane in Lane::FOR_WORK {
-            self.senders.entry((peer, lane)).or_insert(Sender { count: self.highest_count, losses, ..Sender::default() });
+            self.senders
+                .entry((peer, lane))
+                .or_insert(Sender { count: self.highest_count, ..Sender::default() });
         }
     }
 
@@ -68,15 +72,18 @@ impl Trickles {
     /// What waits here goes too, as what waited in the driver has.
     pub fn link_broken(&mut self, peer: NodeId, lane: Lane) {
         if let Some(sender) = self.senders.get_mut(&(peer, lane)) {
-            let losses = sender.losses.saturating_add(u8::from(sender.awaited.is_some() && sender.is_awaited_large));
+            let losses = sender.losses.saturating_add(u8::from(
+                sender.awaited.is_some() && sender.awaited_bytes > LEAST_PIECE_BYTES,
+            ));
             *sender = Sender { count: sender.count, losses, ..Sender::default() };
+            self.is_narrowest |= losses >= 2;
         }
     }
 
     pub fn hear_receipt(&mut self, peer: NodeId, lane: Lane, number: u64) {
         if let Some(sender) = self.senders.get_mut(&(peer, lane))
             && sender.awaited.take_if(|awaited| *awaited <= number).is_some()
-            && sender.is_awaited_large
+            && sender.awaited_bytes == PIECE_BYTES
         {
             sender.losses = 0;
         }
@@ -117,7 +124,7 @@ impl Sender {
     }
 
     /// A receipt may be lost with no word to this end, so an empty piece asks for another after each `interval`.
-    fn next_piece(&mut self, now: Time, interval: Duration) -> Option<PathWord> {
+    fn next_piece(&mut self, now: Time, room: usize, interval: Duration) -> Option<PathWord> {
         if self.queue.is_empty() {
             return None;
         }
@@ -125,8 +132,7 @@ impl Sender {
             return (now >= self.sent_at + interval).then(|| self.number(now, Vec::new()));
         }
         self.awaited = Some(self.count + 1);
-        let room = if self.losses < 2 { PIECE_BYTES } else { LEAST_PIECE_BYTES };
-        self.is_awaited_large = self.bytes.min(room) > LEAST_PIECE_BYTES;
+        self.awaited_bytes = self.bytes.min(room);
         let parts = self.cut(room);
         Some(self.number(now, parts))
     }
@@ -147,10 +153,14 @@ fn divert_some(cx: &mut LinkContext) -> Time {
         let sender = senders.get_mut(&(*to, packet.lane()));
         let Some(sender) = sender.filter(|_| !matches!(packet.body, Body::Path { .. })) else { return true };
         let is_data = packet.lane() == Lane::Data;
-        sender.push(packet, if is_data { Limits::queue_bytes(limits.window_bytes) } else { CONTROL_QUEUE_BYTES });
+        sender.push(
+            packet,
+            if is_data { Limits::queue_bytes(limits.window_bytes) } else { CONTROL_QUEUE_BYTES },
+        );
         false
     });
     let (mut wake, interval) = (Time::NEVER, cx.settings.timing.longest_round_trip());
+    let room = if cx.outbox.trickles.is_narrowest { LEAST_PIECE_BYTES } else { PIECE_BYTES };
     senders.retain(|&(to, lane), sender| {
         if !cx.outbox.paths.must_trickle(to) {
             while !sender.queue.is_empty() {
@@ -160,7 +170,7 @@ fn divert_some(cx: &mut LinkContext) -> Time {
             cx.outbox.trickles.highest_count = sender.count.max(cx.outbox.trickles.highest_count);
             return false;
         }
-        if let Some(piece) = sender.next_piece(cx.now, interval) {
+        if let Some(piece) = sender.next_piece(cx.now, room, interval) {
             cx.reached(Rare::PieceTrickled);
             cx.send_on_path(to, lane, piece);
         }
@@ -188,8 +198,10 @@ pub(super) fn receive(
         receiver.begun = None;
     }
     let is_unfinished = parts.last().is_some_and(|part| !part.is_last);
-    let whole = parts.into_iter().filter_map(|part| wire::read::<Packet>(&part.join(&mut receiver.begun)?).ok());
-    let packets = whole.filter(|packet| packet.lane() == lane && !matches!(packet.body, Body::Path { .. })).collect();
+    let whole =
+        parts.into_iter().filter_map(|part| wire::read::<Packet>(&part.join(&mut receiver.begun)?).ok());
+    let packets =
+        whole.filter(|packet| packet.lane() == lane && !matches!(packet.body, Body::Path { .. })).collect();
     if is_unfinished && lane == Lane::Data {
         cx.outbox.take_unfinished(cx.now, &cx.settings.timing, from, cx.effects);
     }

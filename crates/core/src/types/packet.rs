@@ -4,8 +4,8 @@ use super::batch::Batch;
 use super::ids::{Incarnation, NodeId, ViewId};
 use super::membership::Generation;
 use super::messages::{
-    ColdMessage, ControlMessage, LogMessage, Message, PathWord, ToFanout, ToHub, ToLoader, ToLogServer, ToMember,
-    ToStandby,
+    ColdMessage, ControlMessage, LogMessage, Message, PathWord, ToFanout, ToHub, ToLoader, ToLogServer,
+    ToMember, ToStandby,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;

@@ -56,7 +56,9 @@ mod tests {
     fn large_segments_are_soon_tried_again_unless_they_have_failed_a_trial() {
         let (mut path, later) = (LinkPath::default(), Time(0) + TERM);
         path.note_timeout(Time(0), true);
-        assert!(path.needs_small_segments(Time(0), Lane::Data) && !path.needs_small_segments(later, Lane::Data));
+        assert!(
+            path.needs_small_segments(Time(0), Lane::Data) && !path.needs_small_segments(later, Lane::Data)
+        );
         path.note_trial(true);
         assert!(path.needs_small_segments(later + 1000 * TERM, Lane::Data));
         path.note_trial(false);

@@ -197,7 +197,8 @@ impl BootstrapCoordinator {
         let is_missing = |node| !self.present.contains_key(&node) || self.crash_loops.has(cx, node);
         let is_first = rank <= 1 && members[..rank].iter().all(|member| is_missing(member.id));
         // A dead link may hide a member from the first. One at a time, since a census goes to everybody.
-        let turn = leaderless.as_micros() / (2 * cx.timeouts.calm).as_micros().max(1);
+        let turn = leaderless.as_micros()
+            / (2 * cx.timeouts.calm + 2 * cx.timeouts.writes_of_election()).as_micros().max(1);
         let has_turn = rank > 0 && turn % members.len() as u128 == rank as u128;
         is_first || has_turn || self.orders != Orders::default()
     }
@@ -323,8 +324,15 @@ impl BootstrapCoordinator {
         for spare in attempt.spare_voters(best) {
             send(cx, spare.member.id, ColdMessage::Abstain(spare.voter_id));
         }
-        let write = attempt.pledges.values().map(|presence| presence.write).max().unwrap_or_default().min(SLOWEST_WRITE);
-        attempt.deadline = cx.now + (attempt.deadline - cx.now) * (1 << self.overdue.min(DOUBLINGS)) + 3 * write;
+        let write = attempt
+            .pledges
+            .values()
+            .map(|presence| presence.write)
+            .max()
+            .unwrap_or_default()
+            .min(SLOWEST_WRITE);
+        attempt.deadline =
+            cx.now + (attempt.deadline - cx.now) * (1 << self.overdue.min(DOUBLINGS)) + 3 * write;
         let (group_number, enrol) = (attempt.group_number(best), best.log.group_number == 0);
         for (&node, presence) in &attempt.pledges {
             send(cx, node, ColdMessage::Confirm { voter_id: presence.voter_id, group_number, enrol, write });

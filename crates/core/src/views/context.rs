@@ -131,8 +131,8 @@ impl Timeouts {
     }
 
     pub fn allow_for_writes(&mut self, own: Duration, others: Duration) {
-        [self.own_write, self.write] =
-            [own, own.max(others)].map(|it| if it >= self.slow_write { it.min(SLOWEST_WRITE) } else { Duration::ZERO });
+        [self.own_write, self.write] = [own, own.max(others)]
+            .map(|it| if it >= self.slow_write { it.min(SLOWEST_WRITE) } else { Duration::ZERO });
     }
 
     /// A disk hangs if one operation takes that long. One that is steadily slow does not.

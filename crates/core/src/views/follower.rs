@@ -108,7 +108,8 @@ impl Follower {
     /// For a node that has just taken a voter id, or given up leading: no leader, and no rank but `number`.
     pub fn start_over(&mut self, cx: &ControlContext, number: usize) {
         let rank = SuccessionRank { is_watched: false, number: number as u16 };
-        let next_campaign = cx.now + 2 * cx.timeouts.timeout + cx.timeouts.writes_of_election() + turn(cx.timeouts, rank);
+        let next_campaign =
+            cx.now + 2 * cx.timeouts.timeout + cx.timeouts.writes_of_election() + turn(cx.timeouts, rank);
         *self = Follower { trusted_until: cx.now, rank, next_campaign, ..Follower::default() };
     }
 
@@ -233,7 +234,8 @@ impl Follower {
         self.lookout.note_sign(cx.now);
         (self.campaigns, self.deferred, self.campaign_by) = (self.campaigns + 1, false, None);
         let pause = (cx.timeouts.timeout + turn(cx.timeouts, self.rank)) * self.campaigns.min(2);
-        self.next_campaign = cx.now + pause + cx.timeouts.writes_of_election() + cx.timeouts.grace.mul_f32(cx.node.rng.f32());
+        self.next_campaign =
+            cx.now + pause + cx.timeouts.writes_of_election() + cx.timeouts.grace.mul_f32(cx.node.rng.f32());
         self.next_campaign
     }
 }

@@ -8,10 +8,10 @@
 //! answered it. One that reaches most of them is better placed, and goes to the head of the line too.
 
 use super::context::ControlContext;
-use crate::types::{NodeId, Time};
-use std::collections::BTreeSet;
 use crate::types::membership::Member;
 use crate::types::messages::ControlMessage;
+use crate::types::{NodeId, Time};
+use std::collections::BTreeSet;
 
 /// No connectivity probe has this one.
 pub(super) const NONCE: u64 = 0;

@@ -411,7 +411,10 @@ impl Net {
             self.ready(now, token, READABLE);
         }
         if let Some(connection) = self.connections.get(&token).filter(|connection| !connection.greeted) {
-            connection.link.into_iter().for_each(|id| self.links.entry(id).or_default().missed_greeting = true);
+            connection
+                .link
+                .into_iter()
+                .for_each(|id| self.links.entry(id).or_default().missed_greeting = true);
             self.close(now, token, Hangup::Quietly);
         }
     }

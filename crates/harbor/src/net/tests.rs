@@ -635,7 +635,9 @@ fn a_handshake_is_told_of_while_a_busy_peer_leaves_it_waiting_but_not_after_one_
         assert_eq!(a.handshakes, [true, false]);
         a.net.links.values_mut().for_each(|link| link.no_dial_before = Time(0));
         a.send(2);
-        run_until(&mut a, &mut b, |a, b| a.net.links.values().all(|link| !link.missed_greeting) && b.heard.contains(&Some(2)));
+        run_until(&mut a, &mut b, |a, b| {
+            a.net.links.values().all(|link| !link.missed_greeting) && b.heard.contains(&Some(2))
+        });
         assert_eq!(a.handshakes, [true, false]);
     }
 }

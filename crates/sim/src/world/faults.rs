@@ -366,7 +366,8 @@ impl<B: Body> World<B> {
 
     /// Like [`World::lose_large_packets`], but large data does not pass in pieces either.
     pub fn lose_large_packets_however_cut(&mut self, from: NodeId, to: NodeId) {
-        let is_lost = |cargo: &Cargo| cargo.bytes() > 1400 || cargo.packet().is_some_and(|it| it.is_unfinished_piece());
+        let is_lost =
+            |cargo: &Cargo| cargo.bytes() > 1400 || cargo.packet().is_some_and(|it| it.is_unfinished_piece());
         Ends::all_lanes(from, to).for_each(|ends| self.network.stick_at(ends, Box::new(is_lost)));
     }
 

@@ -336,7 +336,9 @@ impl<B: Body> World<B> {
         {
             match event {
                 Event::Wake => self.wake(node),
-                Event::Handshake(peer, lane, goes_on) => self.give(node, Input::Handshake(peer, lane, goes_on)),
+                Event::Handshake(peer, lane, goes_on) => {
+                    self.give(node, Input::Handshake(peer, lane, goes_on))
+                }
                 Event::DialOverdue(line) => self.end_dial_if_overdue(node, line),
                 Event::LineExpires(peer, line) => {
                     self.give(node, Input::Line(peer, line, Box::new(LineWord::Close)))
@@ -720,7 +722,9 @@ impl<B: Body> fmt::Debug for Input<B> {
             Input::Packet(from, packet) => write!(f, "n{from} {packet:?}"),
             Input::Line(from, line, word) => write!(f, "n{from} {line:?} {word:?}"),
             Input::Unfinished(from) => write!(f, "more of a packet from n{from}"),
-            Input::Handshake(peer, lane, goes_on) => write!(f, "{lane:?} handshake with n{peer} goes on: {goes_on}"),
+            Input::Handshake(peer, lane, goes_on) => {
+                write!(f, "{lane:?} handshake with n{peer} goes on: {goes_on}")
+            }
             Input::Broken(peer, lane) => write!(f, "{lane:?} link with n{peer} broken"),
             Input::Disk(op, file, result) => {
                 write!(f, "{op:?} on {file:?}: {:?}", result.as_ref().map(Vec::len))

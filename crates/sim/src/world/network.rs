@@ -209,13 +209,15 @@ impl<P: Debug> Network<P> {
 
     pub fn end_trial(&mut self, now: Time, from: NodeId, to: NodeId, end: TrialEnd) {
         Lane::FOR_TRIALS.into_iter().for_each(|lane| self.reset(now, Ends { from, to, lane }));
-        for (lane, is_needed) in Lane::FOR_WORK.into_iter().filter_map(|lane| Some((lane, end.needs_small_segments?))) {
+        for (lane, is_needed) in
+            Lane::FOR_WORK.into_iter().filter_map(|lane| Some((lane, end.needs_small_segments?)))
+        {
             let link = self.link(Ends { from, to, lane });
             self.links[link].path.note_trial(is_needed);
         }
         if end.is_stuck {
- self.reset(now, Ends { from, to, lane: Lane::Data });
-}
+            self.reset(now, Ends { from, to, lane: Lane::Data });
+        }
     }
 
     /// Draws the fate of the next packet on a lossy link. It needs its acknowledgement too. TCP doubles its wait after each loss, and gives up in the end.
@@ -555,7 +557,8 @@ impl<P: Debug> Link<P> {
     fn is_stuck(&self, now: Time) -> bool {
         let Some((_, Item::Packet(packet))) = self.in_flight.front() else { return false };
         let holds = |trigger: &Option<Trigger<P>>| trigger.as_ref().is_some_and(|holds| holds(packet));
-        holds(&self.sticks_at) || holds(&self.exceeds_mtu) && !self.path.needs_small_segments(now, self.ends.lane)
+        holds(&self.sticks_at)
+            || holds(&self.exceeds_mtu) && !self.path.needs_small_segments(now, self.ends.lane)
     }
 
     fn is_held(&mut self) -> bool {

@@ -46,9 +46,19 @@ pub(crate) enum ProbeMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PathWord {
     /// Of a trial. The echo comes on the control lane. If the data link `is_silent`, the receiver tries its own way too.
-    Call { number: u64, is_silent: bool, padding: ByteBuf },
+    Call {
+        number: u64,
+        is_silent: bool,
+        padding: ByteBuf,
+    },
     Echo(u64),
     /// Of encoded packets, on a link that trickles.
-    Piece { number: u64, parts: Vec<MessagePart> },
-    Receipt { to: Incarnation, number: u64 },
+    Piece {
+        number: u64,
+        parts: Vec<MessagePart>,
+    },
+    Receipt {
+        to: Incarnation,
+        number: u64,
+    },
 }

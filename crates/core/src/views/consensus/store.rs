@@ -148,7 +148,8 @@ impl RaftStore {
         let mirror_at = self.stale_since.map_or(Time::NEVER, |since| since + delay);
         // Timeouts allow for a slow disk, so it must soon show if it has recovered.
         let (write, period) = (self.usual_write(), node_cx.settings.scrub_every / 2);
-        let period = if write >= node_cx.settings.timing.suspect_after { period.min(8 * write) } else { period };
+        let period =
+            if write >= node_cx.settings.timing.suspect_after { period.min(8 * write) } else { period };
         let scrub_at = self.written_at.map_or(Time::NEVER, |at| at + period);
         if self.is_saved() && now < mirror_at.min(scrub_at) {
             return mirror_at.min(scrub_at);

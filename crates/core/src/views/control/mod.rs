@@ -175,7 +175,8 @@ impl Control {
         };
         self.is_too_slow_to_start = self.self_check.hangs_for(cx, store, limit);
         let condition = self.self_check.condition(cx, store);
-        self.joining.only_reads_hang = condition == Condition::DiskHangs && self.self_check.only_reads_hang(cx, store);
+        self.joining.only_reads_hang =
+            condition == Condition::DiskHangs && self.self_check.only_reads_hang(cx, store);
         if std::mem::replace(&mut self.joining.condition, condition).can_work() != condition.can_work() {
             self.tell_leader(cx);
         }

@@ -266,7 +266,8 @@ impl Leader {
                 self.times_stuck = 0;
             }
         }
-        let patience = (3 * cx.timeouts.calm + 4 * cx.timeouts.write).saturating_mul(4u32.saturating_pow(self.times_stuck));
+        let patience = (3 * cx.timeouts.calm + 4 * cx.timeouts.write)
+            .saturating_mul(4u32.saturating_pow(self.times_stuck));
         let is_stuck = cx.now - self.idle_at > patience && self.can_admit_nobody(group);
         self.times_stuck += u32::from(is_stuck);
         let longest_write = cx.timeouts.calm.max(cx.timeouts.own_longest_write());

@@ -129,7 +129,11 @@ impl<B: Body> World<B> {
             Effect::Client(_) | Effect::Page(..) => price::ANSWER,
             Effect::Disk(..) => price::DISK_OP / 2.0,
             // A packet is paid for as it leaves.
-            Effect::Send(..) | Effect::EndTrial(..) | Effect::Line(..) | Effect::Discard(_) | Effect::Stop(_) => 0.0,
+            Effect::Send(..)
+            | Effect::EndTrial(..)
+            | Effect::Line(..)
+            | Effect::Discard(_)
+            | Effect::Stop(_) => 0.0,
         };
     }
 
