@@ -1,6 +1,6 @@
 # 1204. `status` is in doubt of an idle cluster that can commit
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A reader of the project's records at 370d2925. It is what [bug 222](222-not-serving-while-it-commits.md) left.
 
@@ -8,6 +8,8 @@
 
 **Cause.** No report tells a hung read from a hung write.
 
-**Proposed fix.** Report the two apart.
+**Fix.** An answer to a heartbeat says whether only the reads hang. While the view is live, the leader counts such a node among those that work (`views/leader/majority.rs`). That decides only what nodes say of their health.
 
-**Test.** `an_idle_hub_that_could_commit_with_a_node_whose_reads_hang_says_that_it_serves` in `crates/sim/tests/weak_spots.rs` is expected to fail.
+**Test.** `an_idle_hub_that_could_commit_with_a_node_whose_reads_hang_says_that_it_serves` in `crates/sim/tests/weak_spots.rs`, with only its mark removed.
+
+**Cost.** A byte in each answer.

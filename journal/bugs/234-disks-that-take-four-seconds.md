@@ -1,6 +1,6 @@
 # 234. A cold start never ends if every disk takes over 4 s for a write
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A developer. [Bug 216](216-slow-disks-block-a-cold-start.md) had left it.
 
@@ -8,18 +8,20 @@
 A running cluster keeps its view on such disks, but [some transactions get `Unknown`](156-slow-disks-end-views.md). No data is at risk.
 One slow disk can be enough in an odd cluster, as a tester saw. With 3 or 5 simulated nodes and one disk at 2.5 to 3.5 s, 24 of 36 cold starts took 22 to 95 s, and the other 12, all at 3 s or more, did not end in 15 minutes.
 
-**Cause.** By reading, a leader gives up once its own write has taken 4 s (`views/leader/mod.rs`), and a node keeps out of a cold start from 4.8 s.
-With one slow disk a group is founded every half minute, but elects nobody. A founding begins the 20 s of [bug 216](216-slow-disks-block-a-cold-start.md) anew, so that node keeps out again. Why the others elect nobody was not traced.
+**Cause.** Traced in the simulator. Several timeouts wait for a disk, and none allowed for a slow one:
+- After a power cut every disk is behind, so only a bare majority votes, and the slow disk may be among them. Its vote came after the next campaign, or after the next roll call.
+- A founding began anew the 20 s after which a slow node no longer keeps out ([bug 216](216-slow-disks-block-a-cold-start.md)). Other coordinators took their turns in the middle of a roll call.
+- A leader gave up after 4 s for a write, and every node said at each write that its disk hung.
+- A recovery's fetch gave up after 2.4 s, while its first read still waited behind a write.
+- A commit takes two writes, which outlasted the lease.
 
-**Tried.** Both limits were doubled for each minute that a process had not served. Three nodes at 4.2 s then started. But the odd cluster still did not, and nine nodes at 3 s failed the test of bug 216, so it was taken out. Neither cause was traced.
-Besides, a commit waits for at least two writes, which outlasts the 8 s after which a node that is cut off must refuse, and a node cannot tell the two apart.
-So such a cluster needs longer timeouts in any case. With `suspect_after_ms = 2000` and `give_up_after_ms = 40000` it starts, and commits.
+**Tried.** Doubling two of the limits for each minute without service mended one case and broke another. Calling a steadily slow disk sound, without the longer fetches, made it worse: views then ended one after another.
 
-**Test.** `a_cold_start_goes_on_though_every_write_takes_over_four_seconds` in `crates/sim/tests/health.rs` is expected to fail. `a_cold_start_on_disks_that_take_over_four_seconds_ends_if_the_timeouts_are_raised` shows the remedy.
-`an_odd_cluster_starts_beside_one_disk_that_hangs_at_every_write` is expected to fail too, and shows that a write-off ends the wait. One order did so within 16 s in 11 of those 12 runs.
+**Fix.** Timeouts go by how long writes are known to take. A node measures its own (the quicker of the last two), and a roll call tells every founder of the slowest. Under 1.2 s that counts as nothing.
+Each timeout adds as many such writes as it waits for (`views/context.rs`). A disk hangs only if one operation takes twice its usual time too. A hub whose slow disk keeps writing renews its members' leases, as one with busy links does, and only while they hear a leader.
+Only times have changed: who may vote, coordinate or count is as the model has it.
 
-**Review.** None, as there is no fix.
+**Test.** `a_cold_start_goes_on_though_every_write_takes_over_four_seconds` and `an_odd_cluster_starts_beside_one_disk_that_hangs_at_every_write` in `crates/sim/tests/health.rs`, with only their marks removed. `crates/sim/tests/slow_disks.rs` has 1 to 9 nodes at 2.5 to 15 s a write.
 
-**Cost.** None.
-
-**Still open.** It was listed as a limit for a time, with no proof that it is one. If every disk takes 4 s or more for each write, a cold start never ends, and a running cluster may answer `UNKNOWN`. Raise `suspect_after_ms` and `give_up_after_ms`. In an odd cluster, one disk that takes over 2.4 s for each write may hold a cold start up for a minute or more, or for good. Write that node off.
+**Cost.** Such a start takes about 20 writes. A slow disk that then hangs is noticed later, and it writes Raft's file again after every eight writes' time, to see whether it has recovered.
+If a running cluster's writes suddenly take about as long as the lease, the first few transactions still get `UNKNOWN`: until writes have ended, the disks look hung. No write is believed to take over a minute.
