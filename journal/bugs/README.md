@@ -262,7 +262,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [231](231-too-many-keys-in-a-turn.md) | In a `WATCH` turn, a command may use more keys than the limit | fixed |
 | [232](232-receipt-of-a-neighbour-counts.md) | The receipt of another token counts toward a transaction's limits | fixed |
 | [233](233-scan-of-names-with-one-checksum.md) | `HSCAN` is refused if tens of megabytes of fields share one CRC | open |
-| [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | open |
+| [234](234-disks-that-take-four-seconds.md) | A cold start never ends if every disk takes over 4 s for a write | fixed |
 | [235](235-old-leader-of-a-forced-start.md) | A node of an older release that leads a forced start may drop a slow survivor's log | fixed |
 | [236](236-sick-member-ends-long-recoveries.md) | One member whose data links fail ends every long recovery | fixed |
 | [237](237-pauses-beside-a-sick-minority.md) | Sound nodes refuse while the roles leave nodes whose data links fail | fixed |
@@ -274,7 +274,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [243](243-fault-that-reaches-nobody.md) | `cluster fault` reports success for a node that it cannot reach | fixed |
 | [244](244-watchers-queue-to-be-refused.md) | On a node that is cut off, the `WATCH` loops of read-only users are refused one at a time | fixed |
 | [245](245-pooled-watch-loops-are-forgotten.md) | A node forgets the failure of a `WATCH` loop whose client has a pool | fixed |
-| [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | open |
+| [246](246-cold-start-beside-a-sick-node.md) | A cold start never ends beside a node that loses large packets | fixed |
 | [247](247-field-that-is-only-read.md) | A field that is read and no longer written can be changed with no error | fixed |
 | [248](248-hung-disk-during-a-removal.md) | One disk that hangs during a `remove` stops a sound majority | fixed |
 | [249](249-change-of-membership-keeps-failing.md) | A change of membership that cannot be stored stops a sound majority | fixed |
@@ -381,7 +381,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [571](571-waste-counts-against-the-limit.md) | Expired keys and dropped collections make a cluster refuse writes | fixed |
 | [572](572-cut-off-node-looks-sound.md) | A cut-off node passes every health check of a Redis client | fixed |
 | [573](573-nearest-cell-takes-every-item.md) | The nearest cell takes every item of a queue | fixed |
-| [670](670-faults-that-pass-a-call.md) | Roles leave nodes whose data links pass only a call by trial | open |
+| [670](670-faults-that-pass-a-call.md) | Roles leave nodes whose data links pass only a call by trial | fixed |
 | [690](690-successor-is-caught-up-too-soon.md) | A dead member's successor calls itself caught up too soon | fixed |
 | [691](691-joiner-falls-behind-again.md) | A joiner that already serves calls itself behind again | fixed |
 | [730](730-commits-wait-behind-a-standbys-page.md) | Commits wait behind a standby's page of many windows | fixed |
@@ -499,7 +499,7 @@ At e4d223f it was busy during the first two.
 | [884](884-restore-from-a-pipe-shuts-clients-out.md) | A restore from a pipe shuts all clients out | fixed |
 | [885](885-health-hangs-in-a-restore.md) | `/health` hangs on a node that is cut off during a restore | fixed |
 | [886](886-backup-gives-up-while-views-change.md) | A backup gives up while nodes are restarted gracefully | open |
-| [887](887-restart-under-tls-looks-like-a-partition.md) | Under TLS, a clean restart of one rack of 300 nodes is taken for a partition | open |
+| [887](887-restart-under-tls-looks-like-a-partition.md) | Under TLS, a clean restart of one rack of 300 nodes is taken for a partition | fixed |
 | [888](888-waiter-outlasts-its-deadline.md) | A waiter on a busy key outlasts its deadline many times over | fixed |
 | [889](889-removal-excuses-the-wrong-writes.md) | The note of a removal does not follow the writes | open |
 | [890](890-full-cluster-refuses-a-new-score.md) | A full cluster refuses to change a score in a large sorted set | open |
@@ -569,8 +569,8 @@ At e4d223f it was busy during the first two.
 | [1200](1200-change-of-members-spends-the-spare-disk.md) | During a change of members, an even cluster has no disk to spare | fixed |
 | [1201](1201-flushall-is-not-atomic.md) | `FLUSHALL` is not atomic | fixed |
 | [1202](1202-reused-token-has-no-result-after-a-restore.md) | A token that was used before and after a backup has no result after the restore | fixed |
-| [1203](1203-idle-nodes-serve-though-large-writes-stall.md) | Idle nodes say that they serve though no large write can commit | open |
-| [1204](1204-idle-cluster-is-in-doubt.md) | `status` is in doubt of an idle cluster that can commit | open |
+| [1203](1203-idle-nodes-serve-though-large-writes-stall.md) | Idle nodes say that they serve though no large write can commit | fixed |
+| [1204](1204-idle-cluster-is-in-doubt.md) | `status` is in doubt of an idle cluster that can commit | fixed |
 | [1205](1205-guest-keeps-objects-for-ever.md) | A hostile guest can keep objects from everybody else | fixed |
 | [1206](1206-one-user-takes-all-seats.md) | One user's guests can take all of a hub's seats, snapshots and connections | fixed |
 | [1207](1207-guest-leaves-gigabytes-of-lists.md) | A hostile guest can leave 5 GB of logged lists | fixed |
@@ -586,8 +586,8 @@ At e4d223f it was busy during the first two.
 | [1217](1217-procedure-ends-its-hub.md) | A procedure that ends its process takes a hub with it | open |
 | [1218](1218-stalls-that-were-never-traced.md) | Stalls and deaths that were never traced | open |
 | [1219](1219-partial-partition-puts-all-on-the-leader.md) | A partial partition can put every role and all data on the leader | open |
-| [1220](1220-ill-ranked-nodes-campaign-late.md) | An election can take minutes if only ill-ranked nodes reach a majority | open |
-| [1221](1221-wrong-mtu-pauses-again-and-again.md) | A link that loses large packets pauses commits again and again | open |
+| [1220](1220-ill-ranked-nodes-campaign-late.md) | An election can take minutes if only ill-ranked nodes reach a majority | fixed |
+| [1221](1221-wrong-mtu-pauses-again-and-again.md) | A link that loses large packets pauses commits again and again | fixed |
 | [1222](1222-rebuild-waits-for-a-hung-read.md) | A rebuild waits for a member whose read hangs while its link is busy | fixed |
 | [1223](1223-script-by-the-time-holds-its-keys.md) | A script that names its keys by the time can hold them for long, and then be refused | open |
 | [1224](1224-finalizer-guard-can-be-lost.md) | Python's guard against a finalizer that uses a `Tx` can be lost | fixed |

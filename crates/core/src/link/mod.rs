@@ -13,8 +13,8 @@
 //! | [`reroutes`] | copies of packets, by way of a third node, while a link stands still |
 //! | [`routes`], [`relays`] | the way through a third node, between the leader and members whose links to it are dead |
 //! | [`detours`] | the same for the data of a member whose link to its hub stalls |
-//! | [`paths`] | which links keep breaking, and what trials have shown that their paths carry |
-//! | [`trickle`] | packets in small pieces, one at a time, where nothing larger passes |
+//! | [`paths`], [`trials`] | which links keep breaking, and what trials have shown that their paths carry |
+//! | [`trickle`], [`pieces`] | packets in small pieces, one at a time, where nothing larger passes |
 //! | [`proofs`] | (no state) the signatures on what a third node brings |
 
 mod context;
@@ -25,6 +25,7 @@ mod outbox;
 mod pace;
 mod paths;
 mod peers;
+mod pieces;
 mod probes;
 mod proofs;
 mod relays;
@@ -32,6 +33,7 @@ mod reroutes;
 mod routes;
 mod send_queue;
 mod steps;
+mod trials;
 mod trickle;
 
 pub(crate) use context::LinkContext;
@@ -171,9 +173,9 @@ impl Links {
                 }
                 cx.send_on_path(from, Lane::Control, PathWord::Echo(number))
             }
-            PathWord::Echo(number) => paths::hear_echo(cx, from, number),
+            PathWord::Echo(number) => trials::hear_echo(cx, from, number),
             PathWord::Piece { number, parts } => {
-                return trickle::receive(cx, (from, sender), lane, number, parts);
+                return pieces::receive(cx, (from, sender), lane, number, parts);
             }
             PathWord::Receipt { to, number } if to == cx.outbox.incarnation => {
                 cx.outbox.trickles.hear_receipt(from, lane, number)
@@ -186,7 +188,7 @@ impl Links {
     /// For any lane's own connection, whether or not a route goes around it.
     pub fn connection_broken(cx: &mut LinkContext, peer: NodeId, lane: Lane) {
         cx.outbox.trickles.link_broken(peer, lane);
-        paths::link_broken(cx, peer, lane);
+        trials::link_broken(cx, peer, lane);
     }
 
     /// If the hub answers, `via` becomes the tested way.
@@ -231,16 +233,16 @@ impl Links {
 
     /// Sends what is due, and returns when it next needs a call.
     pub fn flush(&mut self, cx: &mut LinkContext) -> Time {
-        let wake = self.send_what_is_due(cx).min(paths::tick(cx));
+        let wake = self.send_what_is_due(cx).min(trials::tick(cx));
         relays::forget_silent_ways(cx);
         let wake = if relays::divert(cx) { cx.now + Duration::from_micros(1) } else { wake };
-        wake.min(trickle::divert(cx))
+        wake.min(pieces::divert(cx))
     }
 
     /// Puts packets on their routes, for effects that leave before the flush. Those of the data lane then wait for it.
     pub fn divert(cx: &mut LinkContext) {
         relays::divert(cx);
-        trickle::divert(cx);
+        pieces::divert(cx);
     }
 
     fn send_what_is_due(&mut self, cx: &mut LinkContext) -> Time {
