@@ -111,7 +111,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Guests](guests.md) | Transactions from any process: seats that need no Raft, and a hub that trusts nothing |
 | [From a send to its handler](wire-path.md) | Fields of fixed width, in buffers that are kept and shared |
 | [The cliff](cliff.md) | Why the flat job fell into seconds on a slow host, and did not come back |
-| [Discovery](discovery.md), [local conflicts](local-conflicts.md), [extensions](extensions.md), [reading on](reading-on.md) | Bodies that name nothing ahead, and the bound on retries |
+| [Discovery](discovery.md), [local conflicts](local-conflicts.md), [extensions](extensions.md), [crowds](crowds.md), [reading on](reading-on.md) | Bodies that name nothing ahead, and the bound on retries |
 | [Snapshots](snapshots.md), [roll calls](roll-calls.md) | Readers that lock nothing, and sync nothing |
 | [Popular reads](popular-reads.md) | Transactions that write their own objects, and only read a busy one |
 | [Procedures](procedures.md) | Moving the call in place of its objects, exactly once |
@@ -148,7 +148,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Overload](overload.md), [push-back](push-back.md) | A window at each hub; callers that wait, and deadlines |
 | [Starvation](starvation.md) | Every queue, who may pass in it, and a random run in which clients keep coming |
 | [Large values](large-values.md) | Bounding the bytes of every frame, link and epoch |
-| [Stability](stability.md) | Drawn workloads that must not collapse |
+| [Stability](stability.md), [bundles](bundles.md) | Drawn workloads that must not collapse |
 | [Pacing](pacing.md), [processor time](processor-time.md) | Waking less, and batching more as a machine fills |
 | [The process profile](process-profile.md), [cache misses](cache-misses.md) | Allocators, priorities and tables |
 | [Running bodies](running-bodies.md) | Bodies run on the loop's thread, and a paused Rust body keeps one |

@@ -468,3 +468,19 @@ A reader who had written none of them read every change to an older test, and ac
 - The model of spans demands a change with no rewrite, to an even size, only where every member has the log. That is weaker, by the cost of bug 1200's fix. It also demands the spare disk.
 - The store's walk also writes lenders' marks, and its pens have a page less. So the first seeds that show its six planted bugs were searched anew. It runs the old seeds too.
 - `an_upgrade_does_not_fill_the_disk_of_an_emptied_node` lets the start of that node fail. Its verdict is the same.
+
+## Crowds and gathering
+These await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `trap_47_a_burst_of_large_snapshots_breaks_no_link` | It asserted that 32 readers take turns, and that homes send half a window in all. Now 32 are left short, the homes have sent half a window by then, no 2 ms bring over a window, and no value comes twice | Those turns were [bug 1000](bugs/1000-reader-of-large-values-takes-locks.md) |
+| `an_extension_that_would_wait_in_a_cycle_is_withdrawn`, `members_that_pause_in_extended_turns_freeze_nobody`, `a_long_walk_teaches_its_whole_cell`, `a_cell_does_not_go_without_extensions_for_thousands_of_runs` | Their bodies declare the berth. No assertion has changed | Undeclared ones form [crowds](crowds.md), and ask for no extension |
+| `a_request_that_has_waited_for_the_token_does_not_keep_it_from_everybody` | Its four chasers declare the ledger. No assertion has changed | As a crowd they committed without the token |
+| `a_body_that_declares_a_large_queue_is_not_run_again` | It waits until the rival is queued, and pushes a longer item | It missed [bug 72](bugs/72-declared-body-runs-again.md) in 14 runs of 60 |
+
+Of the two tests that held only on most seeds:
+- `a_body_in_a_storm_loses_one_run_at_most_if_its_third_object_is_its_own` needed each of some 2,500 extensions to succeed. Its bodies now form crowds, and it holds on 24 seeds of 24. So it no longer tests extensions.
+  With the berth declared, 1 to 12 bodies lose a second run on 4 of those seeds. No extension is late there, and none meets a rival at a vertex. So the member did not ask, or the hub refused at once. We did not trace which.
+- `a_busy_ring_waits_out_a_short_stall_and_starts_no_second_lap` fails on seed 8 of those 24. The ring gives up only after the pause of 90 ms has ended, while the hub catches up.
+  Its patience grows with the turns under way, and the seeds differ in how far the storm has come when the pause begins: 3,200 to 4,500 commits. We think that the story is simply near that limit.

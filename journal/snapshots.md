@@ -68,7 +68,7 @@ Nobody knows a value's size before it comes.
 |---|---|
 | A reader of any large value takes a turn, which leaves a copy at hand | No new state. But a large object that is often written would have its readers in the queue again |
 | Homes answer with sizes, and the hub fetches what fits | A second trip, and homes would have to keep old values |
-| **A home sends each hub so many bytes an epoch, the smallest values first. A reader that is left short takes a turn** | One bound, and the overflow goes a way that has flow control already |
+| **A home sends each hub so many bytes an epoch, the smallest values first. A reader that is left short takes a turn** | It [now gathers the rest](bugs/1000-reader-of-large-values-takes-locks.md) instead. One bound, and the overflow goes a way that has flow control already |
 
 The bound is 16 MiB divided among the hubs. A hub keeps the values over 4 KiB that it was sent, up to twice 16 MiB, and names their epoch when it asks again. A home knows the epoch in which each object was last logged, so it
 needs nothing new to say "unchanged". A checkpoint moves that epoch, so the value is sent once more in each pass.

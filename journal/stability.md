@@ -108,6 +108,13 @@ Of the other thirteen, six recover too slowly, and in seven the bystanders meet 
 20204 collapsed too, until readers were left out. We did not run the 300 again after either change.
 Of 50 fresh draws with undeclared writers on up to 30 nodes, from seed 40000 on, 3 fail with extensions and 3 without.
 
+## With bundles
+[Bundles](bundles.md) end the backlog of long bodies that kept itself up. The fresh seeds, written down before the work, were 163000 to 163299. No limit was changed, and no rule was tuned on them.
+On 590cc3e9, 30 of them fail, and 13 of those collapse. **With bundles 28 fail, and 12 collapse:** the same, but for 163064 and 163143.
+163110, 163195 and 163022 are better, and still fail: 3,622 ms for 8,323, 851 for 2,115, and 1,095 for 1,405. 163133 is worse, with 548 for 236. So most failures have other causes, which we did not trace in these draws.
+
+The main job is as it was. With 600 nodes and 500,000 objects, for 2 s on one seed, `shift-change.toml` and `shift-peak.toml` each gave the same report before and after, to the last digit.
+
 ## What one object can take
 Empty bodies from all nodes, in three sites 4 ms apart, on quiet [modelled machines](machines.md). p99 in ms, of one run of 2 s, which flatters whoever falls behind.
 
@@ -134,7 +141,7 @@ So on 600 nodes it is **2,000 a second within 100 ms, and 16,000 within 300.** M
 | Two queued writers make an object hot while few turns are under way | The worst of 24 seeds of `slow_minority.rs` was 8.0 s, against 8.1 |
 
 ## Still missed
-- **Undeclared bodies that meet head-on,** and **long bodies on several of a few objects.** See [above](#with-extensions).
+- **Undeclared bodies that meet head-on.** See [above](#with-extensions).
 - **The view that takes a node back.** Putting it off would only move the stall out of the check's sight.
 - **One hub for sites under 5 ms apart,** in clusters of up to eight nodes.
 - **A burst on many objects** fills its own member, whose other callers wait in line. So do 32 long bodies at once, and 65,536 callbacks.

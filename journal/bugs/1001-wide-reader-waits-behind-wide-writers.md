@@ -1,6 +1,6 @@
 # 1001. A reader of over 64 keys waits behind its process's writers of other keys
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the commit path.
 
@@ -8,6 +8,8 @@
 
 **Cause.** All wide transactions of a member share one window of 32,768 objects (`admission/asking.rs`), readers on snapshots too. A writer keeps its part while it waits for a lock.
 
-**Proposed fix.** Give those readers a window and a queue of their own.
+**Fix.** Wide readers on snapshots have a window and a queue of their own. Whoever is in that waits for no lock.
 
-**Test.** `a_wide_reader_does_not_wait_behind_wide_writers_of_other_keys` in `crates/sim/tests/readers/large.rs` is expected to fail.
+**Test.** `a_wide_reader_does_not_wait_behind_wide_writers_of_other_keys` in `crates/sim/tests/readers/large.rs`.
+
+**Cost.** A member may have asked for twice as many objects at once.

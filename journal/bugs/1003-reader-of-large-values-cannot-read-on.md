@@ -1,6 +1,6 @@
 # 1003. A reader of large values can never read on in a snapshot
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the commit path.
 
@@ -8,6 +8,6 @@
 
 **Cause.** That of [bug 1000](1000-reader-of-large-values-takes-locks.md): each request for a snapshot is left short, and becomes a turn.
 
-**Proposed fix.** As for that bug.
+**Fix.** That bug's. A kept snapshot, and each further piece of one, is gathered in the same way.
 
-**Test.** `a_reader_of_large_values_reads_on_in_a_snapshot` in `crates/sim/tests/readers/large.rs` is expected to fail.
+**Test.** `a_reader_of_large_values_reads_on_in_a_snapshot` in `crates/sim/tests/readers/large.rs`.

@@ -1,6 +1,6 @@
 # 71. A storm of undeclared bodies has more aborts than commits
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The outside check of the promises, at 86b2857.
 
@@ -13,10 +13,11 @@ With a third key it gave the berth back again, and lost again. And those beyond 
 **Tried.** Stepping back counts as a conflict, so the next run has reservations. A body that discovers an object which 256 open transactions of its node write has them from its first run.
 And a second run [keeps its turn](../extensions.md) while it fetches up to two more keys that nobody else wants. Then no body of that storm loses more than one run.
 
-What is left is a third key that others in the storm want too, or a longer walk. Those who are queued for that key are behind the body at the berth, so it cannot wait for them.
-Reservations from the first turn on would end that. But nothing tells such a body from one with two keys or one, and every storm of those would go one trip at a time: some 15 s for 0.3, between three sites. A steady load of them would collapse. We did not build it.
+That left a third key that others in the storm want too, or a longer walk. Reservations from the first turn on would end it, but every storm would go one trip at a time: some 15 s for 0.3, between three sites.
 
-**Test.** `a_storm_on_three_shared_objects_has_no_more_aborts_than_commits` in `crates/sim/tests/extensions.rs`, expected to fail: it has about 4,500 aborts.
+**Fix.** The bodies of a [crowd](../crowds.md) find their objects in a snapshot, and take one turn on them all. So each loses one run at most, and the first to commit none. Storms whose bodies must discover in turns are [bug 1631](1631-storm-that-discovers-in-turns.md).
+
+**Test.** `a_storm_on_three_shared_objects_has_no_more_aborts_than_commits` in `crates/sim/tests/extensions.rs` had 5,345 aborts, and has 2,999. `crates/sim/tests/crowds.rs` spreads the storm in other ways.
 Beside it, `a_body_in_a_storm_loses_one_run_at_most_if_its_third_object_is_its_own` passes. Without extensions, that storm on 24 nodes in three sites had 5,838 aborts.
 `a_storm_of_undeclared_bodies_has_no_more_aborts_than_commits` in `crates/sim/tests/starvation.rs` is the first case. It has 4,701 aborts without the first two rules, and allows 2,200.
 
@@ -25,6 +26,4 @@ With the second it showed in none of 8, with 1,837 to 2,155. Those runs were of 
 Extensions had [a review of their own](../extensions.md#review). A storm that comes just after a long walk gets few of them, and so loses runs as before.
 
 **Cost.** Nearly each body of a storm that has under 256 on every node still loses one run. Declared ones lose none. More bodies ask for reservations in a storm, and those skip their hub's admission queue.
-The storm with a third key takes 14.5 s between three sites, where it took 7.7. Extensions are two new messages in format 28.
-
-**Known issue.** In a storm on one key, bodies that declare nothing and use three or more contended keys, or over four of any kind, may lose two or more runs each. So, across several cells, may some with four keys. All commit, within the bound on retries. Declare the keys.
+[Crowds](../crowds.md#what-it-costs) have costs of their own.

@@ -87,8 +87,8 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [68](68-cut-off-waiter-is-never-told.md) | A waiter that wakes now and then never learns that its node is cut off | fixed |
 | [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | fixed |
 | [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | fixed |
-| [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | open |
-| [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | open |
+| [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | fixed |
+| [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | fixed |
 | [73](73-long-waits-after-a-disturbance.md) | Some workloads wait for over 12 s, or never drain their backlog | open |
 
 ## A sound majority that does not serve, status that lies, and space that never comes back
@@ -520,10 +520,10 @@ At e4d223f it was busy during the first two.
 | [905](905-init-keeps-spaces-in-host-names.md) | `init` keeps spaces in host names | fixed |
 | [906](906-head-of-health-asks-for-a-password.md) | `HEAD /health` and `HEAD /ready` ask for a password | fixed |
 | [907](907-top-stands-still-after-a-step-back.md) | After the clock is put back, `harbor top` shows an old rate | fixed |
-| [1000](1000-reader-of-large-values-takes-locks.md) | A reader of large values takes locks | open |
-| [1001](1001-wide-reader-waits-behind-wide-writers.md) | A reader of over 64 keys waits behind its process's writers of other keys | open |
+| [1000](1000-reader-of-large-values-takes-locks.md) | A reader of large values takes locks | fixed |
+| [1001](1001-wide-reader-waits-behind-wide-writers.md) | A reader of over 64 keys waits behind its process's writers of other keys | fixed |
 | [1002](1002-hub-ignores-a-timeout.md) | At a hub, a call does not know that its timeout is up | fixed |
-| [1003](1003-reader-of-large-values-cannot-read-on.md) | A reader of large values can never read on in a snapshot | open |
+| [1003](1003-reader-of-large-values-cannot-read-on.md) | A reader of large values can never read on in a snapshot | fixed |
 | [1010](1010-blocking-pop-deadlocks-full-buffers.md) | A blocking pop in a pipeline deadlocks a node's full buffers | fixed |
 | [1011](1011-quit-cuts-off-unread-replies.md) | After `QUIT`, replies that are not read in 10 s are thrown away | fixed |
 | [1012](1012-two-members-are-too-large-to-draw.md) | After a long range is removed, two members are too large for `ZRANDMEMBER` | open |
@@ -677,3 +677,5 @@ At e4d223f it was busy during the first two.
 | [1703](1703-missing-marks-pass-for-unwritten.md) | Marks that are cut short or missing pass for never written | open |
 | [1704](1704-second-copy-erases-the-handed-marks.md) | A second copy overwrites the handed marks with the first copy's | fixed |
 | [1705](1705-stale-note-refuses-a-rollback.md) | A stale note keeps a cluster from a rollback | fixed |
+| [1630](1630-declared-body-makes-a-collection-large.md) | A declared body that makes a collection large may be run again | open |
+| [1631](1631-storm-that-discovers-in-turns.md) | A storm whose bodies must discover in turns has more aborts than commits | open |

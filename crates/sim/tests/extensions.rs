@@ -7,11 +7,22 @@ use harbor_known_bugs::expect_failure;
 use harbor_sim::{Setup, Story, Ticket, Txn, ms, txn};
 use std::time::Duration;
 
-/// From all 24 nodes, so that none sees a storm of its own. Each body declares nothing.
+/// Each body declares nothing, so they form crowds.
 fn storm(count: usize, third: impl Fn(usize) -> String) -> (Story, Vec<Ticket>) {
+    storm_of(txn().discover(), count, third)
+}
+
+/// Each declares the berth, and so discovers the rest in turns.
+fn storm_in_turns(count: usize, third: impl Fn(usize) -> String) -> (Story, Vec<Ticket>) {
+    storm_of(txn(), count, third)
+}
+
+/// From all 24 nodes, so that none sees a storm of its own.
+fn storm_of(start: Txn, count: usize, third: impl Fn(usize) -> String) -> (Story, Vec<Ticket>) {
     let mut story = Story::with(Setup { thorough: false, ..Setup::new(24) });
     let moor = |n: usize| -> Txn {
-        let body = txn().discover().add("berth", 1).add(&format!("crane {}", n % 50), 1).add(&third(n), 1);
+        let body =
+            start.clone().add("berth", 1).discover().add(&format!("crane {}", n % 50), 1).add(&third(n), 1);
         body.work(Duration::from_micros(50))
     };
     let nodes = story.nodes();
@@ -42,17 +53,22 @@ fn a_body_in_a_storm_loses_one_run_at_most_if_its_third_object_is_its_own() {
 
 #[test]
 fn a_storm_on_three_shared_objects_has_no_more_aborts_than_commits() {
-    expect_failure(71, "aborts", || {
-        let (mut story, tickets) = storm(3000, truck);
-        let aborts: u32 = lost_runs(&mut story, tickets).iter().sum();
-        assert!(aborts <= 3000, "3000 commits had {aborts} aborts");
-    });
+    let (mut story, tickets) = storm(3000, truck);
+    let aborts: u32 = lost_runs(&mut story, tickets).iter().sum();
+    assert!(aborts <= 3000, "3000 commits had {aborts} aborts");
+}
+
+#[test]
+fn a_storm_that_declares_one_of_three_shared_objects_has_no_more_aborts_than_commits() {
+    let (mut story, tickets) = storm_in_turns(3000, truck);
+    let aborts: u32 = lost_runs(&mut story, tickets).iter().sum();
+    expect_failure(1631, "aborts", || assert!(aborts <= 3000, "3000 commits had {aborts} aborts"));
 }
 
 /// Those who are queued for a truck are behind the extended turn at the berth.
 #[test]
 fn an_extension_that_would_wait_in_a_cycle_is_withdrawn() {
-    let (mut story, tickets) = storm(37 * 50, truck);
+    let (mut story, tickets) = storm_in_turns(37 * 50, truck);
     lost_runs(&mut story, tickets);
     assert!(story.reached(Rare::TurnExtended) > 0 && story.reached(Rare::ExtensionMeetsRival) > 0);
     (0..37).for_each(|n| story.expect(&truck(n), 50));
@@ -60,7 +76,7 @@ fn an_extension_that_would_wait_in_a_cycle_is_withdrawn() {
 
 #[test]
 fn members_that_pause_in_extended_turns_freeze_nobody() {
-    let (mut story, tickets) = storm(480, ship);
+    let (mut story, tickets) = storm_in_turns(480, ship);
     story.run_until("a turn is extended", |story| story.reached(Rare::TurnExtended) > 20);
     let paused = Vec::from_iter(story.plain_members().into_iter().take(8));
     paused.iter().for_each(|&node| story.pause(node));
@@ -88,7 +104,7 @@ fn beside_writers(story: &mut Story, body: impl Fn(usize) -> Txn) -> usize {
 }
 
 fn walk(n: usize, steps: usize) -> Txn {
-    (0..steps).fold(txn().discover().add("berth", 1), |body, step| body.add(&format!("link {n}.{step}"), 1))
+    (0..steps).fold(txn().add("berth", 1).discover(), |body, step| body.add(&format!("link {n}.{step}"), 1))
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn undeclared_bodies_that_meet_head_on_keep_up() {
 /// Each holds some of 26 objects while it queues for the rest.
 #[test]
 fn long_bodies_on_several_of_a_few_objects_drain_their_backlog() {
-    expect_failure(73, "not recovered", || expect_stable(20057));
+    expect_stable(20057);
 }
 
 #[test]

@@ -398,7 +398,7 @@ fn a_request_that_has_waited_for_the_token_does_not_keep_it_from_everybody() {
     });
     crowd.join(plain[..3].repeat(3));
     crowd.join([plain[3]; 20]);
-    let chase = || txn().discover().add("ledger", 1);
+    let chase = || txn().add("ledger", 1).discover();
     let chase = || (0..8).fold(chase(), |chase, link| chase.add(&format!("link {link}"), 1).work(ms(1)));
     crowd.lets_commit(seconds(200), (0..4).map(|_| (plain[4], chase())));
     assert!(crowd.story.reached(Rare::RequestWaitsForTokenHolder) > 0);

@@ -3,7 +3,8 @@
 //! One poll asks for only a [quota](crate::quota) of objects, even when a new view needs all again. And the wide
 //! transactions have only a window of objects between them, from request to acknowledgement. That bounds what can come
 //! back at once, and what waits at the hub. The rest wait here, oldest first. Narrow ones never wait for wide ones.
-//! When a guest's hub has no room, the window of that width shrinks to what is in it, and then grows slowly until it has drained.
+//! Wide readers on snapshots have a window of their own, since the others keep theirs while they wait for locks.
+//! When a guest's hub has no room, the window of that line shrinks to what is in it, and then grows slowly until it has drained.
 //!
 //! Invariant: whoever waits here holds nothing that others can wait for. So the priority token's holder never does.
 
@@ -17,59 +18,90 @@ use crate::types::client::TxnId;
 /// A window that has shrunk grows by one object for so many that pass through it.
 const OBJECTS_PER_GROWTH: usize = 16;
 
+/// Each has a window, and a queue for that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AskingLine {
+    Narrow,
+    WideSnapshots,
+    WideTurns,
+}
+
+/// What a transaction is about to ask for.
+#[derive(Clone, Copy)]
+pub(crate) struct Need {
+    pub objects: usize,
+    pub takes_snapshot: bool,
+}
+
+impl AskingLine {
+    const ALL: [AskingLine; 3] = [AskingLine::Narrow, AskingLine::WideSnapshots, AskingLine::WideTurns];
+
+    fn of(cx: &Context, need: Need) -> AskingLine {
+        match Width::of(cx, need.objects) {
+            Width::Narrow => AskingLine::Narrow,
+            Width::Wide if need.takes_snapshot => AskingLine::WideSnapshots,
+            Width::Wide => AskingLine::WideTurns,
+        }
+    }
+
+    fn width(self) -> Width {
+        if self == AskingLine::Narrow { Width::Narrow } else { Width::Wide }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Asking {
     quota: Quota,
     pub bounds_narrow: bool,
-    /// The objects of each transaction in a window, and of all by width.
-    window: Map<TxnId, (Width, usize)>,
-    in_window: [usize; 2],
-    shrunk_to: [Option<usize>; 2],
-    /// By width. Some may have ended since.
-    waiting: [DeadlineQueue<()>; 2],
+    /// The objects of each transaction in a window, and of all by line.
+    window: Map<TxnId, (AskingLine, usize)>,
+    in_window: [usize; 3],
+    shrunk_to: [Option<usize>; 3],
+    /// By line. Some may have ended since.
+    waiting: [DeadlineQueue<()>; 3],
     /// The one that [`Asking::next`] has just called.
     called: Option<TxnId>,
 }
 
 impl Asking {
     /// Whether it may ask now. If not, it joins the queue.
-    pub fn may_ask(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, objects: usize) -> bool {
+    pub fn may_ask(&mut self, cx: &mut Context, id: TxnId, bounds: TimeBounds, need: Need) -> bool {
         self.release(id);
-        let width = Width::of(cx, objects);
+        let line = AskingLine::of(cx, need);
         let may = self.called.take() == Some(id)
-            || self.waiting[width as usize].is_empty() && self.has_room(cx, width);
+            || self.waiting[line as usize].is_empty() && self.has_room(cx, line);
         if !may {
             cx.reached(Rare::TransactionWaitsToAsk);
-            self.waiting[width as usize].push(id, bounds, ());
+            self.waiting[line as usize].push(id, bounds, ());
         }
         may
     }
 
-    pub fn note_asked(&mut self, cx: &mut Context, id: TxnId, objects: usize) {
-        self.quota.spend(cx, objects);
-        let width = Width::of(cx, objects);
-        if width == Width::Wide || self.bounds_narrow {
+    pub fn note_asked(&mut self, cx: &mut Context, id: TxnId, need: Need) {
+        self.quota.spend(cx, need.objects);
+        let line = AskingLine::of(cx, need);
+        if line != AskingLine::Narrow || self.bounds_narrow {
             self.release(id);
-            self.window.insert(id, (width, objects));
-            self.in_window[width as usize] += objects;
-            if let Some(window) = &mut self.shrunk_to[width as usize] {
-                *window += objects.div_ceil(OBJECTS_PER_GROWTH);
+            self.window.insert(id, (line, need.objects));
+            self.in_window[line as usize] += need.objects;
+            if let Some(window) = &mut self.shrunk_to[line as usize] {
+                *window += need.objects.div_ceil(OBJECTS_PER_GROWTH);
             }
         }
     }
 
-    /// The hub had no room for so many objects, which have been released. Returns whether there are others to wait for.
-    pub fn shrink(&mut self, cx: &Context, objects: usize) -> bool {
-        let width = Width::of(cx, objects) as usize;
-        self.shrunk_to[width] = Some(self.in_window[width].max(1));
-        self.in_window[width] > 0
+    /// The hub had no room for that request, whose objects have been released. Returns whether there are others to wait for.
+    pub fn shrink(&mut self, cx: &Context, need: Need) -> bool {
+        let line = AskingLine::of(cx, need) as usize;
+        self.shrunk_to[line] = Some(self.in_window[line].max(1));
+        self.in_window[line] > 0
     }
 
     /// The next transaction whose wait is over.
     pub fn next(&mut self, cx: &Context) -> Option<TxnId> {
-        let may_go = |&width: &Width| !self.waiting[width as usize].is_empty() && self.has_room(cx, width);
-        let width = Width::BOTH.into_iter().find(may_go);
-        self.called = width.and_then(|width| self.waiting[width as usize].pop(cx.now)).map(|(id, ..)| id);
+        let may_go = |&line: &AskingLine| !self.waiting[line as usize].is_empty() && self.has_room(cx, line);
+        let line = AskingLine::ALL.into_iter().find(may_go);
+        self.called = line.and_then(|line| self.waiting[line as usize].pop(cx.now)).map(|(id, ..)| id);
         self.called
     }
 
@@ -81,12 +113,12 @@ impl Asking {
     /// The transaction has ended, or has lost its objects.
     pub fn release(&mut self, id: TxnId) {
         if !self.window.is_empty()
-            && let Some((width, objects)) = self.window.remove(&id)
+            && let Some((line, objects)) = self.window.remove(&id)
         {
-            let width = width as usize;
-            self.in_window[width] -= objects;
-            if self.in_window[width] == 0 && self.waiting[width].is_empty() {
-                self.shrunk_to[width] = None;
+            let line = line as usize;
+            self.in_window[line] -= objects;
+            if self.in_window[line] == 0 && self.waiting[line].is_empty() {
+                self.shrunk_to[line] = None;
             }
         }
     }
@@ -96,9 +128,9 @@ impl Asking {
         (self.window, self.in_window) = Default::default();
     }
 
-    fn has_room(&self, cx: &Context, width: Width) -> bool {
-        let window = if width == Width::Wide { cx.settings.limits.window_objects } else { usize::MAX };
-        let window = self.shrunk_to[width as usize].map_or(window, |shrunk| shrunk.min(window));
-        self.quota.has_room(cx, width) && self.in_window[width as usize] < window
+    fn has_room(&self, cx: &Context, line: AskingLine) -> bool {
+        let window = if line != AskingLine::Narrow { cx.settings.limits.window_objects } else { usize::MAX };
+        let window = self.shrunk_to[line as usize].map_or(window, |shrunk| shrunk.min(window));
+        self.quota.has_room(cx, line.width()) && self.in_window[line as usize] < window
     }
 }

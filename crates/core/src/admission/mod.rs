@@ -29,7 +29,7 @@ mod places;
 mod queue;
 mod shares;
 
-pub(crate) use asking::Asking;
+pub(crate) use asking::{Asking, Need};
 pub(crate) use budget::{Budget, BudgetGrantee, BudgetVerdict};
 pub(crate) use credit::{Credit, MOST_EXTENSIONS};
 pub(crate) use deadline_queue::TimeBounds;

@@ -238,15 +238,18 @@ impl Guest {
         }
         (cx.me, cx.settings.id, cx.incarnation) = (tenancy.seat, tenancy.seat, tenancy.incarnation);
         cx.outbox = Outbox::new(&cx.settings, cx.incarnation);
-        self.client
-            .enter(Posting { view: tenancy.view(), hub: Some(hub), ways: Vec::new() }, Default::default());
+        self.client.enter(
+            Posting { view: tenancy.view(), hub: Some(hub), ways: Vec::new(), has_lone_hub: false },
+            Default::default(),
+        );
         self.client.member.go_live(&self.client.cx);
         (self.stage, self.watch.is_led) = (Whereabouts::Seated(hub), true);
     }
 
     /// Whatever it has yet to send was meant for the seat that it leaves.
     fn stand_up(&mut self, view: ViewId) {
-        self.client.enter(Posting { view, hub: None, ways: Vec::new() }, Default::default());
+        self.client
+            .enter(Posting { view, hub: None, ways: Vec::new(), has_lone_hub: false }, Default::default());
         self.client.cx.effects.retain(|effect| !matches!(effect, Effect::Send(..)));
     }
 

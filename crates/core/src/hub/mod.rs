@@ -5,6 +5,7 @@
 //! | [`object_table`] | the objects that are here, and each one's wait queue |
 //! | [`turns`] | each request, from when it is let in until its record is accepted |
 //! | [`snapshots`] | read-only transactions, which take no turn |
+//! | [`crowds`] | the objects at which several undeclared bodies have just begun |
 //! | [`waiters`] | requests that are kept until something that their body read is different |
 //! | [`roll_calls`] | acknowledging reads while nobody writes, with no sync |
 //! | [`sessions`] | the members: sessions, accepted records, and who has fallen silent |
@@ -28,6 +29,7 @@
 mod abandoned;
 mod collected;
 mod commit;
+mod crowds;
 mod eviction;
 mod expiry;
 mod extensions;
@@ -90,6 +92,7 @@ pub(crate) struct Hub {
     admission_queue: AdmissionQueue,
     turns: Turns,
     snapshots: Snapshots,
+    crowds: crowds::CrowdWatch,
     waiters: Waiters,
     roll_calls: RollCalls,
     head_count: HeadCount,
@@ -123,6 +126,7 @@ impl Hub {
             table: ObjectTable::new(FlowControl::new(view.clone()), cell),
             admission_queue: AdmissionQueue::new(cx.now, view.cells.len()),
             turns: Turns::default(),
+            crowds: Default::default(),
             snapshots: Snapshots::new(view.clone()),
             waiters: Waiters::new(view.hubs().filter(|&hub| hub != cx.me).collect()),
             roll_calls: RollCalls::new(view.clone()),
@@ -219,7 +223,10 @@ impl Hub {
             ToHub::Request(request) if request.source != ValueSource::Turn => {
                 self.snapshots.enqueue(self.waiting(cx, member_index, *request), &self.sessions)
             }
-            ToHub::Request(request) => self.take_request(cx, self.waiting(cx, member_index, *request)),
+            ToHub::Request(request) => {
+                self.crowds.note(cx, from, &request);
+                self.take_request(cx, self.waiting(cx, member_index, *request))
+            }
             ToHub::SnapshotDropped { bytes } => self.snapshots.release(cx, member_index, bytes),
             ToHub::Present(number) => self.head_count.take_answer(cx, member_index, number, &self.sessions),
             ToHub::Report(report) => self.take_report(cx, member_index, report),
@@ -319,9 +326,8 @@ impl Hub {
             self.epochs.acknowledge(cx, log.watermark(), answered, |cx, member_index, records| {
                 self.sessions.tell_durable(cx, member_index, records)
             });
-        for left_short in self.snapshots.answer(cx, acknowledged, &self.sessions) {
-            cx.reached(Rare::ReaderLeftShortTakesTurn);
-            self.take_request(cx, left_short);
+        for reader in self.snapshots.answer(cx, acknowledged, &self.sessions) {
+            self.take_request(cx, reader);
         }
         self.procedures.sound_members = log.sound_members();
         self.turns.resume_confirmed(cx, acknowledged);

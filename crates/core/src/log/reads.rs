@@ -61,7 +61,7 @@ impl Questions {
             };
             // Values are shared, so its own hub's cost nothing.
             if hub != cx.me {
-                leave_out_largest(&mut answer, cx.settings.limits.window_bytes / view.cells.len());
+                withhold_largest(&mut answer, cx.settings.limits.window_bytes / view.cells.len());
             }
             cx.send_if(answer.is_follow_up, hub, ToHub::Answer(Box::new(answer)));
         }
@@ -70,7 +70,8 @@ impl Questions {
 
 fn read_past(view: &View, replicas: &Replicas, question: HomeQuestion) -> HomeAnswer {
     let HomeQuestion { cutoff, objects, is_follow_up, .. } = question;
-    let mut answer = HomeAnswer { cutoff, is_follow_up, changed: Vec::new(), left_out: Vec::new() };
+    let mut answer =
+        HomeAnswer { cutoff, is_follow_up, changed: Vec::new(), withheld: Vec::new(), left_out: Vec::new() };
     for (object, _) in objects {
         let replica = replicas.get(view.shard_of(object), view.shards.len());
         match replica.and_then(|replica| replica.read_as_of(object, cutoff.as_of())) {
@@ -98,11 +99,11 @@ fn read(view: &View, replicas: &Replicas, question: HomeQuestion) -> HomeAnswer 
             stored => Some((object, stored.map_or(Value::ABSENT, |stored| stored.value.clone()))),
         }
     });
-    HomeAnswer { cutoff, is_follow_up, changed: changed.collect(), left_out }
+    HomeAnswer { cutoff, is_follow_up, changed: changed.collect(), withheld: Vec::new(), left_out }
 }
 
 /// Any room is room for one more, however large.
-fn leave_out_largest(answer: &mut HomeAnswer, most_bytes: usize) {
+fn withhold_largest(answer: &mut HomeAnswer, most_bytes: usize) {
     if answer.changed.iter().map(|(_, value)| value.len()).sum::<usize>() <= most_bytes {
         return;
     }
@@ -112,5 +113,5 @@ fn leave_out_largest(answer: &mut HomeAnswer, most_bytes: usize) {
         bytes += value.len();
         bytes - value.len() >= most_bytes
     });
-    answer.left_out.extend(overflow.map(|(object, _)| object));
+    answer.withheld.extend(overflow.map(|(object, value)| (object, value.len() as u32)));
 }

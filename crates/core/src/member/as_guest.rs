@@ -56,7 +56,7 @@ impl LocalMember {
         self.let_go(cx, id);
         let txn = &mut self.txns[id];
         txn.is_offered = false;
-        if self.asking.shrink(cx, txn.wants().len()) && !txn.uses_token || txn.is_overdue(cx.now) {
+        if self.asking.shrink(cx, txn.need()) && !txn.uses_token || txn.is_overdue(cx.now) {
             self.withdrawn(cx, id)
         } else {
             self.sleep(cx, id, cx.settings.timing.turn_deadline / 4)

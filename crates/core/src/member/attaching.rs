@@ -27,12 +27,19 @@ pub(crate) struct Posting {
     pub hub: Option<NodeId>,
     /// Nodes by way of which it may reach that hub, should the link stall.
     pub ways: Vec<NodeId>,
+    /// Its hub is known to be the only one, and so to see every rival.
+    pub has_lone_hub: bool,
 }
 
 impl Posting {
     pub fn of(view: &View, member: NodeId) -> Posting {
         let hub = view.cell_of(member).map(|cell| view.cells[cell].hub);
-        Posting { view: view.id, hub, ways: stalls::ways(view, member, hub) }
+        Posting {
+            view: view.id,
+            hub,
+            ways: stalls::ways(view, member, hub),
+            has_lone_hub: view.cells.len() == 1,
+        }
     }
 }
 
@@ -42,7 +49,7 @@ impl LocalMember {
         let former = std::mem::replace(&mut self.hub, posting.hub);
         self.heartbeat = HubHeartbeat::new(cx, self.hub);
         self.stalls.enter(cx, posting.ways, self.hub, former);
-        self.extensions = Extensions::new();
+        (self.extensions, self.has_lone_hub) = (Extensions::new(), posting.has_lone_hub);
         self.session.leave_view();
         self.lose_session(cx);
     }

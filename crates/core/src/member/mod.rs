@@ -8,6 +8,7 @@
 //! | [`running`] | (no state) the loop that takes a transaction from request to record, by way of [`turns`], [`bodies`], [`steps`] and [`records`] |
 //! | [`shelf`] | what finished runs have read and written, until their records are settled |
 //! | [`extensions`] | when a body that discovers an object keeps its turn |
+//! | [`crowds`] | when undeclared bodies find their objects in a snapshot, and not in turns |
 //! | [`refusals`] | (no state) failures that tell of the data, and so wait for the log |
 //! | [`snapshots`] | (no state) the short way of a transaction that only reads |
 //! | [`reading_on`] | (no state) discovering objects within a snapshot |
@@ -38,6 +39,7 @@ mod bodies;
 mod cache;
 mod calls;
 mod contention;
+mod crowds;
 mod extensions;
 mod heartbeat;
 mod hold;
@@ -79,6 +81,7 @@ use crate::types::scan::{Scan, ScanId};
 use crate::types::{NodeId, ObjectId, Time, Value};
 use cache::Cache;
 use calls::Calls;
+use crowds::Crowds;
 use extensions::Extensions;
 use heartbeat::HubHeartbeat;
 use hold::Hold;
@@ -106,6 +109,7 @@ pub(crate) struct LocalMember {
     cached: Cache,
     calls: Calls,
     read_ahead: ReadAhead,
+    crowds: Crowds,
     extensions: Extensions,
     asking: Asking,
     budget: Budget,
@@ -126,6 +130,8 @@ pub(crate) struct LocalMember {
     standstill: Option<Standstill>,
     /// The hub of its cell in the current view, live or not.
     hub: Option<NodeId>,
+    /// See [`Posting`].
+    has_lone_hub: bool,
     /// The transaction that each granted turn belongs to.
     grants: Map<u64, TxnId>,
     /// Handoffs that came before their grant, or after its end. The hub makes up for any that are dropped.
@@ -244,6 +250,7 @@ impl LocalMember {
             ToMember::Hush { what, asker, millis } => self.hushes.hear(cx, what, asker, millis),
             ToMember::Memory(memory) => self.memory = memory,
             ToMember::Overdrawn(is_overdrawn) => self.is_overdrawn = is_overdrawn,
+            ToMember::Crowd(object) => self.crowds.hear_of(object),
             ToMember::Overdue(id) => self.end_overdue(cx, id),
             ToMember::Refused(ask, _) | ToMember::Withdrawn(ask) | ToMember::NoRoomYet(ask) => {
                 self.forget(ask)

@@ -146,6 +146,9 @@ impl LocalMember {
     /// Ends it, but for its place.
     fn close(&mut self, cx: &mut Context, id: TxnId, result: Result<(), Failure>) {
         self.end_standstill(cx, id);
+        if self.txns[id].begins_at.is_some() {
+            self.leave_crowd(cx, id, None);
+        }
         self.asking.release(id);
         self.budget.release(id);
         self.kept.release(id);

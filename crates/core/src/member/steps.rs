@@ -22,6 +22,10 @@ impl LocalMember {
         {
             self.read_ahead.note(txn.walk.get_or_insert_default(), read, want);
         }
+        if txn.begins_at.is_some() {
+            self.leave_crowd(cx, id, Some(matches!(step, Step::Need { .. })));
+        }
+        let txn = &self.txns[id];
         if txn.takes_snapshot() && txn.strayed && self.read_on(cx, id, &mut step) {
             return;
         }
@@ -40,9 +44,10 @@ impl LocalMember {
         let run = txn.run.as_mut().expect("it has stepped");
         let confirms = matches!(step, Step::Confirm { .. } | Step::Verify { .. });
         let upgrades = matches!(step, Step::Upgrade(_) | Step::Verify { .. });
+        let guards = matches!(step, Step::Guard);
         let is_outdated = matches!(step, Step::Outdated);
         let needs_turn = matches!(step, Step::Verify { expire_before: Some(_), .. });
-        (run.is_upgrading, run.purpose) = (matches!(step, Step::Upgrade(_)), Purpose::Reveal);
+        (run.is_upgrading, run.purpose) = (matches!(step, Step::Upgrade(_) | Step::Guard), Purpose::Reveal);
         let snapshot = if let Step::Snapshot { pause } = step { Some(pause) } else { None };
         let sleep = if let Step::Sleep { span, .. } = step { Some(span) } else { None };
         (run.read, run.needed, run.state) = match step {
@@ -57,7 +62,9 @@ impl LocalMember {
                 run.purpose = Purpose::Verify { expire_before };
                 (read, wants.into_vec(), RunState::NeedsConfirmation(Vec::new()))
             }
-            Step::Outdated | Step::Snapshot { .. } => (Vec::new(), Vec::new(), RunState::NeedsObjects),
+            Step::Outdated | Step::Guard | Step::Snapshot { .. } => {
+                (Vec::new(), Vec::new(), RunState::NeedsObjects)
+            }
             Step::Sleep { read, .. } => (read, Vec::new(), RunState::NeedsObjects),
             Step::Confirm { read, writes } => {
                 (read, written(&writes).collect(), RunState::NeedsConfirmation(writes))
@@ -70,6 +77,11 @@ impl LocalMember {
         };
         if is_outdated {
             self.start_over(cx, id);
+        } else if guards && txn.lacks_guard() {
+            cx.reached(Rare::BodyAsksForFirmReservations);
+            txn.is_guarded = true;
+            self.let_go(cx, id);
+            self.proceed_out_of_turn(cx, id);
         } else if let Some(pause) = snapshot {
             self.sleep(cx, id, pause);
             let txn = &mut self.txns[id];
@@ -118,7 +130,9 @@ impl LocalMember {
         let needed = txn.run.iter().flat_map(Run::needs);
         let found = Wants::from_iter(needed.filter(|&want| !txn.has(Want { mode: Mode::Read, ..want })));
         let backlog = self.places.discover(cx, &mut txn.place, found.into_iter());
-        txn.has_met_storm |= self.places.has_met_storm(&txn.place);
+        // Reservations at its hub would not keep other cells' writers out. A crowd needs none.
+        let needs_reservations = self.has_lone_hub || !txn.may_join_crowd();
+        txn.has_met_storm |= needs_reservations && self.places.has_met_storm(&txn.place);
         let backlog = backlog.filter(|_| txn.may_step_back());
         if backlog.is_none() && self.extend_turn(cx, id) {
             return;
@@ -127,7 +141,10 @@ impl LocalMember {
         self.txns[id].want_what_its_run_needs();
         match backlog {
             Some(want) => self.step_back(cx, id, want),
-            None => self.proceed_out_of_turn(cx, id),
+            None => {
+                self.join_crowd(id);
+                self.proceed_out_of_turn(cx, id)
+            }
         }
     }
 

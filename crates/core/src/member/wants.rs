@@ -3,6 +3,7 @@
 use super::read_ahead::ReadAhead;
 use super::run::Run;
 use super::txn::Txn;
+use crate::admission::Need;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::{MAX_WANTS, Mode, Want, Wants};
@@ -12,6 +13,10 @@ impl Txn {
     /// What it has asked for, or will. Sorted, each object once.
     pub fn wants(&self) -> &[Want] {
         self.other_wants.as_deref().unwrap_or(&self.place.declared)
+    }
+
+    pub fn need(&self) -> Need {
+        Need { objects: self.wants().len(), takes_snapshot: self.takes_snapshot() }
     }
 
     pub fn want_also(&mut self, more: &[Want]) {

@@ -271,12 +271,9 @@ fn what_handles_remember_puts_no_transaction_over_a_limit() {
     assert_eq!(lengths.unwrap(), 0);
 }
 
-/// The rival is queued for the counter by the time that the body asks for the queue's end.
-#[test]
-fn a_body_that_declares_a_large_queue_is_not_run_again() {
-    let cluster = one_node();
-    let node = &cluster.nodes[0];
-    let (queue, count) = (queue_of(node, "queue", 1000), harbor::Object::<u32>::new("count"));
+/// Has a body push so many items while a rival is queued for its counter. Returns how often it was run.
+fn runs_beside_a_rival(node: &Harbor, queue: Queue<String>, items: u64) -> usize {
+    let count = harbor::Object::<u32>::new("count");
     let (runs, has_rival) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicBool::new(false)));
     let body = node.transaction().writes(["queue", "count"]).run_async({
         let (count, runs, has_rival) = (count.clone(), runs.clone(), has_rival.clone());
@@ -286,17 +283,31 @@ fn a_body_that_declares_a_large_queue_is_not_run_again() {
             while !has_rival.load(SeqCst) {
                 thread::sleep(std::time::Duration::from_millis(1));
             }
-            queue.push_back(tx, &number.to_string())
+            (0..items).try_for_each(|_| queue.push_back(tx, &bulky(number.into())))
         }
     });
     eventually(|| runs.load(SeqCst) > 0);
     let rival = node.transaction().writes(["count"]).run_async(move |tx| tx.set(&count, &7));
+    // To submit is only to post. The node takes this one after the rival, and so has queued that by the time it ends.
+    node.transaction().writes(["later"]).run(|_| Ok(())).unwrap();
     has_rival.store(true, SeqCst);
     rival.wait().unwrap();
     body.wait().unwrap();
-    harbor_known_bugs::expect_failure(72, "run again", || {
-        assert_eq!(runs.load(SeqCst), 1, "it was run again")
-    });
+    runs.load(SeqCst)
+}
+
+#[test]
+fn a_body_that_declares_a_large_queue_is_not_run_again() {
+    let cluster = one_node();
+    let node = &cluster.nodes[0];
+    assert_eq!(runs_beside_a_rival(node, queue_of(node, "queue", 1000), 1), 1, "it was run again");
+}
+
+#[test]
+fn a_body_that_makes_its_declared_queue_large_is_not_run_again() {
+    let cluster = one_node();
+    let runs = runs_beside_a_rival(&cluster.nodes[0], Queue::new("queue"), 1000);
+    harbor_known_bugs::expect_failure(1630, "run again", || assert_eq!(runs, 1, "it was run again"));
 }
 
 #[test]

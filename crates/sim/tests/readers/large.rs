@@ -1,7 +1,6 @@
-//! Readers of many bytes or many keys. These tests are expected to fail.
+//! Readers of many bytes or many keys.
 
 use crate::*;
-use harbor_known_bugs::expect_failure;
 use harbor_sim::Txn;
 
 /// Returns a hub, a home, the names of more there than it sends for one snapshot, and a reader of them all.
@@ -19,7 +18,7 @@ fn a_reader_of_large_values_waits_for_no_writer() {
     let writer = story.submit(home, txn().add(&names[0], 1).work(ms(4000)));
     story.run_for(ms(50));
     story.commit(here, all);
-    expect_failure(1000, "it waited", || assert_eq!(story.outcome(writer), None, "it waited"));
+    assert_eq!(story.outcome(writer), None, "it waited");
 }
 
 #[test]
@@ -28,7 +27,7 @@ fn a_reader_of_large_values_reads_on_in_a_snapshot() {
     let body = (0..100).fold(all.discover(), |body, number| body.read(&format!("note {number}")));
     story.commit(member_of(&story, here), body);
     let on_snapshots = story.counters().snapshot_commits;
-    expect_failure(1003, "it took turns", || assert_eq!(on_snapshots, 1, "it took turns to the end"));
+    assert_eq!(on_snapshots, 1, "it took turns to the end");
 }
 
 #[test]
@@ -43,5 +42,21 @@ fn a_wide_reader_does_not_wait_behind_wide_writers_of_other_keys() {
     }
     story.run_for(ms(50));
     story.commit(member, (0..100).fold(reader(), |all, number| all.read(&format!("tide {number}"))));
-    expect_failure(1001, "it waited", || assert_eq!(story.outcome(holder), None, "it waited"));
+    assert_eq!(story.outcome(holder), None, "it waited");
+}
+
+/// Each follow-up brings one chart, and a writer changes some meanwhile.
+#[test]
+fn a_reader_of_large_values_sees_one_state_of_them() {
+    let (mut story, [here, home], names, all) = charts();
+    let redraw =
+        names[..2].iter().chain(&names[18..]).fold(txn().padded_to(20_000), |all, name| all.add(name, 1));
+    let all = all.find_equal(&names[0], &names[19]).find_equal(&names[1], &names[18]);
+    let readers = [here, member_of(&story, here)].map(|node| story.submit(node, all.clone()));
+    for _ in 0..2 {
+        story.run_for(ms(40));
+        story.submit(home, redraw.clone());
+    }
+    readers.into_iter().for_each(|reader| assert_eq!(story.expect_commit(reader).runs, 1));
+    assert!(story.counters().snapshot_commits >= 1);
 }

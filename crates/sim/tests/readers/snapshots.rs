@@ -203,11 +203,18 @@ fn trap_47_a_burst_of_large_snapshots_breaks_no_link() {
     charts.iter().for_each(|chart| _ = story.commit(writer, txn().set(chart, 1).padded_to(WINDOW / 16)));
     let (view, start) = (story.view().id, story.now());
 
-    // These take two snapshots, with room for four charts each. The rest go by the directory, a window at a time.
+    // These take two snapshots, with room for four charts each. The rest are gathered, a window at a time.
     let readers = Vec::from_iter(charts.iter().map(|chart| story.submit(member, reader().read(chart))));
-    readers.into_iter().for_each(|reader| _ = story.expect_commit(reader));
+    story.run_until("most are left short", |story| story.reached(Rare::ReaderIsLeftShort) >= 32);
     assert!(story.counters().snapshot_bytes <= WINDOW as u64 / 2);
-    assert!(story.reached(Rare::ReaderLeftShortTakesTurn) >= 32);
+    while readers.iter().any(|&reader| story.outcome(reader).is_none()) {
+        let before = story.counters().snapshot_bytes;
+        // No round trip to the home is so short.
+        story.run_for(ms(2));
+        assert!(story.counters().snapshot_bytes - before <= WINDOW as u64 && story.now() - start < ms(5000));
+    }
+    readers.into_iter().for_each(|reader| _ = story.expect_commit(reader));
+    assert!(story.counters().snapshot_bytes <= 40 * (WINDOW as u64 / 16), "a chart was sent twice");
 
     // Four of these fill the member's window, though it has threads for all.
     let quarter = charts[..4].iter().fold(reader(), |txn, chart| txn.read(chart)).work(ms(50));

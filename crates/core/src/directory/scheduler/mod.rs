@@ -17,6 +17,7 @@
 //! | [`heat`] | how often each object is written |
 //! | [`wait_queues`] | the counted turns that are under way, and what each object's wait queue holds |
 //! | [`parking`] | one stop's parked requests, and the choice of its next batch |
+//! | [`bundles`] | long bodies on several contended objects, which keep off the ring |
 //! | [`layers`] | an order of long bodies in which many run side by side |
 //! | [`ring`] | whose batch is next, and what it waits for |
 //! | [`resting`] | slow members' requests, which keep off the ring |
@@ -25,6 +26,7 @@
 //! Nothing here affects safety: any order of admission is a correct one. `journal/ring.md` and
 //! `journal/ring-by-sites.md` have the measurements.
 
+mod bundles;
 mod heat;
 mod layers;
 mod parking;
@@ -36,6 +38,7 @@ mod tests;
 mod wait_queues;
 
 use crate::context::Context;
+use crate::quota::Width;
 use crate::table::Set;
 use crate::types::client::Mode;
 use crate::types::inspect::{HotObject, Waiter};
@@ -128,7 +131,13 @@ impl TourScheduler {
             }
             Some(Obstacle { object, .. }) if may_park => {
                 self.wait_queues.park(object);
-                self.ring.park(Parked::under(object, cx.now, request));
+                let is_tangled = self.is_tangled(cx, &request);
+                let parked = Parked::under(object, cx.now, request);
+                if is_tangled {
+                    self.ring.park_for_bundle(parked)
+                } else {
+                    self.ring.park(parked)
+                }
                 Offer::Parked
             }
             None if !is_counted => Offer::Uncounted(request),
@@ -238,6 +247,19 @@ impl TourScheduler {
 
     pub fn is_slow_link(&self, lag_us: u32) -> bool {
         self.scales.is_slow_link(lag_us)
+    }
+
+    /// Whether it goes in a [bundle](bundles). Others wait for an urgent one, so that takes the next batch.
+    fn is_tangled(&self, cx: &Context, request: &Request) -> bool {
+        let queues = || request.claims.iter().map(|claim| (claim, self.wait_queues.get(claim.object)));
+        !request.is_urgent
+            && Width::of(cx, request.claims.len()) == Width::Narrow
+            && queues()
+                .any(|(_, queue)| queue.is_some_and(|queue| queue.has_bodies_of(self.scales.bundled_body)))
+            && queues()
+                .filter(|(claim, queue)| claim.hot || queue.is_some_and(|queue| queue.has_rivals(claim.mode)))
+                .count()
+                > 1
     }
 
     fn obstacle(&self, claim: &Claim, queue: Option<&QueueEstimate>) -> Option<Obstacle> {

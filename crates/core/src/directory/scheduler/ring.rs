@@ -4,6 +4,7 @@
 //! lap makes larger batches, in which the objects' moves are shorter. It waits only so long, since those parked meanwhile
 //! may have nothing to do with what holds a batch up.
 
+use super::bundles::Bundles;
 use super::layers::Layers;
 use super::parking::{Parked, Parking};
 use super::scales::Scales;
@@ -23,6 +24,7 @@ const UNFINISHED: usize = 3;
 
 pub(super) struct Ring {
     stops: Vec<Stop>,
+    bundles: Bundles,
     /// By cell.
     stop_of: Vec<StopId>,
     /// The stop whose batch is next.
@@ -58,6 +60,7 @@ impl Ring {
         Ring {
             stops: (0..sites.len() * parts).map(|_| Stop::default()).collect(),
             stop_of: sites.iter().enumerate().flat_map(stops_in).collect(),
+            bundles: Bundles::new(),
             cursor: 0,
             waiting: None,
             leaving: VecDeque::new(),
@@ -75,6 +78,10 @@ impl Ring {
         self.stops[self.stop_of[usize::from(parked.request.ticket.cell)]].parking.park(parked);
     }
 
+    pub fn park_for_bundle(&mut self, parked: Parked) {
+        self.bundles.park(self.stop_of[usize::from(parked.request.ticket.cell)], parked);
+    }
+
     pub fn withdraw(
         &mut self,
         now: Time,
@@ -85,7 +92,9 @@ impl Ring {
         // Another stop may have waited for this one to be served first.
         self.next_look = now.max(self.paused_until);
         let stop = self.stop_of[usize::from(cell)];
-        self.stops[stop].parking.withdraw(stop, tickets, wait_queues)
+        let mut withdrawn = self.stops[stop].parking.withdraw(stop, tickets, wait_queues);
+        withdrawn.extend(self.bundles.withdraw(now, tickets, wait_queues));
+        withdrawn
     }
 
     /// The next request to admit. If it is counted, then it is in `wait_queues` already.
@@ -95,6 +104,9 @@ impl Ring {
         wait_queues: &mut QueueEstimates,
         scales: &Scales,
     ) -> Option<Released> {
+        if self.leaving.is_empty() && cx.now >= self.bundles.next_look() {
+            self.admit_bundles(cx, wait_queues, scales);
+        }
         if self.leaving.is_empty() && cx.now >= self.next_look {
             self.next_look = self.go_on(cx, wait_queues, scales);
         }
@@ -109,11 +121,12 @@ impl Ring {
     }
 
     pub fn next_look(&self) -> Time {
-        self.next_look
+        self.next_look.min(self.bundles.next_look())
     }
 
     /// Any counted turn may have made room in a wait queue, if it was in a batch or not.
     pub fn turn_ended(&mut self, now: Time, ticket: Ticket) {
+        self.bundles.turn_ended(now, ticket);
         if let Some(&stop) = self.stop_of.get(usize::from(ticket.cell)) {
             self.stops[stop].awaited.remove(&ticket);
         }
@@ -121,7 +134,7 @@ impl Ring {
     }
 
     pub fn parked(&self) -> impl Iterator<Item = &Parked> {
-        self.stops.iter().flat_map(|stop| stop.parking.iter())
+        self.stops.iter().flat_map(|stop| stop.parking.iter()).chain(self.bundles.iter())
     }
 
     /// Goes round until it has a batch, must wait for one, or has seen every stop. Returns when to go on.
@@ -169,6 +182,19 @@ impl Ring {
         older.iter_mut().chain(newer).find(|stop| !stop.awaited.is_empty())
     }
 
+    /// The ring waits for none of their turns.
+    fn admit_bundles(&mut self, cx: &mut Context, wait_queues: &mut QueueEstimates, scales: &Scales) {
+        let mut bundles = self.bundles.take(cx.now, wait_queues, scales);
+        bundles.sort_by_key(|Parked { request, .. }| (request.ticket.cell, request.member));
+        put_in_layers(&mut bundles, |_| true);
+        for Parked { request, under, since, .. } in bundles {
+            cx.reached(Rare::RequestGoesInBundle);
+            wait_queues.join(&request, None, false, scales);
+            under.inspect(|under| wait_queues.unpark(under.object));
+            self.leaving.push_back((Released { request, is_counted: true }, since));
+        }
+    }
+
     fn admit_batch(&mut self, now: Time, wait_queues: &mut QueueEstimates, scales: &Scales) {
         let cells = self.stop_of.iter().filter(|&&stop| stop == self.cursor).count();
         let (stop, room) = (&mut self.stops[self.cursor], scales.batch * cells);
@@ -177,7 +203,9 @@ impl Ring {
         batch.sort_by_cached_key(|Parked { request, .. }| {
             (request.only_reads_hot_objects(), request.ticket.cell, request.member)
         });
-        put_in_layers(&mut batch, wait_queues);
+        put_in_layers(&mut batch, |parked| {
+            parked.under.is_some_and(|under| wait_queues.may_have_long_bodies(under.object))
+        });
         let counted = batch.iter().filter(|parked| parked.is_counted);
         counted.for_each(|parked| wait_queues.prefetch(&parked.request.claims));
         for Parked { request, under, since, is_counted, .. } in batch {
@@ -197,10 +225,8 @@ impl Ring {
 }
 
 /// Short bodies stay in front, in their order: for them the objects' moves matter more.
-fn put_in_layers(batch: &mut Vec<Parked>, wait_queues: &QueueEstimates) {
-    let is_long =
-        |parked: &Parked| parked.under.is_some_and(|under| wait_queues.may_have_long_bodies(under.object));
-    if !batch.iter().any(is_long) {
+fn put_in_layers(batch: &mut Vec<Parked>, is_long: impl Fn(&Parked) -> bool) {
+    if !batch.iter().any(&is_long) {
         return;
     }
     let mut layers = Layers::default();

@@ -25,6 +25,8 @@ pub(super) struct Scales {
     pub work: Duration,
     /// For how long others may keep a wait queue full, before those parked under it join regardless.
     pub overtaking: Duration,
+    /// Shorter bodies do not go in bundles: their objects' moves matter more, and the ring is better at those.
+    pub bundled_body: Duration,
     lag: Duration,
 }
 
@@ -41,6 +43,7 @@ impl Scales {
             batch: (LAP * distance / cells as f32).ceil() as usize,
             work: trip * 2,
             overtaking: trip * 100,
+            bundled_body: trip / 8,
             lag: trip * 2 + USUAL_TRIP,
         }
     }

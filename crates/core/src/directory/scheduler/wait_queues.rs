@@ -196,6 +196,11 @@ impl QueueEstimate {
         self.parked > 0 || self.all.conflicts_with(mode) && (self.last != member || self.demand() > 1)
     }
 
+    /// Readers are no rivals to each other.
+    pub fn has_rivals(&self, mode: Mode) -> bool {
+        mode == Mode::Write || self.all.writers > 0
+    }
+
     /// Whether it has a writer that wants no hot object.
     pub fn has_cold_writer(&self) -> bool {
         self.all.writers > self.touring.writers
@@ -220,6 +225,11 @@ impl QueueEstimate {
         }
         let Overtaking { since, lead } = *self.overtaking.get_or_insert(Overtaking { since: now, lead: 0 });
         if now - since >= patience { lead as usize } else { 0 }
+    }
+
+    /// Whether they are long, and usually take this long too.
+    pub fn has_bodies_of(&self, least: Duration) -> bool {
+        self.bodies.are_long == Some(true) && self.body() >= least
     }
 
     pub fn is_long(&self, scales: &Scales) -> bool {

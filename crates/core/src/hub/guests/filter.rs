@@ -15,7 +15,8 @@ use crate::types::client::{
 };
 use crate::types::line::Rights;
 use crate::types::messages::{
-    LogMessage, Message, MessagePart, OWN_BUSINESS, Record, Scanning, ToHub, TurnRequest, ValueSource,
+    LogMessage, Message, MessagePart, OWN_BUSINESS, Record, Reserved, Scanning, ToHub, TurnRequest,
+    ValueSource,
 };
 use crate::types::seats::Tenancy;
 use crate::types::{NodeId, ObjectId, wire};
@@ -191,7 +192,9 @@ impl Hub {
         let held = if request.source == ValueSource::Turn { turn_bytes(request.wants.len()) } else { cost };
         request.age_us = request.age_us.min(MOST_AGE_US);
         request.retries = request.retries.min(MAX_RETRIES);
-        request.reserved &= self.holds.may_reserve(cx, (seat.member_index, request.ask.txn));
+        if !self.holds.may_reserve(cx, (seat.member_index, request.ask.txn)) {
+            request.reserved = Reserved::No;
+        }
         request.charge = seat.account.charge(held + args);
         Ok(cost + args)
     }

@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::hub::Hub;
 use crate::table::{Map, Set};
 use crate::types::client::{Failure, TxnId};
+use crate::types::messages::Reserved;
 use crate::types::messages::{GrantId, Ticket, ToMember, TurnRequest, Up};
 use crate::types::{MemberIndex, Rare, Time};
 use std::hash::Hash;
@@ -72,7 +73,7 @@ impl Hub {
                 grants.push(grant);
                 readers_hold |= self.sessions.only_reads(turn.member_index);
             }
-            reservers.extend(turn.request.reserved.then_some(txn));
+            reservers.extend((turn.request.reserved != Reserved::No).then_some(txn));
             if turn.request.uses_token {
                 if grant.is_some() { &mut running } else { &mut waiting }.insert(txn);
             }
@@ -141,7 +142,7 @@ impl Hub {
             cx.reached(Rare::ReadOnlyGuestGivesWay);
             let again = TurnRequest {
                 age_us: 0,
-                reserved: false,
+                reserved: Reserved::No,
                 uses_token: token.is_some(),
                 deadline_ms: None,
                 ..request.clone()

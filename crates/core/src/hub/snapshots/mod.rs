@@ -19,9 +19,10 @@
 //! *follow-ups*. Those wait for no epoch: the first answer has shown that the state is durable, and was current.
 //!
 //! Memory is bounded in three places. A snapshot takes only so many objects, and further readers wait for the next.
-//! Homes send only so many bytes, and a reader that is left short takes a turn. A member has only a window of bytes
+//! Homes send only so many bytes, and a reader that is left short is [`gathering`] the rest. A member has only a window of bytes
 //! out, and a reader that finds it full is read again once there is room.
 
+mod gathering;
 mod kept;
 mod large_values;
 
@@ -36,6 +37,7 @@ use crate::types::messages::{Cutoff, HomeAnswer, HomeQuestion, ToMember, ValueSo
 use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{Epoch, MemberIndex, NodeId, ObjectId, Rare, Value};
+use gathering::size_of_all;
 use kept::KeptSnapshots;
 use large_values::LargeValues;
 use std::collections::hash_map::Entry;
@@ -59,6 +61,8 @@ pub(super) struct Snapshots {
     follow_ups: Vec<TakenSnapshot>,
     last_follow_up: u64,
     large_values: LargeValues,
+    /// Readers that wait for room to gather their values, each with the size of those. Oldest first.
+    left_short: VecDeque<(SnapshotReader, usize)>,
     /// By member: the bytes of its readers' values, and the readers that wait for room.
     windows: Map<MemberIndex, ByteWindow<SnapshotReader>>,
 }
@@ -69,6 +73,8 @@ struct SnapshotReader {
     session: u32,
     /// If it has had to wait for its member's window: the size that it had. Once woken, it has that much room.
     bytes: usize,
+    /// The room that it has been given for [`gathering`], if any.
+    gathers: usize,
 }
 
 struct TakenSnapshot {
@@ -77,6 +83,8 @@ struct TakenSnapshot {
     readers: Vec<(SnapshotReader, Option<Vec<Value>>)>,
     /// What the others need. It is right only once all homes have answered.
     values: Map<ObjectId, Value>,
+    /// The sizes of those for which their homes had no room.
+    withheld: Map<ObjectId, u32>,
     homes_to_answer: usize,
 }
 
@@ -91,12 +99,18 @@ impl Snapshots {
             follow_ups: Vec::new(),
             last_follow_up: 0,
             large_values: LargeValues::default(),
+            left_short: VecDeque::new(),
             windows: Map::default(),
         }
     }
 
     pub fn enqueue(&mut self, asked: Waiting, sessions: &SessionTable) {
-        self.line_up(SnapshotReader { session: sessions.session(asked.member_index), asked, bytes: 0 });
+        self.line_up(SnapshotReader {
+            session: sessions.session(asked.member_index),
+            asked,
+            bytes: 0,
+            gathers: 0,
+        });
     }
 
     fn line_up(&mut self, reader: SnapshotReader) {
@@ -123,12 +137,13 @@ impl Snapshots {
         {
             let objects = || reader.asked.request.wants.iter().map(|want| want.object);
             room = room.saturating_sub(objects().len());
-            let at_hand: Option<Vec<_>> = if reader.asked.request.source == ValueSource::KeptSnapshot {
-                self.kept.keep(cx, cutoff.as_of());
-                None
-            } else {
-                objects().map(|object| table.get(object).cloned()).collect()
-            };
+            let at_hand: Option<Vec<_>> =
+                if reader.asked.request.source == ValueSource::KeptSnapshot || reader.gathers > 0 {
+                    self.kept.keep(cx, cutoff.as_of());
+                    None
+                } else {
+                    objects().map(|object| table.get(object).cloned()).collect()
+                };
             for object in objects().filter(|_| at_hand.is_none()) {
                 let Entry::Vacant(place) = values.entry(object) else { continue };
                 if let Some(value) = table.get(object).filter(|_| cx.planted(Bug::MixSnapshotWithTable)) {
@@ -148,7 +163,8 @@ impl Snapshots {
             self.view.shards.iter().for_each(|shard| _ = questions.entry(shard.home).or_default());
         }
         if !readers.is_empty() || !questions.is_empty() {
-            self.taken.push_back(TakenSnapshot { cutoff, readers, values, homes_to_answer: questions.len() });
+            let (withheld, homes_to_answer) = (Map::default(), questions.len());
+            self.taken.push_back(TakenSnapshot { cutoff, readers, values, withheld, homes_to_answer });
             self.put(cx, cutoff, questions, false);
         }
     }
@@ -161,26 +177,45 @@ impl Snapshots {
 
     fn put_follow_ups(&mut self, cx: &mut Context, sessions: &SessionTable) {
         let readers = self.follow_ups.iter().flat_map(|follow_up| &follow_up.readers);
+        let readers = readers.filter(|(reader, _)| reader.gathers == 0);
         let mut asked_for: usize = readers.map(|(reader, _)| reader.asked.request.wants.len()).sum();
         while let Some(reader) = self.waiting_follow_ups.pop_front_if(|_| asked_for < FOLLOW_UP_OBJECTS) {
             let as_of = match reader.asked.request.source {
                 ValueSource::SnapshotAsOf(as_of) if self.kept.renew(cx, as_of) => as_of,
                 _ => {
                     withdraw(cx, sessions, &reader.asked);
+                    self.release(cx, reader.asked.member_index, reader.bytes);
                     continue;
                 }
             };
-            let mut questions = ObjectsByHome::new();
-            for want in &reader.asked.request.wants {
-                questions.entry(self.view.home_of(want.object)).or_default().push((want.object, Epoch(0)));
-                asked_for += 1;
-            }
-            self.last_follow_up += 1;
-            let cutoff = Cutoff { epoch: as_of.next(), call: self.last_follow_up };
-            let (readers, homes_to_answer) = (vec![(reader, None)], questions.len());
-            self.follow_ups.push(TakenSnapshot { cutoff, readers, values: Map::default(), homes_to_answer });
-            self.put(cx, cutoff, questions, true);
+            asked_for += reader.asked.request.wants.len();
+            self.follow_up(cx, reader, as_of, Map::default());
         }
+    }
+
+    /// Asks the homes for all that the reader wants, but for the `values` that it has.
+    fn follow_up(
+        &mut self,
+        cx: &mut Context,
+        reader: SnapshotReader,
+        as_of: Epoch,
+        values: Map<ObjectId, Value>,
+    ) {
+        let mut questions = ObjectsByHome::new();
+        for want in reader.asked.request.wants.iter().filter(|want| !values.contains_key(&want.object)) {
+            questions.entry(self.view.home_of(want.object)).or_default().push((want.object, Epoch(0)));
+        }
+        self.last_follow_up += 1;
+        let cutoff = Cutoff { epoch: as_of.next(), call: self.last_follow_up };
+        let (readers, homes_to_answer) = (vec![(reader, None)], questions.len());
+        self.follow_ups.push(TakenSnapshot {
+            cutoff,
+            readers,
+            values,
+            withheld: Map::default(),
+            homes_to_answer,
+        });
+        self.put(cx, cutoff, questions, true);
     }
 
     pub fn take_answer(&mut self, cx: &mut Context, home: NodeId, answer: HomeAnswer) {
@@ -200,10 +235,13 @@ impl Snapshots {
             }
             snapshot.values.insert(object, value);
         }
-        answer.left_out.iter().for_each(|object| _ = snapshot.values.remove(object));
+        let lacking = answer.left_out.iter().chain(answer.withheld.iter().map(|(object, _)| object));
+        lacking.for_each(|object| _ = snapshot.values.remove(object));
+        snapshot.withheld.extend(answer.withheld);
     }
 
-    /// Answers the readers of snapshots that are complete and acknowledged. Returns those that need a turn after all.
+    /// Answers the readers of snapshots that are complete and acknowledged. Returns those that need a turn after all:
+    /// a home is still rebuilding their objects, or has had to drop the state that they were gathering.
     pub fn answer(
         &mut self,
         cx: &mut Context,
@@ -214,9 +252,9 @@ impl Snapshots {
             if cx.planted(Bug::AnswerReaderEarly) { Cutoff::closing(Epoch(u64::MAX)) } else { acknowledged };
         let is_ready =
             |snapshot: &mut TakenSnapshot| snapshot.homes_to_answer == 0 && snapshot.cutoff <= last;
-        let mut left_short = Vec::new();
+        let mut need_turns = Vec::new();
         let mut follow_ups = Vec::from_iter(self.follow_ups.extract_if(.., |it| it.homes_to_answer == 0));
-        while let Some(TakenSnapshot { cutoff, readers, values, .. }) =
+        while let Some(TakenSnapshot { cutoff, readers, values, withheld, .. }) =
             follow_ups.pop().or_else(|| self.taken.pop_front_if(is_ready))
         {
             for (reader, at_hand) in readers {
@@ -228,18 +266,28 @@ impl Snapshots {
                 match at_hand.or_else(|| wants.iter().map(|want| values.get(&want.object).cloned()).collect())
                 {
                     Some(values) => self.send(cx, sessions.id(member_index), reader, cutoff.as_of(), values),
-                    None if matches!(reader.asked.request.source, ValueSource::SnapshotAsOf(_)) => {
-                        withdraw(cx, sessions, &reader.asked)
-                    }
-                    None => left_short.push(reader.asked),
+                    None => match size_of_all(wants, &values, &withheld) {
+                        Some(bytes) if bytes > MAX_HELD_BYTES => {
+                            refuse(cx, sessions.id(member_index), &reader)
+                        }
+                        Some(bytes) => {
+                            self.gather(cx, reader, bytes, cutoff.as_of(), &values);
+                            continue;
+                        }
+                        None if matches!(reader.asked.request.source, ValueSource::SnapshotAsOf(_)) => {
+                            withdraw(cx, sessions, &reader.asked)
+                        }
+                        None => need_turns.push(reader.asked),
+                    },
                 }
                 if had_room > 0 {
                     self.release(cx, member_index, had_room);
                 }
             }
         }
+        self.share_out_room_to_gather(cx);
         self.put_follow_ups(cx, sessions);
-        left_short
+        need_turns
     }
 
     fn send(
@@ -252,14 +300,14 @@ impl Snapshots {
     ) {
         let (ask, bytes) = (reader.asked.request.ask, values.iter().map(|value| value.len()).sum());
         if bytes > MAX_HELD_BYTES {
-            return cx.send(member, ToMember::Refused(ask, Failure::TooLarge));
+            return refuse(cx, member, &reader);
         }
         let is_counted = bytes > cx.settings.limits.light_bytes();
         if is_counted {
             let window = self.windows.entry(reader.asked.member_index).or_default();
             if reader.bytes == 0 && !window.has_room(cx) {
                 cx.reached(Rare::ReaderWaitsForRoomOnMemberLink);
-                return window.waiting.push_back(SnapshotReader { bytes, ..reader });
+                return window.waiting.push_back(SnapshotReader { bytes, gathers: 0, ..reader });
             }
             window.fill(bytes);
         }
@@ -281,8 +329,13 @@ impl Snapshots {
     pub fn drop_all_of(&mut self, member_index: MemberIndex) {
         self.windows.remove(&member_index);
         self.waiting.retain(|reader| reader.asked.member_index != member_index);
+        self.left_short.retain(|(reader, _)| reader.asked.member_index != member_index);
         self.waiting_follow_ups.retain(|reader| reader.asked.member_index != member_index);
     }
+}
+
+fn refuse(cx: &mut Context, member: NodeId, reader: &SnapshotReader) {
+    cx.send(member, ToMember::Refused(reader.asked.request.ask, Failure::TooLarge));
 }
 
 /// For a follow-up. A turn would be of no use, on that piece alone.

@@ -43,6 +43,8 @@ pub(crate) struct HomeAnswer {
     pub cutoff: Cutoff,
     pub is_follow_up: bool,
     pub changed: Objects,
-    /// There was no room for these, or the home does not have them as of then.
+    /// There was no room for these, which have so many bytes each.
+    pub withheld: Vec<(ObjectId, u32)>,
+    /// The home does not have these as of then.
     pub left_out: Vec<ObjectId>,
 }

@@ -192,6 +192,8 @@ pub(crate) enum ToMember {
     Overdrawn(bool),
     /// To a guest: there is no room for this request until others have ended. It should ask again.
     NoRoomYet(Ask),
+    /// Several bodies of this cell have just discovered that object, as their first.
+    Crowd(ObjectId),
 }
 
 impl ToHub {
@@ -235,14 +237,23 @@ pub(crate) struct TurnRequest {
     pub allowance: Allowance,
     /// Whether it runs under the priority token.
     pub uses_token: bool,
-    /// Whether it asks the vertices that it passes to hold younger writers back.
-    pub reserved: bool,
+    pub reserved: Reserved,
     pub age_us: u64,
     /// The age at which it is given up, if it has a deadline and this is its first request.
     pub deadline_ms: Option<u32>,
     pub offer: Option<Box<CallOffer>>,
     #[serde(skip)]
     pub charge: Charge,
+}
+
+/// Which writers of a request's objects the vertices that it passes are to hold back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reserved {
+    No,
+    /// Those of lower rank.
+    ByAge,
+    /// All but the priority token's holder.
+    Firmly,
 }
 
 /// Where a request's values are to come from.
@@ -275,7 +286,7 @@ impl TurnRequest {
             retries: 0,
             allowance: Allowance::Short,
             uses_token: false,
-            reserved: false,
+            reserved: Reserved::No,
             age_us: 0,
             deadline_ms: None,
             offer: None,
