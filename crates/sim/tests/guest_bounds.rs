@@ -309,6 +309,29 @@ fn a_user_can_wake_its_waiters_though_anothers_have_shrunk_its_share() {
 }
 
 #[test]
+fn waiters_are_not_refused_for_the_open_transactions_of_their_user() {
+    // The wide ones grow so much as they begin to wait that they must try again.
+    for keys in [0, 40] {
+        let mut story = story(|settings| settings.limits.guest_bytes = GUEST_BYTES);
+        let guests = [(); 10].map(|()| new_guest(&mut story, Rights::ReadWrite));
+        let (workers, busy) = guests.split_at(4);
+        story.submit(NodeId(0), txn().add("berth", 1).work(ms(3000)));
+        story.run_for(ms(100));
+        let waiters = Vec::from_iter(workers.iter().enumerate().map(|(number, &worker)| {
+            story.submit(worker, reading_many(number, keys).await_value("gate", 1..=1).work(ms(500)))
+        }));
+        story.run_for(ms(100));
+        for &guest in busy {
+            (0..100).for_each(|_| _ = story.submit(guest, txn().add("berth", 1)));
+        }
+        story.run_for(ms(5000));
+        story.commit(NodeId(0), txn().set("gate", 1));
+        waiters.into_iter().for_each(|waiter| _ = story.expect_commit(waiter));
+        assert_eq!(story.reached(Rare::GuestExpelled), 0);
+    }
+}
+
+#[test]
 fn a_request_that_finds_no_room_fails_and_its_guest_stays() {
     let mut story = story(|settings| settings.limits.guest_bytes = GUEST_BYTES);
     let guest = new_guest(&mut story, Rights::ReadWrite);

@@ -1,6 +1,6 @@
 //! How much of a hub's memory guests' requests and waiters may take.
 //!
-//! A request that finds no room waits at its guest, if open transactions will make some. Any other is refused, as is a waiter.
+//! A request or a waiter that finds no room waits at its guest, if open transactions will make some. Any other is refused.
 //! Each may fill only a part of its guest's bytes, so that there is room for the records that end them. The same goes for
 //! a user's guests together, and what other users have left.
 
@@ -29,6 +29,11 @@ fn for_waiters(bytes: usize) -> usize {
     bytes / 8 * 5
 }
 
+/// A request grows as it becomes a waiter, so the two together may pass the part of requests.
+fn for_both(bytes: usize) -> usize {
+    bytes / 8 * 7
+}
+
 impl Hub {
     /// For a request that has been charged.
     pub(in crate::hub) fn has_room_to_ask(&self, cx: &Context, member_index: MemberIndex) -> bool {
@@ -55,8 +60,7 @@ impl Hub {
         let mut will_fit = alone <= for_requests(cx.settings.limits.guest_bytes);
         // This looks at every seat, and so is put off until the guest has nothing else open.
         if will_fit && seat.account.bytes() <= alone {
-            let seats = self.seats.seats.iter().filter(|other| other.user == seat.user);
-            let waiters: usize = seats.map(|other| other.waiters.bytes()).sum();
+            let waiters = self.waiters_of_user(place);
             let (of_user, left) = self.share_of_user(cx, place);
             // The user's share may have shrunk since they came, and it must still be able to wake them.
             let room = for_requests(left) - waiters.min(for_waiters(left));
@@ -65,11 +69,7 @@ impl Hub {
             }
             will_fit = bytes <= room;
         }
-        if will_fit {
-            cx.send(self.sessions.id(member_index), ToMember::NoRoomYet(request.ask));
-        } else {
-            self.refuse_for_room(cx, member_index, request.ask);
-        }
+        self.send_away(cx, member_index, request.ask, will_fit);
         true
     }
 
@@ -78,20 +78,45 @@ impl Hub {
         place.map(|place| self.seats.seats[place].account.charge(turn_bytes(objects))).unwrap_or_default()
     }
 
-    /// For a turn whose body has read so many objects, and would wait. `None` if there is no room.
-    pub(in crate::hub) fn charge_waiter(&mut self, cx: &Context, number: u64, read: usize) -> Option<Charge> {
+    /// For a turn whose body has read so many objects, and would wait. `None` if there is no room, and its guest has been told.
+    pub(in crate::hub) fn charge_waiter(
+        &mut self,
+        cx: &mut Context,
+        number: u64,
+        read: usize,
+    ) -> Option<Charge> {
         let turn = self.turns.turn(number);
         let Some(place) = self.sessions.place_of_seat(turn.member_index) else {
             return Some(Charge::default());
         };
         let (seat, as_turn) = (&self.seats.seats[place], turn_bytes(turn.request.wants.len()));
+        let (member_index, ask) = (turn.member_index, turn.request.ask);
         // It may have been a waiter before.
         self.turns.set_charge(number, Charge::default());
         let charge = seat.waiters.charge(as_turn + read * WATCH_BYTES);
         let (of_user, left) = self.share_of_user(cx, place);
-        let fits = seat.waiters.bytes() <= cx.settings.limits.guest_bytes / 2 && of_user <= for_waiters(left);
+        let will_fit = seat.waiters.bytes() <= cx.settings.limits.guest_bytes / 2
+            && (of_user <= for_waiters(left) || self.waiters_of_user(place) <= for_waiters(left));
+        let fits = will_fit && of_user <= for_both(left);
         self.turns.set_charge(number, if fits { charge.clone() } else { seat.account.charge(as_turn) });
+        if !fits {
+            self.send_away(cx, member_index, ask, will_fit);
+        }
         fits.then_some(charge)
+    }
+
+    fn send_away(&self, cx: &mut Context, member_index: MemberIndex, ask: Ask, will_fit: bool) {
+        if will_fit {
+            cx.send(self.sessions.id(member_index), ToMember::NoRoomYet(ask));
+        } else {
+            self.refuse_for_room(cx, member_index, ask);
+        }
+    }
+
+    /// The bytes of all waiters of that seat's user. It looks at every seat.
+    fn waiters_of_user(&self, place: usize) -> usize {
+        let seats = self.seats.seats.iter().filter(|other| other.user == self.seats.seats[place].user);
+        seats.map(|other| other.waiters.bytes()).sum()
     }
 
     pub(in crate::hub) fn refuse_for_room(&self, cx: &mut Context, member_index: MemberIndex, ask: Ask) {
