@@ -625,10 +625,10 @@ At e4d223f it was busy during the first two.
 | [1422](1422-waiting-node-marks-its-directory.md) | A waiting node shuts the old release out, merely to delete a spare segment | fixed |
 | [1400](1400-timeout-comes-late.md) | A waiter's timeout comes late by as long as its run took | fixed |
 | [1410](1410-spoiled-receipts-refuse-new-tokens.md) | One forged byte in a list of receipts fails new tokens for good | fixed |
-| [1411](1411-invisible-keys-keep-the-cluster-full.md) | A guest's invisible keys keep the cluster full for good | open |
+| [1411](1411-invisible-keys-keep-the-cluster-full.md) | A guest's invisible keys keep the cluster full for good | fixed |
 | [1412](1412-forged-stamp-ends-later-tokens.md) | A forged stamp makes other clients' later tokens apply twice | fixed |
 | [1413](1413-follow-repeats-an-equal-value.md) | `follow` gives an equal value again | open |
-| [1414](1414-guest-plants-a-script.md) | `EVALSHA` runs text that a guest has planted | open |
+| [1414](1414-guest-plants-a-script.md) | `EVALSHA` runs text that a guest has planted | fixed |
 | [1423](1423-add-waits-beyond-the-bound.md) | `cluster add` waits for minutes if the bound on growth falls meanwhile | fixed |
 | [1550](1550-word-outlasts-its-command-briefly.md) | The operator's word outlasts a killed command by ten seconds | fixed |
 | [1551](1551-block-runs-on-a-new-connection.md) | After a refused `WATCH`, a client that reconnects by itself runs its block unguarded | fixed |
@@ -679,3 +679,7 @@ At e4d223f it was busy during the first two.
 | [1705](1705-stale-note-refuses-a-rollback.md) | A stale note keeps a cluster from a rollback | fixed |
 | [1630](1630-declared-body-makes-a-collection-large.md) | A declared body that makes a collection large may be run again | open |
 | [1631](1631-storm-that-discovers-in-turns.md) | A storm whose bodies must discover in turns has more aborts than commits | open |
+| [1650](1650-changed-password-needs-a-restart.md) | A changed password shuts nobody out until every node is restarted | fixed |
+| [1711](1711-waiter-is-refused-in-a-burst.md) | A waiter gets `OutOfMemory` while other guests of its user have a burst | fixed |
+| [1714](1714-guest-never-learns-of-later-members.md) | A guest that connected before its cluster started or grew never learns of the other members | fixed |
+| [1716](1716-long-queue-starves-among-short-ones.md) | A new guest's first write waits for as long as other guests' load lasts | fixed |

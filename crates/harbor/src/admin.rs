@@ -98,15 +98,15 @@ impl<'a> Admin<'a> {
         self.0.runtime().with_driver(|driver, _| driver.drop_guest(seat)).unwrap_or(false)
     }
 
-    /// Deletes from every object what Harbor cannot have written, and returns how many had any. Only a hostile guest of
-    /// a release before format 30 could store such things. Every key that can be read stays as it is.
+    /// Deletes from every object what Harbor cannot have written, and returns how many had any. Only a hostile guest could
+    /// store such things. Every key that can be listed stays as it is.
     pub fn mend(self) -> Result<u64> {
         let (mut count, mut next) = (0, Some(0));
         while let Some(cursor) = next {
             let (more, cursor) = self.0.mend_page(cursor)?;
             (count, next) = (count + more, cursor);
         }
-        Ok(count)
+        Ok(count + if self.0.node().guest.is_none() { self.0.delete_strays()? } else { 0 })
     }
 
     /// Takes a [backup](crate::backup) of the running cluster. `file` is replaced only by one that is complete, on

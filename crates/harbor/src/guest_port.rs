@@ -9,6 +9,7 @@ use crate::lines::{Caller, FarEnd, Opened};
 use crate::net::{Socket, Strangers};
 use crate::os::Resolver;
 use crate::runtime::Input;
+use crate::users::Login;
 use crate::{http, tls};
 use harbor_core::NodeId;
 use harbor_core::line::Rights;
@@ -28,8 +29,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long callers are left in the kernel's queue when the process has no descriptor for them.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-/// So many members that a welcome all but surely names one of any working majority.
-const MOST_NAMED: usize = 32;
 
 struct GuestPort {
     harbor: Harbor,
@@ -111,7 +110,7 @@ impl GuestPort {
         }
         // A guest of another release can read no more of the answer than its format.
         let Ok(hello) = hello::decode::<GuestHello>(&bytes) else { return say(&mut stream, &()).await };
-        let (rights, pass) = match self.admit(&hello) {
+        let (login, rights, pass) = match self.admit(&hello) {
             Ok(admitted) => admitted,
             Err(rebuff) => return say(&mut stream, &Reply::Err(rebuff)).await,
         };
@@ -124,64 +123,44 @@ impl GuestPort {
         say(&mut stream, &Reply::Ok(self.welcome(rights))).await?;
         let (stream, session) = stream.into_parts();
         let socket = Socket::adopt(stream.into_std()?.into(), session)?;
-        let user = if self.harbor.config().users.is_empty() { String::new() } else { hello.user };
-        let far_end = FarEnd::Guest(Caller { user, rights, address, since: Instant::now(), _pass: pass });
+        let far_end = FarEnd::Guest(Caller { login, rights, address, since: Instant::now(), _pass: pass });
         self.harbor.runtime().inbox.post(Input::Line(Box::new(Ok(Opened { socket, far_end }))));
         Ok(())
     }
 
-    fn admit(&self, hello: &GuestHello) -> Result<(Rights, Arc<()>), Rebuff> {
-        let config = self.harbor.config();
-        let rights = match config.authenticate(&hello.user, &hello.password) {
-            None if !config.users.is_empty() => return Err(Rebuff::WrongPassword),
+    fn admit(&self, hello: &GuestHello) -> Result<(Option<Login>, Rights, Arc<()>), Rebuff> {
+        let roster = &self.harbor.runtime().roster;
+        let login = roster.log_in(&hello.user, &hello.password);
+        let rights = match login.as_ref().map(|login| login.user.role) {
+            None if !self.harbor.config().users.is_empty() => return Err(Rebuff::WrongPassword),
             Some(Role::ReadOnly) => Rights::Read,
             None | Some(Role::ReadWrite | Role::Admin) => Rights::ReadWrite,
         };
-        let pass = self.passes.issue((config.users.len() > 1).then_some(&hello.user));
-        Ok((rights, pass.ok_or(Rebuff::Full)?))
+        let pass = self.passes.issue(roster.has_other_than(&hello.user).then_some(&hello.user));
+        Ok((login, rights, pass.ok_or(Rebuff::Full)?))
     }
 
     fn welcome(&self, rights: Rights) -> Welcome {
         let (runtime, config) = (self.harbor.runtime(), self.harbor.config());
         let hubs = Vec::from_iter(runtime.view().iter().flat_map(|view| view.hubs()));
-        let ids = runtime.view().map_or(Vec::new(), |view| {
-            fastrand::choose_multiple(view.members.iter().map(|member| member.id), MOST_NAMED)
-        });
+        let others = runtime.driver.lock().some_guest_addresses();
         Welcome {
             cluster: config.cluster,
             member: runtime.id,
             address: self.addresses_of(&[runtime.id]).pop().unwrap_or_default().1,
             hubs: self.addresses_of(&hubs),
-            others: ids.into_iter().filter_map(|id| Some((id, self.known_address(id)?))).collect(),
+            others,
             rights,
             hash_keys: runtime.hasher.keys(),
             settings: config.settings.clone(),
         }
     }
 
-    /// As the file had it when this node started, or else as that member has said.
-    fn known_address(&self, member: NodeId) -> Option<String> {
-        let filed = self.harbor.config().node(member).ok().and_then(|node| node.address_for_guests());
-        filed.or_else(|| {
-            self.harbor
-                .runtime()
-                .driver
-                .lock()
-                .resources
-                .as_ref()
-                .ok()?
-                .net
-                .guest_addresses
-                .get(&member)
-                .cloned()
-        })
-    }
-
     /// Of those that have one.
     fn addresses_of(&self, members: &[NodeId]) -> Vec<(NodeId, String)> {
         let on_disk = LazyCell::new(|| Config::load(self.config_file.as_ref()?).ok());
-        let find =
-            |id| self.known_address(id).or_else(|| on_disk.as_ref()?.node(id).ok()?.address_for_guests());
+        let known = |id| self.harbor.runtime().driver.lock().guest_address_of(id);
+        let find = |id| known(id).or_else(|| on_disk.as_ref()?.node(id).ok()?.address_for_guests());
         members.iter().filter_map(|&id| Some((id, find(id)?))).collect()
     }
 

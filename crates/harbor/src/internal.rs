@@ -27,6 +27,7 @@ pub use crate::net::Fault;
 pub use crate::net::Strangers;
 pub use crate::os::{Mutex, PerProcess, ProcessMark, fill_standard_streams};
 pub use crate::runtime::Pulse;
+pub use crate::users::{Login, Roster};
 pub use harbor_core::ObjectId;
 pub use harbor_core::client::Reads;
 pub use harbor_core::inspect::{Counters, HotObject, Sighting, Status, Waiter};
@@ -105,6 +106,10 @@ impl Harbor {
 impl Internal<'_> {
     pub fn status(self) -> Status {
         self.0.runtime().status()
+    }
+
+    pub fn roster(self) -> Roster {
+        self.0.runtime().roster.clone()
     }
 
     /// The newest view that this node has entered.

@@ -93,6 +93,7 @@ mod runtime;
 pub mod tls;
 mod tree;
 mod troubles;
+mod users;
 #[doc(hidden)]
 pub mod words;
 

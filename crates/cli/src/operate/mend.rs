@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// For one page of objects.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// For a walk over all of them.
+const WALK_TIMEOUT: Duration = Duration::from_hours(1);
 
 #[derive(clap::Args)]
 pub struct MendArgs {
@@ -25,5 +27,8 @@ pub fn run(args: MendArgs) -> Result<()> {
             serde_json::from_slice(&answer.context("some objects were not looked at; run it again")?)?;
         (mended, next) = (mended + more, cursor);
     }
+    let answer =
+        cluster.block_on(cluster.client().post(node, "/api/strays", Default::default(), WALK_TIMEOUT));
+    mended += serde_json::from_slice::<usize>(&answer.context("stray keys may be left; run it again")?)?;
     show(format_args!("Mended {}.", count(mended, "bad object")))
 }

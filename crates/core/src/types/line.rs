@@ -62,6 +62,8 @@ pub(crate) enum Content {
     News(News),
     /// From this end's own driver.
     Unfinished,
+    /// From a member's driver to a guest's.
+    Addresses(Vec<(NodeId, String)>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -109,6 +111,25 @@ impl Frame {
     /// For a driver to hand over after each read that brings more of a frame, but not its end.
     pub fn unfinished() -> Frame {
         Frame(Content::Unfinished)
+    }
+
+    /// Tells a guest's driver where it can reach these members.
+    pub fn addresses(members: Vec<(NodeId, String)>) -> Frame {
+        Frame(Content::Addresses(members))
+    }
+
+    /// If it is such a frame, it is not for the guest itself.
+    pub fn as_addresses(&self) -> Option<&[(NodeId, String)]> {
+        if let Content::Addresses(members) = &self.0 { Some(members) } else { None }
+    }
+
+    /// If it is the answer of `member` to a knock: the hub that the guest has now, or should try.
+    pub fn hub_named_by(&self, member: NodeId) -> Option<NodeId> {
+        match self.0 {
+            Content::Seated { .. } => Some(member),
+            Content::Elsewhere(hub) => hub,
+            _ => None,
+        }
     }
 
     /// For a test that picks messages out of the traffic.

@@ -91,6 +91,7 @@ impl Harbor {
         let harbor = Harbor::owning(node);
         harbor.start_collector();
         harbor.start_sweeper();
+        harbor.follow_users()?;
         Ok(harbor)
     }
 

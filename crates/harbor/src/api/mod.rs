@@ -29,6 +29,7 @@ mod sweeper;
 mod tally;
 mod token;
 mod transaction;
+mod user_file;
 
 pub(crate) use batches::in_batches;
 pub use follow::Follow;

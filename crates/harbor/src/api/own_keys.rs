@@ -1,9 +1,10 @@
 //! The keys that belong to the cluster itself, and what that leaves for guests to write.
 
-use super::receipts::spoiled_list;
+use super::receipts::{holds_receipts, spoiled_list};
 use super::restore_check::{LAST_ORDER, MARKER};
 use crate::config::Secret;
-use crate::encoding::keys::{Hasher, Key};
+use crate::encoding::keys::{self, Hasher, Key};
+use crate::tree::PartId;
 use harbor_core::line::WriteCheck;
 
 /// Where the sweeper keeps its [tally](super::tally). What earlier formats have here is as good a start as any.
@@ -17,10 +18,18 @@ pub(crate) const HELD_BACK: Key = Key { name: b"held back", hidden: true };
 /// No backup has these, and no guest may write them.
 pub(crate) const OWN_KEYS: [Key; 6] = [MARKER, HELD_BACK, RESTORED, TAKEN, LAST_ORDER, TALLY];
 
+/// The user's keys, the parts of their collections, and the library's receipts.
+fn is_for_guests(key: Key) -> bool {
+    key.is_users() || key.hidden && (PartId::of(key).is_some() || holds_receipts(key))
+}
+
 pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {
     let hasher = Hasher::new(secret);
     let own = OWN_KEYS.map(|key| hasher.id(key));
     WriteCheck::new(move |object, bucket| {
-        !own.contains(&object) && hasher.is_sound(object, bucket) && spoiled_list(bucket).is_none()
+        !own.contains(&object)
+            && hasher.is_sound(object, bucket)
+            && keys::entries(bucket).flatten().all(|(key, ..)| is_for_guests(key))
+            && spoiled_list(bucket).is_none()
     })
 }

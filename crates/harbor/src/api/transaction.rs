@@ -305,6 +305,7 @@ impl<'a> Transaction<'a> {
             shares_thread: self.shares_thread,
             body_type: std::any::Any::type_id(&body),
             body: Arc::new(move |tx| {
+                tx.is_in_guest = may_write.is_some();
                 tx.only_reads = may_write.as_ref().is_some_and(|may_write| !may_write.load(Relaxed));
                 if losses.call_for_lull(tx)
                     && let Some(node) = node.upgrade()

@@ -111,7 +111,11 @@ impl User {
         hex::encode(random_bytes::<16>())
     }
 
-    pub(super) fn accepts(&self, password: &[u8]) -> bool {
+    pub(crate) fn find<'a>(users: &'a [User], name: &str, password: &[u8]) -> Option<&'a User> {
+        users.iter().find(|user| user.name == name && user.accepts(password))
+    }
+
+    fn accepts(&self, password: &[u8]) -> bool {
         self.salt_and_tag().is_some_and(|(salt, tag)| {
             hmac::verify(&hmac::Key::new(hmac::HMAC_SHA256, &salt), password, &tag).is_ok()
         })

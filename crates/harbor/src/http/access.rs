@@ -6,6 +6,7 @@
 //! signed with the secret, over the whole request and a challenge that the node uses once.
 
 use crate::config::random_bytes;
+use crate::users::Roster;
 use crate::{Config, Format, NodeId};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::header::{AUTHORIZATION, HOST};
@@ -80,6 +81,7 @@ fn signed_text(node: NodeId, challenge: &str, path: &str, digest: &str) -> Strin
 pub(crate) fn access_of<B>(
     request: &Request<B>,
     config: &Config,
+    roster: &Roster,
     node: NodeId,
     challenge: Option<String>,
 ) -> Access {
@@ -99,15 +101,15 @@ pub(crate) fn access_of<B>(
         _ if config.users.is_empty() => {
             granted(config.insecure || header(HOST).is_none_or(is_direct), Access::Reader)
         }
-        Some(("Basic", encoded)) => granted(is_user(config, encoded).unwrap_or(false), Access::Reader),
+        Some(("Basic", encoded)) => granted(is_user(roster, encoded).unwrap_or(false), Access::Reader),
         _ => Access::Stranger,
     }
 }
 
-fn is_user(config: &Config, encoded: &str) -> Option<bool> {
+fn is_user(roster: &Roster, encoded: &str) -> Option<bool> {
     let credentials = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
     let (name, password) = credentials.split_once(':')?;
-    Some(config.authenticate(name, password.as_bytes()).is_some())
+    Some(roster.log_in(name, password.as_bytes()).is_some())
 }
 
 /// With no passwords, loopback is the only guard, and a web site can point a name of its own at loopback.
@@ -124,7 +126,12 @@ mod tests {
 
     fn check(config: &Config, header: hyper::header::HeaderName, value: &str, expected: Access) {
         let request = Request::post("/path").header(header, value).body(()).unwrap();
-        assert_eq!(access_of(&request, config, NodeId(0), Some("fresh".into())), expected, "{value}");
+        let roster = Roster::new(config.users.clone());
+        assert_eq!(
+            access_of(&request, config, &roster, NodeId(0), Some("fresh".into())),
+            expected,
+            "{value}"
+        );
     }
 
     #[test]

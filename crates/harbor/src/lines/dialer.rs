@@ -41,6 +41,8 @@ pub(crate) struct Dialer {
     misses: usize,
     /// Unless it has dialled since.
     welcomed_at: Option<Instant>,
+    /// Whether it has ever reached a member at that member's own address.
+    is_direct: bool,
     hubs: FxHashMap<NodeId, String>,
     /// Members that the URL lacks.
     others: Vec<(NodeId, String)>,
@@ -69,6 +71,7 @@ impl Dialer {
             timeouts: 0,
             misses: 0,
             welcomed_at: None,
+            is_direct: false,
             hubs: FxHashMap::default(),
             others: Vec::new(),
             out_of_reach: None,
@@ -95,6 +98,22 @@ impl Dialer {
                     return result;
                 }
             }
+        }
+    }
+
+    /// A member has named these, in answer to a knock. Any of them may be a hub.
+    pub fn hear_of(&mut self, members: Vec<(NodeId, String)>) {
+        if self.is_direct {
+            self.note_others(&members);
+            self.hubs.extend(members);
+        }
+    }
+
+    fn note_others(&mut self, members: &[(NodeId, String)]) {
+        // A member that has no view yet knows of none.
+        if !members.is_empty() {
+            self.others = members.into();
+            self.others.retain(|(_, address)| !self.url.addresses.contains(address));
         }
     }
 
@@ -189,12 +208,8 @@ impl Dialer {
                 ));
             }
             if welcome.address == address || welcome.address.parse() == Ok(reached) {
-                self.hubs = welcome.hubs.iter().cloned().collect();
-                // A member that has no view yet knows of none.
-                if !welcome.others.is_empty() {
-                    self.others.clone_from(&welcome.others);
-                    self.others.retain(|(_, address)| !self.url.addresses.contains(address));
-                }
+                (self.is_direct, self.hubs) = (true, welcome.hubs.iter().cloned().collect());
+                self.note_others(&welcome.others);
             }
         }
         Ok((Socket::adopt(stream.into(), session.map(Into::into))?, reply))

@@ -19,6 +19,7 @@ pub(crate) use url::Url;
 
 use crate::net::{Socket, frame};
 use crate::os::{Epoll, READABLE, Readiness, WRITABLE};
+use crate::users::Login;
 use harbor_core::line::{Frame, LineId, Rights};
 use harbor_core::settings::Limits;
 use harbor_core::{NodeId, wire};
@@ -63,13 +64,19 @@ pub(crate) enum FarEnd {
 }
 
 pub(crate) struct Caller {
-    /// Empty in a cluster that has no users.
-    pub user: String,
+    /// `None` in a cluster that has no users.
+    pub login: Option<Login>,
     pub rights: Rights,
     pub address: SocketAddr,
     pub since: Instant,
     /// The port counts these, to know how many descriptors its guests have.
     pub _pass: Arc<()>,
+}
+
+impl Caller {
+    pub fn user(&self) -> &str {
+        self.login.as_ref().map_or("", |login| &login.user.name)
+    }
 }
 
 struct Line {
@@ -116,6 +123,18 @@ impl Lines {
             id,
             Line { socket, far_end, backlog, outgoing, written: 0, counted: 0, is_blocked: false },
         );
+        // The users may have changed since its password was checked.
+        self.cut_if_shut_out(id);
+    }
+
+    pub fn cut_former_users(&mut self) {
+        Vec::from_iter(self.open.keys().copied()).into_iter().for_each(|id| self.cut_if_shut_out(id));
+    }
+
+    fn cut_if_shut_out(&mut self, id: LineId) {
+        if self.caller(id).and_then(|caller| caller.login.as_ref()).is_some_and(|login| !login.holds()) {
+            self.cut(id);
+        }
     }
 
     pub fn ready(&mut self, token: u64, readiness: Readiness) {

@@ -4,7 +4,7 @@ use super::inbox::{Inbox, Input};
 use crate::lines::{Dialer, Opened};
 use crate::os::{BlockingPool, Mutex};
 use harbor_core::NodeId;
-use harbor_core::line::LineId;
+use harbor_core::line::{Frame, LineId};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -17,6 +17,8 @@ pub(crate) struct Dialling {
     pub line: LineId,
     /// Why the last could not be opened.
     pub trouble: Option<String>,
+    /// The last that have come over a line. The dialer may be busy, so they wait for its next try.
+    addresses: Vec<(NodeId, String)>,
     may_write: Arc<AtomicBool>,
     /// At the last look.
     could_write: bool,
@@ -32,6 +34,7 @@ impl Dialling {
             first: Some(first),
             line: LineId(0),
             trouble: None,
+            addresses: Vec::new(),
             may_write,
             could_write,
         })
@@ -42,6 +45,11 @@ impl Dialling {
         std::mem::replace(&mut self.could_write, self.may_write.load(Relaxed)) && !self.could_write
     }
 
+    /// Returns false for a frame that is the protocol's.
+    pub(super) fn takes_addresses(&mut self, frame: &Frame) -> bool {
+        frame.as_addresses().map(|addresses| self.addresses = addresses.into()).is_some()
+    }
+
     /// The outcome comes through the inbox.
     pub(super) fn dial(&mut self, line: LineId, member: Option<NodeId>, inbox: Arc<Inbox>) {
         self.line = line;
@@ -49,7 +57,11 @@ impl Dialling {
         if let Some(first) = self.first.take() {
             return post(Ok(first));
         }
-        let dialer = self.dialer.clone();
-        self.thread.run(move || post(dialer.lock().dial(member).map(|(opened, _)| opened)));
+        let (dialer, addresses) = (self.dialer.clone(), std::mem::take(&mut self.addresses));
+        self.thread.run(move || {
+            let mut dialer = dialer.lock();
+            dialer.hear_of(addresses);
+            post(dialer.dial(member).map(|(opened, _)| opened))
+        });
     }
 }

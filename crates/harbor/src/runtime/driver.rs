@@ -278,10 +278,11 @@ impl Driver {
 
     /// Gives the node what the network and the disk have finished.
     fn feed(&mut self, now: Time) {
-        let Ok(Resources { net, disk, lines, .. }) = &mut self.resources else { return };
+        let Ok(Resources { net, disk, lines, dialling, .. }) = &mut self.resources else { return };
         for (line, frame) in lines.events.drain(..) {
             self.poll_at = Time(0);
             match frame {
+                Some(frame) if dialling.as_mut().is_some_and(|it| it.takes_addresses(&frame)) => {}
                 Some(frame) => self.node.receive_frame(now, line, frame),
                 None => self.node.line_closed(now, line),
             }

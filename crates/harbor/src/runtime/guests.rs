@@ -3,11 +3,14 @@
 use super::driver::Driver;
 use crate::error::Result;
 use crate::lines::{FarEnd, Opened};
-use harbor_core::line::{LineId, LineOp, UserId};
+use harbor_core::line::{Frame, LineId, LineOp, UserId};
 use harbor_core::{NodeId, Party, Time};
 use serde::{Deserialize, Serialize};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
+
+/// So many members that a guest all but surely knows one of any working majority.
+const MOST_NAMED: usize = 32;
 
 /// A guest, as its hub sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,9 +31,13 @@ pub struct GuestInfo {
 
 impl Driver {
     pub(super) fn operate_line(&mut self, line: LineId, op: LineOp) {
+        // Each view brings a knock, so this keeps up with the members.
+        let addresses = if let LineOp::Send(frame) = &op { self.addresses_for(frame) } else { None };
         let Ok(resources) = &mut self.resources else { return };
         match op {
-            LineOp::Send(frame) => resources.lines.send(line, &frame),
+            LineOp::Send(frame) => {
+                addresses.iter().chain([&*frame]).for_each(|frame| resources.lines.send(line, frame))
+            }
             LineOp::Close => resources.lines.close(line),
             LineOp::Dial(member) => resources.dialling.as_mut().expect("only a guest dials").dial(
                 line,
@@ -38,6 +45,29 @@ impl Driver {
                 self.inbox.clone(),
             ),
         }
+    }
+
+    /// What goes before the answer to a knock.
+    fn addresses_for(&self, frame: &Frame) -> Option<Frame> {
+        let hub = frame.hub_named_by(self.resources.as_ref().ok()?.net.me.id)?;
+        let mut members = self.some_guest_addresses();
+        members.retain(|&(member, _)| member != hub);
+        members.extend(self.guest_address_of(hub).map(|address| (hub, address)));
+        Some(Frame::addresses(members))
+    }
+
+    /// Of the view's members, at random.
+    pub fn some_guest_addresses(&self) -> Vec<(NodeId, String)> {
+        let ids = self.node.view().map_or(Vec::new(), |view| {
+            fastrand::choose_multiple(view.members.iter().map(|member| member.id), MOST_NAMED)
+        });
+        ids.into_iter().filter_map(|id| Some((id, self.guest_address_of(id)?))).collect()
+    }
+
+    /// As the file had it when this node started, or else as that member has said.
+    pub fn guest_address_of(&self, member: NodeId) -> Option<String> {
+        let filed = self.config.node(member).ok().and_then(|node| node.address_for_guests());
+        filed.or_else(|| self.resources.as_ref().ok()?.net.guest_addresses.get(&member).cloned())
     }
 
     pub(super) fn take_line(&mut self, now: Time, opened: Result<Opened>) {
@@ -56,7 +86,7 @@ impl Driver {
         let Ok(opened) = opened else { return self.node_mut().line_closed(now, id) };
         match (&mut self.node, &opened.far_end) {
             (Party::Member(node), FarEnd::Guest(caller)) => {
-                let user = UserId(BuildHasherDefault::<DefaultHasher>::new().hash_one(&caller.user));
+                let user = UserId(BuildHasherDefault::<DefaultHasher>::new().hash_one(caller.user()));
                 node.line_opened(id, user, caller.rights)
             }
             (Party::Guest(guest), &FarEnd::Member(member)) => guest.line_opened(now, id, member),
@@ -82,10 +112,14 @@ impl Driver {
             let caller = resources.lines.caller(guest.line)?;
             let (seat, records, held_bytes) = (guest.seat, guest.records, guest.held_bytes);
             let (user, address, connected_s) =
-                (caller.user.clone(), caller.address, caller.since.elapsed().as_secs());
+                (caller.user().into(), caller.address, caller.since.elapsed().as_secs());
             Some((guest.line, GuestInfo { seat, hub, user, address, connected_s, records, held_bytes }))
         });
         described.collect()
+    }
+
+    pub fn drop_former_users(&mut self) {
+        self.resources.iter_mut().for_each(|resources| resources.lines.cut_former_users());
     }
 
     /// Closes the line of whoever has that seat here. Returns whether anybody has.

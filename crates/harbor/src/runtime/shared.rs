@@ -11,6 +11,7 @@ use crate::encoding::keys::Hasher;
 use crate::error::{Error, Result};
 use crate::os::{Clock, Condvar, Epoll, Mutex};
 use crate::troubles;
+use crate::users::Roster;
 use harbor_core::inspect::Status;
 use harbor_core::settings::Timing;
 use harbor_core::views::{Command, View};
@@ -20,6 +21,7 @@ use std::sync::{Arc, Weak};
 pub(crate) struct Runtime {
     pub id: NodeId,
     pub config: Arc<Config>,
+    pub roster: Roster,
     /// As configured, before any stretching by the pacer.
     pub timing: Timing,
     pub hasher: Hasher,
@@ -60,6 +62,7 @@ impl Runtime {
             driver: Mutex::new(driver),
             stopped: Condvar::default(),
             watchdog,
+            roster: Roster::new(config.users.clone()),
             config,
             inbox,
             procedures,

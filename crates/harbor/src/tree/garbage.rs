@@ -63,7 +63,7 @@ pub(crate) fn add_restored(parts: &mut dyn Parts, salt: u64) -> Result<()> {
 pub(crate) struct Census {
     rooted: BTreeSet<u64>,
     parts: Vec<PartId>,
-    /// The list and its pages, each with the pages that it names.
+    /// The list and its pages, each with all that it names.
     pages: BTreeMap<PartId, Vec<PartId>>,
 }
 
@@ -73,8 +73,7 @@ impl Census {
             None => self.rooted.extend(id_of(kind, value)),
             Some(page) if page.collection() == 0 => {
                 let list = Node::parse(value.into()).ok();
-                let named = list.iter().flat_map(decode).filter(|id| id.collection() == 0);
-                self.pages.insert(page, named.collect());
+                self.pages.insert(page, list.iter().flat_map(decode).collect());
             }
             Some(part) => self.parts.push(part),
         }
@@ -82,10 +81,28 @@ impl Census {
 
     /// With the parts of dropped collections, which the collector will not miss.
     pub fn orphans(mut self) -> Vec<PartId> {
-        let mut reached = vec![LIST];
-        while let Some(page) = reached.pop() {
-            reached.extend(self.pages.remove(&page).into_iter().flatten());
+        self.follow_list();
+        self.unreached()
+    }
+
+    /// Without those.
+    pub fn unlisted_orphans(mut self) -> Vec<PartId> {
+        let dropped = self.follow_list();
+        self.rooted.extend(dropped);
+        self.unreached()
+    }
+
+    /// Takes out the pages that the list leads to, and returns the collections that they name.
+    fn follow_list(&mut self) -> BTreeSet<u64> {
+        let (mut reached, mut dropped) = (vec![LIST], BTreeSet::new());
+        while let Some(part) = reached.pop() {
+            dropped.insert(part.collection());
+            reached.extend(self.pages.remove(&part).into_iter().flatten());
         }
+        dropped
+    }
+
+    fn unreached(mut self) -> Vec<PartId> {
         self.parts.retain(|part| !self.rooted.contains(&part.collection()));
         self.parts.into_iter().chain(self.pages.into_keys()).collect()
     }

@@ -69,9 +69,9 @@ fn a_follower_is_not_given_the_same_number_in_another_form() {
 fn a_guest_cannot_write_the_keys_of_the_redis_layer() {
     let cluster = Cluster::start(1, crate::guests::with_guest_ports);
     let guest = Harbor::connect(&crate::guests::url(&cluster.config)).unwrap();
-    for (bug, key) in [(1411, &b"\xffharbor:junk"[..]), (1414, b"\xffharbor:script:forged")] {
+    for key in [&b"\xffharbor:junk"[..], b"\xffharbor:script:forged"] {
         let outcome = guest.atomically(move |tx| tx.set_raw(key, "return 1"));
-        expect_failure(bug, "is stored", || assert!(outcome.is_err(), "it is stored"));
+        assert!(outcome.is_err(), "it is stored");
     }
 }
 

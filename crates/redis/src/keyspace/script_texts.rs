@@ -34,7 +34,11 @@ impl Keyspace<'_> {
     /// Does nothing if it has been stored or renewed since it was taken.
     pub fn store_script_text(&mut self, ScriptText { key, source }: &ScriptText) -> Outcome<()> {
         match self.get(key)? {
-            Some(known) if !Age::needs_renewal(known.envelope(), &known.data) => Ok(()),
+            Some(known)
+                if known.data[..] == source[..] && !Age::needs_renewal(known.envelope(), &known.data) =>
+            {
+                Ok(())
+            }
             _ => self.put_script(key, Entry::new(Kind::String, source.clone(), Some(Age::NEW))),
         }
     }

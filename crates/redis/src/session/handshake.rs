@@ -41,7 +41,11 @@ fn log_in(session: &mut Session, name: &[u8], password: &[u8]) -> Outcome {
     let name = String::from_utf8_lossy(name).into_owned();
     let user = match session.service.anonymous() {
         Some(anonymous) => Some(anonymous).filter(|(default, _)| *default == name),
-        None => session.service.host.config().authenticate(&name, password).map(|role| (name, role)),
+        None => session
+            .service
+            .roster
+            .log_in(&name, password)
+            .map(|login| (name, session.presence.login.lock().insert(login).user.role)),
     };
     session.user = Some(user.ok_or("WRONGPASS invalid username-password pair or user is disabled.")?);
     Ok(Reply::OK)

@@ -14,6 +14,7 @@
 use super::host::Clock;
 use super::{Service, Session};
 use event_listener::Event;
+use harbor::internal::Login;
 use harbor::{Cancel, Failure};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -52,6 +53,7 @@ pub struct Presence {
     pub(super) gone: Cancel,
     /// Ends the `WATCH` turn that it last used.
     turn: Mutex<Option<Cancel>>,
+    pub(super) login: Mutex<Option<Login>>,
 }
 
 impl Clients {
@@ -70,6 +72,7 @@ impl Clients {
             proved_until: 0.into(),
             gone: Cancel::new(),
             turn: None.into(),
+            login: None.into(),
         });
         self.by_session.lock().insert(id, presence.clone());
         self.has_come.notify(1);
@@ -129,6 +132,18 @@ impl Service {
 }
 
 impl Session {
+    /// Ends when the client's user has been changed or removed. Then it is gone, and must be hung up on.
+    pub fn shut_out(&self) -> impl Future<Output = ()> + use<> {
+        let (service, client) = (self.service.clone(), self.presence.clone());
+        async move {
+            if service.anonymous().is_some() {
+                return std::future::pending().await;
+            }
+            service.roster.shuts_out(|| client.login.lock().clone()).await;
+            client.give_up();
+        }
+    }
+
     /// May go on beside [`Session::receive`]. If the node works once the client `has_closed`, all its requests will run.
     pub fn heed_close<F: Future<Output = ()>>(&self, has_closed: F) -> impl Future<Output = ()> + use<F> {
         let (service, client) = (self.service.clone(), self.presence.clone());
@@ -182,8 +197,12 @@ impl Presence {
 
     fn give_up_if_closed(&self) {
         if self.gone.is_cancelled() || self.may_have_given_up() {
-            self.gone.cancel();
-            self.turn.lock().take().inspect(Cancel::cancel);
+            self.give_up();
         }
+    }
+
+    fn give_up(&self) {
+        self.gone.cancel();
+        self.turn.lock().take().inspect(Cancel::cancel);
     }
 }

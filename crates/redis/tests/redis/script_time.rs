@@ -137,3 +137,16 @@ fn a_script_that_is_refused_deletes_no_key_that_has_expired_only_by_its_time_to_
         assert!(client.ask(&format!("EXISTS {end}")) == ":1" || end < now(), "a live key is gone");
     }
 }
+
+#[test]
+fn a_text_that_is_stored_under_anothers_digest_is_not_run() {
+    let (cluster, script) = (Cluster::start(1), "return 1");
+    let (mut client, digest) = (cluster.client(0), sha1_smol::Sha1::from(script).hexdigest());
+    for repair in [["SCRIPT", "LOAD", script], ["EVAL", script, "0"]] {
+        let key = [b"\xffharbor:script:", digest.as_bytes()].concat();
+        cluster.nodes[0].atomically(move |tx| tx.set_raw(&key, "return 666")).unwrap();
+        assert!(client.call(&["EVALSHA", &digest, "0"]).starts_with("-NOSCRIPT"));
+        client.call(&repair);
+        assert_eq!(client.call(&["EVALSHA", &digest, "0"]), ":1");
+    }
+}

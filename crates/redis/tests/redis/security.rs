@@ -116,3 +116,35 @@ fn with_tls_only_clients_that_speak_it_are_served() {
     plain.send(&encode(&["GET", "plan"]));
     assert_eq!(plain.reply(), "closed");
 }
+
+#[test]
+fn a_changed_password_shuts_its_user_out_with_no_restart() {
+    let mut filed = None;
+    let cluster = Cluster::start_with(1, |config, dir| {
+        let file = dir.join("cluster.toml");
+        config.users = users();
+        harbor::Harbor::found(config, NodeId(0)).and_then(|()| config.save(&file)).unwrap();
+        *config = harbor::Config::load(&file).unwrap();
+        filed = Some((config.clone(), file));
+    });
+    let (mut config, file) = filed.unwrap();
+    let [mut idle, mut blocked, mut chief] = [(); 3].map(|()| cluster.client(0));
+    for client in [&mut idle, &mut blocked, &mut chief] {
+        client.converse("AUTH default-secret -> +OK");
+    }
+    chief.converse("AUTH chief chief-secret -> +OK");
+    blocked.send(&encode(&["BLPOP", "ships", "0"]));
+    crate::cluster::eventually("it waits", || chief.ask("INFO clients").contains("blocked_clients:1"));
+
+    config.users[1] = User::new("default", "new-secret", Role::ReadWrite);
+    config.save(&file).unwrap();
+    for mut client in [idle, blocked] {
+        assert_eq!(std::io::Read::read(&mut client.0, &mut [0]).unwrap(), 0);
+    }
+    chief.converse("RPUSH ships Aurora -> :1");
+    cluster.client(0).converse(
+        "AUTH default-secret -> -WRONGPASS...
+         AUTH new-secret     -> +OK
+         LLEN ships          -> :1",
+    );
+}

@@ -3,6 +3,8 @@
 //! Invariant: a hub takes none from a guest. But hubs before format 30 did, so every walk lists only what a read would
 //! find. The sweeper reports the rest, and the operator deletes it.
 
+mod strays;
+
 use super::batches::in_batches;
 use super::handle::Harbor;
 use super::own_keys::OWN_KEYS;

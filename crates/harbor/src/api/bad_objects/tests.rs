@@ -2,13 +2,16 @@ use super::*;
 use crate::api::own_keys::TALLY;
 use crate::api::restore_check::LAST_ORDER;
 use crate::encoding::keys::Key;
-use crate::tree::garbage;
+use crate::tree::{PartId, garbage};
 use crate::{Config, Envelope, NodeConfig, NodeId, Queue, Tx};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const RECEIPTS: Key = Key { name: &[0; 4], hidden: true };
+const UNKNOWN: Key = Key { name: b"stowaway", hidden: true };
+const JUNK: Key = Key { name: b"\xffharbor:junk", hidden: false };
+const SCRIPT: Key = Key { name: b"\xffharbor:script:0", hidden: false };
 const EXPIRED: Envelope = Envelope { kind: crate::Kind::String, expires: Some(1), mark: None };
 
 fn eventually(holds: impl Fn() -> bool) {
@@ -89,8 +92,9 @@ fn a_hub_takes_no_bad_object_from_a_guest_and_no_write_to_its_own_keys() {
     let own = OWN_KEYS.into_iter().flat_map(|key| {
         [Vec::new(), entry(key, Envelope::default(), "sixteen bytes...")].map(|it| (hasher.id(key), it))
     });
+    let foreign = [UNKNOWN, JUNK, SCRIPT].map(|key| (hasher.id(key), entry(key, Envelope::default(), "x")));
     let expulsions = || node.internal().counters().rare.get("guest: is expelled").copied();
-    for write in bad(&hasher).into_iter().chain(own) {
+    for write in bad(&hasher).into_iter().chain(own).chain(foreign) {
         let (guest, before, (tell, told)) = (guest_of(&node), expulsions(), std::sync::mpsc::channel());
         let case = format!("{write:?}");
         guest.transaction().submit(move |tx| store(tx, &write), move |outcome, _| _ = tell.send(outcome));
@@ -170,4 +174,35 @@ fn bad_objects_are_not_counted_as_keys() {
     let dir = tempfile::tempdir().unwrap();
     let count = spoiled(&describe(&dir)).count_keys().unwrap();
     assert_eq!(count, 3);
+}
+
+#[test]
+fn mending_deletes_the_keys_that_nothing_leads_to_and_no_others() {
+    let dir = tempfile::tempdir().unwrap();
+    let (node, ships) = (start(&describe(&dir)), Queue::<u32>::new("ships"));
+    let value = Some((Envelope::default(), &b"x"[..]));
+    node.atomically(move |tx| {
+        (0..5000).try_for_each(|ship| ships.push_back(tx, &ship))?;
+        [SCRIPT, Key::plain("berth")].into_iter().try_for_each(|key| tx.write(key, value))
+    })
+    .unwrap();
+    let keys = || {
+        let entries = crate::Snapshot::new(&node, Listing::Everything).flat_map(Result::unwrap);
+        let others = entries.filter(|entry| !OWN_KEYS.contains(&entry.as_key()));
+        std::collections::BTreeSet::from_iter(others.map(|entry| entry.key))
+    };
+    let sound = keys();
+    let orphans = [PartId::new(7, 0), PartId::new(0, 7)];
+    guest_of(&node)
+        .atomically(move |tx| orphans.iter().try_for_each(|it| tx.write(it.key(), value)))
+        .unwrap();
+    node.atomically(move |tx| [UNKNOWN, JUNK].into_iter().try_for_each(|key| tx.write(key, value))).unwrap();
+
+    // A restore writes parts before their roots.
+    let restore = node.admin().restore(1);
+    restore.begin().unwrap();
+    assert_eq!(node.admin().mend().unwrap(), 0);
+    restore.finish().unwrap();
+    assert_eq!([(); 2].map(|()| node.admin().mend().unwrap()), [4, 0]);
+    assert_eq!(keys(), sound);
 }

@@ -133,7 +133,8 @@ impl Endpoint {
     ) -> Result<()> {
         let service = service_fn(|request| async {
             let challenge = auth.lock().challenge.take();
-            let access = access_of(&request, self.harbor.config(), self.harbor.id(), challenge);
+            let (config, roster) = (self.harbor.config(), &self.harbor.runtime().roster);
+            let access = access_of(&request, config, roster, self.harbor.id(), challenge);
             auth.lock().access = access;
             Ok::<_, Infallible>(self.answer(request, auth).await)
         });

@@ -140,6 +140,7 @@ impl Endpoint {
                 let cursor = serde_json::from_slice(&body)?;
                 json(&self.long_call(move |harbor| harbor.mend_page(cursor)).await??)
             }
+            "/api/strays" => json(&self.long_call(Harbor::delete_strays).await??),
             "/api/backup" => {
                 Ok(respond(BINARY, backup::stream(self.harbor.clone(), self.permit().await?).boxed()))
             }

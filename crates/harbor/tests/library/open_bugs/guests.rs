@@ -138,6 +138,35 @@ fn embedded_members_send_a_guest_to_a_hub_that_was_added_after_they_started() {
 }
 
 #[test]
+fn the_users_of_a_running_member_follow_its_file() {
+    crate::alone(|| {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut config, file) = (describe(1, &dir), dir.path().join("cluster.toml"));
+        with_guest_ports(&mut config, &dir);
+        config.users = ["app", "cron"].map(|name| User::new(name, "sesame", Role::ReadWrite)).into();
+        Harbor::found(&config, NodeId(0)).and_then(|()| config.save(&file)).unwrap();
+        let node = Harbor::start(harbor::Config::load(&file).unwrap(), NodeId(0)).unwrap();
+        node.wait_until_serving(TIMEOUT).unwrap();
+        let address = addresses(&config).remove(0);
+        let connect = |login: &str| Harbor::connect(&format!("harbor://{login}{address}"));
+        let guests = ["app:sesame@", "cron:sesame@"].map(|login| connect(login).unwrap());
+        scopeguard::defer!(guests.iter().for_each(Harbor::halt));
+        let seated = || Vec::from_iter(node.inspect().guests().into_iter().map(|it| (it.user, it.address)));
+        let cron = seated().into_iter().find(|(user, _)| user == "cron").unwrap();
+
+        config.users[0] = User::new("app", "new", Role::ReadWrite);
+        config.save(&file).unwrap();
+        eventually(|| seated() == [cron.clone()]);
+        assert!(connect("app:sesame@").is_err() && connect("app:new@").is_ok());
+
+        config.users.clear();
+        config.save(&file).unwrap();
+        eventually(|| seated().is_empty());
+        assert!(connect("").is_err(), "it is open to strangers");
+    });
+}
+
+#[test]
 fn a_guest_finds_a_member_that_its_url_lacks() {
     crate::alone(|| {
         let cluster = cluster_for_guests(3, |config| config.settings.cell_size = Some(1));

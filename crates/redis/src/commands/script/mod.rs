@@ -42,7 +42,7 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         .split_at_checked(key_count)
         .ok_or("ERR Number of keys can't be greater than number of args")?;
     let source = match by_digest {
-        true => keyspace.get(&key(&args[1]))?.ok_or(NO_SCRIPT)?.data,
+        true => stored(keyspace, &key(&args[1]))?.ok_or(NO_SCRIPT)?.data,
         false => args[1].clone().into(),
     };
     if !by_digest && !keyspace.read_only {
@@ -67,13 +67,18 @@ pub fn load(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     remember(keyspace, &args[2], None).map(|()| Reply::bulk(digest(&args[2])))
 }
 
+/// A text that does not have its key's digest counts as missing.
+fn stored(keyspace: &mut Keyspace, key: &[u8]) -> Outcome<Option<Entry>> {
+    Ok(keyspace.get(key)?.filter(|entry| key_of(&entry.data) == key))
+}
+
 /// Stores a script that compiles, with an age or for good. It writes only if it must, since every node may hold a copy.
 fn remember(keyspace: &mut Keyspace, source: &[u8], age: Option<i64>) -> Outcome<()> {
     let lasts = |known: &Entry| {
         known.expires.is_none() || age.is_some() && !Age::needs_renewal(known.envelope(), &known.data)
     };
     let key = key_of(source);
-    let known = keyspace.get(&key)?;
+    let known = stored(keyspace, &key)?;
     if known.as_ref().is_some_and(lasts) {
         return Ok(());
     }
@@ -89,7 +94,7 @@ fn remember(keyspace: &mut Keyspace, source: &[u8], age: Option<i64>) -> Outcome
 }
 
 pub fn exists(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let known = args[2..].iter().map(|digest| Ok(Reply::flag(keyspace.get(&key(digest))?.is_some())));
+    let known = args[2..].iter().map(|digest| Ok(Reply::flag(stored(keyspace, &key(digest))?.is_some())));
     known.collect::<Outcome<_>>().map(Reply::Array)
 }
 
