@@ -5,11 +5,12 @@ use std::env;
 /// Lua finds overflows of `int` by looking at the result. C leaves that undefined, so without `-fwrapv` the compiler
 /// deletes the checks. The second flag keeps a large frame from stepping over the guard page of a stack.
 const FLAGS: &str = "-fwrapv -fstack-clash-protection -fstack-protector-strong";
-/// `lua.h` includes this header, which gives large tables another hash of numbers.
-const USER_HEADER: &str = "-Isrc/commands/script -DLUA_USER_H=<number_hash.h>";
+/// `lua.h` includes this header, which has our changes.
+const USER_HEADER: &str = "-Isrc/commands/script -DLUA_USER_H=<user.h>";
 
 fn main() {
     println!("cargo::rerun-if-changed=src/commands/script/number_hash.h");
+    println!("cargo::rerun-if-changed=src/commands/script/user.h");
     println!("cargo::rerun-if-changed=build.rs");
     let flags = format!("{} {FLAGS} {USER_HEADER}", env::var("CFLAGS").unwrap_or_default());
     // SAFETY: this program has one thread. `lua-src` has no other way to be given flags.

@@ -1,5 +1,6 @@
 //! Has a script ask its [`Guard`] every so many instructions, and every so often, however slow those are.
 
+use super::garbage;
 use super::guard::Guard;
 use mlua::{HookTriggers, Lua, VmState, ffi};
 use parking_lot::{Condvar, Mutex};
@@ -29,11 +30,15 @@ impl Hook {
         let mut hook = Hook(std::ptr::null_mut());
         // SAFETY: it calls nothing.
         unsafe { lua.exec_raw::<()>((), |state| hook = Hook(state)) }?;
+        // SAFETY: `lua` has the state.
+        unsafe { garbage::collect_in_whole_cycles(hook.0) };
         let triggers = HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_CHECK.into());
-        lua.set_hook(triggers, move |_, _| {
+        lua.set_hook(triggers, move |lua, _| {
             // SAFETY: the state is calling.
             unsafe { hook.call_after(INSTRUCTIONS_PER_CHECK) };
-            guard.check().map(|()| VmState::Continue)
+            guard.check()?;
+            // SAFETY: the same.
+            unsafe { garbage::pace(lua, hook.0) }.map(|()| VmState::Continue)
         })?;
         Ok(hook)
     }

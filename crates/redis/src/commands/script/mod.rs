@@ -9,6 +9,7 @@ mod cjson;
 mod cmsgpack;
 mod convert;
 mod dry_run;
+mod garbage;
 mod guard;
 mod hook;
 mod json_decoder;
