@@ -3,7 +3,7 @@
 mod parser;
 mod reply;
 
-pub use parser::{Parser, weight};
+pub use parser::{Parser, sent_bytes, weight};
 pub use reply::{Protocol, Reply};
 
 /// One word of a request.

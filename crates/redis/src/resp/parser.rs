@@ -8,6 +8,8 @@ use crate::limits;
 
 /// What an argument costs beyond its bytes.
 const ARG_OVERHEAD: usize = 32;
+/// The shortest argument is `$0` and two ends of lines.
+const FRAMING_BYTES: usize = 6;
 /// No honest `*count` or `$length` line is longer.
 const HEADER_BYTES: usize = 32;
 
@@ -16,9 +18,10 @@ pub struct Parser {
     input: Vec<u8>,
     /// How much of `input` is used up.
     at: usize,
-    /// The array being read, its weight, and how many arguments it still lacks.
+    /// The array being read, its weight, its bytes as they were sent, and how many arguments it still lacks.
     args: Vec<Arg>,
     weight: usize,
+    sent: usize,
     missing: usize,
 }
 
@@ -27,12 +30,21 @@ pub fn weight(args: &[Arg]) -> usize {
     args.iter().map(|arg| arg.len() + ARG_OVERHEAD).sum()
 }
 
+/// The bytes that these arguments take in an array, as it is sent. Limits count those.
+pub fn sent_bytes(args: &[Arg]) -> usize {
+    args.iter().map(|arg| framed(arg.len())).sum()
+}
+
+fn framed(length: usize) -> usize {
+    length.saturating_add(FRAMING_BYTES + length.checked_ilog10().unwrap_or(0) as usize)
+}
+
 impl Parser {
     pub fn push(&mut self, bytes: &[u8]) {
         self.input.extend_from_slice(bytes);
     }
 
-    /// The next whole request, which is never empty and weighs at most `limit`.
+    /// The next whole request, which is never empty and has at most `limit` [bytes](sent_bytes).
     /// After an error the stream makes no more sense, and the connection must be closed.
     pub fn next(&mut self, limit: usize) -> Result<Option<Vec<Arg>>, String> {
         let request = self.parse(limit).map_err(|problem| format!("ERR Protocol error: {problem}"))?;
@@ -61,7 +73,7 @@ impl Parser {
                     const INVALID: &str = "invalid multibulk length";
                     let Some((count, end)) = self.header(INVALID)? else { return Ok(None) };
                     let count = usize::try_from(count).unwrap_or(0);
-                    if count > limit / ARG_OVERHEAD {
+                    if count > limit / FRAMING_BYTES {
                         return Err(INVALID.into());
                     }
                     (self.missing, self.at) = (count, end);
@@ -75,10 +87,11 @@ impl Parser {
         while self.missing > 0 {
             let Some(arg) = self.bulk(limit)? else { return Ok(None) };
             self.weight += arg.len() + ARG_OVERHEAD;
+            self.sent += framed(arg.len());
             self.args.push(arg);
             self.missing -= 1;
         }
-        self.weight = 0;
+        (self.weight, self.sent) = (0, 0);
         Ok(Some(std::mem::take(&mut self.args)))
     }
 
@@ -101,7 +114,7 @@ impl Parser {
         }
         let Some((length, start)) = self.header(INVALID)? else { return Ok(None) };
         let length = usize::try_from(length).map_err(|_| INVALID)?;
-        if length.saturating_add(self.weight + ARG_OVERHEAD) > limit {
+        if framed(length).saturating_add(self.sent) > limit {
             return Err(format!("{INVALID}: the request is over the limit of {limit} bytes"));
         }
         let Some(bytes) = self.input.get(start..start + length + 2) else { return Ok(None) };
@@ -185,6 +198,13 @@ mod tests {
         let input =
             b"*2\r\n$3\r\nGET\r\n$2\r\n\r\n\r\n\r\n*0\r\nset  a\"\\x41\\n b\" 'it\\'s'\n*-1\r\nping\r\n";
         assert_eq!(parse(input).unwrap(), [r"GET|\r\n", r"set|aA\n b|it\'s", "ping"]);
+    }
+
+    #[test]
+    fn the_limit_counts_the_bytes_that_were_sent() {
+        let request = |count: usize| format!("*{count}\r\n{}", "$4\r\nship\r\n".repeat(count));
+        assert_eq!(parse(request(100).repeat(2).as_bytes()).unwrap().len(), 2);
+        assert!(parse(request(101).as_bytes()).unwrap_err().contains("over the limit"));
     }
 
     #[test]

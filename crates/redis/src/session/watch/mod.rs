@@ -18,7 +18,7 @@ use crate::commands::{Handler, Request};
 use crate::error::{Outcome, WATCH_REFUSED};
 use crate::keyspace::KeySet;
 use crate::limits;
-use crate::resp::{Arg, Reply, weight};
+use crate::resp::{Arg, Reply, sent_bytes, weight};
 use futures_lite::future::or;
 use harbor::Mode;
 use losses::Losses;
@@ -47,6 +47,8 @@ pub struct Watch {
     /// The keys that this attempt has used, and what they weighed when they were added.
     used: KeySet,
     weight: usize,
+    /// Of the keys that it watches.
+    sent_bytes: usize,
     read_only: bool,
     /// Whether it has written before its `MULTI`.
     has_written: bool,
@@ -87,6 +89,7 @@ impl Watch {
             missed: None,
             used: KeySet::default(),
             weight: 0,
+            sent_bytes: 0,
             read_only: false,
             has_written: false,
             has_script: false,
@@ -109,11 +112,12 @@ impl Watch {
 
     /// Called before the job for a `WATCH` runs.
     pub fn begin(&mut self, keys: &[Arg], read_only: bool) -> Outcome<()> {
-        if self.weight + weight(keys) > limits::WATCH_BYTES {
+        if self.sent_bytes + sent_bytes(keys) > limits::WATCH_BYTES {
             return Err("ERR too many keys are watched: the limit is 1 MiB".into());
         }
         let first = self.marks.is_empty();
         self.weight += weight(keys);
+        self.sent_bytes += sent_bytes(keys);
         keys.iter().for_each(|key| self.used.add(key, Mode::Read));
         self.read_only = read_only;
         // Only the next attempt is a retry, and only of the keys that it watches. A pool lends the connection to others.
@@ -454,7 +458,7 @@ impl Watch {
                 if was_beside_pop { &mut self.losses.pop_penalty } else { &mut self.losses.penalty };
             penalty.impose(self.service.clock.now());
         }
-        (self.marks, self.missed, self.used, self.weight) = Default::default();
+        (self.marks, self.missed, self.used, self.weight, self.sent_bytes) = Default::default();
         (self.has_written, self.has_script, self.waited, self.held, self.had_turn) = Default::default();
         self.first_keys.clear();
         self.renewal.clear();
