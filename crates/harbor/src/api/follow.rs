@@ -39,6 +39,7 @@ pub struct Follow<T> {
     node: Arc<LocalNode>,
     key: Arc<[u8]>,
     read: Arc<Getter<T>>,
+    reads_alike: Arc<Likeness>,
     /// `None` before the first.
     last: Option<Stored>,
     /// What `last` was at the latest [`Follow::settle`].
@@ -48,6 +49,8 @@ pub struct Follow<T> {
 }
 
 type Getter<T> = dyn Fn(&mut Tx, &[u8]) -> Result<Option<T>> + Send + Sync;
+/// Whether a string is read as the same value in both kinds.
+type Likeness = dyn Fn([Kind; 2], &[u8]) -> bool + Send + Sync;
 type Stored = Option<(Kind, Bytes)>;
 /// A value that does not fit its type is a change too.
 type Change<T> = (Stored, Result<Option<T>>);
@@ -55,20 +58,30 @@ type Change<T> = (Stored, Result<Option<T>>);
 impl Harbor {
     /// Follows an object's changes.
     pub fn follow<T: Serialize + DeserializeOwned + Send + 'static>(&self, object: &Object<T>) -> Follow<T> {
-        let followed = object.clone();
-        Follow::new(self, object.key(), Arc::new(move |tx, _| tx.get(&followed)))
+        let (followed, compared) = (object.clone(), object.clone());
+        let reads_alike = Arc::new(move |kinds, bytes: &[u8]| compared.reads_alike(kinds, bytes));
+        Follow::new(self, object.key(), Arc::new(move |tx, _| tx.get(&followed)), reads_alike)
     }
 
     /// Follows what [`Tx::get_raw`] would find.
     pub fn follow_raw(&self, key: impl AsRef<[u8]>) -> Follow<Bytes> {
-        Follow::new(self, key.as_ref(), Arc::new(|tx, key| tx.get_raw(key)))
+        Follow::new(self, key.as_ref(), Arc::new(|tx, key| tx.get_raw(key)), Arc::new(|_, _| true))
     }
 }
 
 impl<T: Send + 'static> Follow<T> {
-    fn new(harbor: &Harbor, key: &[u8], read: Arc<Getter<T>>) -> Follow<T> {
+    fn new(harbor: &Harbor, key: &[u8], read: Arc<Getter<T>>, reads_alike: Arc<Likeness>) -> Follow<T> {
         let node = harbor.node().clone();
-        Follow { node, key: key.into(), read, last: None, settled: None, pending: None, has_ended: false }
+        Follow {
+            node,
+            key: key.into(),
+            read,
+            reads_alike,
+            last: None,
+            settled: None,
+            pending: None,
+            has_ended: false,
+        }
     }
 
     /// The next value, for any executor. No value is lost if the future is dropped.
@@ -119,10 +132,19 @@ impl<T: Send + 'static> Follow<T> {
 
     fn ask(&self, timeout: Option<Duration>) -> Pending<Change<T>> {
         let (key, read, last) = (self.key.clone(), self.read.clone(), self.last.clone());
+        let reads_alike = self.reads_alike.clone();
         let transaction = Transaction::new(&self.node).reads([&key]);
         timeout.into_iter().fold(transaction, Transaction::timeout).run_async(move |tx| {
             let stored = tx.live_value(Key::plain(&key))?;
-            if last.as_ref() == Some(&stored) { tx.retry() } else { Ok((stored, read(tx, &key))) }
+            let is_same = match (&last, &stored) {
+                (Some(Some((was, old))), Some((is, new)))
+                    if was != is && was.is_string() && is.is_string() =>
+                {
+                    old == new && reads_alike([*was, *is], new)
+                }
+                _ => last.as_ref() == Some(&stored),
+            };
+            if is_same { tx.retry() } else { Ok((stored, read(tx, &key))) }
         })
     }
 

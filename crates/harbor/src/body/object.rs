@@ -1,6 +1,7 @@
 //! Typed names for objects.
 
-use crate::encoding::typed::{Upgraded, Upgrades};
+use crate::encoding::envelope::Kind;
+use crate::encoding::typed::{Upgraded, Upgrades, are_written_alike};
 use serde::{Serialize, de::DeserializeOwned};
 use std::fmt;
 use std::sync::Arc;
@@ -104,6 +105,14 @@ impl<T> Object<T> {
 impl<T> AsRef<[u8]> for Object<T> {
     fn as_ref(&self) -> &[u8] {
         &self.key
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Object<T> {
+    /// Whether these bytes are read as the same value in both kinds.
+    pub(crate) fn reads_alike(&self, kinds: [Kind; 2], bytes: &[u8]) -> bool {
+        let values = kinds.map(|kind| self.upgrades.decode(kind, bytes));
+        matches!(values, [Ok(one), Ok(other)] if are_written_alike(&one, &other))
     }
 }
 

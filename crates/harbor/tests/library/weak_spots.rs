@@ -62,7 +62,7 @@ fn a_follower_is_not_given_the_same_number_in_another_form() {
     assert_eq!(tides.next().unwrap().unwrap(), Some(5));
     harbor.atomically(|tx| tx.set_raw("tide", "5")).unwrap();
     let next = tides.next_within(Duration::ZERO).unwrap();
-    expect_failure(1413, "came again", || assert!(next.is_err(), "it came again: {next:?}"));
+    assert!(next.is_err(), "it came again: {next:?}");
 }
 
 #[test]

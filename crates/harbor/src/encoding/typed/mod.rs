@@ -55,6 +55,10 @@ pub(crate) fn encode<T: Storable>(value: &T) -> Checked<(Kind, Vec<u8>)> {
     }
 }
 
+pub(crate) fn are_written_alike<T: Serialize>(one: &T, other: &T) -> bool {
+    matches!([one, other].map(writer::write), [Ok(one), Ok(other)] if one.cbor == other.cbor)
+}
+
 pub(crate) fn decode<T: Serialize + DeserializeOwned>(kind: Kind, bytes: &[u8]) -> Checked<T> {
     decode_with_fit(kind, bytes).map(|(value, _)| value)
 }
