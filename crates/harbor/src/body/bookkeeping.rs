@@ -1,9 +1,10 @@
 //! What the memory limit lets pass. A full cluster could otherwise refuse to expire a key, or to remove an item.
 //!
-//! Names and values are *data*. Expiries, marks, framing, a collection's tallies and the garbage list are *bookkeeping*,
+//! Names, values and items are *data*. Expiries, marks, framing, the trees that hold items and the garbage list are *bookkeeping*,
 //! which the data bounds. That holds only if bookkeeping that goes makes no room for data. So a placeholder is data as it
 //! is made, and bookkeeping from then on.
 
+use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys;
 use crate::tree::PartId;
@@ -11,22 +12,24 @@ use harbor_core::Value;
 
 /// By how many bytes these buckets, each as it was and as it is, may grow without adding data.
 pub(super) fn bookkeeping<'a>(changes: impl Iterator<Item = (&'a Value, &'a Value)>) -> isize {
-    let (mut growth, mut plain_data, mut hidden_data) = (0, 0, 0);
+    let (mut growth, mut users_data, mut own_data) = (0, 0, 0);
     for (old, new) in changes {
         for (bucket, sign) in [(old, -1), (new, 1)] {
             growth += sign * bucket.len() as isize;
             for (key, envelope, place) in keys::entries(bucket).flatten() {
-                let value = &bucket[place];
-                let is_data = (envelope.kind != Kind::Placeholder || old.is_empty())
-                    && !PartId::of(key).is_some_and(|part| part.is_tally(value) || part.lists_garbage());
-                let bytes = if is_data { key.name.len() + value.len() } else { 0 };
-                *(if key.hidden { &mut hidden_data } else { &mut plain_data }) += sign * bytes as isize;
+                let (bytes, data) = match PartId::of(key) {
+                    _ if envelope.kind == Kind::Placeholder && !old.is_empty() => continue,
+                    Some(part) => (part.item_bytes(Bytes { bucket: bucket.clone(), place }), &mut users_data),
+                    None if key.hidden => (key.name.len() + place.len(), &mut own_data),
+                    None => (key.name.len() + place.len(), &mut users_data),
+                };
+                *data += sign * bytes as isize;
             }
         }
     }
-    let rest = growth - plain_data - hidden_data;
+    let rest = growth - users_data - own_data;
     // The library's own records may take its place.
-    if plain_data > 0 { rest } else { rest.max(0) }
+    if users_data > 0 { rest } else { rest.max(0) }
 }
 
 #[cfg(test)]

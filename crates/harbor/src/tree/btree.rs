@@ -241,8 +241,11 @@ impl Tree {
         let is_small = !overfills_root(self.shape, &top) && self.root.can_hold(&top)
             || self.root.puts_off_split(parts, &top);
         // The collector finds a sorted set's stale names by its id.
-        let has_stale_names = tally != 0 && !self.root.is_small();
+        let has_stale_names = top.header.stale_names() != 0 && !self.root.is_small();
         if self.shape != Shape::Sequence && top.is_leaf() && is_small && !has_stale_names {
+            if top.header.names_rise() {
+                top = top.with(|header| header.set_names_rise(false));
+            }
             return self.make_small(parts, top, if self.is_counted() { 0 } else { TALLIES });
         }
         while top.is_overfull(self.usual_bytes(&top)) {

@@ -139,6 +139,32 @@ impl RawMap {
         self.0.read(parts, &Query::of_ranks(ranks))
     }
 
+    /// The entries of these ranks, which must rise, in one trip for each level of the tree. The map must be ranked and large.
+    pub fn at_ranks(&self, parts: &mut dyn Parts, ranks: &[usize]) -> Result<Vec<(Bytes, Bytes)>> {
+        assert!(self.0.is_counted(), "only a ranked map has ranks");
+        // Each node has the entries before it, and its share of the ranks.
+        let (mut level, mut found) = (vec![(TOP, 0, ranks)], Vec::new());
+        for _ in 0..=self.0.load(parts, TOP, Mode::Read)?.header.height {
+            parts.prefetch_parts(&Vec::from_iter(
+                level.iter().map(|&(number, ..)| (self.0.part(number), Mode::Read)),
+            ))?;
+            for (number, mut before, mut ranks) in std::mem::take(&mut level) {
+                let node = self.0.load(parts, number, Mode::Read)?;
+                if node.is_leaf() {
+                    found.extend(ranks.iter().flat_map(|rank| node.shared(rank - before..rank - before + 1)));
+                    continue;
+                }
+                for (_, child) in node.children() {
+                    let own;
+                    (own, ranks) = ranks.split_at(ranks.partition_point(|&rank| rank < before + child.count));
+                    level.extend((!own.is_empty()).then_some((child.number, before, own)));
+                    before += child.count;
+                }
+            }
+        }
+        Ok(found)
+    }
+
     /// Draws up to `count` entries, perhaps some twice, in one trip for each level of the tree.
     ///
     /// Each draw goes down by random children. If it is `fair`, it is given up at a thin node as often as that node is

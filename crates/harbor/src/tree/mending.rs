@@ -97,7 +97,7 @@ impl OldParts {
             self.fence_leaves(id);
         }
         let tops = if kind == Kind::List { &[End::Back as u64, TOP, End::Front as u64][..] } else { &[TOP] };
-        let stale_names = self.parts.get(&PartId::top(id)).map_or(0, |(_, top)| top.header.tally);
+        let stale_names = self.parts.get(&PartId::top(id)).map_or(0, |(_, top)| top.header.stale_names());
         let (leaves, oldest) = self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
         let mut leaves = Vec::from_iter(leaves.into_iter().map(|(_, leaf)| leaf));
         let lacks_scores =

@@ -22,6 +22,7 @@ mod map;
 pub mod memory;
 mod mending;
 mod node;
+mod order;
 mod parts;
 mod path;
 mod queue;

@@ -43,8 +43,26 @@ pub(super) struct NodeHeader {
     /// How many names it has given out, to the pieces into which it has split.
     pub named: u32,
     /// Its share of the collection's length, besides its own entries. It may be negative.
-    /// The top of a sorted set counts its [stale names](super::sorted) here.
+    /// The top of a sorted set counts its [stale names](super::sorted) here, and may add `NAMES_RISE`.
     pub tally: i64,
+}
+
+/// Far more than any count.
+const NAMES_RISE: i64 = 1 << 48;
+
+/// For the top of a sorted set.
+impl NodeHeader {
+    pub fn names_rise(&self) -> bool {
+        self.tally >= NAMES_RISE / 2
+    }
+
+    pub fn set_names_rise(&mut self, rise: bool) {
+        self.tally = self.stale_names() + if rise { NAMES_RISE } else { 0 };
+    }
+
+    pub fn stale_names(&self) -> i64 {
+        self.tally - if self.names_rise() { NAMES_RISE } else { 0 }
+    }
 }
 
 pub(super) type Pair<'a> = (&'a [u8], &'a [u8]);

@@ -1,5 +1,6 @@
 //! Where the parts of large collections are kept.
 
+use super::node::Node;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
@@ -9,8 +10,6 @@ use harbor_core::client::Mode;
 pub(super) const TOP: u64 = 0;
 /// The next so many are a map's tallies. A queue uses two of them for its ends.
 pub(super) const TALLIES: u64 = 32;
-/// The most that a node with no entries takes.
-const TALLY_BYTES: usize = 15;
 
 /// Names one part of one collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,9 +73,15 @@ impl PartId {
         PartId::new(collection, TOP)
     }
 
-    /// Whether it is a tally, if it holds `bytes`. A queue's ends have the same numbers, but hold items.
-    pub(crate) fn is_tally(self, bytes: &[u8]) -> bool {
-        (1..=TALLIES).contains(&self.number()) && bytes.len() <= TALLY_BYTES
+    /// How many of the `bytes` that it holds are items. The rest only keeps those in order, or lists garbage.
+    pub(crate) fn item_bytes(self, bytes: Bytes) -> usize {
+        let len = bytes.len();
+        match Node::parse(bytes) {
+            _ if self.lists_garbage() => 0,
+            Ok(node) if node.is_leaf() => node.size(),
+            Ok(_) => 0,
+            Err(_) => len,
+        }
     }
 
     /// Whether it is the garbage list, or a page of that.

@@ -43,6 +43,11 @@ pub fn by_score(score: u64, member: &[u8]) -> Vec<u8> {
     [BY_SCORE, &score.to_be_bytes(), member].concat()
 }
 
+/// The score and the member in the key of an entry by score.
+pub(super) fn score_and_member(key: &[u8]) -> (&[u8], &[u8]) {
+    key.split_at(key.len().min(BY_SCORE.len() + size_of::<u64>()))
+}
+
 /// For a map that is a sorted set.
 impl RawMap {
     /// How many members it has.
@@ -52,7 +57,7 @@ impl RawMap {
 
     /// How many of its names are of no member.
     pub fn stale_names(&self, parts: &mut dyn Parts) -> Result<usize> {
-        Ok(self.0.load(parts, TOP, Mode::Read)?.header.tally.max(0) as usize)
+        Ok(self.0.load(parts, TOP, Mode::Read)?.header.stale_names().max(0) as usize)
     }
 
     /// Changes that count. A small set has none.
@@ -121,7 +126,9 @@ impl RawMap {
             changes.extend(new.map(|new| (by_score(new, name), Some(Vec::new()))));
             changes.insert(by_name(name), new.map(|new| new.to_be_bytes().into()));
         }
+        let was_small = self.is_small();
         self.change(parts, &changes)?;
+        self.check_order(parts, &changes, was_small)?;
         let highest = changes.iter().rfind(|(key, value)| key.starts_with(BY_SCORE) && value.is_some());
         highest.map_or(Ok(()), |(key, _)| self.note_growth(parts, key))
     }
@@ -217,7 +224,7 @@ pub(super) fn remove_stale_names(
     let mut unfinished = Vec::new();
     for top in tops {
         let node = unless_spoiled(parts.part(top, Mode::Write))?.and_then(|bytes| Node::parse(bytes).ok());
-        if node.is_none_or(|node| node.header.tally <= 0) {
+        if node.is_none_or(|node| node.header.stale_names() <= 0) {
             continue;
         }
         let mut lost = Vec::new();

@@ -144,7 +144,7 @@ pub fn hincrbyfloat(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 pub fn hrandfield(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let sample = Sample::parse(&args[2..], Some("withvalues"))?;
     let hash = keyspace.map(Hash, &args[1])?;
-    let mut drawn = fields::sample(keyspace, &hash, b"", sample.size())?;
+    let mut drawn = fields::sample(keyspace, &hash, sample.size())?;
     if hash.is_small() && sample.takes_all_of(hash.len(keyspace)?) {
         drawn = in_order(&hash, drawn);
     }

@@ -93,7 +93,7 @@ pub fn smismember(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 pub fn spop(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let count = pop_count(args)?;
     let set = keyspace.map(Set, &args[1])?;
-    let popped = names(fields::sample(keyspace, &set, b"", count.unwrap_or(1))?);
+    let popped = names(fields::sample(keyspace, &set, count.unwrap_or(1))?);
     change(keyspace, &args[1], &popped, false)?;
     if count.is_some() { unordered(popped) } else { Ok(Reply::bulk_or_nil(popped.first())) }
 }
@@ -110,7 +110,7 @@ pub fn pop_count(args: &[Arg]) -> Outcome<Option<usize>> {
 pub fn srandmember(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let sample = Sample::parse(&args[2..], None)?;
     let set = keyspace.map(Set, &args[1])?;
-    let drawn = fields::sample(keyspace, &set, b"", sample.size())?;
+    let drawn = fields::sample(keyspace, &set, sample.size())?;
     sample.reply(keyspace, &drawn, |parts| set.len(parts), |(key, _)| [Reply::bulk(name_of(key)), Reply::Nil])
 }
 

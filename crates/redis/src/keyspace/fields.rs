@@ -67,13 +67,11 @@ pub fn scan(
     Ok((next % (1 << 32), page))
 }
 
-/// `count` different entries, or all, of those whose keys are `prefix` and a [`scan_key`]. Each is about as likely as any other.
-pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize) -> Outcome<Entries> {
+/// `count` different entries, or all. Each is about as likely as any other.
+pub fn sample(keyspace: &mut Keyspace, map: &RawMap, count: usize) -> Outcome<Entries> {
     let mut dice = fastrand::Rng::with_seed(keyspace.draw());
-    if map.is_small() || count > 1 && is_cheaper_whole(keyspace, map, prefix, count)? {
-        let end = end_of(prefix);
-        let bounds = (Included(prefix), end.as_deref().map_or(Unbounded, Excluded));
-        let mut entries = map.range(keyspace, bounds, Forward, usize::MAX)?;
+    if map.is_small() || count > 1 && is_cheaper_whole(keyspace, map, count)? {
+        let mut entries = all(keyspace, map)?;
         dice.shuffle(&mut entries);
         entries.truncate(count);
         return Ok(entries);
@@ -81,15 +79,13 @@ pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize
     let mut chosen = BTreeMap::new();
     for round in 0..2 * FAIR_ROUNDS {
         let drawn = map.draw(keyspace, count - chosen.len(), round < FAIR_ROUNDS)?;
-        let wanted = drawn.into_iter().filter(|(key, _)| key.starts_with(prefix));
-        chosen.extend(wanted.map(|entry| (entry.0.to_vec(), entry)));
+        chosen.extend(drawn.into_iter().map(|entry| (entry.0.to_vec(), entry)));
         if chosen.len() == count {
             break;
         }
     }
     if chosen.len() < count {
-        return sample(keyspace, map, prefix, usize::MAX)
-            .map(|entries| entries.into_iter().take(count).collect());
+        return sample(keyspace, map, usize::MAX).map(|entries| entries.into_iter().take(count).collect());
     }
     let mut entries = Vec::from_iter(chosen.into_values());
     dice.shuffle(&mut entries);
@@ -97,11 +93,9 @@ pub fn sample(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize
 }
 
 /// Whether so many draws would read most of its leaves anyway. Large entries have a leaf each, or nearly.
-fn is_cheaper_whole(keyspace: &mut Keyspace, map: &RawMap, prefix: &[u8], count: usize) -> Outcome<bool> {
+fn is_cheaper_whole(keyspace: &mut Keyspace, map: &RawMap, count: usize) -> Outcome<bool> {
     let len = map.len(keyspace)?;
-    // A sorted set has two entries for each member.
-    let members = if prefix.is_empty() { len } else { len / 2 };
-    if count < len / 8 || count >= members / 2 {
+    if count < len / 8 || count >= len / 2 {
         return Ok(count >= len / 8);
     }
     let some = map.draw(keyspace, PROBES, false)?;

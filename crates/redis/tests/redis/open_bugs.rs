@@ -3,7 +3,6 @@
 use crate::client::{Client, encode, strings};
 use crate::cluster::Cluster;
 use crate::nearly_full::{fill, limited};
-use harbor_known_bugs::expect_failure;
 use std::time::Duration;
 
 #[test]
@@ -30,10 +29,7 @@ fn a_full_cluster_changes_scores_in_a_large_sorted_set() {
     let jobs = String::from_iter((0..3000).map(|job| format!(" {job} job:{job}")));
     assert_eq!(client.ask(&format!("ZADD due{jobs}")), ":3000");
     fill(&mut client);
-    expect_failure(890, "-OOM", || {
-        (0..500)
-            .for_each(|job| assert_eq!(client.ask(&format!("ZADD due XX {} job:{job}", 5000 + job)), ":0"));
-    });
+    (0..500).for_each(|job| assert_eq!(client.ask(&format!("ZADD due XX {} job:{job}", 5000 + job)), ":0"));
 }
 
 /// 3,600 members, which are more bytes than a transaction may read. Their names and scores rise together.
@@ -50,7 +46,7 @@ fn heavy_sorted_set() -> (Cluster, Client) {
 #[test]
 fn a_long_range_is_removed_by_name_though_its_scores_differ() {
     let (_cluster, mut client) = heavy_sorted_set();
-    expect_failure(902, " limit", || assert_eq!(client.ask("ZREMRANGEBYLEX charts - (3598"), ":3598"));
+    assert_eq!(client.ask("ZREMRANGEBYLEX charts - (3598"), ":3598");
 }
 
 #[test]
@@ -58,7 +54,7 @@ fn members_are_drawn_from_what_is_left_after_a_long_range_was_removed() {
     let (_cluster, mut client) = heavy_sorted_set();
     let replies = client.pipeline(&["ZREMRANGEBYRANK charts 1 -2", "ZRANDMEMBER charts 100"]);
     assert_eq!(replies[0], ":3598");
-    expect_failure(1012, " limit", || assert_eq!(strings(&replies[1]).len(), 2, "{:.200}", replies[1]));
+    assert_eq!(strings(&replies[1]).len(), 2, "{:.200}", replies[1]);
 }
 
 #[test]
@@ -66,7 +62,7 @@ fn a_block_of_7_mb_may_have_a_million_small_arguments() {
     let cluster = Cluster::start(1);
     let push = format!("RPUSH boxes{}", " x".repeat(1000));
     let reply = cluster.client(0).exec(&[push.as_str(); 1020]);
-    expect_failure(903, "-EXECABORT", || assert!(reply.ends_with(":1020000]"), "{reply}"));
+    assert!(reply.ends_with(":1020000]"), "{reply}");
 }
 
 #[test]
@@ -74,7 +70,7 @@ fn a_script_s_garbage_does_not_count_as_its_memory() {
     let cluster = Cluster::start(1);
     let script = "local text = string.rep('x', 8e6) for i = 1, 20 do text = text .. '.' collectgarbage() end return #text";
     let reply = cluster.client(0).call(&["EVAL", script, "0"]);
-    expect_failure(1013, " limit", || assert_eq!(reply, ":8000020"));
+    assert_eq!(reply, ":8000020");
 }
 
 #[test]
@@ -83,5 +79,55 @@ fn other_scripts_do_not_lower_the_number_of_arguments_that_a_call_takes() {
     let mut block = Vec::from_iter((0..55).map(|number| format!("EVAL return({number}) 0")));
     block.push(format!("EVAL return(redis.call('rpush','boxes',unpack(ARGV))) 0{}", " x".repeat(7950)));
     let reply = cluster.client(0).exec(&Vec::from_iter(block.iter().map(String::as_str)));
-    expect_failure(1014, "Lua stack", || assert!(reply.ends_with(":7950]"), "{reply}"));
+    assert!(reply.ends_with(":7950]"), "{reply}");
+}
+
+#[test]
+fn a_call_takes_as_many_arguments_as_in_redis() {
+    let cluster = Cluster::start(1);
+    let call =
+        |count| format!("EVAL return(redis.call('rpush','boxes',unpack(ARGV))) 0{}", " x".repeat(count));
+    assert_eq!(cluster.client(0).ask(&call(7997)), ":7997");
+    assert!(cluster.client(0).ask(&call(8000)).contains("too many results"));
+}
+
+#[test]
+fn a_script_that_holds_most_of_its_memory_may_still_make_garbage() {
+    let cluster = Cluster::start(1);
+    let script = "local text, kept = string.rep('x', 1e6), {} for i = 1, 44 do kept[i] = text .. i end \
+                  for i = 1, 60 do text = text .. '.' end return #kept";
+    assert_eq!(cluster.client(0).call(&["EVAL", script, "0"]), ":44");
+}
+
+/// One member out of order ends a range by name, wherever it lies in its leaf. Bisecting would pass over it.
+#[test]
+fn a_range_by_name_ends_at_a_member_that_is_out_of_order() {
+    let cluster = Cluster::start(1);
+    let (mut client, padding) = (cluster.client(0), "x".repeat(200));
+    let members = String::from_iter((0..80).map(|at| format!(" {at} {at:02}{padding}")));
+    for at in 10..40 {
+        assert_eq!(client.ask(&format!("ZADD charts{members}")), ":80");
+        assert_eq!(client.ask(&format!("ZLEXCOUNT charts [{at} (75")), format!(":{}", 75 - at));
+        assert_eq!(client.ask("ZCARD charts"), ":80");
+        client.ask(&format!("ZADD charts {at}.5 stray"));
+        assert_eq!(client.ask("ZLEXCOUNT charts - (75"), format!(":{}", at + 1));
+        assert_eq!(client.ask("ZREMRANGEBYLEX charts - (75"), format!(":{}", at + 1));
+        client.ask("DEL charts");
+    }
+}
+
+#[test]
+fn members_are_drawn_evenly_from_a_large_sorted_set() {
+    let cluster = Cluster::start(1);
+    let (mut client, padding) = (cluster.client(0), "x".repeat(200));
+    client
+        .ask(&format!("ZADD charts{}", String::from_iter((0..100).map(|at| format!(" {at} {at}{padding}")))));
+    let mut seen = std::collections::BTreeSet::new();
+    for _ in 0..100 {
+        let reply = client.ask("ZRANDMEMBER charts 30");
+        let drawn = std::collections::BTreeSet::from_iter(strings(&reply).iter().map(ToString::to_string));
+        assert_eq!(drawn.len(), 30);
+        seen.extend(drawn);
+    }
+    assert_eq!(seen.len(), 100);
 }

@@ -3,17 +3,20 @@
 
 use super::score::{from_ordered, to_ordered};
 use crate::error::Outcome;
-use crate::keyspace::fields::name_of;
+use crate::keyspace::fields::{Entries, name_of};
 use crate::keyspace::{Keyspace, Kind, check_item_size};
 use crate::resp::Arg;
-use harbor::collections::raw::RawMap;
 pub use harbor::collections::raw::sorted::{BY_NAME, BY_SCORE, by_name, by_score};
+use harbor::collections::raw::{Parts, RawMap};
 use harbor::{Bytes, Mode};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// A longer range leaves its names to the collector. Each would take a leaf.
 const MOST_REMOVED_BY_NAME: usize = 256;
+
+/// A search by name takes so many steps from score to score before it bisects, if it may.
+const STEPS_BEFORE_BISECTING: usize = 4;
 
 pub type Scored = (Arg, f64);
 
@@ -73,9 +76,16 @@ impl<'a> SortedSet<'a> {
         Ok(self.slice(keyspace, rank..rank + 1)?.pop().ok_or("ERR the sorted set is damaged")?)
     }
 
-    /// The first rank from `rank` on whose member is not less than `name`. It takes a step for each score.
+    /// The first rank from `rank` on whose member is not less than `name`. It takes a step for each score, unless the names
+    /// are known to rise.
     pub fn skip_to(&self, keyspace: &mut Keyspace, mut rank: usize, name: &[u8]) -> Outcome<usize> {
-        while rank < self.len {
+        for step in 0.. {
+            if rank >= self.len {
+                break;
+            }
+            if step == STEPS_BEFORE_BISECTING && self.map.names_rise(keyspace)? {
+                return self.bisect(keyspace, rank..self.len, name);
+            }
             match self.at(keyspace, rank)? {
                 (member, _) if *member >= *name => break,
                 (_, score) => rank = self.rank(keyspace, to_ordered(score), name)?.max(rank + 1),
@@ -86,13 +96,50 @@ impl<'a> SortedSet<'a> {
 
     /// The same backwards: the rank just past the last member before `rank` that is less than `name`.
     pub fn skip_back_to(&self, keyspace: &mut Keyspace, mut rank: usize, name: &[u8]) -> Outcome<usize> {
-        while rank > 0 {
+        for step in 0.. {
+            if rank == 0 {
+                break;
+            }
+            if step == STEPS_BEFORE_BISECTING && self.map.names_rise(keyspace)? {
+                return self.bisect(keyspace, 0..rank, name);
+            }
             match self.at(keyspace, rank - 1)? {
                 (member, _) if *member < *name => break,
                 (_, score) => rank = self.rank(keyspace, to_ordered(score), name)?.min(rank - 1),
             }
         }
         Ok(rank)
+    }
+
+    /// Where `name` belongs among these ranks.
+    fn bisect(&self, keyspace: &mut Keyspace, mut ranks: Range<usize>, name: &[u8]) -> Outcome<usize> {
+        while !ranks.is_empty() {
+            let middle = ranks.start.midpoint(ranks.end);
+            ranks = if *self.at(keyspace, middle)?.0 < *name {
+                middle + 1..ranks.end
+            } else {
+                ranks.start..middle
+            };
+        }
+        Ok(ranks.start)
+    }
+
+    /// The entries by score of `count` different members, or of all. Each is as likely as any other.
+    pub fn sample(&self, keyspace: &mut Keyspace, count: usize) -> Outcome<Entries> {
+        let mut dice = fastrand::Rng::with_seed(keyspace.draw());
+        let mut entries = if self.map.is_small() || count >= self.len / 2 {
+            self.map.slice(keyspace, 0..self.len)?
+        } else {
+            // Floyd's algorithm.
+            let mut ranks = BTreeSet::new();
+            for last in self.len - count..self.len {
+                _ = ranks.insert(dice.usize(..=last)) || ranks.insert(last);
+            }
+            self.map.at_ranks(keyspace, &Vec::from_iter(ranks))?
+        };
+        dice.shuffle(&mut entries);
+        entries.truncate(count);
+        Ok(entries)
     }
 
     /// Gives these members their scores, and saves the set.

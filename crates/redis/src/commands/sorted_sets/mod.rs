@@ -161,7 +161,7 @@ pub fn zmpop(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
 pub fn zrandmember(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let sample = Sample::parse(&args[2..], Some("withscores"))?;
     let set = SortedSet::open(keyspace, &args[1])?;
-    let drawn = fields::sample(keyspace, &set.map, BY_SCORE, sample.size())?;
+    let drawn = set.sample(keyspace, sample.size())?;
     sample.reply(keyspace, &drawn, |_| Ok(set.len), |entry| pair(ranked(entry)))
 }
 
