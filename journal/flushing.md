@@ -18,4 +18,5 @@ A transaction has 10,000 keys at most, so [readers saw half of a flush](bugs/120
 3. It deletes the keys, in transactions that each check the marker, and then the marker.
 
 The root's collector reads the marker every 5 s. It finishes a flush that has committed. It removes any other's marker that stays for `give_up_after`, and step 2 then fails.
+Clients' transactions are only *held up*: they [stay open](bugs/1715-exit-in-a-flush-drops-open-writes.md), and [one of each node's](bugs/1712-flush-refuses-a-guests-writes.md) waits at its hub for all.
 A node whose transactions wait for a flush is out of service, so [requests that clients abandon](abandoned-requests.md) meanwhile do not run.

@@ -10,4 +10,6 @@
 
 **Proposed fix.** Hand out room to hubs before they commit.
 
+**Tried.** Nothing was built. A member checks its own record, by the last level that it heard (`member/records.rs`), and no message carries a number of bytes. Fixed shares will not do: one transaction may write 20 MiB, and the reserves together may be only 32. So room must be asked for and given back, across changes of view. It would not cover the data of a lost home.
+
 **Test.** `writes_that_are_under_way_together_stop_at_the_ceiling_of_memory` in `crates/harbor/tests/library/weak_spots.rs` is expected to fail. Five writes at once left 48 MiB under a ceiling of 33.

@@ -155,6 +155,7 @@ impl Cluster {
                 at_most: self.rng.bool().then(|| Duration::from_millis(self.rng.u64(..50))),
             },
             6 => Step::Sleep { read, span: Duration::from_millis(self.rng.u64(..50)) },
+            7 => Step::HeldUp { read },
             3..=5 => Step::Finished { read, writes: Vec::new() },
             _ => {
                 let value = Value::from(&self.rng.u64(..).to_le_bytes()[..self.rng.usize(..8)]);

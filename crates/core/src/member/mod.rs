@@ -74,7 +74,7 @@ pub(crate) use attaching::Posting;
 use crate::admission::{Asking, Budget, BudgetGrantee, KeptValues, Place, Places};
 use crate::context::Context;
 use crate::table::Map;
-use crate::types::client::TxnId;
+use crate::types::client::{Failure, TxnId};
 use crate::types::memory::Memory;
 use crate::types::messages::{Answer, Ask, GrantId, OWN_BUSINESS, Report, ToHub, ToMember};
 use crate::types::scan::{Scan, ScanId};
@@ -199,6 +199,9 @@ impl LocalMember {
         if !self.suspended.is_empty()
             && let Some(ask) = message.ask()
         {
+            if matches!(message, ToMember::Refused(_, Failure::OutOfMemory)) && self.suspended.relieve(ask) {
+                return;
+            }
             self.wake_for(cx, ask);
         }
         match message {

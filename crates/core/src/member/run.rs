@@ -101,6 +101,7 @@ pub(super) enum RunState {
     /// It has ended, and the transaction is to sleep on what it read.
     Waits {
         until: Time,
+        is_held_up: bool,
     },
 }
 

@@ -71,7 +71,10 @@ impl LocalMember {
             }
             Step::Wait { read, at_most } => {
                 let until = at_most.map_or(Time::NEVER, |span| cx.now + span);
-                (read, Vec::new(), RunState::Waits { until })
+                (read, Vec::new(), RunState::Waits { until, is_held_up: false })
+            }
+            Step::HeldUp { read } => {
+                (read, Vec::new(), RunState::Waits { until: Time::NEVER, is_held_up: true })
             }
             Step::Finished { .. } => unreachable!("that is no pause"),
         };

@@ -235,6 +235,9 @@ pub enum Step {
     Snapshot { pause: Duration },
     /// The clock has overtaken what it read. `Abandon` follows, and another `Run`, which is a retry.
     Outdated,
+    /// It ends like a `Wait` with no time limit. But what it waits for holds up all of its node's transactions that take
+    /// this step, and each has read it. So the hub keeps only one of them.
+    HeldUp { read: Vec<ObjectId> },
     /// It gives its turn back, and asks for the same objects again after `span`. That is not charged to the body.
     Sleep { read: Vec<ObjectId>, span: Duration },
     /// It is about to reveal what it has read, and keeps its turn meanwhile. `Resume` comes once all of that

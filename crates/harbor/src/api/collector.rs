@@ -63,6 +63,9 @@ fn if_root(node: &Weak<LocalNode>) -> Option<Arc<LocalNode>> {
 fn look(weak: Weak<LocalNode>) {
     let Some(node) = if_root(&weak) else { return };
     let mut transaction = Transaction::new(&node).exempt();
+    if node.restore_check.holds_any() {
+        transaction = transaction.ending_flush();
+    }
     transaction.declare(MARKER, Mode::Read);
     transaction.declare(garbage::LIST.key(), Mode::Read);
     let find = |tx: &mut Tx| Ok((read_any_marker(tx)?, tx.part(garbage::LIST, Mode::Read)?.is_some()));

@@ -11,13 +11,13 @@ use super::handle::Harbor;
 use super::restore_check::{MARKER, read_any_marker, read_marker};
 use super::scan::Listing;
 use super::shutting_out::announce;
-use crate::Cancel;
 use crate::body::Tx;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::{Key, unless_spoiled};
 use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
 use crate::tree::{garbage, id_of};
+use crate::{Cancel, Transaction};
 use harbor_core::client::{Failure, Mode};
 
 const PAGE: usize = 4000;
@@ -39,9 +39,8 @@ pub(crate) fn flush(
     let certainly = |error: Error| if error.is_unknown() { Failure::Unavailable.into() } else { error };
     let closing = close(harbor, cancel).map_err(certainly)?;
     let committed = announce(harbor).and_then(|()| commit(harbor, closing, what, cancel, is_wanted));
-    let flushing = committed.inspect_err(|_| {
-        Marker::transaction(harbor, Mode::Write).submit(move |tx| remove(tx, closing), |_, _| {})
-    })?;
+    let flushing = committed
+        .inspect_err(|_| ending(harbor, Mode::Write).submit(move |tx| remove(tx, closing), |_, _| {}))?;
     // From now on nobody can see a key, whoever deletes it.
     _ = finish(harbor, flushing);
     Ok(())
@@ -52,11 +51,15 @@ pub(crate) fn settle(harbor: &Harbor, marker: Marker) -> Result<()> {
     if marker.phase != Phase::ClosingToFlush {
         return finish(harbor, marker);
     }
-    let transaction = Marker::transaction(harbor, Mode::Write).timeout(harbor.runtime().timing.give_up_after);
+    let transaction = ending(harbor, Mode::Write).timeout(harbor.runtime().timing.give_up_after);
     transaction.run(move |tx| match read_any_marker(tx)? == Some(marker) && tx.may_wait() {
         true => tx.retry(),
         false => remove(tx, marker),
     })
+}
+
+fn ending(harbor: &Harbor, mode: Mode) -> Transaction<'_> {
+    Marker::transaction(harbor, mode).ending_flush()
 }
 
 fn close(harbor: &Harbor, cancel: &Cancel) -> Result<Marker> {
@@ -103,7 +106,7 @@ fn finish(harbor: &Harbor, flushing: Marker) -> Result<()> {
             .into_iter()
             .filter(|it| flushing.phase.dooms(it.as_key()) && it.envelope.kind != Kind::Placeholder);
         in_batches(&Vec::from_iter(keys.map(|entry| entry.key)), |batch| {
-            Marker::transaction(harbor, Mode::Read).writes(&batch).run(move |tx| {
+            ending(harbor, Mode::Read).writes(&batch).run(move |tx| {
                 if read_any_marker(tx)? != Some(flushing) {
                     return Err(Error::RestoreEnded);
                 }
@@ -112,7 +115,7 @@ fn finish(harbor: &Harbor, flushing: Marker) -> Result<()> {
         })?;
         next = page.cursor;
     }
-    Marker::transaction(harbor, Mode::Write).run(move |tx| remove(tx, flushing))
+    ending(harbor, Mode::Write).run(move |tx| remove(tx, flushing))
 }
 
 fn delete(tx: &mut Tx, key: Key) -> Result<()> {
@@ -197,6 +200,77 @@ mod tests {
         _ = finish(&harbor, flushing);
         has_run.recv().unwrap();
         assert!(!harbor.node().restore_check.holds_any());
+    }
+
+    fn write(harbor: &Harbor, key: String) -> crate::Pending<()> {
+        harbor.transaction().writes([&key]).run_async(move |tx| tx.set_raw(&key, "new"))
+    }
+
+    fn wait_until_suspended(harbor: &Harbor, count: usize) {
+        let began = std::time::Instant::now();
+        while harbor.runtime().status().waiting_txns < count {
+            assert!(began.elapsed().as_secs() < 60);
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+    }
+
+    #[test]
+    fn a_node_that_stops_in_a_flush_ends_it_and_then_its_open_transactions() {
+        let (harbor, _dir) = with_keys();
+        half_done(&harbor);
+        let writes = Vec::from_iter((0..20).map(|number| write(&harbor, format!("berth {number}"))));
+        wait_until_held(&harbor);
+        harbor.shutdown().unwrap();
+        writes.into_iter().for_each(|write| write.wait().unwrap());
+    }
+
+    #[test]
+    fn a_write_that_a_flush_holds_up_goes_on_though_it_is_dropped_or_cancelled() {
+        let (harbor, _dir) = with_keys();
+        let flushing = half_done(&harbor);
+        let (dropped, cancelled) = (write(&harbor, "east".into()), write(&harbor, "west".into()));
+        wait_until_suspended(&harbor, 2);
+        drop(dropped);
+        cancelled.cancel();
+        _ = finish(&harbor, flushing);
+        cancelled.wait().unwrap();
+        let patient = harbor.transaction().timeout(std::time::Duration::from_secs(60));
+        patient.run(|tx| tx.get_raw("east")?.map_or_else(|| tx.retry(), Ok)).unwrap();
+    }
+
+    #[test]
+    fn those_who_are_held_up_go_on_though_the_first_has_left() {
+        let ((harbor, _dir), cancel) = (with_keys(), Cancel::new());
+        let flushing = half_done(&harbor);
+        let first = harbor.transaction().withdraw_with(&cancel).run_async(|tx| tx.get_raw("south"));
+        wait_until_suspended(&harbor, 1);
+        let second = write(&harbor, "east".into());
+        wait_until_suspended(&harbor, 2);
+        cancel.cancel();
+        assert!(matches!(first.wait(), Err(Error::Cancelled)));
+        _ = finish(&harbor, flushing);
+        second.wait().unwrap();
+    }
+
+    #[test]
+    fn a_guest_s_backlog_in_a_flush_takes_none_of_the_room_of_waiters() {
+        let (dir, id) = (tempfile::tempdir().unwrap(), crate::NodeId(0));
+        let host = format!("127.{}.{}.2", fastrand::u8(1..), fastrand::u8(..));
+        let (peer, guest) = (Some(format!("{host}:7100")), Some(format!("{host}:8100")));
+        let node = crate::NodeConfig { peer, guest, ..crate::NodeConfig::new(id, dir.path().to_owned()) };
+        let mut config = crate::Config::new(vec![node]);
+        config.test_cluster = true;
+        let harbor = Harbor::start(config, id).unwrap();
+        harbor.wait_until_serving(std::time::Duration::from_secs(60)).unwrap();
+        let guest = Harbor::connect(&format!("harbor://{host}:8100")).unwrap();
+        // The root ends it after 8 s or more.
+        close(&harbor, &Cancel::new()).unwrap();
+        announce(&harbor).unwrap();
+        let writes = Vec::from_iter((0..220).map(|number| {
+            let keys = (0..1000).map(|key| format!("{number}/{key}"));
+            guest.transaction().writes(keys).run_async(move |tx| tx.set_raw(format!("{number}/0"), "new"))
+        }));
+        writes.into_iter().for_each(|write| write.wait().unwrap());
     }
 
     #[test]

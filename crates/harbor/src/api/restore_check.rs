@@ -10,7 +10,7 @@ use crate::body::Tx;
 use crate::body::alert::Alert;
 use crate::encoding::keys::{Key, unless_spoiled};
 use crate::encoding::marker::Marker;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use harbor_core::client::Mode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -62,6 +62,11 @@ pub(crate) fn read_marker(tx: &mut Tx) -> Result<Option<Marker>> {
         Some(marker) if marker.is_flush() => tx.retry(),
         marker => Ok(marker),
     }
+}
+
+/// The same, but a flush only holds the transaction up: its body has not asked to wait.
+pub(super) fn read_marker_for_client(tx: &mut Tx) -> Result<Option<Marker>> {
+    read_marker(tx).map_err(|error| if matches!(error, Error::Retry) { tx.hold_up() } else { error })
 }
 
 pub(crate) fn read_any_marker(tx: &mut Tx) -> Result<Option<Marker>> {

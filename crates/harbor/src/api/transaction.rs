@@ -3,7 +3,7 @@
 use super::local_node::LocalNode;
 use super::pending::Pending;
 use super::receipts::ReceiptList;
-use super::restore_check::{MARKER, read_marker};
+use super::restore_check::{MARKER, read_marker_for_client};
 use super::sighting::with_sighting;
 use crate::body::Losses;
 use crate::body::alert::Alert;
@@ -61,6 +61,7 @@ pub struct Transaction<'a> {
     is_withdrawable: bool,
     /// Only the library's own transactions may enter a half-restored cluster, or pass the memory limit.
     is_exempt: bool,
+    ends_flush: bool,
     is_rationed: bool,
     pub(crate) shares_thread: bool,
     /// What another node would need to run its body.
@@ -84,6 +85,7 @@ impl<'a> Transaction<'a> {
             cancels: [None, None],
             is_withdrawable: false,
             is_exempt: false,
+            ends_flush: false,
             is_rationed: false,
             shares_thread: false,
             call: None,
@@ -93,6 +95,11 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn exempt(self) -> Self {
         Transaction { is_exempt: true, ..self }
+    }
+
+    /// Even a node that is stopping takes it, since its open transactions may be held up.
+    pub(super) fn ending_flush(self) -> Self {
+        Transaction { ends_flush: true, ..self }
     }
 
     /// For a body that runs a client's script. Such bodies leave some of the node's threads to the others.
@@ -244,7 +251,7 @@ impl<'a> Transaction<'a> {
         body: impl Fn(&mut Tx) -> Result<T> + Send + Sync + 'static,
         done: impl FnOnce(Result<T>, Trace) + Send + 'static,
     ) {
-        if self.node.capacity.is_full() && nesting::may_block().is_ok() {
+        if self.node.capacity.is_full() && !self.ends_flush && nesting::may_block().is_ok() {
             self.node.capacity.wait(self.deadline);
         }
         self.send(None, body, done);
@@ -316,7 +323,7 @@ impl<'a> Transaction<'a> {
                     tx.guard_large_collections()?;
                 }
                 let check_marker = |tx: &mut Tx| {
-                    let marker = read_marker(tx);
+                    let marker = read_marker_for_client(tx);
                     match marker {
                         Err(Error::Retry) => {
                             *held.lock() = node.upgrade().map(|it| it.restore_check.held.clone())
@@ -353,6 +360,9 @@ impl<'a> Transaction<'a> {
                 done(outcome.map(|value| *value.downcast().expect("it came from this body")), trace);
             }),
         };
+        if self.ends_flush {
+            return self.node.runtime.inbox.submit_sequel(submission);
+        }
         self.node.runtime.inbox.submit(match self.token {
             Some(digest) => or_first_result(self.node, with_sighting(self.node, submission, digest), digest),
             None => submission,
@@ -393,7 +403,7 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
                     return body(tx);
                 }
                 // A restore may have yet to write the receipt.
-                Err(read_marker(tx)?.map_or(Failure::TooLarge.into(), |_| Error::Restoring))
+                Err(read_marker_for_client(tx)?.map_or(Failure::TooLarge.into(), |_| Error::Restoring))
             }),
             done: Box::new(move |outcome, _| done(outcome, trace)),
         });

@@ -110,6 +110,15 @@ impl RunHandle {
         self.removes.store(true, Ordering::Relaxed);
     }
 
+    pub(super) fn removes(&self) -> bool {
+        self.removes.load(Ordering::Relaxed)
+    }
+
+    /// Returns what it was.
+    pub(super) fn set_removes(&self, removes: bool) -> bool {
+        self.removes.swap(removes, Ordering::Relaxed)
+    }
+
     pub(crate) fn take_excuse(&self) -> Excuse {
         let bytes = self.bookkeeping.swap(0, Ordering::Relaxed);
         Excuse { bytes, removes: self.removes.swap(false, Ordering::Relaxed) }

@@ -22,7 +22,7 @@ pub struct Run<T: 'static> {
 /// How far a body has got.
 pub enum Progress<T> {
     Paused(Pause),
-    /// The step is [`Step::Finished`], or with [`Error::Retry`], [`Step::Wait`].
+    /// The step is [`Step::Finished`], or with [`Error::Retry`], [`Step::Wait`] or [`Step::HeldUp`].
     Finished(Step, Result<T>),
 }
 

@@ -88,6 +88,12 @@ impl Tx {
         !self.patience.is_over
     }
 
+    /// Ends this run, which has met a flush. The transaction runs again after that, and does not count as a waiter.
+    pub(crate) fn hold_up(&mut self) -> Error {
+        self.patience.is_held_up = true;
+        Error::Retry
+    }
+
     /// Runs a whole body, which may wait until then. `own` of the objects that it has read are the library's.
     pub(crate) fn with_patience<T>(
         &mut self,
@@ -96,7 +102,7 @@ impl Tx {
         body: impl FnOnce(&mut Tx) -> Result<T>,
     ) -> Result<T> {
         let left = || until.map(|until| until.saturating_duration_since(Instant::now()));
-        self.patience = Patience { is_over: left() == Some(Duration::ZERO), until: None };
+        self.patience = Patience { is_over: left() == Some(Duration::ZERO), ..Patience::default() };
         let result = catching(|| body(self));
         left().inspect(|&left| self.wake_after(left));
         match result {

@@ -202,7 +202,7 @@ impl Driver {
             }
             Progress::Finished(step, outcome) => {
                 open.running = None;
-                let outcome = Some(outcome).filter(|_| !matches!(step, Step::Wait { .. }));
+                let outcome = Some(outcome).filter(|_| matches!(step, Step::Finished { .. }));
                 if let Some(earlier) = std::mem::replace(&mut open.outcome, outcome) {
                     self.workers.dispose(earlier);
                 }
@@ -211,10 +211,10 @@ impl Driver {
         };
         self.client_mut().excuse_growth(run, excused);
         self.client_mut().limit_standing(run, times);
-        let waits = matches!(step, Step::Wait { .. });
+        let (waits, is_held_up) = (matches!(step, Step::Wait { .. }), matches!(step, Step::HeldUp { .. }));
         self.guarded(|driver| driver.client_mut().body_stepped(now, run, step));
-        if waits {
-            self.note_wait(now, run.txn);
+        if waits || is_held_up {
+            self.note_wait(now, run.txn, is_held_up);
         }
     }
 

@@ -10,14 +10,18 @@ use harbor_core::client::TxnId;
 use std::sync::Arc;
 
 impl Driver {
-    /// Call it once the node has had the body's `Step::Wait`.
-    pub(super) fn note_wait(&mut self, now: Time, txn: TxnId) {
+    /// Call it once the node has had the body's `Step::Wait` or `Step::HeldUp`.
+    pub(super) fn note_wait(&mut self, now: Time, txn: TxnId, is_held_up: bool) {
         let Some(open) = self.runs.open.get_mut(&txn) else { return };
         let Open { submission, waiter, .. } = &mut **open;
-        // Or enough waiters would keep out the very transactions that they wait for.
-        submission.permit = None;
         // It has run here, so the hub has not committed it.
         submission.call = None;
+        // It stays open, so neither a drain nor a `Cancel` ends it.
+        if is_held_up && waiter.is_none() {
+            return;
+        }
+        // Or enough waiters would keep out the very transactions that they wait for.
+        submission.permit = None;
         let begin = || {
             let cancels = submission.cancels.iter_mut().filter_map(Option::take);
             let subscriptions = cancels.map(|cancel| subscribe(cancel, &self.inbox, txn));

@@ -1,6 +1,5 @@
 //! What excuses a transaction that adds to a full cluster.
 
-use super::expect_failure;
 use crate::Cluster;
 use harbor::{Envelope, Error, Failure, Queue, Tx};
 
@@ -18,36 +17,32 @@ fn full_cluster() -> Cluster {
 
 #[test]
 fn a_pop_that_was_undone_excuses_nothing() {
-    expect_failure(889, "it was let in", || {
-        let cluster = full_cluster();
-        let outcome = cluster.nodes[0].atomically(|tx| {
-            let savepoint = tx.savepoint();
-            jobs().pop_front(tx)?;
-            tx.rollback_to(savepoint);
-            tx.set_raw("chart", vec![0; 1000])
-        });
-        assert!(matches!(outcome, Err(Error::Failed(Failure::OutOfMemory))), "it was let in: {outcome:?}");
+    let cluster = full_cluster();
+    let outcome = cluster.nodes[0].atomically(|tx| {
+        let savepoint = tx.savepoint();
+        jobs().pop_front(tx)?;
+        tx.rollback_to(savepoint);
+        tx.set_raw("chart", vec![0; 1000])
     });
+    assert!(matches!(outcome, Err(Error::Failed(Failure::OutOfMemory))), "it was let in: {outcome:?}");
 }
 
 #[test]
 fn a_pop_still_excuses_a_worker_that_has_confirmed() {
-    expect_failure(889, "OutOfMemory", || {
-        let cluster = full_cluster();
-        let abandon = |tx: &mut Tx| {
+    let cluster = full_cluster();
+    let abandon = |tx: &mut Tx| {
+        jobs().pop_front(tx)?;
+        tx.set_stored("old lease", Some((Envelope { expires: Some(1), ..Envelope::default() }, b"gone")))
+    };
+    // The sweeper may come to the old lease first.
+    for round in 0..10 {
+        let take_over = move |tx: &mut Tx| {
             jobs().pop_front(tx)?;
-            tx.set_stored("old lease", Some((Envelope { expires: Some(1), ..Envelope::default() }, b"gone")))
+            tx.get_raw("old lease")?;
+            tx.confirm()?;
+            tx.set_raw(format!("lease {round}"), vec![0; 1000])
         };
-        // The sweeper may come to the old lease first.
-        for round in 0..10 {
-            let take_over = move |tx: &mut Tx| {
-                jobs().pop_front(tx)?;
-                tx.get_raw("old lease")?;
-                tx.confirm()?;
-                tx.set_raw(format!("lease {round}"), vec![0; 1000])
-            };
-            cluster.nodes[0].atomically(abandon).unwrap();
-            cluster.nodes[0].atomically(take_over).unwrap();
-        }
-    });
+        cluster.nodes[0].atomically(abandon).unwrap();
+        cluster.nodes[0].atomically(take_over).unwrap();
+    }
 }

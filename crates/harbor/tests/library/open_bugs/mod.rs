@@ -1,11 +1,11 @@
-//! Promises of the library that are not kept yet. Each test is expected to fail.
+//! Promises of the library that testers once found broken.
 
 mod guests;
 mod memory;
 mod names;
 
 use crate::guests::with_guest_ports;
-use crate::{Cluster, TIMEOUT, add, alone, eventually};
+use crate::{Cluster, TIMEOUT, add, eventually};
 use harbor::{Config, Harbor, NodeId};
 use std::cell::OnceCell;
 use std::sync::mpsc;
@@ -13,14 +13,6 @@ use std::time::Duration;
 
 /// How long a guest goes on by default, before it tells its callers that it has no cluster.
 const PATIENCE: Duration = Duration::from_secs(8);
-
-/// Runs the test [`alone`], so that whatever it leaves stuck ends with it. The parent judges its output.
-fn expect_failure(bug: u32, symptom: &str, test: impl FnOnce()) {
-    match std::env::var_os("ALONE") {
-        Some(_) => test(),
-        None => harbor_known_bugs::expect_failure(bug, symptom, || alone(test)),
-    }
-}
 
 /// `None` if it has not returned within [`PATIENCE`].
 fn in_time<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
