@@ -8,7 +8,7 @@
 
 **Cause.** The move splits a leaf, and `body/bookkeeping.rs` counts the new part's name, its header and its parent's entry as data.
 
-**Fix.** Of a part, only the entries of a leaf are data (`PartId::item_bytes`). Its name, header and fences, and all inner nodes, are bookkeeping. Items count like plain keys, so a merge makes no room for new ones.
+**Fix.** Of a part, only the entries of a leaf are data (`tree::item_bytes`). Its name, header and fences, and all inner nodes, are bookkeeping. Items count like plain keys, so a merge makes no room for new ones.
 
 **Elsewhere.** A queue's end with one tiny item was taken for a tally, by its size. That guess is gone.
 

@@ -501,8 +501,8 @@ At e4d223f it was busy during the first two.
 | [886](886-backup-gives-up-while-views-change.md) | A backup gives up while nodes are restarted gracefully | open |
 | [887](887-restart-under-tls-looks-like-a-partition.md) | Under TLS, a clean restart of one rack of 300 nodes is taken for a partition | fixed |
 | [888](888-waiter-outlasts-its-deadline.md) | A waiter on a busy key outlasts its deadline many times over | fixed |
-| [889](889-removal-excuses-the-wrong-writes.md) | The note of a removal does not follow the writes | open |
-| [890](890-full-cluster-refuses-a-new-score.md) | A full cluster refuses to change a score in a large sorted set | open |
+| [889](889-removal-excuses-the-wrong-writes.md) | The note of a removal does not follow the writes | fixed |
+| [890](890-full-cluster-refuses-a-new-score.md) | A full cluster refuses to change a score in a large sorted set | fixed |
 | [891](891-a-refused-node-rewrites-the-cluster-file.md) | A refused `harbor node` has already rewritten the running one's cluster file | fixed |
 | [892](892-command-of-another-format-changes-the-file.md) | A command of another format changes the cluster file, and others give a wrong cause | fixed |
 | [893](893-own-certificates-forbid-add.md) | With the operator's own certificates, `add` and `replace` always fail | fixed |
@@ -514,8 +514,8 @@ At e4d223f it was busy during the first two.
 | [899](899-python-refuses-values-that-fit.md) | Python refuses two kinds of value that fit their type | fixed |
 | [900](900-unlisted-breaks-of-the-rust-api.md) | The changelog lacks some breaks of the Rust API | fixed |
 | [901](901-discovery-lets-locked-reads-go.md) | `lock_reads` lets its keys go when the body discovers another | open |
-| [902](902-long-range-by-name-is-walked.md) | `ZREMRANGEBYLEX` fails on a long range if the scores differ | open |
-| [903](903-request-of-7-mb-is-over-32-mib.md) | A request of 7 MB is refused as over 32 MiB | open |
+| [902](902-long-range-by-name-is-walked.md) | `ZREMRANGEBYLEX` fails on a long range if the scores differ | fixed |
+| [903](903-request-of-7-mb-is-over-32-mib.md) | A request of 7 MB is refused as over 32 MiB | fixed |
 | [904](904-salvage-calls-a-whole-state-lost.md) | A salvage calls a whole state lost, and reads a wrong file whole | fixed |
 | [905](905-init-keeps-spaces-in-host-names.md) | `init` keeps spaces in host names | fixed |
 | [906](906-head-of-health-asks-for-a-password.md) | `HEAD /health` and `HEAD /ready` ask for a password | fixed |
@@ -526,9 +526,9 @@ At e4d223f it was busy during the first two.
 | [1003](1003-reader-of-large-values-cannot-read-on.md) | A reader of large values can never read on in a snapshot | fixed |
 | [1010](1010-blocking-pop-deadlocks-full-buffers.md) | A blocking pop in a pipeline deadlocks a node's full buffers | fixed |
 | [1011](1011-quit-cuts-off-unread-replies.md) | After `QUIT`, replies that are not read in 10 s are thrown away | fixed |
-| [1012](1012-two-members-are-too-large-to-draw.md) | After a long range is removed, two members are too large for `ZRANDMEMBER` | open |
-| [1013](1013-scripts-garbage-counts-as-memory.md) | A script's garbage counts against its 64 MiB | open |
-| [1014](1014-scripts-lower-the-argument-limit.md) | Other scripts lower the number of arguments that `redis.call` takes | open |
+| [1012](1012-two-members-are-too-large-to-draw.md) | After a long range is removed, two members are too large for `ZRANDMEMBER` | fixed |
+| [1013](1013-scripts-garbage-counts-as-memory.md) | A script's garbage counts against its 64 MiB | fixed |
+| [1014](1014-scripts-lower-the-argument-limit.md) | Other scripts lower the number of arguments that `redis.call` takes | fixed |
 | [1020](1020-finished-restore-is-called-unfinished.md) | A restore that has ended is called unfinished | fixed |
 | [1021](1021-tokens-of-an-aborted-restore.md) | Tokens of an aborted restore outlive `FLUSHALL`, and swallow writes | fixed |
 | [1022](1022-two-backups-pass-for-one.md) | Two backups pass for one, if their values carry their own CRC-32 | fixed |
@@ -627,7 +627,7 @@ At e4d223f it was busy during the first two.
 | [1410](1410-spoiled-receipts-refuse-new-tokens.md) | One forged byte in a list of receipts fails new tokens for good | fixed |
 | [1411](1411-invisible-keys-keep-the-cluster-full.md) | A guest's invisible keys keep the cluster full for good | fixed |
 | [1412](1412-forged-stamp-ends-later-tokens.md) | A forged stamp makes other clients' later tokens apply twice | fixed |
-| [1413](1413-follow-repeats-an-equal-value.md) | `follow` gives an equal value again | open |
+| [1413](1413-follow-repeats-an-equal-value.md) | `follow` gives an equal value again | fixed |
 | [1414](1414-guest-plants-a-script.md) | `EVALSHA` runs text that a guest has planted | fixed |
 | [1423](1423-add-waits-beyond-the-bound.md) | `cluster add` waits for minutes if the bound on growth falls meanwhile | fixed |
 | [1550](1550-word-outlasts-its-command-briefly.md) | The operator's word outlasts a killed command by ten seconds | fixed |
@@ -683,3 +683,5 @@ At e4d223f it was busy during the first two.
 | [1711](1711-waiter-is-refused-in-a-burst.md) | A waiter gets `OutOfMemory` while other guests of its user have a burst | fixed |
 | [1714](1714-guest-never-learns-of-later-members.md) | A guest that connected before its cluster started or grew never learns of the other members | fixed |
 | [1716](1716-long-queue-starves-among-short-ones.md) | A new guest's first write waits for as long as other guests' load lasts | fixed |
+| [1712](1712-flush-refuses-a-guests-writes.md) | A `FLUSHALL` makes a guest's plain writes fail with `OutOfMemory` | fixed |
+| [1715](1715-exit-in-a-flush-drops-open-writes.md) | A program that exits during a `FLUSHALL` drops its open writes | fixed |

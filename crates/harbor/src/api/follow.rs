@@ -39,7 +39,7 @@ pub struct Follow<T> {
     node: Arc<LocalNode>,
     key: Arc<[u8]>,
     read: Arc<Getter<T>>,
-    reads_alike: Arc<Likeness>,
+    reads_alike: Arc<ReadsAlike>,
     /// `None` before the first.
     last: Option<Stored>,
     /// What `last` was at the latest [`Follow::settle`].
@@ -50,7 +50,7 @@ pub struct Follow<T> {
 
 type Getter<T> = dyn Fn(&mut Tx, &[u8]) -> Result<Option<T>> + Send + Sync;
 /// Whether a string is read as the same value in both kinds.
-type Likeness = dyn Fn([Kind; 2], &[u8]) -> bool + Send + Sync;
+type ReadsAlike = dyn Fn([Kind; 2], &[u8]) -> bool + Send + Sync;
 type Stored = Option<(Kind, Bytes)>;
 /// A value that does not fit its type is a change too.
 type Change<T> = (Stored, Result<Option<T>>);
@@ -70,7 +70,7 @@ impl Harbor {
 }
 
 impl<T: Send + 'static> Follow<T> {
-    fn new(harbor: &Harbor, key: &[u8], read: Arc<Getter<T>>, reads_alike: Arc<Likeness>) -> Follow<T> {
+    fn new(harbor: &Harbor, key: &[u8], read: Arc<Getter<T>>, reads_alike: Arc<ReadsAlike>) -> Follow<T> {
         let node = harbor.node().clone();
         Follow {
             node,

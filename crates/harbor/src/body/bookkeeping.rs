@@ -7,7 +7,7 @@
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys;
-use crate::tree::PartId;
+use crate::tree::{PartId, item_bytes};
 use harbor_core::Value;
 
 /// By how many bytes these buckets, each as it was and as it is, may grow without adding data.
@@ -19,7 +19,9 @@ pub(super) fn bookkeeping<'a>(changes: impl Iterator<Item = (&'a Value, &'a Valu
             for (key, envelope, place) in keys::entries(bucket).flatten() {
                 let (bytes, data) = match PartId::of(key) {
                     _ if envelope.kind == Kind::Placeholder && !old.is_empty() => continue,
-                    Some(part) => (part.item_bytes(Bytes { bucket: bucket.clone(), place }), &mut users_data),
+                    Some(part) => {
+                        (item_bytes(part, Bytes { bucket: bucket.clone(), place }), &mut users_data)
+                    }
                     None if key.hidden => (key.name.len() + place.len(), &mut own_data),
                     None => (key.name.len() + place.len(), &mut users_data),
                 };

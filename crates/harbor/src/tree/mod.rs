@@ -37,6 +37,7 @@ pub(crate) use collect::collect_some;
 pub use hints::{Hints, Touch};
 pub use map::RawMap;
 pub(crate) use mending::OldParts;
+pub(crate) use node::item_bytes;
 pub use parts::{PartId, Parts};
 pub use path::End;
 pub use queue::RawQueue;

@@ -7,7 +7,7 @@
 //! Each fence, key and value follows its length, a varint. Nothing is decoded until it is needed, and a change copies
 //! the rest as it is. Malformed entries just end early.
 
-use super::parts::malformed;
+use super::parts::{PartId, malformed};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
 use serde::{Deserialize, Serialize};
@@ -255,6 +255,17 @@ impl Node {
         let (before, rest) = skip(self.packed(), range.start, range.start);
         let (within, after) = skip(rest, range.end, range.len());
         (before, within, after)
+    }
+}
+
+/// How many of a part's bytes are items. The rest only keeps those in order, or lists garbage.
+pub(crate) fn item_bytes(part: PartId, bytes: Bytes) -> usize {
+    let len = bytes.len();
+    match Node::parse(bytes) {
+        _ if part.lists_garbage() => 0,
+        Ok(node) if node.is_leaf() => node.size(),
+        Ok(_) => 0,
+        Err(_) => len,
     }
 }
 

@@ -1,6 +1,5 @@
 //! Where the parts of large collections are kept.
 
-use super::node::Node;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
@@ -71,17 +70,6 @@ impl PartId {
 
     pub(crate) fn top(collection: u64) -> PartId {
         PartId::new(collection, TOP)
-    }
-
-    /// How many of the `bytes` that it holds are items. The rest only keeps those in order, or lists garbage.
-    pub(crate) fn item_bytes(self, bytes: Bytes) -> usize {
-        let len = bytes.len();
-        match Node::parse(bytes) {
-            _ if self.lists_garbage() => 0,
-            Ok(node) if node.is_leaf() => node.size(),
-            Ok(_) => 0,
-            Err(_) => len,
-        }
     }
 
     /// Whether it is the garbage list, or a page of that.
