@@ -1,6 +1,6 @@
 # 1307. A salvage does not name a collection whose own key is lost
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** It is a recorded limit of [the salvage](../salvage.md), which [1131](1131-salvage-misses-a-short-branch.md) left.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Parts hold only their collection's id. The name is in the root alone.
 
-**Proposed fix,** not tried. Report such parts by their id and count. To give the name, parts would have to store it.
+**Fix.** The salvage reports each such collection, with the number of its entries. Its name and its kind were in the lost record alone, so it cannot be given back.
 
-**Test.** `a_collection_of_which_only_parts_are_left_is_reported` in `crates/harbor/src/backup/salvage.rs` is expected to fail. It was seen only there.
+**Test.** `a_collection_of_which_only_parts_are_left_is_reported` in `crates/harbor/src/backup/salvage.rs`. It looks in the new list, since the old one holds keys.

@@ -603,7 +603,7 @@ At e4d223f it was busy during the first two.
 | [1304](1304-no-room-is-kept-on-the-disks.md) | No room is kept on the disks, so writes can stop every node | fixed |
 | [1305](1305-upgrade-misjudges-a-nodes-room.md) | An upgrade misjudges the room that a node needs | fixed |
 | [1306](1306-salvage-misses-a-trimmed-branch.md) | A salvage misses a branch that the history no longer records | fixed |
-| [1307](1307-salvage-does-not-name-a-lost-collection.md) | A salvage does not name a collection whose own key is lost | open |
+| [1307](1307-salvage-does-not-name-a-lost-collection.md) | A salvage does not name a collection whose own key is lost | fixed |
 | [1308](1308-dbsize-counts-bad-objects.md) | `DBSIZE` counts the entries of bad objects | fixed |
 | [1309](1309-aborted-restore-leaves-tokens-without-writes.md) | An aborted restore leaves tokens without their writes | fixed |
 | [1310](1310-two-salvages-replace-each-other.md) | Of two salvages to one name, the later replaces the earlier | fixed |
@@ -685,3 +685,7 @@ At e4d223f it was busy during the first two.
 | [1716](1716-long-queue-starves-among-short-ones.md) | A new guest's first write waits for as long as other guests' load lasts | fixed |
 | [1712](1712-flush-refuses-a-guests-writes.md) | A `FLUSHALL` makes a guest's plain writes fail with `OutOfMemory` | fixed |
 | [1715](1715-exit-in-a-flush-drops-open-writes.md) | A program that exits during a `FLUSHALL` drops its open writes | fixed |
+| [1722](1722-lost-inner-part-costs-a-list-its-leaves.md) | One damaged record costs a salvaged list many intact items | fixed |
+| [1723](1723-add-waits-for-a-dead-newcomer.md) | `cluster add` waits in silence for a new member that has died | fixed |
+| [1724](1724-salvage-calls-a-finished-restore-unfinished.md) | A salvage says that a finished restore had not ended | fixed |
+| [1725](1725-backup-holds-garbage.md) | A backup holds dropped collections, and may be refused for them | open |

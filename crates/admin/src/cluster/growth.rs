@@ -35,8 +35,22 @@ impl Cluster {
         let polled = self.with_http_ports(&joiners);
         self.wait_for(&polled, |_| true, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
         self.admit_joiners(&joiners, how)?;
-        self.wait_for(&polled, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
+        self.await_new_members(&polled)?;
         Ok(joiners)
+    }
+
+    /// Waits until they are ready. One that has failed since it joined is given up, since the change is over.
+    pub fn await_new_members(&self, nodes: &[NodeId]) -> Result<()> {
+        let start = Instant::now();
+        self.wait_for(nodes, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |awaited| {
+            if start.elapsed() >= PATIENCE {
+                let status = self.status();
+                for id in awaited.extract_if(.., |id| is_down(&status, *id) || !is_member(&status, *id)) {
+                    eprintln!("Node {id} has joined, but has failed since. `harbor status` says what to do.");
+                }
+            }
+            Ok(())
+        })
     }
 
     /// The others are embedded in programs, and only the members can say how they do.

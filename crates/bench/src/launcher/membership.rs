@@ -49,7 +49,7 @@ impl LocalCluster {
         self.wait_for(&ours, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |nodes| {
             self.check_running(nodes)
         })?;
-        self.wait_for(&polled, NodeReport::is_ready, Cluster::CHANGE_TIMEOUT, |_| Ok(()))?;
+        self.await_new_members(&polled)?;
         if self.config().test_cluster {
             self.save_disks(&ours)?;
         }

@@ -156,6 +156,11 @@ fn verdict(salvage: &Salvage) -> Vec<String> {
         )
     };
     lines.extend(listed(salvage.damaged_collections.iter().map(lacks)));
+    let keyless = |&entries: &usize| {
+        let left = count(entries, "stored item");
+        format!("A collection whose key is lost, or that was deleted, is left out, with {left}.")
+    };
+    lines.extend(listed(salvage.keyless_collections.iter().map(keyless)));
     lines.extend(findings.doubts.iter().map(|it| format!("- {}", doubt(it))));
     if salvage.bad_objects > 0 {
         let objects = count(salvage.bad_objects, "object");
@@ -163,7 +168,9 @@ fn verdict(salvage: &Salvage) -> Vec<String> {
             "- {objects} held what Harbor did not write. No client could read that, and it is left out."
         ));
     }
-    if salvage.was_restoring {
+    if salvage.restore_may_have_ended {
+        lines.push("- A restore was under way before a gap. If you know that it did not end, this has only part of its backup.".into());
+    } else if salvage.was_restoring {
         lines.push("- A restore had not ended, so this has only part of its backup. Restore that file, if you have it.".into());
     }
     lines

@@ -34,8 +34,13 @@ pub struct Salvage {
     /// The keys of the large collections whose parts did not fit together. Each is built anew, of the items that were left.
     /// One that cannot be is left out.
     pub damaged_collections: Vec<Vec<u8>>,
+    /// For each large collection of which parts are left, but not the key: how many entries those hold. It is left out.
+    /// It may have been deleted, by a write that is lost.
+    pub keyless_collections: Vec<usize>,
     /// The cluster was in the middle of a restore, so this has only part of that backup.
     pub was_restoring: bool,
+    /// That is known only of a time before a gap, in which the restore may have ended.
+    pub restore_may_have_ended: bool,
     /// How many objects held something that Harbor did not write. No client could read that, and it is left out.
     pub bad_objects: usize,
     entries: Vec<Entry>,
@@ -98,21 +103,27 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
     })?;
     let hasher = Hasher::new(&config.secret);
     let bad_objects = objects.iter().filter_map(|(id, bucket)| mended(&hasher, *id, bucket)).count();
-    let (mut entries, was_restoring) =
+    let (mut entries, restoring_until) =
         entries_of(&hasher, objects.into_iter().zip(moments), !findings.gaps.is_empty())?;
+    let was_restoring = restoring_until.is_some();
+    let restore_may_have_ended = !findings.gaps.is_empty()
+        && restoring_until.is_some_and(|until| entries.iter().any(|(_, moment)| *moment > until));
     // A forced start went on over its gaps, and mended nothing. Some left no other trace.
     let parts_fit = findings.gaps.is_empty()
         && !was_restoring
         && !findings.doubts.contains(&Doubt::Forced)
         && are_collections_sound(&entries);
-    let damaged_collections = if parts_fit { Vec::new() } else { mend_collections(&mut entries) };
+    let (damaged_collections, keyless_collections) =
+        if parts_fit { Default::default() } else { mend_collections(&mut entries) };
     Ok(Salvage {
         findings,
         directories,
         table_files,
         empty,
         damaged_collections,
+        keyless_collections,
         was_restoring,
+        restore_may_have_ended,
         bad_objects,
         entries: entries.into_iter().map(|(entry, _)| entry).collect(),
     })
@@ -155,12 +166,14 @@ impl Salvage {
     }
 }
 
-/// As a backup lists them, and whether a restore had begun to write.
+type DatedEntry = (Entry, Moment);
+
+/// As a backup lists them, and until when a restore is known to have been writing.
 fn entries_of(
     hasher: &Hasher,
     objects: impl Iterator<Item = ((ObjectId, Value), Moment)>,
     has_gaps: bool,
-) -> Result<(Vec<(Entry, Moment)>, bool)> {
+) -> Result<(Vec<DatedEntry>, Option<Moment>)> {
     let (mut entries, mut of_bucket, mut phase) = (Vec::new(), Vec::new(), None);
     let mut marked_until = Moment::default();
     let markers_object = hasher.id(MARKER);
@@ -183,7 +196,8 @@ fn entries_of(
     entries.retain(|(entry, _)| {
         PartId::of(entry.as_key()).is_none_or(|part| !collections.contains(&part.collection()))
     });
-    Ok((entries, matches!(phase, Some(Phase::Replacing | Phase::Loading | Phase::Aborting))))
+    let is_writing = matches!(phase, Some(Phase::Replacing | Phase::Loading | Phase::Aborting));
+    Ok((entries, is_writing.then_some(marked_until)))
 }
 
 fn parts_of(entries: &[(Entry, Moment)]) -> OldParts {
@@ -208,8 +222,9 @@ fn drop_moved_roots(entries: &mut Vec<(Entry, Moment)>) {
     entries.retain(|(entry, moment)| id(entry).is_none_or(|id| newest[&id] == *moment));
 }
 
-/// Builds every large collection anew, and drops all other parts. Returns the keys of those that were damaged.
-fn mend_collections(entries: &mut Vec<(Entry, Moment)>) -> Vec<Vec<u8>> {
+/// Builds every large collection anew, and drops all other parts. Returns the keys of those that were damaged, and the
+/// sizes of those that have no key.
+fn mend_collections(entries: &mut Vec<(Entry, Moment)>) -> (Vec<Vec<u8>>, Vec<usize>) {
     let mut old = parts_of(entries);
     entries.retain(|(entry, _)| PartId::of(entry.as_key()).is_none());
     drop_moved_roots(entries);
@@ -242,7 +257,7 @@ fn mend_collections(entries: &mut Vec<(Entry, Moment)>) -> Vec<Vec<u8>> {
     });
     entries.extend(parts.map(|part| (part, Moment::default())));
     damaged.sort();
-    damaged
+    (damaged, old.untaken())
 }
 
 #[cfg(test)]
@@ -269,7 +284,7 @@ mod tests {
         ];
         entries.extend(parts.parts.iter().map(|(id, part)| entry(id.as_ref(), Kind::String, part, true)));
         let mut entries = Vec::from_iter(entries.into_iter().map(|entry| (entry, Moment::default())));
-        assert_eq!(mend_collections(&mut entries), [b"forged"]);
+        assert_eq!(mend_collections(&mut entries).0, [b"forged"]);
 
         let ((root, _), rest) = entries.split_first().unwrap();
         parts.parts =
@@ -332,9 +347,8 @@ mod tests {
             envelope,
             hidden: true,
         });
-        let damaged = mend_collections(&mut entries.map(|part| (part, Moment::default())).collect());
-        harbor_known_bugs::expect_failure(1307, "in silence", || {
-            assert!(!damaged.is_empty(), "it is dropped in silence")
-        });
+        let (damaged, keyless) =
+            mend_collections(&mut entries.map(|part| (part, Moment::default())).collect());
+        assert_eq!((damaged, keyless), (vec![], vec![1]), "it is dropped in silence");
     }
 }

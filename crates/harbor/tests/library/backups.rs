@@ -442,3 +442,17 @@ fn a_restore_does_not_finish_without_the_keys_that_another_handle_has_held_back(
     second.write(page("berth")).and_then(|()| second.finish()).unwrap();
     assert_eq!(["berth", "crane"].map(|key| read(node, key)), [Some(1); 2]);
 }
+
+#[test]
+fn a_backup_has_no_parts_of_a_collection_that_has_been_dropped() {
+    let (cluster, dir) = (one_node(), tempfile::tempdir().unwrap());
+    let (node, ships) = (&cluster.nodes[0], harbor::Queue::<String>::new("ships"));
+    let filled = ships.clone();
+    node.atomically(move |tx| (0..2000).try_for_each(|n| filled.push_back(tx, &format!("{n:01000}"))))
+        .unwrap();
+    node.atomically(move |tx| ships.clear(tx)).unwrap();
+    let bytes = node.admin().save_backup(dir.path().join("backup")).unwrap().bytes;
+    harbor_known_bugs::expect_failure(1725, "of garbage", || {
+        assert!(bytes < 100_000, "it has {bytes} bytes of garbage")
+    });
+}

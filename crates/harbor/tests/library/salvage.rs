@@ -43,6 +43,7 @@ fn a_cluster_that_died_in_a_restore_gives_what_it_had_and_is_not_complete() {
 
     let salvage = harbor::salvage(&config, [path("old")]).unwrap();
     assert!(salvage.was_restoring && !salvage.is_complete() && salvage.damaged_collections.is_empty());
+    assert!(!salvage.restore_may_have_ended && salvage.keyless_collections.is_empty());
     salvage.save(path("salvaged"), true).unwrap();
     let new = Harbor::open(path("new")).unwrap();
     new.admin().restore_backup(path("salvaged"), false).unwrap();
@@ -187,4 +188,40 @@ fn an_old_copy_leaves_a_renamed_collection_under_its_new_key() {
         let items = |key| new.atomically(move |tx| Queue::<u32>::new(key).range(tx, ..)).unwrap();
         assert!(items(to).into_iter().eq(0..9000) && items(from).is_empty());
     }
+}
+
+#[test]
+fn a_restore_whose_end_is_lost_is_not_called_unfinished() {
+    let dir = tempfile::tempdir().unwrap();
+    let old = dir.path().join("old");
+    let node = Harbor::open(&old).unwrap();
+    let config = node.config().clone();
+    let restore = node.admin().restore(1);
+    restore.begin().and_then(|()| restore.finish()).unwrap();
+    drop(restore);
+    node.atomically(|tx| tx.set_raw("berth/1", "Aurora")).unwrap();
+    node.shutdown().unwrap();
+    let files = Vec::from_iter(
+        std::fs::read_dir(&config.nodes[0].data_dir)
+            .unwrap()
+            .map(|it| it.unwrap().path())
+            .filter(|it| it.is_file())
+            .map(|file| (std::fs::read(&file).unwrap(), file)),
+    );
+    // Each record in turn is damaged.
+    let mut verdicts = Vec::new();
+    for (bytes, file) in files.iter().filter(|(_, file)| file.to_string_lossy().contains("segment")) {
+        for page in
+            (0..bytes.len()).step_by(4096).filter(|&at| bytes[at..].iter().take(64).any(|&it| it != 0))
+        {
+            let mut damaged = bytes.clone();
+            damaged[page + 60] ^= 1;
+            std::fs::write(file, damaged).unwrap();
+            verdicts.extend(
+                harbor::salvage(&config, [&old]).map(|it| (it.was_restoring, it.restore_may_have_ended)),
+            );
+        }
+        std::fs::write(file, bytes).unwrap();
+    }
+    assert!(verdicts.contains(&(true, true)) && !verdicts.contains(&(true, false)), "{verdicts:?}");
 }

@@ -136,3 +136,13 @@ fn an_add_of_two_processes_that_is_repeated_between_its_steps_adds_two() {
     cluster.run("cluster add --nodes 2");
     assert_eq!((members(), cluster.config().nodes.len()), (5, 5));
 }
+
+#[test]
+fn an_add_does_not_wait_for_a_new_member_that_has_died() {
+    let cluster = Cluster::up("--nodes 3");
+    cluster.run("cluster fault kill 2");
+    let operated = harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap();
+    let waiting = std::thread::spawn(move || operated.await_new_members(&[NodeId(1), NodeId(2)]));
+    assert!(happens_within(120, || waiting.is_finished()), "it still waits");
+    waiting.join().unwrap().unwrap();
+}
