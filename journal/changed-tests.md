@@ -456,13 +456,17 @@ A reader who had written none of them read every change to an older test, and ac
 | `a_guest_s_waiters_take_about_128_mb_of_its_hub_at_most`, `a_forked_child_may_use_a_map_that_its_parent_was_reading` | With their marks they lost their own processes | Put back, since a fork could copy other tests' locks |
 | `parts`, in `large.rs` | It counts them in a backup's pages, with no file | As strict about parts |
 
+## Six more, read by a tester of other fixes
+| Test | Change | Verdict |
+|---|---|---|
+| `a_sorted_set_of_many_members_is_stored_and_copied_after_a_long_trim` | A body has 20 s, not 5. It met the limit twice on a busy machine | **Weaker, and not restored.** It is the test of [137](bugs/137-copy-after-a-trim.md), whose symptom is that very limit, so it no longer tests that promise. It needs a count of the work, since any time depends on the machine |
+| The simulator's `with_expiry` | It refuses a read-only guest's writes, as the library does | Stricter: it now demands that no guest is expelled |
+| The two tests of the space judge | The hub's disk is slower by 600 ms, not 300 | Stricter: they now check that the burst left an excess. The judge is the same |
+| The simulated operator | It keeps its word in every repeat of an order, as the command does | As strict. No judge, limit or seed changed. It no longer takes its word back by chance |
+| `a_caller_that_only_leaves_callbacks_is_held_back` | It has its 60 s for each 10,000 commits, not for all 66,536, which take 37 s of processor time | As strict about the bound on callers, the number of commits, and a stall. Weaker about speed, of which no promise speaks |
+| `init_makes_a_cluster_that_runs_and_keeps_strangers_out` | An `add` of a member's host succeeds, and adds nothing ([894](bugs/894-interrupted-add-cannot-be-repeated.md)) | As strict: the file keeps three nodes, and a host that is given twice, or to `replace`, is refused |
+
 ## Changes that have had no second reading
-- `a_sorted_set_of_many_members_is_stored_and_copied_after_a_long_trim` gives a body 20 s, not 5. It tests sizes, and met the time limit twice on a busy machine. That is weaker.
-- The simulator's `with_expiry` refuses a read-only guest's writes, as the library does. Without that the guest was expelled again and again. The test now also demands that none is.
-- The two tests of the space judge slow the hub's disk by 600 ms, not 300, so that the burst ends before the first trim.
-- The simulated operator keeps its word in every repeat of an order. It had judged the need anew each time, and a repeat without the word now takes it back. So in seed 410 of the waiters it undid its own change without end. No judge, limit or seed changed.
-- `a_caller_that_only_leaves_callbacks_is_held_back` has its 60 s for each 10,000 commits, not for all 66,536. They take 37 s of processor time, and it failed at a load of 80. That is weaker.
-- `init_makes_a_cluster_that_runs_and_keeps_strangers_out` demanded that an `add` of a member's host is refused. That now succeeds and adds nothing ([894](bugs/894-interrupted-add-cannot-be-repeated.md)). It demands that, and the refusal of a host that is given twice or to `replace`.
 - Three tests of the brief word in `views/tests/growth.rs` end with a command that also confirms its word, as a real one now does. Their faults and verdicts are the same.
 - `a_disk_that_feigns_its_flushes_loses_acknowledged_writes` and `an_older_copy_that_was_once_started_is_not_served` delete the lone node's spare marks too.
 - The model of spans demands a change with no rewrite, to an even size, only where every member has the log. That is weaker, by the cost of bug 1200's fix. It also demands the spare disk.

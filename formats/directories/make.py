@@ -267,6 +267,31 @@ def changed(cluster: Cluster) -> None:
     cluster.start([1])
 
 
+def rehearsed(cluster: Cluster) -> None:
+    """The disks are copied, as `apart-copy-N`. Other copies are started and run on for long: one is kept, as `apart-started`."""
+    folder, nodes = cluster.folder, cluster.members()
+
+    def put_copies_in_place() -> None:
+        for node in nodes:
+            shutil.rmtree(folder / f"node-{node}", ignore_errors=True)
+            shutil.copytree(folder / f"apart-copy-{node}", folder / f"node-{node}")
+
+    cluster.kill(nodes)
+    for node in nodes:
+        (folder / f"node-{node}").rename(folder / f"apart-copy-{node}")
+    put_copies_in_place()
+    for _ in range(5):
+        cluster.start(nodes)
+        cluster.await_health()
+        client = Client(0)
+        for turn in range(600):
+            client.ask("SET", "rehearsal", turn)
+        cluster.kill(nodes)
+    (folder / "node-2").rename(folder / "apart-started")
+    put_copies_in_place()
+    cluster.start(nodes)
+
+
 def upgraded(cluster: Cluster) -> None:
     """Its disks hold what the programs of every format wrote."""
     for number in (27, 28):
@@ -291,6 +316,7 @@ CLUSTERS: dict[str, tuple[int, int, Callable[[Cluster], None] | None]] = {
     "28-changed": (28, 4, changed),
     "28-upgraded": (26, 5, upgraded),
     "29-changed": (29, 4, changed),
+    "29-rehearsed": (29, 3, rehearsed),
 }
 
 
@@ -300,8 +326,8 @@ def make(programs: Path, name: str, archive: Path) -> None:
         cluster = Cluster(programs, Path(folder), number, nodes)
         try:
             cluster.found()
-            # What that story loses is left to chance, so its manifest could promise no answer.
-            write = cluster.write if story is not holed else lambda _: None
+            # What the first loses is left to chance, so its manifest could promise no answer. The second needs none.
+            write = cluster.write if story not in (holed, rehearsed) else lambda _: None
             write("first")
             if story:
                 story(cluster)

@@ -21,7 +21,7 @@ def start(launch: Callable[[], _native.Node]) -> _native.Node:
     with _starting:
         node = launch()
         _running.add(node)
-        _watch_exit_of(os.getpid())
+        _watch_exit()
         return node
 
 
@@ -47,17 +47,25 @@ def _close_all() -> None:
             steps.callback(stop, node, gracefully=True)
 
 
-@functools.cache
-def _watch_exit_of(_pid: int) -> None:
+def _watch_exit() -> None:
     """A child that `multiprocessing` has forked ends without `atexit`'s handlers, but for its own finalizers."""
     is_child = multiprocessing.parent_process() is not None
-    if is_child and multiprocessing.get_start_method(allow_none=True) != "spawn":
-        multiprocessing.util.Finalize(None, _finalize_child, exitpriority=-1000)
+    if _running and is_child and multiprocessing.get_start_method(allow_none=True) != "spawn":
+        _add_finalizer_to(os.getpid())
+
+
+@functools.cache
+def _add_finalizer_to(_pid: int) -> None:
+    finalizer = multiprocessing.util.Finalize(None, _finalize_child, exitpriority=-1000)
+    # A thread may start the first node when the others have run. None runs twice.
+    if multiprocessing.util.is_exiting():
+        finalizer()
 
 
 def _finalize_child() -> None:
     """Older Pythons call this before they wait for the child's other threads, which may still use its nodes."""
-    if threading.main_thread().is_alive():
+    main = threading.main_thread()
+    if main.is_alive() or threading.current_thread() is not main:
         threading.Thread(target=_close_after_other_threads, daemon=False).start()
     else:
         _close_all()
@@ -77,3 +85,5 @@ def _disown_all() -> None:
 
 
 os.register_at_fork(before=_starting.acquire, after_in_parent=_starting.release, after_in_child=_disown_all)
+# A fork server's child imports the program, which may start a node, before it knows that it is a child.
+multiprocessing.util.register_after_fork(_watch_exit, lambda watch: watch())

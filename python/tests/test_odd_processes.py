@@ -1,6 +1,7 @@
 """Processes that are slow, that `multiprocessing` has forked, or that have changed their user."""
 
 import subprocess
+import textwrap
 from pathlib import Path
 
 import pytest
@@ -52,7 +53,7 @@ def test_a_snapshot_outlasts_a_loop_that_is_slow_and_never_pauses(
     assert read_line(script(source)) == "complete"
 
 
-@pytest.mark.parametrize("target", ["work", "work_after_the_main_thread"])
+@pytest.mark.parametrize("target", ["work", "work_after_the_main_thread", "connect_after_the_main_thread"])
 def test_a_multiprocessing_child_finishes_what_it_submitted(
     script: Spawn, tmp_path: Path, target: str
 ) -> None:
@@ -71,6 +72,8 @@ def test_a_multiprocessing_child_finishes_what_it_submitted(
                 threading.main_thread().join()
                 pending = guest.submit(book)
             threading.Thread(target=later).start()
+        def connect_after_the_main_thread():
+            threading.Thread(target=lambda: (threading.main_thread().join(), work())).start()
         child = multiprocessing.get_context("fork").Process(target=globals()[sys.argv[2]])
         child.start()
         child.join()
@@ -80,6 +83,32 @@ def test_a_multiprocessing_child_finishes_what_it_submitted(
     with Harbor.start(file, 0) as node:
         node.wait_until_serving(60)
         assert read_line(script(source, guest_url(file), target)) == "0 booked"
+
+
+def test_a_fork_servers_child_finishes_the_work_of_a_node_that_an_import_started(
+    script: Spawn, tmp_path: Path
+) -> None:
+    module = """
+        import sys, time, harbor
+        guest = harbor.Harbor.connect(sys.argv[1])
+        def work():
+            global pending
+            pending = guest.submit(lambda tx: (time.sleep(0.5), tx.set("berth", "booked")))
+    """
+    source = """
+        import multiprocessing
+        sys.path.append(sys.argv[2])
+        import booking
+        child = multiprocessing.get_context("forkserver").Process(target=booking.work)
+        child.start()
+        child.join()
+        print(child.exitcode, booking.guest.atomically(lambda tx: tx.get("berth", "free")))
+    """
+    (tmp_path / "booking.py").write_text(textwrap.dedent(module))
+    file = write_cluster_file(tmp_path, 1)
+    with Harbor.start(file, 0) as node:
+        node.wait_until_serving(60)
+        assert read_line(script(source, guest_url(file), str(tmp_path))) == "0 booked"
 
 
 def test_a_wait_for_the_gil_is_not_a_bodys_time_after_a_change_of_user(script: Spawn, tmp_path: Path) -> None:

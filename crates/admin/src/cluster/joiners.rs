@@ -82,7 +82,7 @@ impl Cluster {
             .flat_map(|views| views.membership.joining.iter().chain(&views.membership.removed))
             .copied();
         let members = poll.view.iter().flat_map(|view| &view.members).map(|member| member.id);
-        let signer = self.config().tls.as_ref().filter(|tls| authority_key(tls).exists());
+        let signer = self.config().tls.as_ref().filter(|tls| can_sign(self.config(), tls));
         let has_certificate =
             |id| signer.is_some_and(|tls| tls.cert_of(id) != tls.cert && tls.cert_of(id).exists());
         let highest = self.config().nodes.iter().map(|node| node.id).chain(logged).chain(members).max();
@@ -110,10 +110,17 @@ fn authority_key(tls: &Tls) -> PathBuf {
     tls.ca.with_file_name("ca.key")
 }
 
+/// The operator's own authority may have a key of that name too. Where `generate` finds no `ca.pem`, it replaces the key.
+fn can_sign(config: &Config, tls: &Tls) -> bool {
+    tls.ca.ends_with("ca.pem")
+        && authority_key(tls).exists()
+        && harbor::tls::has_generated_authority(config, tls)
+}
+
 /// The authority's key is needed only for a joiner that has no certificate.
 fn certify_joiners(config: &Config, tls: &Tls) -> Result<()> {
     let lacking = || config.nodes.iter().filter(|node| node.joiner && !tls.cert_of(node.id).exists());
-    if lacking().next().is_some() && authority_key(tls).exists() {
+    if lacking().next().is_some() && can_sign(config, tls) {
         let dir = tls.ca.parent().context("`ca` names no file")?;
         harbor::tls::generate(config, dir).context("cannot make certificates for the new nodes")?;
     }

@@ -293,10 +293,12 @@ impl History {
         self.format >= NAMES_ALL_VIEWS_FROM && oldest.is_some_and(|span| span.tag.view <= view)
     }
 
-    /// Whether it has certainly come to that view's id, or beyond, without that view.
+    /// Whether it has certainly come to that view's id, or beyond, without that view, which a disk has marked.
     pub(crate) fn has_passed_by(&self, tag: ViewTag) -> bool {
         match self.view_spans.iter().find(|span| span.tag.view == tag.view) {
             Some(namesake) => namesake.tag != tag,
+            // A history of an older format forgets views, but has had none that was marked.
+            None if self.format < NAMES_ALL_VIEWS_FROM => tag.view < self.tag().view,
             None => tag.view < self.tag().view && self.names_all_since(tag.view),
         }
     }

@@ -163,10 +163,22 @@ fn unusable(path: &Path, problem: impl std::fmt::Display) -> Error {
     Error::Config(format!("TLS: {}: {problem}", path.display()))
 }
 
+fn authority_name(config: &Config) -> String {
+    format!("Harbor cluster {}", config.cluster)
+}
+
+/// Whether [`generate`] has made that authority, for this cluster. It can sign for no other, even with the key.
+#[doc(hidden)]
+pub fn has_generated_authority(config: &Config, tls: &Tls) -> bool {
+    let name = authority_name(config);
+    let mut roots = certificates(&tls.ca).into_iter().flatten();
+    roots.any(|root| root.windows(name.len()).any(|bytes| bytes == name.as_bytes()))
+}
+
 fn make_files(config: &Config, dir: &Path) -> Result<(), Box<dyn std::error::Error>> {
     std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
     let mut authority = timeless(Vec::new())?;
-    authority.distinguished_name.push(DnType::CommonName, format!("Harbor cluster {}", config.cluster));
+    authority.distinguished_name.push(DnType::CommonName, authority_name(config));
     authority.is_ca = IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     if !dir.join("ca.pem").exists() {

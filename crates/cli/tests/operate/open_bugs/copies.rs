@@ -1,8 +1,9 @@
 //! A copy of a cluster, made to rehearse on, beside the original.
 
 use super::{attempt, edit_file, happens_within};
-use crate::support::Cluster;
+use crate::support::{Cluster, eventually};
 use harbor::Config;
+use harbor_known_bugs::expect_failure;
 use std::path::Path;
 use std::process::Command;
 
@@ -62,4 +63,50 @@ fn a_copy_of_the_pid_files_stops_no_node() {
     }
     copy.run("cluster down");
     original.redis::<()>(0, "SET berth 1").unwrap();
+}
+
+#[test]
+fn a_copy_that_an_older_release_has_started_overrules_no_upgraded_disks() {
+    let (cluster, manifest) = Cluster::old("29-rehearsed");
+    cluster.run("cluster up");
+    manifest.check(&cluster.resp_address(0));
+    cluster.run("cluster down");
+    swap(&cluster, "node-2", "apart-started");
+    assert!(refuses_to_start(&cluster), "the copy is served");
+    std::fs::remove_dir_all(cluster.dir().join("node-2")).unwrap();
+    cluster.run("cluster up");
+    manifest.check(&cluster.resp_address(0));
+}
+
+#[test]
+fn a_copy_that_has_rehearsed_the_upgrade_overrules_no_older_disks() {
+    let (cluster, _) = Cluster::old("29-rehearsed");
+    let swap_with_copy = |node| swap(&cluster, &format!("node-{node}"), &format!("apart-copy-{node}"));
+    (0..3).for_each(swap_with_copy);
+    for _start in 0..3 {
+        cluster.run("cluster up");
+        cluster.run("cluster down");
+    }
+    (0..2).for_each(swap_with_copy);
+    let refuses = refuses_to_start(&cluster);
+    expect_failure(1731, "the copy is served", || assert!(refuses, "the copy is served"));
+}
+
+fn swap(cluster: &Cluster, one: &str, other: &str) {
+    for (from, to) in [(one, "aside"), (other, one), ("aside", other)] {
+        std::fs::rename(cluster.dir().join(from), cluster.dir().join(to)).unwrap();
+    }
+}
+
+/// Starts three nodes, and stops them once they serve or refuse to.
+fn refuses_to_start(cluster: &Cluster) -> bool {
+    (0..3).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    let refuses =
+        eventually(|| match String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap() {
+            status if status.contains("two histories") => Ok(true),
+            status if status.contains("Healthy") => Ok(false),
+            status => Err(status),
+        });
+    cluster.run("cluster down");
+    refuses
 }

@@ -115,6 +115,37 @@ fn a_joiner_gets_the_id_that_the_operator_has_made_a_certificate_for() {
 }
 
 #[test]
+fn the_key_of_the_operators_own_authority_signs_nothing() {
+    let cluster = Cluster::only_a_file(1);
+    let (mut grown, folder) = (cluster.config(), cluster.dir().join("tls"));
+    grown.nodes.extend(on_free_ports(&cluster.dir(), &[NodeId(1)]).unwrap());
+    grown.cluster = harbor::config::ClusterId::random();
+    let tls = harbor::tls::generate(&grown, &folder).unwrap();
+    edit_file(&cluster, |config| config.tls = Some(Tls { clients: false, ..tls }));
+    cluster.run("cluster up");
+    let operated = harbor_admin::cluster::Cluster::open(&cluster.dir()).unwrap();
+    assert_eq!(operated.unused_ids(|_| false).unwrap().next(), Some(NodeId(1)));
+    assert!(cluster.run("cluster add --nodes 1").contains("Added node 1"));
+    cluster.refuses("cluster add --nodes 1 --old-copies-destroyed", "node 2 has no certificate");
+}
+
+#[test]
+fn an_add_never_replaces_the_authoritys_key() {
+    let cluster = Cluster::only_a_file(1);
+    let folder = cluster.dir().join("tls");
+    let (tls, ca) = (harbor::tls::generate(&cluster.config(), &folder).unwrap(), folder.join("root.pem"));
+    std::fs::rename(&tls.ca, &ca).unwrap();
+    edit_file(&cluster, |config| config.tls = Some(Tls { ca, clients: false, ..tls }));
+    cluster.run("cluster up");
+    let (key, dir) = (std::fs::read(folder.join("ca.key")).unwrap(), cluster.dir());
+    let joiners = on_free_ports(&dir, &[NodeId(1)]).unwrap();
+    let listed =
+        harbor_admin::cluster::Cluster::open(&dir).unwrap().list_joiners(joiners, Default::default());
+    assert!(std::fs::read(folder.join("ca.key")).unwrap() == key, "the key is gone");
+    assert!(listed.unwrap_err().to_string().contains("node 1 has no certificate"));
+}
+
+#[test]
 fn an_add_of_two_processes_that_is_repeated_between_its_steps_adds_two() {
     let cluster = Cluster::up("--nodes 3");
     let members = || cluster.nodes().iter().filter(|node| node["member"] == true).count();
