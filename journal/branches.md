@@ -25,7 +25,7 @@ A copy of a disk that is started elsewhere has a cold start of its own, which ra
 Take five members with k = 2, so that the write quorum is four. A, B and C have marked an epoch, and D and E have a later view without it.
 Either the epoch was never durable, a recovery by C, D and E dropped it, and C was put back. Or D and E stored it too, and are now copies that were started. The disks are the same, and the first is within the promise.
 So a copy goes unnoticed if the original has had no view since it was made, and too few of its disks are left for a write quorum. So does one that has had over 32 views since, which a history no longer names.
-Disks of older formats have no marks, and [so prove nothing](bugs/1731-rehearsed-upgrade-overrules-older-disks.md).
+Disks of older formats have no marks. They [prove a branch](bugs/1731-rehearsed-upgrade-overrules-older-disks.md) only against a copy that has been upgraded.
 
 ## How we know
 `crates/sim/tests/log/branches.rs` has clusters of 2 to 15. The rules only refuse, so they cannot lose a write, and the random runs fail if they refuse a cluster that should start.

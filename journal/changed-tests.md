@@ -456,7 +456,7 @@ A reader who had written none of them read every change to an older test, and ac
 | `a_guest_s_waiters_take_about_128_mb_of_its_hub_at_most`, `a_forked_child_may_use_a_map_that_its_parent_was_reading` | With their marks they lost their own processes | Put back, since a fork could copy other tests' locks |
 | `parts`, in `large.rs` | It counts them in a backup's pages, with no file | As strict about parts |
 
-## Six more, read by a tester of other fixes
+## Eleven more, read by a tester of other fixes
 | Test | Change | Verdict |
 |---|---|---|
 | `a_sorted_set_of_many_members_is_stored_and_copied_after_a_long_trim` | A body has 20 s, not 5. It met the limit twice on a busy machine | **Weaker, and not restored.** It is the test of [137](bugs/137-copy-after-a-trim.md), whose symptom is that very limit, so it no longer tests that promise. It needs a count of the work, since any time depends on the machine |
@@ -465,13 +465,11 @@ A reader who had written none of them read every change to an older test, and ac
 | The simulated operator | It keeps its word in every repeat of an order, as the command does | As strict. No judge, limit or seed changed. It no longer takes its word back by chance |
 | `a_caller_that_only_leaves_callbacks_is_held_back` | It has its 60 s for each 10,000 commits, not for all 66,536, which take 37 s of processor time | As strict about the bound on callers, the number of commits, and a stall. Weaker about speed, of which no promise speaks |
 | `init_makes_a_cluster_that_runs_and_keeps_strangers_out` | An `add` of a member's host succeeds, and adds nothing ([894](bugs/894-interrupted-add-cannot-be-repeated.md)) | As strict: the file keeps three nodes, and a host that is given twice, or to `replace`, is refused |
-
-## Changes that have had no second reading
-- Three tests of the brief word in `views/tests/growth.rs` end with a command that also confirms its word, as a real one now does. Their faults and verdicts are the same.
-- `a_disk_that_feigns_its_flushes_loses_acknowledged_writes` and `an_older_copy_that_was_once_started_is_not_served` delete the lone node's spare marks too.
-- The model of spans demands a change with no rewrite, to an even size, only where every member has the log. That is weaker, by the cost of bug 1200's fix. It also demands the spare disk.
-- The store's walk also writes lenders' marks, and its pens have a page less. So the first seeds that show its six planted bugs were searched anew. It runs the old seeds too.
-- `an_upgrade_does_not_fill_the_disk_of_an_emptied_node` lets the start of that node fail. Its verdict is the same.
+| Three tests of the brief word in `views/tests/growth.rs` | Their last command also confirms its word, as a real one now does | As strict about what must not happen. That last command has 20 turns to finish |
+| `a_disk_that_feigns_its_flushes_loses_acknowledged_writes`, `an_older_copy_that_was_once_started_is_not_served` | They delete the lone node's spare marks too | As strict: the same fault, with one more place for notes |
+| The model of spans | It demands a change with no rewrite, to an even size, only where every member has the log | Weaker about speed, by the cost of bug 1200's fix. Stricter about safety: it demands the spare disk, and fails without the rule |
+| The store's walk | It also writes lenders' marks, so the first seeds that show its six planted bugs were searched anew | As strict: each must still show. The old seeds beyond its usual 2,000 run too |
+| `an_upgrade_does_not_fill_the_disk_of_an_emptied_node` | The start of that node may fail | As strict: its log must still name the lack of room, and no failed write |
 
 ## Crowds and gathering
 These await a second reader.

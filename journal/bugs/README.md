@@ -689,3 +689,8 @@ At e4d223f it was busy during the first two.
 | [1723](1723-add-waits-for-a-dead-newcomer.md) | `cluster add` waits in silence for a new member that has died | fixed |
 | [1724](1724-salvage-calls-a-finished-restore-unfinished.md) | A salvage says that a finished restore had not ended | fixed |
 | [1725](1725-backup-holds-garbage.md) | A backup holds dropped collections, and may be refused for them | open |
+| [1730](1730-copy-of-an-older-format-overrules-upgraded-disks.md) | A copy that an older release has started overrules upgraded disks | fixed |
+| [1731](1731-rehearsed-upgrade-overrules-older-disks.md) | One disk of a rehearsed upgrade overrules the disks that await theirs | fixed |
+| [1732](1732-add-takes-the-operators-key-for-its-own.md) | `cluster add` takes the operator's `ca.key` for its own, and may overwrite it | fixed |
+| [1733](1733-child-that-connects-early-or-late-drops-transactions.md) | A `multiprocessing` child that connects early or late still drops its transactions | fixed |
+| [1734](1734-copy-overrules-members-that-share-flushes.md) | A copy still overrules a cluster whose hub writes for its members | fixed |

@@ -136,9 +136,9 @@ impl Log {
         self.server.damaged().is_some()
     }
 
-    /// `None` until the marks have been read.
-    pub fn witness(&self, me: NodeId) -> Option<Witness> {
-        self.server.store().marks.witness(me)
+    /// `None` until the marks have been read, or the log, if that may say more.
+    pub fn witness(&self, cx: &Context) -> Option<Witness> {
+        self.server.store().witness(cx)
     }
 
     pub fn lacks_epoch(&self) -> bool {

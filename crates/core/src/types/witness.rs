@@ -15,6 +15,9 @@ pub(crate) struct Witness {
     pub held: Vec<(NodeId, (ViewTag, Epoch))>,
     /// For some of those views: so many marks show that an epoch was durable.
     pub quorums: Vec<(ViewTag, usize)>,
+    /// The disk has no marks, as in formats before 30, and its newest batch of a live view stands in for them.
+    /// That may have come after the seal, so it says nothing against a history of such a format.
+    pub is_unmarked: bool,
 }
 
 impl Witness {

@@ -5,7 +5,7 @@ use super::context::ControlContext;
 use crate::types::NodeId;
 use crate::types::membership::Member;
 use crate::types::messages::{Presence, RaftLog, VoterId};
-use crate::types::quorum::{has_heard_enough, largest_minority, may_hide_growth};
+use crate::types::quorum::{has_heard_enough, largest_minority, may_hide_growth, write_quorum};
 use crate::types::trouble::{Trouble, Wait};
 use crate::types::witness::Witness;
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,7 +91,8 @@ impl Best {
     /// those has the true history.
     fn lacks_writes(&self, here: &BTreeMap<NodeId, Presence>) -> Option<Trouble> {
         let (point, mut all) = (self.log.state.last_recovery_point()?, Witness::default());
-        here.values().for_each(|presence| all.extend(&presence.witness));
+        let counts = |presence: &&Presence| !presence.witness.is_unmarked || !self.log.state.awaits_upgrade();
+        here.values().filter(counts).for_each(|presence| all.extend(&presence.witness));
         let leads = |node: &NodeId| {
             here.get(node).is_some_and(|it| it.position.group_number == self.log.group_number)
         };
@@ -103,6 +104,23 @@ impl Best {
         }
         let leading = here.keys().copied().filter(leads).collect();
         Some(Trouble::Branched { leading, witnesses: witnesses.into_iter().collect() })
+    }
+
+    /// The witness of the disk that has this log. Marks that a hub has made, and older formats, do not store the quorum.
+    pub fn completed(&self, mut witness: Witness) -> Witness {
+        let state = &self.log.state;
+        let last = state.last_recovery_point().and_then(|point| point.history.view_spans.last());
+        // In a format with marks, a batch without one may have come after the seal.
+        let last = last.filter(|_| witness.is_unmarked == state.awaits_upgrade());
+        if witness.is_unmarked {
+            witness.held.retain(|(_, (tag, _))| last.is_some_and(|span| span.tag == *tag));
+        }
+        // A pair's marks count singly, and say so themselves.
+        let members = state.members().len();
+        witness
+            .quorums
+            .extend(last.filter(|_| members > 2).map(|span| (span.tag, write_quorum(members, span.k))));
+        witness
     }
 
     /// Whether neither the log nor any cluster file hints at other members. After a change, a missing member may

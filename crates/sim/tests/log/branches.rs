@@ -59,6 +59,19 @@ fn one_disk_of_a_copy_that_was_started_overrules_nobody_and_spoils_nothing() {
 }
 
 #[test]
+fn a_copy_of_any_disk_overrules_no_cluster_whose_hub_writes_for_its_members() {
+    for (nodes, stray) in [3, 5].into_iter().flat_map(|nodes| (0..nodes).map(move |stray| (nodes, stray))) {
+        let setup = Setup { shared_devices: true, ..Setup::new(nodes) };
+        let [mut copy, mut disks] = branches(setup.clone(), [2, 0]);
+        disks[stray] = copy.swap_remove(stray);
+        let mut story = Story::with(setup);
+        cut_all_power(&mut story);
+        story.roll_back(&disks);
+        story.run_until("it refuses", |story| matches!(refusal(story), Some(Trouble::Branched { .. })));
+    }
+}
+
+#[test]
 fn a_disk_that_has_stored_for_another_branch_does_not_join_a_running_cluster() {
     let mut story = Story::new(3);
     story.commit(NodeId(0), txn().set("tide", 1));

@@ -3,7 +3,6 @@
 use super::{attempt, edit_file, happens_within};
 use crate::support::{Cluster, eventually};
 use harbor::Config;
-use harbor_known_bugs::expect_failure;
 use std::path::Path;
 use std::process::Command;
 
@@ -80,7 +79,7 @@ fn a_copy_that_an_older_release_has_started_overrules_no_upgraded_disks() {
 
 #[test]
 fn a_copy_that_has_rehearsed_the_upgrade_overrules_no_older_disks() {
-    let (cluster, _) = Cluster::old("29-rehearsed");
+    let (cluster, manifest) = Cluster::old("29-rehearsed");
     let swap_with_copy = |node| swap(&cluster, &format!("node-{node}"), &format!("apart-copy-{node}"));
     (0..3).for_each(swap_with_copy);
     for _start in 0..3 {
@@ -88,8 +87,10 @@ fn a_copy_that_has_rehearsed_the_upgrade_overrules_no_older_disks() {
         cluster.run("cluster down");
     }
     (0..2).for_each(swap_with_copy);
-    let refuses = refuses_to_start(&cluster);
-    expect_failure(1731, "the copy is served", || assert!(refuses, "the copy is served"));
+    assert!(refuses_to_start(&cluster), "the copy is served");
+    swap_with_copy(2);
+    cluster.run("cluster up");
+    manifest.check(&cluster.resp_address(0));
 }
 
 fn swap(cluster: &Cluster, one: &str, other: &str) {

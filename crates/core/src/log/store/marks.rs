@@ -86,7 +86,11 @@ impl LogMarks {
 
     fn witness(&self, owner: NodeId) -> Witness {
         let quorums = self.quorum.map(|(tag, quorum)| (tag, quorum.into()));
-        Witness { held: self.held_by_each(owner).collect(), quorums: quorums.into_iter().collect() }
+        Witness {
+            held: self.held_by_each(owner).collect(),
+            quorums: quorums.into_iter().collect(),
+            is_unmarked: false,
+        }
     }
 
     fn merged(mut self, other: LogMarks) -> LogMarks {
