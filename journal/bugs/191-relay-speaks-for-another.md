@@ -18,4 +18,4 @@ In the library, `only_its_own_key_signs_for_a_node` tries forged proofs, and `si
 **Review.** A tester found that it held with keys of P-256 and RSA-4096, and in a cluster mixed with 86b2857 under TLS. Nothing was forged in those runs.
 
 **Cost.** With TLS, each relayed packet and each copy takes one signature, one check of it, and about 600 bytes. That was not measured at full size. It needs format 28: in format 27, copies are not signed.
-The node between still sees what it passes on, and can lose, delay or repeat it. An indirect heartbeat and a request for copies are not signed: they can only put off a timeout, or have copies sent. Nodes are still assumed not to lie in their own names.
+The node between still sees what it passes on, and can lose, delay or repeat it. Indirect heartbeats and requests for copies were [signed later](1213-indirect-heartbeats-are-unsigned.md). Nodes are still assumed not to lie in their own names.

@@ -90,5 +90,10 @@ fn a_copy_counts_only_with_its_senders_key() {
         let link = link(&story, 0);
         assert_eq!(longest_wait(&mut story, link) < STALL, is_taken);
         assert_eq!(story.counters().rerouted > 0, is_taken);
+        assert_eq!(
+            story.reached(harbor_core::Rare::PacketsRerouted) > 0,
+            is_taken,
+            "so does a request for one"
+        );
     }
 }

@@ -165,12 +165,7 @@ fn an_indirect_heartbeat_counts_only_with_its_senders_key() {
         story.run_for(ms(30_000));
         took
     });
-    expect_failure(1213, "put off", || {
-        assert!(
-            beside_others < alone + ms(500),
-            "its timeout was put off from {alone:?} to {beside_others:?}"
-        );
-    });
+    assert!(beside_others < alone + ms(500), "its timeout was put off from {alone:?} to {beside_others:?}");
 }
 
 #[test]

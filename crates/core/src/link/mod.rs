@@ -39,6 +39,7 @@ mod trickle;
 pub(crate) use context::LinkContext;
 pub(crate) use health::LinkSpeed;
 pub(crate) use outbox::Outbox;
+pub(crate) use proofs::HeardHeartbeats;
 pub(crate) use steps::TickStep;
 
 use crate::types::Rare;
@@ -269,8 +270,10 @@ impl Links {
         let timeout = self.reroute_timeout(cx, from)?;
         let is_next = |number| cx.outbox.compare(from, sender, number) == Some(Ordering::Equal);
         let (number, messages) = match kind {
-            RerouteKind::Ask { number } => {
-                self.reroutes.answer(cx, timeout, from, via, number);
+            RerouteKind::Ask { number, proof } => {
+                if Statement::ask(via, cx.me, cx.outbox.view(), number).is_from(cx, from, &proof) {
+                    self.reroutes.answer(cx, timeout, from, via, number);
+                }
                 return None;
             }
             RerouteKind::Copy { number, messages } if is_next(number) && cx.outbox.signer.is_none() => {

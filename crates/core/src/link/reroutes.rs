@@ -157,7 +157,9 @@ impl Reroutes {
 impl Pulse {
     fn ask(&mut self, cx: &mut LinkContext, via: NodeId, peer: NodeId) {
         (self.asked, self.asks) = (Some((cx.now, via)), self.asks + 1);
-        send(cx, via, peer, RerouteKind::Ask { number: cx.outbox.expected_from(peer) });
+        let number = cx.outbox.expected_from(peer);
+        let proof = Statement::ask(via, peer, cx.outbox.view(), number).sign(cx);
+        send(cx, via, peer, RerouteKind::Ask { number, proof });
     }
 }
 

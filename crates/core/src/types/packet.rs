@@ -23,6 +23,7 @@ pub(crate) enum RerouteKind {
     /// Send copies from this packet on, for a little while.
     Ask {
         number: u64,
+        proof: ByteBuf,
     },
     Copy {
         number: u64,

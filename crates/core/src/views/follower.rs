@@ -80,14 +80,9 @@ impl Follower {
     ) {
         if self.leader == Some(indirect_heartbeat.from) {
             self.hear_leader(cx, indirect_heartbeat.from, self.rank);
-            cx.send(
-                way,
-                ControlMessage::IndirectHeartbeat(IndirectHeartbeat {
-                    from: indirect_heartbeat.to,
-                    to: indirect_heartbeat.from,
-                    ..indirect_heartbeat
-                }),
-            );
+            let IndirectHeartbeat { from, term, stamp, .. } = indirect_heartbeat;
+            let answer = IndirectHeartbeat::signed(&cx.node.for_links(), from, term, stamp);
+            cx.send(way, ControlMessage::IndirectHeartbeat(answer));
         }
     }
 

@@ -157,11 +157,14 @@ pub(crate) struct Unsound {
 
 /// "I am still here", for when the link between the two is stalled. The follower sends it back the same way.
 /// It carries nothing of Raft's, so all that it can do is to put off a timeout.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct IndirectHeartbeat {
     pub from: NodeId,
     pub to: NodeId,
     pub term: u64,
+    /// When the leader sent it, by its own clock.
+    pub stamp: u64,
+    pub proof: serde_bytes::ByteBuf,
 }
 
 /// What one node found in a connectivity probe.

@@ -194,7 +194,9 @@ impl Control {
             if way == indirect_heartbeat.from && self.address(indirect_heartbeat.to).is_some() {
                 cx.send(indirect_heartbeat.to, ControlMessage::IndirectHeartbeat(indirect_heartbeat));
             }
-        } else if self.joining.group().is_some_and(|group| group.term() == indirect_heartbeat.term) {
+        } else if self.joining.group().is_some_and(|group| group.term() == indirect_heartbeat.term)
+            && self.indirect_heartbeats.admit(&mut cx.node.for_links(), way, &indirect_heartbeat)
+        {
             match &mut self.leader {
                 Some((_, leader)) => leader.hear_indirect_heartbeat(cx, indirect_heartbeat.from),
                 None => self.follower.hear_indirect_heartbeat(cx, way, indirect_heartbeat),

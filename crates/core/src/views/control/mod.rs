@@ -16,6 +16,7 @@ use super::loading::Loading;
 use super::prober::Prober;
 use super::requests::LeaderRequests;
 use super::stranded::Stranded;
+use crate::link::HeardHeartbeats;
 use crate::table::Map;
 use crate::types::inspect::Standings;
 use crate::types::membership::Member;
@@ -28,6 +29,7 @@ pub(super) struct Control {
     pub joining: Joining,
     pub requests: LeaderRequests,
     follower: Follower,
+    indirect_heartbeats: HeardHeartbeats,
     pub prober: Prober,
     stranded: Stranded,
     /// With the term that it leads.
@@ -76,6 +78,7 @@ impl Control {
             joining: Joining::new(cx, log, knows_of_a_cluster),
             requests: LeaderRequests::default(),
             follower: Follower::default(),
+            indirect_heartbeats: HeardHeartbeats::default(),
             prober: Prober::default(),
             stranded,
             leader: None,

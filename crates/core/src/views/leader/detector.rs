@@ -420,12 +420,13 @@ impl FailureDetector {
         let mut ways =
             Vec::from_iter(self.peers.iter().filter(|&(&node, peer)| node != me && is_a_way(peer)));
         ways.sort_by_key(|(_, way)| way.rank.number);
+        let signed = IndirectHeartbeat::signed(&cx.node.for_links(), me, term, now.0);
         for (&to, peer) in self.peers.iter().filter(|(_, peer)| wanted(peer)) {
             let at_once = if peer.rank.is_watched { WAYS.min(ways.len()) } else { 1 };
             let tries = (peer.link_silent_for(now) - timeouts.grace).div_duration_f32(timeouts.fast_heartbeat)
                 as usize;
             for &(&way, _) in ways.iter().cycle().skip(tries * at_once).take(at_once) {
-                cx.send(way, ControlMessage::IndirectHeartbeat(IndirectHeartbeat { from: me, to, term }));
+                cx.send(way, ControlMessage::IndirectHeartbeat(IndirectHeartbeat { to, ..signed.clone() }));
             }
         }
     }
