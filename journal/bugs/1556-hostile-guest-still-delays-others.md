@@ -9,6 +9,8 @@ One that may write can also queue slow transactions that claim to be a minute ol
 
 **Cause.** The hub bounds each hold, but not how often a user takes one, nor its rate of messages. It believes the age that a writer claims.
 
-**Proposed fix,** not tried. Give each user a share of the hub's time, and date requests at the hub.
+**Proposed fix,** not tried for lack of time. Give each user a share of the hub's time, and date requests at the hub.
+By reasoning, the first would also delay the sound guests of that user, and the second would cost a guest its seniority at each change of hub.
+An operator can now end it at once, by [changing the password](1650-changed-password-needs-a-restart.md).
 
-**Test.** None that is expected to fail. `crates/sim/tests/guest_bounds.rs` checks only the bounds that there are.
+**Test.** `a_read_only_user_cannot_hold_a_keys_writers_up_for_most_of_the_time` in `crates/sim/tests/guest_bounds.rs` is expected to fail. It shows only the first way.

@@ -4,6 +4,7 @@ use harbor_core::client::Failure;
 use harbor_core::line::{Frame, Rights};
 use harbor_core::scan::Scan;
 use harbor_core::{Batch, NodeId, Rare, Settings};
+use harbor_known_bugs::expect_failure;
 use harbor_sim::{Outcome, Setup, Story, Ticket, Txn, ms, txn};
 use std::time::Duration;
 
@@ -221,6 +222,23 @@ fn story_of_unhurried_guests() -> Story {
         story.change_timing(member, |timing| timing.body_limit = ms(5000));
     }
     story
+}
+
+#[test]
+fn a_read_only_user_cannot_hold_a_keys_writers_up_for_most_of_the_time() {
+    let mut story = story_of_unhurried_guests();
+    let (start, mut held_up) = (story.now(), Duration::ZERO);
+    for _ in 0..10 {
+        let viewer = new_guest(&mut story, Rights::Read);
+        // It locks the berth for writing, and writes nothing.
+        story.submit(viewer, txn().work(HOUR / 2).stop_at("crane", 0).add("berth", 1));
+        story.run_for(ms(1000));
+        let booking = story.submit(NodeId(0), txn().add("berth", 1));
+        held_up += time_to_commit(&mut story, booking);
+        story.kill(viewer);
+    }
+    let span = story.now() - start;
+    expect_failure(1556, "held up", || assert!(held_up < span / 2, "held up for {held_up:?} of {span:?}"));
 }
 
 #[test]

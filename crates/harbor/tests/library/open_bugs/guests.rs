@@ -138,6 +138,28 @@ fn embedded_members_send_a_guest_to_a_hub_that_was_added_after_they_started() {
 }
 
 #[test]
+fn a_guest_learns_of_the_members_that_were_added_after_it_connected() {
+    crate::alone(|| {
+        let dir = tempfile::tempdir().unwrap();
+        let mut config = describe(3, &dir);
+        with_guest_ports(&mut config, &dir);
+        config.settings.give_up_after_ms = Some(TIMEOUT.as_millis() as f64);
+        config.nodes[1..].iter_mut().for_each(|node| node.joiner = true);
+        let alone = harbor::Config { nodes: config.nodes[..1].into(), ..config.clone() };
+        let first = Harbor::start(alone, NodeId(0)).unwrap();
+        first.wait_until_serving(TIMEOUT).unwrap();
+        let guest = Harbor::connect(&format!("harbor://{}", addresses(&config)[0])).unwrap();
+        let added = [1, 2].map(|id| Harbor::start(config.clone(), NodeId(id)).unwrap());
+        scopeguard::defer!(added.iter().for_each(Harbor::halt));
+        first.admin().add_nodes_with_old_copies_destroyed(&config.nodes[1..]).unwrap();
+        added.iter().for_each(|node| node.wait_until_serving(TIMEOUT).unwrap());
+        guest.atomically(|tx| crate::add(tx, "berth", 1)).unwrap();
+        first.halt();
+        expect_service(&guest);
+    });
+}
+
+#[test]
 fn the_users_of_a_running_member_follow_its_file() {
     crate::alone(|| {
         let dir = tempfile::tempdir().unwrap();
