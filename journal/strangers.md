@@ -62,3 +62,6 @@ had 11,600 increments acknowledged and no error, and the counter agreed. The two
 - Without TLS, whoever can *change* traffic can take over a link after its greeting, and a backup or a password can be read on its way.
 - A flood of new connections can still push out a slow caller. Sharing places fairly among addresses would help, and is not built.
 - Several nodes in one process each take a whole share of its descriptors.
+
+## The operator's key
+Every node holds the secret, so a removed machine could give commands with it. They are now also signed with a key that no node holds. [Bug 1208](bugs/1208-removed-node-keeps-its-rights.md) has the options.

@@ -129,12 +129,13 @@ fn prepare_one_node(args: &NodeArgs) -> Result<(PathBuf, fs::File)> {
     if !cluster::has_file(&dir)? {
         // It gets a `peer` address too, so that the cluster can grow.
         let node = with_first_addresses(args, addresses::on_free_ports(&dir, &[NodeId(0)])?.remove(0));
-        let config = Config::new(vec![node.clone()]);
+        let mut config = Config::new(vec![node.clone()]);
         config.validate()?;
         let mut placed = config.clone();
         (placed.nodes[0].data_dir, placed.insecure) = (dir.join(&node.data_dir), args.insecure);
         placed.check_exposure(&node)?;
         try_ports(&node)?;
+        config.make_operator_key(&dir)?;
         // Before the file is saved: whenever that exists, the cluster may have grown.
         Harbor::found(&placed, NodeId(0))?;
         config.save(&file)?;

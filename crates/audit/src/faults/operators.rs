@@ -179,5 +179,8 @@ fn copy_file_without(from: &Path, to: &Path, node: NodeId) -> Result<()> {
     let entries = config["node"].as_array_mut().context("the file has no nodes")?;
     entries.retain(|entry| entry["id"].as_integer() != Some(node.into()));
     fs::create_dir_all(to)?;
+    if config.contains_key("operator") {
+        fs::copy(from.join("operator.key"), to.join("operator.key"))?;
+    }
     Ok(fs::write(to.join("cluster.toml"), toml::to_string(&config)?)?)
 }

@@ -138,6 +138,7 @@ fn create(args: &Up) -> Result<LocalCluster> {
     LocalCluster::create(&args.dir.path, topology, None, |config| {
         config.nodes.iter_mut().for_each(|node| node.prefer_roles = args.prefer_roles.contains(&node.id.0));
         config.network = args.rtt_ms.map(|rtt_ms| Network { rtt_ms, jitter: 0.0 });
+        Ok(config.make_operator_key(&args.dir.path)?)
     })
 }
 

@@ -4,6 +4,7 @@
 //!
 //! ```text
 //! cluster.toml    the file that every node reads
+//! operator.key    what commands are signed with
 //! node-7/         node 7's data directory, and nothing else: it may be erased or put back at will
 //! logs/node-7.log
 //! run/node-7.pid
@@ -66,7 +67,7 @@ impl LocalCluster {
         dir: &Path,
         topology: Topology,
         hosts: Option<&HostList>,
-        adjust: impl FnOnce(&mut Config),
+        adjust: impl FnOnce(&mut Config) -> Result<()>,
     ) -> Result<LocalCluster> {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir = dir.canonicalize()?;
@@ -80,7 +81,7 @@ impl LocalCluster {
         preflight::check(&dir, local.len(), topology.nodes)?;
 
         let mut config = layout::test_config(&dir, &topology, hosts)?;
-        adjust(&mut config);
+        adjust(&mut config)?;
         config.validate()?;
         let local = Vec::from_iter(local.map(|id| NodeId(id as u16)));
         // Before the file is saved: whenever that exists, the cluster may have run.

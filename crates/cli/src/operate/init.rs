@@ -1,7 +1,7 @@
 //! `harbor init`: all that a cluster on real machines needs before its first start.
 
 use anyhow::{Context, Result, ensure};
-use harbor::config::{Role, Tls, User};
+use harbor::config::{OPERATOR_KEY_FILE, Role, Tls, User};
 use harbor::{Config, NodeConfig, NodeId};
 use harbor_admin::cluster::addresses::{check_addresses, node_on};
 use harbor_admin::cluster::{self, CONFIG_FILE};
@@ -74,10 +74,12 @@ pub fn run(args: InitArgs) -> Result<()> {
     let [ca, cert, key] =
         [tls.ca, tls.cert, tls.key].map(|path| path.strip_prefix(&dir).unwrap_or(&path).to_owned());
     config.tls = Some(Tls { ca, cert, key, clients: true });
+    config.make_operator_key(&dir)?;
     config.save(&file)?;
 
     println!("Made a cluster of {} in {}:", count(config.nodes.len(), "node"), args.dir.display());
-    println!("  {CONFIG_FILE}  for every host. Whoever can read it is the cluster's operator");
+    println!("  {CONFIG_FILE}  for every host. It is secret");
+    println!("  {OPERATOR_KEY_FILE}  for no host. Commands that change or back up the cluster need it");
     println!(
         "  tls/          ca.pem for every host and client; node-I.* for host I alone; ca.key for nobody"
     );

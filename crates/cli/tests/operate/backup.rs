@@ -140,6 +140,7 @@ fn behind_relays(cluster: &Cluster, gate: &Arc<Mutex<()>>) -> Cluster {
     let copy = Cluster::not_yet();
     std::fs::create_dir(copy.dir()).unwrap();
     config.save(copy.dir().join("cluster.toml")).unwrap();
+    std::fs::copy(cluster.dir().join("operator.key"), copy.dir().join("operator.key")).unwrap();
     copy
 }
 

@@ -15,7 +15,7 @@ fn init_makes_a_cluster_that_runs_and_keeps_strangers_out() {
     let hosts = Vec::from_iter(ports.config().nodes.into_iter().map(|node| node.peer.unwrap()));
     cluster.run(&format!("init --hosts {} --data-dir {}", hosts[..3].join(","), cluster.scratch("data")));
     cluster.refuses("init --hosts elsewhere", "use a new directory");
-    for secret in ["", "cluster.toml", "passwords", "tls", "tls/ca.key", "tls/node-0.key"] {
+    for secret in ["", "cluster.toml", "operator.key", "passwords", "tls", "tls/ca.key", "tls/node-0.key"] {
         assert_eq!(
             fs::metadata(cluster.dir().join(secret)).unwrap().permissions().mode() & 0o077,
             0,

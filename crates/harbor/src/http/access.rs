@@ -3,7 +3,8 @@
 //! People and scrapers give a user's name and password (HTTP Basic), and may only look: so no page that a
 //! browser visits can make it change anything. The `harbor` command and other nodes look with a token, derived from
 //! the cluster's secret. Without TLS either can be overheard, so neither is enough for a change. That must be
-//! signed with the secret, over the whole request and a challenge that the node uses once.
+//! signed, over the whole request and a challenge that the node uses once: with the secret, and also with the operator's
+//! key if the node's own file names one.
 
 use crate::config::random_bytes;
 use crate::users::Roster;
@@ -63,10 +64,13 @@ pub(crate) fn signature_for(
     challenge: &str,
     path: &str,
     body: &[u8],
-) -> String {
+) -> crate::Result<String> {
     let digest = hex::encode(digest_of(body));
-    let signature = config.secret.sign(PURPOSE, signed_text(node, challenge, path, &digest).as_bytes());
-    format!("Signed {digest}:{}", hex::encode(signature))
+    let text = signed_text(node, challenge, path, &digest);
+    let by_secret = config.secret.sign(PURPOSE, text.as_bytes());
+    // That names the cluster and the purpose too.
+    let by_key = config.sign_as_operator(&by_secret)?;
+    Ok(format!("Signed {digest}:{}{}", hex::encode(by_secret), hex::encode(by_key)))
 }
 
 pub(crate) fn digest_of(body: &[u8]) -> [u8; 32] {
@@ -90,7 +94,10 @@ pub(crate) fn access_of<B>(
     let operator = |proof: &str| {
         let (digest, signature) = proof.split_once(':')?;
         let text = signed_text(node, &challenge?, request.uri().path(), digest);
-        let is_signed = config.secret.signed(PURPOSE, text.as_bytes(), &hex::decode(signature).ok()?);
+        let signature = hex::decode(signature).ok()?;
+        let (by_secret, by_key) = signature.split_first_chunk::<32>()?;
+        let is_signed = config.secret.signed(PURPOSE, text.as_bytes(), by_secret)
+            && config.operator.is_none_or(|operator| operator.signed(by_secret, by_key));
         Some(granted(is_signed, Access::Operator(hex::decode(digest).ok()?.try_into().ok()?)))
     };
     match header(AUTHORIZATION).and_then(|value| value.split_once(' ')) {
@@ -152,7 +159,8 @@ mod tests {
     #[test]
     fn a_signature_is_good_for_one_node_challenge_path_and_body() {
         let config = Config::new(vec![NodeConfig::new(NodeId(0), "unused")]);
-        let signed = |node, challenge, path| signature_for(&config, NodeId(node), challenge, path, b"body");
+        let signed =
+            |node, challenge, path| signature_for(&config, NodeId(node), challenge, path, b"body").unwrap();
         let right = signed(0, "fresh", "/path");
         check(&config, AUTHORIZATION, &right, Access::Operator(digest_of(b"body")));
         let other_body = right.replace(&hex::encode(digest_of(b"body")), &hex::encode(digest_of(b"other")));
@@ -161,6 +169,21 @@ mod tests {
         {
             check(&config, AUTHORIZATION, &wrong, Access::Stranger);
         }
+    }
+
+    #[test]
+    fn a_node_that_knows_the_operators_key_obeys_no_other() {
+        let plain = Config::new(vec![NodeConfig::new(NodeId(0), "unused")]);
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [own, other] = dirs.each_ref().map(|dir| {
+            let (mut config, file) = (plain.clone(), dir.path().join("cluster.toml"));
+            config.make_operator_key(dir.path()).and_then(|()| config.save(&file)).unwrap();
+            Config::load(file).unwrap()
+        });
+        let signed = |config| signature_for(config, NodeId(0), "fresh", "/path", b"body").unwrap();
+        check(&own, AUTHORIZATION, &signed(&own), Access::Operator(digest_of(b"body")));
+        check(&own, AUTHORIZATION, &signed(&other), Access::Stranger);
+        check(&own, AUTHORIZATION, &signed(&plain), Access::Stranger);
     }
 
     #[test]

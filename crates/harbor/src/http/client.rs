@@ -22,7 +22,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 
-/// Reaches any node of one cluster, with the authority of whoever can read that cluster's file.
+/// Reaches any node of one cluster, with the authority of that cluster's file, and of the operator's key beside it.
 #[derive(Clone)]
 pub struct Client {
     config: Arc<Config>,
@@ -102,7 +102,7 @@ impl Client {
             let mut ask = self.request(node, Method::GET, CHALLENGE_PATH, Bytes::new())?;
             ask.headers_mut().remove(header::CONNECTION);
             let challenge = read_all(send(&mut connection, ask).await?).await?;
-            let signature = signature_for(&self.config, node, str::from_utf8(&challenge)?, path, &body);
+            let signature = signature_for(&self.config, node, str::from_utf8(&challenge)?, path, &body)?;
             request.headers_mut().insert(header::AUTHORIZATION, signature.try_into()?);
         }
         send(&mut connection, request).await

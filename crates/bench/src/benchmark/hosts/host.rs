@@ -78,12 +78,10 @@ impl Host {
         let hosts = (!plan.hosts.is_empty()).then(|| launcher::HostList { names: plan.hosts.clone(), index });
         let workspace = Workspace::claim(place, hosts.as_ref().map(|hosts| hosts.index))?;
         needs::check(plan, index, workspace.dir())?;
-        let mut configured = Ok(());
         let cluster =
             LocalCluster::create(workspace.dir(), plan.workload.topology(), hosts.as_ref(), |config| {
-                configured = configure(config, plan, workspace.dir(), &certificates);
+                configure(config, plan, workspace.dir(), &certificates)
             });
-        configured?;
         let cluster = Arc::new(cluster?.die_with_parent());
         workspace.guard(cluster.clone())?;
         Ok(Host { cluster, plan: plan.clone(), histories: BTreeMap::new(), meter: None, workspace })

@@ -13,7 +13,26 @@ fn the_file_of_a_removed_node_takes_no_backup() {
     cluster.config().save(removed.dir().join("cluster.toml")).unwrap();
     cluster.run("cluster remove --node 2");
     let (is_saved, said) = attempt(&removed, &format!("backup {}", removed.scratch("backup")));
-    expect_failure(1208, "it is obeyed", || assert!(!is_saved, "it is obeyed: {said}"));
+    assert!(!is_saved && said.contains("operator.key"), "it is obeyed: {said}");
+
+    // It is the nodes that ask for the key.
+    super::edit_file(&removed, |config| config.operator = None);
+    for line in [format!("backup {}", removed.scratch("backup")), "mend".into()] {
+        let (is_obeyed, said) = attempt(&removed, &line);
+        assert!(!is_obeyed, "it is obeyed: {said}");
+    }
+    cluster.run(&format!("backup {}", cluster.scratch("backup")));
+}
+
+#[test]
+fn the_file_of_a_removed_node_shows_nothing() {
+    let (cluster, removed) = (Cluster::up("--nodes 3"), Cluster::unfounded(1));
+    cluster.config().save(removed.dir().join("cluster.toml")).unwrap();
+    cluster.run("cluster remove --node 2");
+    let client = harbor::http::Client::new(removed.config()).unwrap();
+    let asked = async { client.get::<bool>(harbor::NodeId(0), "/api/serving", TIMEOUT).await };
+    let answer = harbor::http::runtime().unwrap().block_on(asked);
+    expect_failure(1651, "it is answered", || assert!(answer.is_err(), "it is answered"));
 }
 
 #[test]

@@ -228,7 +228,8 @@ mod tests {
             let mut challenge = [0; 32];
             stream.read_exact(&mut challenge).unwrap();
             let (path, body) = ("/api/command", b"\"StepDown\"");
-            let signature = signature_for(&config, node, str::from_utf8(&challenge).unwrap(), path, body);
+            let signature =
+                signature_for(&config, node, str::from_utf8(&challenge).unwrap(), path, body).unwrap();
             let head = format!("Authorization: {signature}\r\nContent-Length: {}", body.len());
             write!(stream, "POST {path} HTTP/1.1\r\n{head}\r\n{header}\r\nConnection: close\r\n\r\n")
                 .unwrap();
