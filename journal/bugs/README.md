@@ -574,12 +574,12 @@ At e4d223f it was busy during the first two.
 | [1205](1205-guest-keeps-objects-for-ever.md) | A hostile guest can keep objects from everybody else | fixed |
 | [1206](1206-one-user-takes-all-seats.md) | One user's guests can take all of a hub's seats, snapshots and connections | fixed |
 | [1207](1207-guest-leaves-gigabytes-of-lists.md) | A hostile guest can leave 5 GB of logged lists | fixed |
-| [1208](1208-removed-node-keeps-its-rights.md) | A removed node's file and key still operate the cluster | open |
+| [1208](1208-removed-node-keeps-its-rights.md) | A removed node's file and key still operate the cluster | fixed |
 | [1209](1209-script-overruns-its-second.md) | A script can overrun its time limit | fixed |
 | [1210](1210-flood-pushes-out-a-slow-caller.md) | A flood of connections pushes out a caller that has not yet logged in | fixed |
 | [1211](1211-passwords-in-the-clear.md) | A node takes passwords in the clear on an open address | fixed |
 | [1212](1212-weak-address-randomization.md) | The program's addresses are less random than usual | fixed |
-| [1213](1213-indirect-heartbeats-are-unsigned.md) | Indirect heartbeats and requests for copies are not signed | open |
+| [1213](1213-indirect-heartbeats-are-unsigned.md) | Indirect heartbeats and requests for copies are not signed | fixed |
 | [1214](1214-certificate-works-before-its-date.md) | A certificate works before its first day | fixed |
 | [1215](1215-read-only-watcher-delays-writers.md) | A read-only Redis user can make writers wait | limit |
 | [1216](1216-recursive-enum-overflows-a-small-stack.md) | A recursive untagged enum can still end the process | open |
@@ -694,3 +694,4 @@ At e4d223f it was busy during the first two.
 | [1732](1732-add-takes-the-operators-key-for-its-own.md) | `cluster add` takes the operator's `ca.key` for its own, and may overwrite it | fixed |
 | [1733](1733-child-that-connects-early-or-late-drops-transactions.md) | A `multiprocessing` child that connects early or late still drops its transactions | fixed |
 | [1734](1734-copy-overrules-members-that-share-flushes.md) | A copy still overrules a cluster whose hub writes for its members | fixed |
+| [1651](1651-removed-node-can-still-look.md) | A removed node's files can still look at the cluster, and link to its nodes | open |

@@ -336,7 +336,9 @@ fn waiters_are_not_refused_for_the_open_transactions_of_their_user() {
         story.submit(NodeId(0), txn().add("berth", 1).work(ms(3000)));
         story.run_for(ms(100));
         let waiters = Vec::from_iter(workers.iter().enumerate().map(|(number, &worker)| {
-            story.submit(worker, reading_many(number, keys).await_value("gate", 1..=1).work(ms(500)))
+            // It has its turn before the burst, and begins to wait in the midst of it.
+            let body = reading_many(number, keys).add(&format!("crane {number}"), 1).work(ms(500));
+            story.submit(worker, body.await_value("gate", 1..=1))
         }));
         story.run_for(ms(100));
         for &guest in busy {
