@@ -1,18 +1,17 @@
 # 1716. A new guest's first write waits for as long as other guests' load lasts
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** A tester of the clients, on real processes at 590cc3e9.
 
-**How it showed.** Six guests started, and kept 2,000 writes of 60 keys in flight each. A seventh's one write, to a key that nobody used, took 51 s, while 61,000 later ones committed.
+**How it shows.** Six guests started, and kept 2,000 writes of 60 keys in flight each. A seventh's one write, to a key that nobody used, took 51 s, while 61,000 later ones committed.
 
-**Cause.** A node's first transactions all read the marker of a restore, so thousands queued at the hub for that object's share. Shares took turns, and that queue got one turn among thousands. Each newcomer went behind it.
-Any key that a burst reads, and that later load does not, would do the same.
+**Cause.** A node's first transactions all read the marker of a restore. A request counts against the share of every object that it reads, even while it waits for another.
+So a burst fills the marker's share, thousands queue for it at the hub, and each newcomer goes behind them. That queue moves only as fast as a few of them get their other objects. Any key that a burst reads does the same.
 
-**Fix.** Every other place goes to the share whose waiter is oldest (`admission/shares.rs`). The rest still go round.
+**Tried.** We first blamed the order of shares, in which that queue got one turn among thousands. Now every other place goes to the share whose waiter is oldest (`admission/shares.rs`), and a short queue gets half as many turns beside an older one.
+That bounds the wait of a share that has room, as `short_queues_that_keep_coming_take_only_half_of_the_places_from_an_older_long_one` shows. But this share has none: on real processes the write still took 57 s.
 
-**Options,** weighed by reasoning. To exempt the marker would mend only that key. To go by age alone would put a short queue behind all of a long one.
+**Proposed fix,** not tried. Count a request that writes only against the shares of what it writes, unless it is known to wait for an object that it reads. Or have the core exempt the marker, which mends only that key.
 
-**Test.** `short_queues_that_keep_coming_take_only_half_of_the_places_from_an_older_long_one` in that file.
-
-**Cost.** Beside an older backlog whose share has room, a short queue gets half as many turns.
+**Test.** `a_write_does_not_wait_behind_a_burst_that_only_reads_the_same_key_and_waits_for_others` in `crates/sim/tests/guest_bounds.rs` is expected to fail.

@@ -682,7 +682,7 @@ At e4d223f it was busy during the first two.
 | [1650](1650-changed-password-needs-a-restart.md) | A changed password shuts nobody out until every node is restarted | fixed |
 | [1711](1711-waiter-is-refused-in-a-burst.md) | A waiter gets `OutOfMemory` while other guests of its user have a burst | fixed |
 | [1714](1714-guest-never-learns-of-later-members.md) | A guest that connected before its cluster started or grew never learns of the other members | fixed |
-| [1716](1716-long-queue-starves-among-short-ones.md) | A new guest's first write waits for as long as other guests' load lasts | fixed |
+| [1716](1716-long-queue-starves-among-short-ones.md) | A new guest's first write waits for as long as other guests' load lasts | open |
 | [1712](1712-flush-refuses-a-guests-writes.md) | A `FLUSHALL` makes a guest's plain writes fail with `OutOfMemory` | fixed |
 | [1715](1715-exit-in-a-flush-drops-open-writes.md) | A program that exits during a `FLUSHALL` drops its open writes | fixed |
 | [1722](1722-lost-inner-part-costs-a-list-its-leaves.md) | One damaged record costs a salvaged list many intact items | fixed |

@@ -352,6 +352,23 @@ fn waiters_are_not_refused_for_the_open_transactions_of_their_user() {
 }
 
 #[test]
+fn a_write_does_not_wait_behind_a_burst_that_only_reads_the_same_key_and_waits_for_others() {
+    let [apart, together] = ["chart", "marker"].map(|read_by_burst| {
+        let mut story = Story::with(Setup { thorough: false, ..Setup::new(3) });
+        let [busy, newcomer] = [(); 2].map(|()| new_guest(&mut story, Rights::ReadWrite));
+        let slots = Vec::from_iter((0..600).map(|slot| format!("slot {slot}")));
+        story.submit(NodeId(0), slots.iter().fold(txn(), |body, slot| body.add(slot, 1)).work(ms(4000)));
+        story.run_for(ms(200));
+        slots.iter().for_each(|slot| _ = story.submit(busy, txn().read(read_by_burst).add(slot, 1)));
+        story.run_for(ms(800));
+        let write = story.submit(newcomer, txn().read("marker").set("mine", 1));
+        time_to_commit(&mut story, write)
+    });
+    assert!(apart < ms(1000), "it takes {apart:?} in any case");
+    expect_failure(1716, "waits for", || assert!(together < ms(1000), "it waits for {together:?}"));
+}
+
+#[test]
 fn a_request_that_finds_no_room_fails_and_its_guest_stays() {
     let mut story = story(|settings| settings.limits.guest_bytes = GUEST_BYTES);
     let guest = new_guest(&mut story, Rights::ReadWrite);
