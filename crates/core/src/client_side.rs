@@ -138,6 +138,12 @@ impl Client {
         self.member.end_snapshot(&mut self.cx, cursor);
     }
 
+    /// Has the hub close its open epoch, so that not even a read is acknowledged until the disks have synced.
+    pub fn want_sync(&mut self, now: Time) {
+        self.cx.advance(now);
+        self.member.want_sync(&mut self.cx);
+    }
+
     /// Asks all nodes and guests to hold that up for `span`, or for their own limit. Zero ends that.
     /// `walk` tells this node's callers apart.
     pub fn hush(&mut self, now: Time, what: Hushing, walk: u64, span: Duration) {

@@ -219,6 +219,11 @@ impl Internal<'_> {
         !self.0.node().restore_check.holds_any() && self.0.runtime().driver.lock().node.is_in_touch()
     }
 
+    /// Has whatever is submitted from now on wait for a sync, even if it only reads.
+    pub fn want_sync(self) {
+        self.0.runtime().with_driver(|driver, now| driver.client_mut().want_sync(now));
+    }
+
     /// What tells of its pauses.
     pub fn pulse(self) -> std::sync::Arc<Pulse> {
         self.0.runtime().driver.lock().share_pulse()

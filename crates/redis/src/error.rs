@@ -17,7 +17,7 @@ pub enum Error {
 pub const SYNTAX: &str = "ERR syntax error";
 pub const WRONG_TYPE: &str = "WRONGTYPE Operation against a key holding the wrong kind of value";
 pub const NO_SUCH_KEY: &str = "ERR no such key";
-pub const GONE: &str = "TRYAGAIN the connection was closed while the node was out of service";
+pub const GONE: &str = "TRYAGAIN the connection was closed while the node could not serve it";
 pub const BEHIND_REFUSAL: &str =
     "TRYAGAIN it was not run, because an earlier request on this connection was refused";
 pub const GUARD_LOST: &str =

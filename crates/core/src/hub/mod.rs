@@ -236,6 +236,7 @@ impl Hub {
             ToHub::Abandoned(txn) => self.abandoned.note(member_index, txn),
             ToHub::Return(object) => self.take_return(member_index, object),
             ToHub::Test(record) => self.take_test(cx, member_index, *record),
+            ToHub::WantEpoch => _ = self.epochs.want(),
             ToHub::ReleaseToken(txn) => {
                 if let Some(token_id) = self.sessions.release_token(member_index, txn) {
                     self.parent.send_up(cx, Up::ReleaseToken(token_id));

@@ -58,6 +58,13 @@ impl LocalMember {
         self.hub.inspect(|&hub| self.session.join(cx, hub));
     }
 
+    pub fn want_sync(&mut self, cx: &mut Context) {
+        self.has_wanted_sync = true;
+        if self.session.stage() != SessionStage::Attaching {
+            self.session.send(cx, false, ToHub::WantEpoch);
+        }
+    }
+
     pub fn link_broken(&mut self, cx: &mut Context, peer: NodeId) {
         if self.hub != Some(peer) {
             return;
@@ -117,6 +124,9 @@ impl LocalMember {
     ) {
         if !self.session.take_attached(cx, attempt, accepted.incarnation, self.has_offers()) {
             return;
+        }
+        if self.has_wanted_sync {
+            self.want_sync(cx);
         }
         // The hub may be cut off together with this node.
         if self.lease.has_run_out() && self.is_led {

@@ -149,6 +149,8 @@ pub(crate) struct LocalMember {
     acknowledged_at: Option<Time>,
     /// Until when it counts on the tick that its hub has promised.
     tick_by: Time,
+    /// Whether it has ever sent [`ToHub::WantEpoch`]. That may be lost with a session, so it then begins each with one.
+    has_wanted_sync: bool,
     /// As of the last tick.
     is_led: bool,
     /// `None` while there is nothing to watch.

@@ -122,6 +122,7 @@ impl Listener {
 
     async fn run(mut self, socket: tokio::net::TcpListener, stopped: oneshot::Receiver<()>) {
         async { _ = stopped.await }.or(self.listen(socket)).await;
+        self.shared.service.note_stop();
         self.slots.stop_reading();
         let _ = timeout(SHUTDOWN_GRACE, self.slots.fewer_than(1)).await;
     }

@@ -55,6 +55,11 @@ pub trait Host: Send + Sync {
     /// For the commands over all keys, which are no transactions. Without it they are refused.
     fn library(&self) -> Option<&Harbor>;
 
+    /// Has whatever is submitted from now on wait for a sync, even if it only reads.
+    fn want_sync(&self) {
+        self.library().inspect(|harbor| harbor.internal().want_sync());
+    }
+
     /// A bug to put in on purpose, which the simulator must then find.
     fn planted(&self) -> Option<Bug> {
         None

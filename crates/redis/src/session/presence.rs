@@ -8,10 +8,13 @@
 //! - **No write begins without proof that the node works,** for its record could not be taken back. Proof is the
 //!   cluster's recent answer to something that was asked after the request had come, and after the close if there is one.
 //!   A write that has since waited for its keys asks again, unless the node has had any answer lately.
+//!   Reads need no disks, so the node first [asks for a sync](Service::test_disks), which that answer must wait for.
+//! - **A client that has waited for a write for as long as makes an outage, and then closes, has given up,** whatever held
+//!   that write up. One that only sends closes right behind its last request.
 //!
 //! `journal/abandoned-requests.md` has the reasons.
 
-use super::host::Clock;
+use super::host::{Clock, Output};
 use super::{Service, Session};
 use event_listener::Event;
 use harbor::internal::Login;
@@ -24,6 +27,8 @@ use std::time::Duration;
 
 /// A node that has not served for so long is out of service, and a proof lasts for so long.
 const OUTAGE: Duration = Duration::from_millis(500);
+/// While writes come, a node asks for a sync this often.
+const SYNC_EVERY: Duration = Duration::from_millis(250);
 /// How often it looks at itself. And how often at its connections, while it is out of service.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const SWEEP_EVERY: Duration = Duration::from_millis(20);
@@ -33,6 +38,10 @@ const SWEEP_EVERY: Duration = Duration::from_millis(20);
 pub(super) struct Clients {
     by_session: Mutex<BTreeMap<usize, Arc<Presence>>>,
     has_come: Event,
+    has_looked: Event,
+    is_stopping: AtomicBool,
+    /// From when the next write must ask for a sync.
+    sync_due: Mutex<Duration>,
     /// Whether the node had long been unable to commit, when it last looked at itself.
     is_out: Arc<AtomicBool>,
     /// The latest [`Presence::proved_until`] of any client.
@@ -107,10 +116,45 @@ impl Service {
                 clients.iter().for_each(|client| client.give_up_if_closed());
             }
             self.clients.is_out.store(is_out, SeqCst);
+            self.clients.has_looked.notify(usize::MAX);
             if is_serving {
                 self.clients.wait_for_any().await;
             }
             self.clock.sleep(if sweeps { SWEEP_EVERY } else { LOOK_EVERY }).await;
+        }
+    }
+
+    /// The server is about to shut its sockets for reading, which looks as if all clients had closed.
+    pub(crate) fn note_stop(&self) {
+        self.clients.is_stopping.store(true, SeqCst);
+    }
+
+    /// No read that is made after this is answered if the disks have hung for a while. Beside writes it costs nothing.
+    pub(super) fn test_disks(&self) {
+        let (mut due, now) = (self.clients.sync_due.lock(), self.clock.now());
+        if now >= *due {
+            self.host.want_sync();
+            *due = now + SYNC_EVERY;
+        }
+    }
+
+    /// Goes on beside a write of this client, and withdraws it if the client waits for it in vain and then closes.
+    pub(super) async fn heed_timeout(&self, client: &Presence, out: &mut impl Output) {
+        let began = self.clock.now();
+        // A timer for each write would cost a wake-up.
+        while self.clock.now() < began + OUTAGE {
+            self.clients.has_looked.listen().await;
+        }
+        if (client.is_closed)() {
+            return;
+        }
+        out.has_hung_up().await;
+        if out.has_input() {
+            // Under TLS that may be only the closing alert.
+            out.catch_up(0).await;
+        }
+        if !out.has_input() && !self.clients.is_stopping.load(SeqCst) {
+            client.give_up();
         }
     }
 
@@ -121,6 +165,7 @@ impl Service {
             return Ok(());
         }
         let has_closed = client.may_have_given_up();
+        self.test_disks();
         let probe = self.host.probe(Some(client.gone.clone())).await;
         probe.map_err(|error| if error.is_unknown() { Failure::Unavailable.into() } else { error })?;
         client.note_proof();
@@ -162,11 +207,16 @@ impl Presence {
         self.proved_until.store(0, SeqCst);
     }
 
-    /// The cluster has just answered what was asked for the latest requests.
+    /// The cluster has just answered what was asked for the latest requests, after a test of its disks.
     pub(super) fn note_proof(&self) {
+        self.proved_until.store(self.note_answer(), SeqCst);
+    }
+
+    /// The cluster has just answered. Returns until when that shows that it works.
+    pub(super) fn note_answer(&self) -> u64 {
         let until = (self.clock.now() + OUTAGE).as_micros() as u64;
-        self.proved_until.store(until, SeqCst);
         self.works_until.fetch_max(until, SeqCst);
+        until
     }
 
     /// Whether the cluster has answered none of the node's clients for as long as makes an outage.

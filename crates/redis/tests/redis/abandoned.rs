@@ -6,7 +6,7 @@ use crate::faults::isolate;
 use harbor::internal::Fault;
 use harbor::tls::rustls::{ClientConnection, StreamOwned};
 use harbor::{Harbor, NodeId};
-use std::io::BufReader;
+use std::io::{BufReader, Read, Write};
 use std::net::Shutdown;
 use std::thread::sleep;
 use std::time::Duration;
@@ -163,6 +163,58 @@ fn a_node_that_serves_runs_all_that_a_client_sent_before_it_closed_however_long_
     let mut witness = cluster.client(2);
     settle(&mut witness);
     assert_eq!(witness.ask("INCRBY fees 0"), ":20002");
+}
+
+/// Holds the key `fees`, by a slow loop's long turn. The client's `EXEC` ends that.
+fn long_turn<S: Read + Write>(mut client: Client<S>) -> Client<S> {
+    client.converse("WATCH fees -> +OK");
+    sleep(Duration::from_millis(300));
+    client.ask("SET fees 0");
+    assert_eq!(client.exec(&["INCRBY fees 0"]), "*-1");
+    client.converse("WATCH fees -> +OK");
+    client
+}
+
+/// The first client closes as stock clients do when they time out. The second only sends, and its last request is late.
+#[test]
+fn a_write_behind_a_long_turn_is_withdrawn_if_its_client_waits_and_then_closes() {
+    let cluster = Cluster::start(3);
+    let (mut slow, mut impatient, mut sender) =
+        (long_turn(cluster.client(0)), cluster.client(2), cluster.client(2));
+    send(&mut impatient, &["INCRBY fees 100"]);
+    send(&mut sender, &["INCR fees"]);
+    sleep(NOTICE);
+    send(&mut sender, &["INCR fees"]);
+    [&impatient, &sender].into_iter().for_each(half_close);
+    let reply = impatient.reply();
+    assert!(reply.starts_with("-TRYAGAIN "), "it got {reply}");
+    slow.exec(&["INCRBY fees 0"]);
+    assert_eq!([sender.reply(), sender.reply(), slow.ask("INCRBY fees 0")], [":1", ":2", ":2"]);
+}
+
+#[test]
+fn a_closing_alert_is_not_taken_for_a_further_request() {
+    let cluster =
+        Cluster::start_with(1, |config, dir| config.tls = Some(harbor::tls::generate(config, dir).unwrap()));
+    let connect = || {
+        let trust = harbor::tls::connector(cluster.nodes[0].config()).unwrap().unwrap();
+        let tls = ClientConnection::new(trust, harbor::tls::server_name(NodeId(0))).unwrap();
+        Client(BufReader::new(StreamOwned::new(tls, cluster.client(0).0.into_inner())))
+    };
+    let (mut slow, mut clients) = (long_turn(connect()), [connect(), connect()]);
+    clients[0].send(b"INCRBY fees 100\r\n");
+    clients[1].send(b"INCR fees\r\n");
+    sleep(NOTICE);
+    clients[1].send(b"INCR fees\r\n");
+    for stream in clients.iter_mut().map(|client| client.0.get_mut()) {
+        stream.conn.send_close_notify();
+        stream.flush().unwrap();
+        stream.sock.shutdown(Shutdown::Write).unwrap();
+    }
+    let reply = clients[0].reply();
+    assert!(reply.starts_with("-TRYAGAIN "), "it got {reply}");
+    slow.exec(&["INCRBY fees 0"]);
+    assert_eq!([clients[1].reply(), clients[1].reply(), slow.ask("INCRBY fees 0")], [":1", ":2", ":2"]);
 }
 
 /// A server that stops shuts its sockets for reading, which looks like a close.

@@ -163,6 +163,7 @@ enum Input<B> {
     Submit(Open<B>),
     Command(Command),
     Cancel(Ticket),
+    WantSync,
 }
 
 impl<B: Body> World<B> {
@@ -283,6 +284,10 @@ impl<B: Body> World<B> {
         self.poll_soon(node);
     }
 
+    pub(crate) fn want_sync(&mut self, node: NodeId) {
+        self.give(node, Input::WantSync);
+    }
+
     pub fn hush(&mut self, node: NodeId, span: Duration) {
         let clock = self.clock(node);
         self.process_mut(node).expect("the node is up").node.client_mut().hush(
@@ -389,6 +394,7 @@ impl<B: Body> World<B> {
             Input::Broken(peer, lane) => member(node).link_broken(clock, peer, lane),
             Input::Disk(op, file, result) => member(node).disk_done(clock, op, file, result),
             Input::Command(command) => member(node).command(clock, command),
+            Input::WantSync => node.client_mut().want_sync(clock),
             Input::Cancel(ticket) => {
                 if let Some((&txn, open)) = txns.iter_mut().find(|(_, open)| open.ticket() == ticket) {
                     open.is_cancelled = true;
@@ -732,6 +738,7 @@ impl<B: Body> fmt::Debug for Input<B> {
             Input::Played(played) => write!(f, "{:?} {:?}", played.run, played.step),
             Input::Woken(run) => write!(f, "{run:?} is woken"),
             Input::Submit(open) => write!(f, "submit {:?} {:?}", open.ticket(), open.body.declared()),
+            Input::WantSync => write!(f, "want a sync"),
             Input::Cancel(ticket) => write!(f, "cancel {ticket:?}"),
             Input::Command(command) => write!(f, "{command:?}"),
         }

@@ -157,6 +157,7 @@ impl Hub {
                 | ToHub::StopWaiting(_)
                 | ToHub::Return(_)
                 | ToHub::Collected(_)
+                | ToHub::WantEpoch
                 | ToHub::Slow { .. },
             )
             | Message::Log(LogMessage::Scan(Scanning::Release(_)))

@@ -111,6 +111,8 @@ pub(crate) enum ToHub {
         asker: Option<NodeId>,
         millis: u32,
     },
+    /// Close the open epoch, even if a roll call would do: the member wants to know that the disks work.
+    WantEpoch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

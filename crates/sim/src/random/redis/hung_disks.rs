@@ -26,7 +26,5 @@ fn a_write_that_was_sent_and_abandoned_while_the_disks_hung_is_not_applied() {
         handle.sleep(ms(20_000)).await;
         Client::log_in(&handle, "writer").await.ask("GET fees").await
     });
-    harbor_known_bugs::expect_failure(1706, "it was applied", || {
-        assert_eq!(count, Reply::Text("0".into()), "it was applied")
-    });
+    assert_eq!(count, Reply::Text("0".into()), "it was applied");
 }

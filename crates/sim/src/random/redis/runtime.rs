@@ -72,6 +72,8 @@ struct Shared(Mutex<State>);
 
 struct State {
     now: Time,
+    /// The processes that have asked for a sync.
+    syncs: Vec<(NodeId, Time)>,
     timers: Agenda<oneshot::Sender<()>>,
     submitted: Vec<(NodeId, Time, Job, Option<Cancel>, Body, Done)>,
     dice: Rng,
@@ -96,6 +98,7 @@ impl Runtime {
         let state = State {
             now: Time(0),
             timers: Agenda::default(),
+            syncs: Vec::new(),
             submitted: Vec::new(),
             dice,
             skew,
@@ -184,6 +187,11 @@ impl Runtime {
                 self.executor
                     .spawn(async move { task.await.unwrap_or_else(|cause| panic.set(Some(cause))) })
                     .detach();
+            }
+            for (node, started_at) in std::mem::take(&mut shared.0.lock().syncs) {
+                if world.started_at(node) == started_at {
+                    world.want_sync(node);
+                }
             }
             let submitted = std::mem::take(&mut shared.0.lock().submitted);
             let had_work = !submitted.is_empty();
@@ -376,6 +384,10 @@ impl Host for SimulatedHost {
 
     fn library(&self) -> Option<&Harbor> {
         None
+    }
+
+    fn want_sync(&self) {
+        self.shared.0.lock().syncs.push((self.node, self.started_at));
     }
 
     fn planted(&self) -> Option<Bug> {

@@ -172,6 +172,7 @@ impl<B: Body> World<B> {
                 | Input::Played(_)
                 | Input::Woken(_)
                 | Input::Command(_)
+                | Input::WantSync
                 | Input::Cancel(_) => 0.0,
             };
             self.feed(id, input);
