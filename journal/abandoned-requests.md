@@ -1,6 +1,6 @@
 # Requests whose client has hung up
 
-**Decision.** A Redis connection that is found closed while its node is out of service runs nothing more. On a node that serves, a close changes nothing.
+**Decision.** A Redis connection that is found closed while its node is out of service runs nothing more. On a node that serves, a close changes nothing, unless the client had [waited for a write](bugs/1750-write-behind-long-turns-counts-twice.md) for 500 ms.
 No write begins without proof that the node works, and a connection that has been refused runs nothing more.
 
 ## The problem
@@ -10,7 +10,7 @@ But `echo INCR n | nc` also hangs up before its reply, and Redis serves it. On t
 | Option | Verdict |
 |---|---|
 | Drop whatever a closed connection has left | It loses the requests of those who send and close |
-| Drop a request that has waited long, if its connection is closed | A hot key or a long pipeline makes a healthy node's requests wait too |
+| Drop a request that has waited long, if its connection is closed | A hot key or a long pipeline makes a healthy node's requests wait too. Later added, for a close that itself comes late |
 | Refuse at once while out of service | Every failover would become errors, where it is now a delay |
 | Compare the kernel's time of arrival with the last outage | It needs `TCP_INFO`, and tells only of the last byte |
 | **Go by the node's state when it finds the connection closed** | Chosen. It keeps nothing for each request |
@@ -23,7 +23,7 @@ Only the last was built (`crates/redis/src/session/presence.rs`).
 - The task then asks the kernel every 20 ms which connections are closed (`POLLRDHUP`). That sees a close behind unread input, and under TLS. It cancels those connections' transactions, and their `WATCH` turns.
   The cancelling is for a run that has ended, whose record would be sent again in the next session.
 - Each run checks the connection as its last step. That is for a transaction that had no place yet, and for the rest of a pipeline. `FLUSHALL` checks at its commit point.
-- **A write needs proof** ([835](bugs/835-abandoned-requests-commit-after-an-outage.md)): an answer of the cluster, under 500 ms old, to something that its connection asked [after the request had come](bugs/1312-request-at-an-outages-start-counts-twice.md). As a rule that is a read of no key. A closed connection always needs the read.
+- **A write needs proof** ([835](bugs/835-abandoned-requests-commit-after-an-outage.md)): an answer of the cluster, under 500 ms old, to something that its connection asked [after the request had come](bugs/1312-request-at-an-outages-start-counts-twice.md). As a rule that is a read of no key. A closed connection always needs the read. That read [waits for a sync](bugs/1706-abandoned-write-behind-hung-disks.md), unless one has just been made.
 - **A pause** shows as a gap of 500 ms in the driver's own loop (`runtime/pulse.rs`), or in what other nodes say (`views/absences.rs`). On waking, a run may end before anything else has run, so its check reads the driver's last beat, and asks the kernel itself if that is old.
   The node stays out of service for 500 ms more, since connections wait in the listener's queue.
 - **A close that came before the outage** [does not count](bugs/732-stall-drops-what-was-sent-before.md), if the node has answered a read in between.

@@ -471,6 +471,27 @@ A reader who had written none of them read every change to an older test, and ac
 | The store's walk | It also writes lenders' marks, so the first seeds that show its six planted bugs were searched anew | As strict: each must still show. The old seeds beyond its usual 2,000 run too |
 | `an_upgrade_does_not_fill_the_disk_of_an_emptied_node` | The start of that node may fail | As strict: its log must still name the lack of room, and no failed write |
 
+## With guards that linger, and long turns
+A second reader judged these, from 1f183267 to ff78fde5.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Three tests in `faults.rs`, `nothing_runs_behind_the_exec_of_a_watch_that_was_wrong`, `no_block_runs_after_a_watch_that_was_refused_for_any_reason` | They look for the error at the `EXEC`, and for the close one request later | As strict |
+| `no_later_block_runs_on_a_connection_that_was_refused` | It takes any error, and no longer wants the close at once | As strict about what runs. A new test pins the close |
+| `a_used_token_gets_its_first_reply_after_a_watch_that_was_refused` | Its `WATCH` is inside `ONCE`, and no longer of a reserved key | Narrower. `a_used_token_gets_its_first_reply_after_a_watch_of_a_reserved_key` has the lost case |
+| The unit test that deletes large keys, in `walks.rs` | It flushes, since the deletion by pages is gone | As strict |
+| `no_client_earns_a_turn_that_keeps_a_writer_out_for_long` | Its 550 ms hold only for read-only users | Weaker, by design. That let [1750](bugs/1750-write-behind-long-turns-counts-twice.md) in |
+| `a_first_turn_on_a_large_collection_lets_others_in_after_200_ms` | Only its second attempt is slow | As strict for a prompt loop |
+| The simulator's loops | An error ends a loop, but fails the test if that loop had its time | As strict |
+| The simulator's random clients | One says `UNWATCH` before it lends a refused connection. A close may follow any earlier refusal | Weaker, as the protocol now is. No history is judged less strictly |
+| The audit | A refused `WATCH` is judged by its own time, and the new error counts as a conflict | As strict about answers. It would not notice a needless error of that kind, which the simulator does |
+
+The proofs that [1316](bugs/1316-outage-drops-a-client-that-only-sends.md), [1621](bugs/1621-stalled-pipeline-is-broken.md) and [1623](bugs/1623-refused-connection-serves-no-more.md) are limits hold.
+That of [1625](bugs/1625-watch-loop-that-slows-down-fails-again.md) holds while a first turn is promised to end after 200 ms, but did not cover [read-only users](bugs/1751-slow-read-only-loop-fails-twice.md).
+
+## Changes that have had no second reading
+- Long turns were cut by 500 ms for [1750](bugs/1750-write-behind-long-turns-counts-twice.md). So the simulator's slowest loops that must commit think for 500 ms less, which is weaker, and a writer may wait for 500 ms less, which is stricter.
+
 ## Crowds and gathering
 These await a second reader.
 

@@ -37,4 +37,4 @@ A record that is acknowledged so is not in the log. If the view ends first, its 
 ## What it costs
 - **A cell answers as a whole,** with no counts to add up. So one cell that lacks its share sends all reads back to the disks, though the cluster has its quorum. The first such read waits about 30 ms.
 - **A read beside writes waits for their sync,** as it did. Among several hubs, one that has reads and no writes may then call the roll in vain, once in a tick.
-- Scans still close an epoch for each page. So does the Redis layer's search for expired keys, about once a second.
+- Scans still close an epoch for each page. So does the Redis layer's search for expired keys, about once a second. And a node with Redis writes [asks for one](bugs/1706-abandoned-write-behind-hung-disks.md) four times a second.

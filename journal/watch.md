@@ -107,7 +107,8 @@ The brief bounds retries, and not waits, and a body keeps its keys for 5 s. So a
 
 **What it costs writers.** In the simulator, a writer waits for as long as the slow client thinks, to within 50 ms, and for 5 s at most. It was 0.5 s. Slow loops on one key queue, so a writer may wait for each that is ahead of it.
 On three processes, 100 redis-py loops thought for 0.3, 1, 4 or 6 s, each beside a writer of its own key. Before, the 75 slowest lost 11 times of 11, and a writer waited for 0.4 s at most. Now those of up to 4 s fail once, those of 6 s get the error, and a writer waits for 5.0 s. A write to another key waited for 0.2 s either way.
-A writer whose client times out sooner, as go-redis does after 3 s, and sends again [counts twice](bugs/1553-retry-without-a-token.md), as behind any slow body.
+A writer whose client timed out meanwhile, and sent again, [counted twice](bugs/1750-write-behind-long-turns-counts-twice.md). Such a write is now withdrawn, and since those trials a long turn has been cut to 4.5 s.
+Long turns on large collections go one at a time. Beside 12 loops that thought for 1 s, a prompt loop on another large hash took up to 12 s, and a plain write to it 0.04 s.
 A long turn that is pinned also keeps the priority token for that long. So a slow loop is not pinned merely for having been barred: 40 such loops on 40 keys went one at a time, for over a minute. While a node remembers a slow loop's failure, any `WATCH` of that key there gets a long turn, also one whose client then idles.
 A read-only user's turns are [as they were](bugs/1215-read-only-watcher-delays-writers.md).
 

@@ -42,12 +42,12 @@ A `WATCH` may wait for up to 64 s, on a connection that has often overrun its tu
 Where clients with a pool fail on a key now and then, or give up, every `WATCH` of it at that node may take a turn for up to 64 s, and a pinned one if the last failure earned that.
 
 **Second fix.**
-- A loop that has lost for want of time gets [a long turn](../watch.md#long-turns), of a body's 5 s, and past that an error. A read-only user gets no longer turn, only the error.
+- A loop that has lost for want of time gets [a long turn](../watch.md#long-turns), of nearly a body's 5 s, and past that an error. A read-only user gets no longer turn, only the error.
 - A node keeps a key's record for 64 s even if its failure seems to have been retried. After five failures that each came too late to be remembered, it takes them for one loop's. That bounds a loop whose connection a pool lends to another on the same key.
 - A full memory no longer forgets. It folds failures into 65,536 places by a hash, where keys can only earn each other needless turns.
 - A loop with over 4 MiB of keys got no turn at all. It now gets a pinned one.
 
 The three tests that were expected to fail for these now pass. So do `a_loop_of_any_kind_may_take_nearly_as_long_as_a_body`, `a_loop_that_becomes_slow_keeps_its_bound` and `a_loop_that_no_turn_can_help_gets_an_error`.
-The test that no writer waits for over 550 ms now holds for read-only users. For others it is `a_turn_keeps_a_writer_out_for_no_longer_than_its_client_thinks_or_a_body_may_run`.
+The test that no writer waits for over 550 ms now holds for read-only users. For others it is `a_turn_keeps_a_writer_out_for_no_longer_than_its_client_thinks_or_a_long_turn_lasts`.
 
 **Its cost** to writers is [in the design's entry](../watch.md#long-turns). **What is left** is [1622](1622-watch-loop-that-no-node-knows-again.md).

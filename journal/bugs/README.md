@@ -672,7 +672,7 @@ At e4d223f it was busy during the first two.
 | [1611](1611-time-limit-on-values-that-never-were.md) | `TimeLimit` can rest on values that never became durable | fixed |
 | [1612](1612-members-ration-a-hush-out-of-step.md) | A read-only guest's listing of a busy cache may never end | fixed |
 | [1710](1710-block-runs-after-a-watch-of-too-many-keys.md) | A block runs unguarded after a `WATCH` that is over a size limit | fixed |
-| [1706](1706-abandoned-write-behind-hung-disks.md) | While the majority's disks hang, a Redis write that its client has abandoned is applied later | open |
+| [1706](1706-abandoned-write-behind-hung-disks.md) | While the majority's disks hang, a Redis write that its client has abandoned is applied later | fixed |
 | [1702](1702-copy-of-a-founder-discards-the-notes.md) | A copy from before the first start discards the notes | fixed |
 | [1703](1703-missing-marks-pass-for-unwritten.md) | Marks that are cut short or missing pass for never written | open |
 | [1704](1704-second-copy-erases-the-handed-marks.md) | A second copy overwrites the handed marks with the first copy's | fixed |
@@ -695,3 +695,5 @@ At e4d223f it was busy during the first two.
 | [1733](1733-child-that-connects-early-or-late-drops-transactions.md) | A `multiprocessing` child that connects early or late still drops its transactions | fixed |
 | [1734](1734-copy-overrules-members-that-share-flushes.md) | A copy still overrules a cluster whose hub writes for its members | fixed |
 | [1651](1651-removed-node-can-still-look.md) | A removed node's files can still look at the cluster, and link to its nodes | open |
+| [1750](1750-write-behind-long-turns-counts-twice.md) | With no fault, a stock client's write counts twice behind long turns | fixed |
+| [1751](1751-slow-read-only-loop-fails-twice.md) | A read-only user's `WATCH` loop fails twice if each attempt takes over 200 ms | open |

@@ -102,6 +102,17 @@ fn a_token_applies_once_and_any_node_repeats_the_first_reply() {
 }
 
 #[test]
+fn a_used_token_gets_its_first_reply_after_a_watch_of_a_reserved_key() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.client(0);
+    assert_eq!(client.exec(&["ONCE used", "INCR moves"]), "*[+OK, :1]");
+    for (token, reply) in [("ONCE used", "*[+OK, :1]"), ("ONCE new", "-EXECABORT ")] {
+        client.call(&[&b"WATCH"[..], b"\xffharbor:x"]);
+        assert!(client.exec(&[token, "INCR moves"]).starts_with(reply), "after {token}");
+    }
+}
+
+#[test]
 fn a_used_token_gets_its_first_reply_after_a_watch_that_was_refused() {
     let cluster = Cluster::start(1);
     let mut client = cluster.client(0);

@@ -91,7 +91,7 @@ fn contend(seed: u64, each: Loop) -> (usize, Duration) {
 
 fn contend_in(setup: Setup, each: Loop) -> (usize, Duration) {
     let (failures, waited, last) = run_loop(setup, each);
-    let has_its_time = each.think_ms < if each.user == "viewer" { 500 } else { 5000 };
+    let has_its_time = each.think_ms < if each.user == "viewer" { 500 } else { 4500 };
     let is_idle = each.before.iter().any(|command| command.ends_with("none 1.5"));
     assert!(!is_error(&last) || !has_its_time || is_idle, "it got {last:?}");
     (failures, waited)
@@ -226,6 +226,12 @@ fn a_client_that_thinks_for_so_long_fails_only_once() {
 }
 
 #[test]
+fn a_read_only_user_that_thinks_for_so_long_fails_only_once() {
+    let viewer = Loop { user: "viewer", block: "HGET hot 0", think_ms: 250, ..PLAIN };
+    expect_failure(1751, "it lost", || assert_bounded(1, viewer));
+}
+
+#[test]
 fn none_of_3000_prompt_loops_on_one_key_fails_twice() {
     let most = simulate(Setup::new(9), ms(600_000), async |handle| {
         let (most, running) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(3000)));
@@ -287,7 +293,7 @@ fn a_loop_of_any_kind_may_take_nearly_as_long_as_a_body() {
     let pops = Loop { before: &["WATCH hot", "BLPOP none 0.005"], ..PLAIN };
     for (bound, each) in [(1, PLAIN), (1, LARGE), (1, writes), (1, pops), (2, NEW_KEY)] {
         for reconnects in [false, true] {
-            assert_bounded(bound, Loop { think_ms: 4800, reconnects, ..each });
+            assert_bounded(bound, Loop { think_ms: 4300, reconnects, ..each });
         }
     }
 }
@@ -442,12 +448,12 @@ fn no_read_only_user_earns_a_turn_that_keeps_a_writer_out_for_long() {
 }
 
 #[test]
-fn a_turn_keeps_a_writer_out_for_no_longer_than_its_client_thinks_or_a_body_may_run() {
-    for think_ms in [250, 450, 700, 1200, 4900, 7000] {
+fn a_turn_keeps_a_writer_out_for_no_longer_than_its_client_thinks_or_a_long_turn_lasts() {
+    for think_ms in [250, 450, 700, 1200, 4400, 7000] {
         for each in [PLAIN, LARGE, Loop { reconnects: true, ..PLAIN }] {
             let (_, waited) = contend(0, Loop { think_ms, block: "PING", ..each });
             assert!(
-                waited < ms(think_ms.min(5000) + 50),
+                waited < ms(think_ms.min(4500) + 50),
                 "the writer waited for {waited:?}, beside a client that thinks for {think_ms} ms"
             );
         }
