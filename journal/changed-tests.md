@@ -507,3 +507,7 @@ Of the two tests that held only on most seeds:
   With the berth declared, 1 to 12 bodies lose a second run on 4 of those seeds. No extension is late there, and none meets a rival at a vertex. So the member did not ask, or the hub refused at once. We did not trace which.
 - `a_busy_ring_waits_out_a_short_stall_and_starts_no_second_lap` fails on seed 8 of those 24. The ring gives up only after the pause of 90 ms has ended, while the hub catches up.
   Its patience grows with the turns under way, and the seeds differ in how far the storm has come when the pause begins: 3,200 to 4,500 commits. We think that the story is simply near that limit.
+
+## A stuck body across a change of view
+Seed 86 of the waiters failed the judge of standstills. Its only open transaction was a body that hangs. It used up its 4.6 s across a change of view, so [its error could not be confirmed](bugs/1611-time-limit-on-values-that-never-were.md), and it ran once more, on a value that had changed. Nothing ended for 8 s, but nothing waited for the cluster.
+The judge now counts that run's end where it had counted the error, which came at the same moment. Its limit is unchanged. This has had no second reading.

@@ -126,6 +126,7 @@ impl LocalMember {
         match txn.hold() {
             _ if is_blind => self.fail(cx, id, Failure::TimeLimit),
             Hold::Nothing if run.has_lost_session && txn.trace.retries < MAX_RETRIES => {
+                cx.reached(Rare::LateRunOutlivesItsSession);
                 self.txns[id].lose_run(cx);
                 self.proceed(cx, id);
             }

@@ -105,6 +105,7 @@ rare_events! {
     BodyAsksForMoreObjects: "member: a body asks for more objects",
     BodyResortsToPriorityToken: "member: a body resorts to the priority token",
     BodyHeldUpOnThreadStartsOver: "member: a body that is held up on its thread starts over",
+    LateRunOutlivesItsSession: "member: a run that is out of time has outlived its session",
     BodyWithNoThreadGivesUpObjects: "member: a body with no thread gives up its objects",
     BodyReadsOnInSnapshot: "member: a body discovers an object in its snapshot",
     SnapshotNoLongerKept: "hub: a reader cannot go on in its snapshot",

@@ -3,8 +3,9 @@
 use super::chaos::Chaos;
 use super::plan;
 use crate::world::{Body, World};
-use harbor_core::Time;
+use harbor_core::inspect::Counters;
 use harbor_core::settings::Timing;
+use harbor_core::{Rare, Time};
 use std::time::Duration;
 
 /// A record's bytes may cross one link as objects, as writes for a home, and as fragments, which count double.
@@ -30,7 +31,10 @@ impl Standstill {
     pub fn look(&mut self, world: &mut World<impl Body>, chaos: &Chaos) {
         let (now, nodes) = (world.now(), world.nodes());
         let nodes = || nodes.iter().filter_map(|&id| Some((id, world.node(id)?)));
-        let ended = nodes().map(|(_, node)| node.counters().committed + node.counters().failed).sum();
+        // A run that has used up its time is an end too, though its error cannot be given for want of its session.
+        let late = |counters: &Counters| counters.rare.get(Rare::LateRunOutlivesItsSession.text()).copied();
+        let ends = |counters: &Counters| counters.committed + counters.failed + late(counters).unwrap_or(0);
+        let ended = nodes().map(|(_, node)| ends(node.counters())).sum();
         let waits = |(id, node): &(_, &harbor_core::Node)| {
             // A rival scheduler may put a transaction to sleep for a minute. And here no stuck thread is replaced.
             chaos.stayed_with_majority(*id, self.ended.1..now)
