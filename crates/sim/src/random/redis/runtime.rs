@@ -188,7 +188,8 @@ impl Runtime {
                     .spawn(async move { task.await.unwrap_or_else(|cause| panic.set(Some(cause))) })
                     .detach();
             }
-            for (node, started_at) in std::mem::take(&mut shared.0.lock().syncs) {
+            let syncs = std::mem::take(&mut shared.0.lock().syncs);
+            for (node, started_at) in syncs {
                 if world.started_at(node) == started_at {
                     world.want_sync(node);
                 }
