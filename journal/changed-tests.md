@@ -493,7 +493,7 @@ That of [1625](bugs/1625-watch-loop-that-slows-down-fails-again.md) holds while 
 - Long turns were cut by 500 ms for [1750](bugs/1750-write-behind-long-turns-counts-twice.md). So the simulator's slowest loops that must commit think for 500 ms less, which is weaker, and a writer may wait for 500 ms less, which is stricter.
 
 ## Crowds and gathering
-These await a second reader.
+A second reader has read these. The verdicts are below the table.
 
 | Test | Change | Why |
 |---|---|---|
@@ -501,6 +501,11 @@ These await a second reader.
 | `an_extension_that_would_wait_in_a_cycle_is_withdrawn`, `members_that_pause_in_extended_turns_freeze_nobody`, `a_long_walk_teaches_its_whole_cell`, `a_cell_does_not_go_without_extensions_for_thousands_of_runs` | Their bodies declare the berth. No assertion has changed | Undeclared ones form [crowds](crowds.md), and ask for no extension |
 | `a_request_that_has_waited_for_the_token_does_not_keep_it_from_everybody` | Its four chasers declare the ledger. No assertion has changed | As a crowd they committed without the token |
 | `a_body_that_declares_a_large_queue_is_not_run_again` | It waits until the rival is queued, and pushes a longer item | It missed [bug 72](bugs/72-declared-body-runs-again.md) in 14 runs of 60 |
+
+- `trap_47` is as strict about its link: it keeps its last assertions, on views and fencing. Its bound on bytes is now for each round trip, as it must be once snapshots carry them all.
+- The four of extensions, and that of the token, are as strict. Each still asserts that it reaches what it is about.
+  But no story was left in which members pause in an undeclared storm. `members_that_pause_in_a_crowd_freeze_nobody` is now that.
+- That of the large queue is stricter. It is again expected to fail, since the fix was [undone](bugs/1780-declared-large-collection-falls-behind.md), and `guarded.rs` went with the code that it tested.
 
 Of the two tests that held only on most seeds:
 - `a_body_in_a_storm_loses_one_run_at_most_if_its_third_object_is_its_own` needed each of some 2,500 extensions to succeed. Its bodies now form crowds, and it holds on 24 seeds of 24. So it no longer tests extensions.

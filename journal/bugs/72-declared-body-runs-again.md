@@ -1,6 +1,6 @@
 # 72. A declared body is run again, where the rustdoc said that it is not
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** The outside check of the promises, at 86b2857.
 
@@ -16,8 +16,8 @@
 Rivals could also cost it a run if it wrote over 4 KiB, and its node's [budget](../large-values.md) of 16 MiB was spent: it gave its objects back while it waited for room. **That is mended.** It now waits with them (`admission/budget.rs`).
 Those who have the shares may be queued behind it, so it goes without room whenever none of them has a record out. It has a line of its own, which gets as many bytes as the other.
 
-**Rivals alone could still cost it a run if its key was that of a large collection.** The parts cannot be declared, so the body lets go of its keys to fetch them. Two fixes were tried first, and neither is kept.
-They ran on three real nodes, in a test build on a very busy machine, three times or more. 24 clients sent bodies that each declared a counter and a large queue, added to the one, and pushed on the other.
+**Rivals alone can still cost it a run if its key is that of a large collection, or of one that it makes large,** and so the bug is open. The parts cannot be declared, so the body lets go of its keys to fetch them. Three fixes were tried, and none is kept.
+The first two ran on three real nodes, in a test build on a very busy machine, three times or more. 24 clients sent bodies that each declared a counter and a large queue, added to the one, and pushed on the other.
 
 | | 960 bodies on one queue | 96 bodies of 50 ms on 24 queues |
 |---|---|---|
@@ -34,10 +34,11 @@ The token keeps the sentence, so we cannot claim that nothing could. But bodies 
 - Every operation reads the root, so whoever has that for writing could read the parts with no locks. But it must still get those that it writes, past the rivals in their queues.
   That breaks the one order on which handoffs and freedom from deadlock rest. To keep the changed parts in the root instead would change what every reader does, and holds only 1 MiB.
 
-**Fix: firm reservations.** Before it calls a body, the library looks whether a key that it has locked holds a large collection (`body/parts.rs`). If so, the member gives the turn back, unread, and asks again with reservations at every vertex up to the root.
-Such a request waits in line at each vertex, as any of its age, and claims nothing meanwhile. Once it is through, it outranks all but the priority token's holder, and older ones of its kind (`directory/reservations.rs`). Those cannot have its keys, or it would have waited for them.
-It keeps the longest deadline, and neither steps back nor moves to a snapshot. Precedence keeps a stream of them from starving others. Bodies on different collections do not wait for each other, as they did with the token.
-Redis commands declare the parts that they foresee, and are as before. [Bug 1630](1630-declared-body-makes-a-collection-large.md) has what is left.
+The third, *firm reservations*, is in 8ffb54bd. A body whose declared collection was large gave its turn back unread, and asked again with reservations up to the root, which only the priority token outranked.
+It lost no run, but such bodies went one at a time, at several round trips each. Of 450 writers that came in 5 s, from sites 20 ms apart, 48 met a deadline of 2 s, where all do without it: [bug 1780](1780-declared-large-collection-falls-behind.md).
+Nor did it reach Python, or a body that makes a collection large, drops one, or meets the token's holder.
+
+What we would try is locks in two levels: nobody queues for a part before it has the collection's key. That changes every request on a large collection, and costs a Redis command a second trip.
 
 A token's result that is [spilled](212-large-results-share-a-list.md) is fetched as a part is, and may cost a run in the same way.
 
@@ -45,7 +46,6 @@ These need more than a rival:
 
 | If | Because |
 |---|---|
-| It has declared a large collection, and its member's link is slow | Such a member gets no reservations |
 | A node pauses or fails, or a link stalls | Its rival must commit, or a paused holder would freeze it. The body has then read an old value |
 | Declared bodies on other keys of its node have over 64 MiB of writes waiting for the budget | Its run is dropped, with or without a rival |
 | It waits for the budget until its turn has lasted 12 s | Its node's log or link has all but stalled |
@@ -61,8 +61,8 @@ Nine old stories used a slow declared body to get a turn revoked: seven in `turn
 So are the random runs' tardy bodies, and a third of their others.
 `large_writers_of_one_declared_object_do_not_cost_each_other_a_run` in `crates/sim/tests/large_values.rs` and the five after it are for the budget. Four fail if the body gives its objects back.
 One fails if it waits for shares that are behind it, one if it ignores its deadline, and one if either line always goes first. The random run now checks large writers too, until a run is dropped.
-`a_body_that_declares_a_large_queue_is_not_run_again` in `crates/harbor/tests/library/collections.rs` is for firm reservations, and so is `crates/sim/tests/guarded.rs`.
-Without them, that test missed the bug in 14 runs of 60. `run_async` only posts the rival to the node, so the body's next step could come first. It now waits until a later transaction has ended, and fails in 60 of 60.
+`a_body_that_declares_a_large_queue_is_not_run_again` in `crates/harbor/tests/library/collections.rs`, and the one after it, are expected to fail.
+They wait until their rival is queued. Before that, the first missed the bug in 14 runs of 60.
 
 **Review.** Run. A second reader broke the fix twice. Both are mended, and each test failed first.
 - A body that waited for a GIL kept its *cached* objects for ever: it never meets its time limit, and no hub times a recall. It now loses them after 12 s, as it would a turn. See `a_body_that_is_kept_from_running_does_not_keep_cached_objects_for_ever` in `crates/harbor/tests/library/threads.rs`.
@@ -75,5 +75,5 @@ The mixed cluster was only read. The wait for the budget awaits a second reader.
 
 **Cost.** A declared body that is stuck keeps its keys for 5 s, where it lost them after 200 ms. One that is kept from running keeps them for 12 s. Several on one key do so one after another.
 One that waits for the budget holds its rivals up meanwhile, and takes room in its member's window. Up to 128 MiB of writes may wait in a node's memory, where it was 64. No format has changed.
-A body that declares a large collection takes one turn more, and each of its turns goes by way of the root. Those on one collection go one at a time, with no handoffs. **That is far slower.** 960 simulated bodies on one queue lost 959 runs, and took 25 ms in one cell, and 77 ms in three sites 4 ms apart. They now lose none, and take 0.67 s and 6.8 s.
-So a declared queue that grows large can fall behind a load that it held while small. Bodies that do not declare it are as before.
+
+**Known issue.** A body that keeps to its declared keys may still be run again because others want them: if one is a large collection, or it makes one large. Give no body an effect outside its transaction.

@@ -88,7 +88,7 @@ A *limit* is a bug with a proof that no design can mend it. It keeps its test, a
 | [69](69-watch-loop-on-large-collection.md) | A `WATCH` loop on a large collection starves | fixed |
 | [70](70-watch-loops-lose-for-ever.md) | Three ordinary `WATCH` loops lose for ever | fixed |
 | [71](71-storm-has-more-aborts-than-commits.md) | A storm of undeclared bodies has more aborts than commits | fixed |
-| [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | fixed |
+| [72](72-declared-body-runs-again.md) | A declared body is run again, where the rustdoc said that it is not | open |
 | [73](73-long-waits-after-a-disturbance.md) | Some workloads wait for over 12 s, or never drain their backlog | open |
 
 ## A sound majority that does not serve, status that lies, and space that never comes back
@@ -677,7 +677,6 @@ At e4d223f it was busy during the first two.
 | [1703](1703-missing-marks-pass-for-unwritten.md) | Marks that are cut short or missing pass for never written | open |
 | [1704](1704-second-copy-erases-the-handed-marks.md) | A second copy overwrites the handed marks with the first copy's | fixed |
 | [1705](1705-stale-note-refuses-a-rollback.md) | A stale note keeps a cluster from a rollback | fixed |
-| [1630](1630-declared-body-makes-a-collection-large.md) | A declared body that makes a collection large may be run again | open |
 | [1631](1631-storm-that-discovers-in-turns.md) | A storm whose bodies must discover in turns has more aborts than commits | open |
 | [1650](1650-changed-password-needs-a-restart.md) | A changed password shuts nobody out until every node is restarted | fixed |
 | [1711](1711-waiter-is-refused-in-a-burst.md) | A waiter gets `OutOfMemory` while other guests of its user have a burst | fixed |
@@ -697,3 +696,4 @@ At e4d223f it was busy during the first two.
 | [1651](1651-removed-node-can-still-look.md) | A removed node's files can still look at the cluster, and link to its nodes | open |
 | [1750](1750-write-behind-long-turns-counts-twice.md) | With no fault, a stock client's write counts twice behind long turns | fixed |
 | [1751](1751-slow-read-only-loop-fails-twice.md) | A read-only user's `WATCH` loop fails twice if each attempt takes over 200 ms | open |
+| [1780](1780-declared-large-collection-falls-behind.md) | Writers that declare a large collection fall behind a light load | fixed |

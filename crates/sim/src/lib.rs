@@ -14,7 +14,7 @@ mod stopping;
 mod story;
 mod world;
 
-pub use story::{Story, Txn, guarded, named, reader, txn};
+pub use story::{Story, Txn, named, reader, txn};
 pub use world::{
     Body, CutId, DiskModel, DiskTrouble, Ended, Files, MachineModel, MachineUsage, Missing, NetworkModel,
     Outcome, Setup, Ticket, Tx, World,

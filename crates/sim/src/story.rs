@@ -213,16 +213,10 @@ enum Action {
     Await(ObjectId, i64, i64),
     StopAt(ObjectId, i64),
     Take([ObjectId; 2]),
-    Guard,
     Work(Duration),
     Compare(ObjectId, ObjectId),
     Reveal(ObjectId),
     Draw(ObjectId),
-}
-
-/// As the library begins a body that has declared a large collection, whose parts it will discover.
-pub fn guarded() -> Txn {
-    txn().then(Action::Guard)
 }
 
 /// It takes a turn, even if it only reads.
@@ -369,7 +363,7 @@ impl Body for Txn {
             | Action::Set(object, _)
             | Action::Take([object, _])
             | Action::Draw(object) => Some(Want { object, mode: Mode::Write }),
-            Action::Guard | Action::Work(_) | Action::Compare(..) | Action::Reveal(_) => None,
+            Action::Work(_) | Action::Compare(..) | Action::Reveal(_) => None,
         };
         declaring.iter().filter_map(want).collect()
     }
@@ -425,7 +419,6 @@ impl Body for Txn {
                         found => *writes.entry(object).or_insert(found) -= 1,
                     }
                 }
-                Action::Guard => tx.guard()?,
                 Action::Work(span) => tx.work(span),
                 Action::Reveal(object) => {
                     tx.confirm()?;

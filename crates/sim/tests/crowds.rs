@@ -53,3 +53,18 @@ fn a_slow_scout_holds_its_crowd_up_for_no_longer_than_a_turn() {
     story.run_for(ms(500));
     assert!(story.outcome(scout).is_none() && crowd.iter().all(|&body| story.outcome(body).is_some()));
 }
+
+#[test]
+fn members_that_pause_in_a_crowd_freeze_nobody() {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(24) });
+    let nodes = story.nodes();
+    let tickets = Vec::from_iter((0..480).map(|n| story.submit(nodes[n % 24], moor(n, 3))));
+    story.run_until("crowds have formed", |story| story.reached(Rare::BodyInCrowdTakesSnapshot) > 20);
+    let paused = Vec::from_iter(story.plain_members().into_iter().take(8));
+    paused.iter().for_each(|&node| story.pause(node));
+    let hub = story.hub_and_member().0;
+    story.commit(hub, txn().add("berth", 1));
+    paused.iter().for_each(|&node| story.resume(node));
+    tickets.into_iter().for_each(|ticket| _ = story.expect_commit(ticket));
+    story.expect("berth", 481);
+}

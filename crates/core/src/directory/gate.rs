@@ -109,15 +109,12 @@ impl Gate {
             request.reserved = None;
         }
         request.is_urgent |= request.reserved.is_some();
-        let reserves_above =
-            request.reserved.is_some() && self.climbs_from.is_some_and(|from| request.priority >= from);
-        // Nobody outranks firm reservations by waiting. So such a request takes its place in line at each vertex.
-        if reserves_above && !request.is_firm() {
+        if request.reserved.is_some() && self.climbs_from.is_some_and(|from| request.priority >= from) {
             return Some(self.climb(cx.now, request));
         }
         // Only the root knows what is hot everywhere, so only it can keep a slow member from hot objects.
-        let climbs = self.level != Level::Root
-            && (reserves_above || self.scheduler.lags(&request) || !self.may_admit(&request, covers));
+        let climbs =
+            self.level != Level::Root && (self.scheduler.lags(&request) || !self.may_admit(&request, covers));
         // A plain request waits only where it is admitted. If it waited on its way up too, its waits would add up.
         if !climbs || request.reserved.is_some() {
             request = self.unless_reserved(cx, request)?;

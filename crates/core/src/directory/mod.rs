@@ -26,12 +26,6 @@ use crate::types::messages::{Request, Ticket};
 use std::time::Duration;
 
 impl Request {
-    pub const FIRM: u8 = u8::MAX;
-
-    fn is_firm(&self) -> bool {
-        self.reserved.is_some() && self.priority == Request::FIRM
-    }
-
     pub fn wants_reservations(&self) -> bool {
         self.token_id.is_some() || self.reserved.is_some()
     }

@@ -8,12 +8,9 @@
 //! A request reserves at the vertices that it passes, and a writer waits at the one that would admit it. So a
 //! conflict within a cell is settled at its hub, however far away the holder's next object is.
 //!
-//! A body that has declared a large collection is promised that no rival costs it a run. Its reservations are *firm*: it waits
-//! for them as any request of its age, and then outranks all but the priority token's holder, and older ones of its kind.
-//!
 //! Invariant: a request waits only for a reservation holder of higher rank, and claims nothing meanwhile. So
 //! reservations cannot deadlock. Rank is by age, with a bounded head start for reservation holders, so only so
-//! many can ever outrank a request. [Precedence](super::precedence) bounds the firm ones.
+//! many can ever outrank a request.
 
 use super::Seniority;
 use crate::table::{Map, Set};
@@ -84,7 +81,6 @@ impl ReservedSet {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum ReservationRank {
     Token,
-    Firm(Seniority),
     Aged(Seniority),
 }
 
@@ -262,11 +258,9 @@ impl Reservations {
         let seniority = holder.map_or(request.seniority(now), |holder| holder.seniority);
         let ahead_by = |head_starts: u8| {
             let born = seniority.born.saturating_sub(self.head_start_us * i64::from(head_starts));
-            match request.token_id {
-                Some(_) => ReservationRank::Token,
-                None if request.is_firm() => ReservationRank::Firm(seniority),
-                None => ReservationRank::Aged(Seniority { born, ..seniority }),
-            }
+            request
+                .token_id
+                .map_or(ReservationRank::Aged(Seniority { born, ..seniority }), |_| ReservationRank::Token)
         };
         let earned = ahead_by(request.priority.saturating_sub(1).clamp(1, MOST_HEAD_STARTS));
         let rival = holder.map_or(earned, |holder| holder.ranks.rival.min(earned));

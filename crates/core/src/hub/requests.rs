@@ -4,7 +4,7 @@ use super::Hub;
 use crate::admission::Waiting;
 use crate::context::Context;
 use crate::directory::Decision;
-use crate::types::messages::{Admission, Claim, Request, Reserved, Ticket, TurnRequest, Up};
+use crate::types::messages::{Admission, Claim, Request, Ticket, TurnRequest, Up};
 use crate::types::{MemberIndex, Rare};
 
 impl Hub {
@@ -51,9 +51,9 @@ impl Hub {
             ticket,
             member: self.sessions.id(member_index),
             claims: claims.collect(),
-            priority: if request.reserved == Reserved::Firmly { Request::FIRM } else { request.retries },
+            priority: request.retries,
             age_us: request.age_us,
-            reserved: (request.reserved != Reserved::No).then_some(request.ask.txn),
+            reserved: request.reserved.then_some(request.ask.txn),
             is_urgent: false,
             lag_us: self.sessions.lag_us(member_index),
             token_id: request

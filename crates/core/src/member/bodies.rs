@@ -158,8 +158,6 @@ impl Txn {
 
     /// Only from a first run that has recorded nothing.
     pub fn may_step_back(&self) -> bool {
-        self.trace.retries == 0
-            && !self.is_guarded
-            && self.run.as_ref().is_some_and(|run| run.confirmations == 0)
+        self.trace.retries == 0 && self.run.as_ref().is_some_and(|run| run.confirmations == 0)
     }
 }

@@ -107,7 +107,6 @@ impl Txn {
             self.trails() && run.read.len() > READ_AHEAD_IN_TURNS && !self.wants_to_write();
         (run.strays > cx.settings.limits.discoveries_in_turns || has_read_far_ahead)
             && !self.discovers_to_write
-            && !self.is_guarded
             && self.trace.retries < TOKEN_FROM - 2
             && self.contention.runs_in_turn()
             && run.confirmations == 0

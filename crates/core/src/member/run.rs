@@ -49,7 +49,7 @@ pub(super) struct Run {
     pub has_news: bool,
     /// In a [standstill](super::standstill) they may turn out to be none.
     pub look: NewsCheck,
-    /// Its last step was a [`Step::Upgrade`](crate::types::client::Step::Upgrade) or a `Guard`, and it has not been resumed.
+    /// Its last step was a [`Step::Upgrade`](crate::types::client::Step::Upgrade), and it has not been resumed.
     pub is_upgrading: bool,
     /// What its last step confirms, if anything.
     pub purpose: Purpose,

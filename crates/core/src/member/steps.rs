@@ -44,10 +44,9 @@ impl LocalMember {
         let run = txn.run.as_mut().expect("it has stepped");
         let confirms = matches!(step, Step::Confirm { .. } | Step::Verify { .. });
         let upgrades = matches!(step, Step::Upgrade(_) | Step::Verify { .. });
-        let guards = matches!(step, Step::Guard);
         let is_outdated = matches!(step, Step::Outdated);
         let needs_turn = matches!(step, Step::Verify { expire_before: Some(_), .. });
-        (run.is_upgrading, run.purpose) = (matches!(step, Step::Upgrade(_) | Step::Guard), Purpose::Reveal);
+        (run.is_upgrading, run.purpose) = (matches!(step, Step::Upgrade(_)), Purpose::Reveal);
         let snapshot = if let Step::Snapshot { pause } = step { Some(pause) } else { None };
         let sleep = if let Step::Sleep { span, .. } = step { Some(span) } else { None };
         (run.read, run.needed, run.state) = match step {
@@ -62,9 +61,7 @@ impl LocalMember {
                 run.purpose = Purpose::Verify { expire_before };
                 (read, wants.into_vec(), RunState::NeedsConfirmation(Vec::new()))
             }
-            Step::Outdated | Step::Guard | Step::Snapshot { .. } => {
-                (Vec::new(), Vec::new(), RunState::NeedsObjects)
-            }
+            Step::Outdated | Step::Snapshot { .. } => (Vec::new(), Vec::new(), RunState::NeedsObjects),
             Step::Sleep { read, .. } => (read, Vec::new(), RunState::NeedsObjects),
             Step::Confirm { read, writes } => {
                 (read, written(&writes).collect(), RunState::NeedsConfirmation(writes))
@@ -80,11 +77,6 @@ impl LocalMember {
         };
         if is_outdated {
             self.start_over(cx, id);
-        } else if guards && txn.lacks_guard() {
-            cx.reached(Rare::BodyAsksForFirmReservations);
-            txn.is_guarded = true;
-            self.let_go(cx, id);
-            self.proceed_out_of_turn(cx, id);
         } else if let Some(pause) = snapshot {
             self.sleep(cx, id, pause);
             let txn = &mut self.txns[id];

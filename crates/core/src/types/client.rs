@@ -224,9 +224,6 @@ pub enum Step {
     Need { read: Vec<ObjectId>, wants: Wants },
     /// It has read nothing yet, and will write these of the objects that it was given. That is no discovery.
     Upgrade(Wants),
-    /// It has read nothing yet, and will discover objects that it could not declare. If it locks what it has, it is resumed
-    /// under firm reservations, so that no rival writes those while it fetches the rest.
-    Guard,
     /// These objects, which it was given, seem to have [ended](super::memory::Appraisal::ends). It takes them for writing,
     /// which is no discovery, and then waits as in a `Confirm` with no writes, which is not counted. A run that may not
     /// write can have the hub delete what ends before a date.

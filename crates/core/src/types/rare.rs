@@ -115,7 +115,6 @@ rare_events! {
     RecordWaitsForBudget: "member: a record waits for the budget",
     RunDroppedToSaveMemory: "member: a run is dropped to save memory",
     SlowBodyLosesCachedObjects: "member: a slow body loses cached objects",
-    BodyAsksForFirmReservations: "member: a body asks for firm reservations",
     BodyInCrowdTakesSnapshot: "member: a body in a crowd finds its objects in a snapshot",
     BodyStepsBackFromBacklog: "member: a body steps back from a backlog that it has discovered",
     TransactionWaitsForPlace: "member: a transaction waits for a place",

@@ -28,7 +28,7 @@ use std::time::{Duration, Instant};
 ///
 /// Still, no body can count on running only once. It may be run again if a node pauses or fails, if it
 /// [confirms](Tx::confirm) or [waits](Tx::block_on) and then finds its node too busy to go on, or if 64 MiB of its node's writes
-/// are waiting for the log. Rivals may cost it a run if it makes a [collection](crate::collections) large, or drops a large one.
+/// are waiting for the log. The parts of a large [collection](crate::collections) cannot be declared.
 ///
 /// ```
 /// # let dir = tempfile::tempdir().unwrap();
@@ -286,10 +286,6 @@ impl<'a> Transaction<'a> {
         let most_objects = MAX_OBJECTS + self.hidden + self.excused;
         // The library's own may wait for the marker alone.
         let hidden = if self.is_exempt { 0 } else { self.hidden };
-        let writes = self.declared.iter().any(|want| want.mode == Mode::Write);
-        let locks = self.reads == Reads::Locked || self.reads == Reads::Snapshot && writes;
-        // Redis commands declare the parts that they foresee.
-        let is_promised_one_run = locks && !self.is_exempt && !self.shares_thread;
         let (waits_until, losses) = (self.waits_until, Losses::default());
         let (node, held) = (Arc::downgrade(self.node), Mutex::new(None));
         let submission = Submission {
@@ -318,9 +314,6 @@ impl<'a> Transaction<'a> {
                     && let Some(node) = node.upgrade()
                 {
                     (node.begin_in_lull)(node, tx)?;
-                }
-                if is_promised_one_run {
-                    tx.guard_large_collections()?;
                 }
                 let check_marker = |tx: &mut Tx| {
                     let marker = read_marker_for_client(tx);

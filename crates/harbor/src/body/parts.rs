@@ -9,7 +9,7 @@ use crate::encoding::envelope::Envelope;
 use crate::encoding::keys::{self, Key};
 use crate::error::Result;
 use crate::tree::{PartId, Parts, garbage, id_of};
-use harbor_core::client::{Mode, Step};
+use harbor_core::client::Mode;
 use std::collections::BTreeSet;
 
 impl Parts for Tx {
@@ -54,15 +54,6 @@ impl Tx {
     /// What is stored under a key that has a value.
     pub(crate) fn live(&mut self, key: Key, mode: Mode) -> Result<Option<(Envelope, Bytes)>> {
         if self.value(key, Intent::Known(mode))?.is_some() { self.read(key, mode) } else { Ok(None) }
-    }
-
-    /// Before the body. Parts cannot be declared, so one that has declared a large collection will give its turn back to
-    /// fetch them. This keeps rivals out meanwhile.
-    pub(crate) fn guard_large_collections(&mut self) -> Result<()> {
-        if self.buckets().all(|bucket| roots(bucket).next().is_none()) {
-            return Ok(());
-        }
-        self.pause(|_| Step::Guard, std::iter::empty())
     }
 
     /// Puts on the garbage list each large collection that this run leaves with no root.

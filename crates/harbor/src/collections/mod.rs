@@ -6,7 +6,7 @@
 //! - **Keep the handle, and clone it.** It remembers where things were, so that an operation usually fetches all its
 //!   objects in one trip. A new handle takes a trip for each level of the tree.
 //! - Declaring the key helps while the collection is small. Once it is large, nearly every operation only reads the key,
-//!   and transactions that declare it as written go one at a time, a few round trips each. In return, rivals cost them no run.
+//!   and transactions that declare it as written take turns for nothing.
 //! - To delete or overwrite the key drops the whole collection, however large. Its memory comes back soon afterwards.
 //! - A transaction has [only so many](crate::MAX_PARTS) of those objects, so one can read about 30 MB of small items. Read more
 //!   in pages. An item must fit in [an object](crate::MAX_OBJECT_BYTES), with the collection's key and 256 bytes of ours.

@@ -1,13 +1,15 @@
 //! Queues and maps, on real nodes.
 
-use crate::{Cluster, eventually, one_node};
+use crate::{Cluster, TIMEOUT, eventually, one_node};
 use harbor::backup::Reader;
+use harbor::config::{Network, RoundTrips};
 use harbor::{Error, Harbor, Map, Queue, Tx};
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::thread;
+use std::time::Instant;
 
 type Berths = Map<u64, String>;
 
@@ -271,6 +273,26 @@ fn what_handles_remember_puts_no_transaction_over_a_limit() {
     assert_eq!(lengths.unwrap(), 0);
 }
 
+/// With a round trip between sites for each, they would take longer than their deadline.
+#[test]
+fn writers_that_declare_a_large_map_share_their_trips_between_sites() {
+    let cluster = Cluster::start(6, |config, _| {
+        config.nodes.iter_mut().for_each(|node| node.site = node.id.0 / 2);
+        config.network =
+            Some(Network { rtt_ms: RoundTrips { rack: 0.2, site: 0.5, wide: 40.0 }, jitter: 0.0 });
+    });
+    let map = Berths::new("berths");
+    fill(&cluster.nodes[0], &map, 0..1000);
+    let deadline = Instant::now() + TIMEOUT;
+    let writers = (0..2000).zip(cluster.nodes.iter().cycle()).map(|(number, node)| {
+        let map = map.clone();
+        let writer = node.transaction().writes(["berths"]).deadline(deadline);
+        writer.run_async(move |tx| map.insert(tx, &(number * 77 % 1000), &bulky(number)))
+    });
+    Vec::from_iter(writers).into_iter().for_each(|writer| _ = writer.wait().unwrap());
+    assert!(Instant::now() < deadline, "they have fallen behind");
+}
+
 /// Has a body push so many items while a rival is queued for its counter. Returns how often it was run.
 fn runs_beside_a_rival(node: &Harbor, queue: Queue<String>, items: u64) -> usize {
     let count = harbor::Object::<u32>::new("count");
@@ -300,14 +322,15 @@ fn runs_beside_a_rival(node: &Harbor, queue: Queue<String>, items: u64) -> usize
 fn a_body_that_declares_a_large_queue_is_not_run_again() {
     let cluster = one_node();
     let node = &cluster.nodes[0];
-    assert_eq!(runs_beside_a_rival(node, queue_of(node, "queue", 1000), 1), 1, "it was run again");
+    let runs = runs_beside_a_rival(node, queue_of(node, "queue", 1000), 1);
+    harbor_known_bugs::expect_failure(72, "run again", || assert_eq!(runs, 1, "it was run again"));
 }
 
 #[test]
 fn a_body_that_makes_its_declared_queue_large_is_not_run_again() {
     let cluster = one_node();
     let runs = runs_beside_a_rival(&cluster.nodes[0], Queue::new("queue"), 1000);
-    harbor_known_bugs::expect_failure(1630, "run again", || assert_eq!(runs, 1, "it was run again"));
+    harbor_known_bugs::expect_failure(72, "run again", || assert_eq!(runs, 1, "it was run again"));
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub trait Body: Sized {
 /// One play of a body.
 pub struct Tx<'a> {
     now: Time,
-    /// How many more calls of `confirm` or `guard` have been answered.
+    /// How many more calls of `confirm` have been answered.
     confirmed: u32,
     objects: &'a Objects,
     read: Vec<ObjectId>,
@@ -54,7 +54,6 @@ enum Lack {
     Object(Want),
     /// With the writes that it commits early.
     Confirmation(Objects),
-    Guard,
     /// For so long at most.
     Change(Option<Duration>),
 }
@@ -80,12 +79,6 @@ impl Tx<'_> {
     /// Confirms, and commits these sorted writes to objects that it has read. It goes on seeing what it found there.
     pub fn commit_early(&mut self, writes: Objects) -> Result<(), Missing> {
         self.confirmed = self.confirmed.checked_sub(1).ok_or(Missing(Lack::Confirmation(writes)))?;
-        Ok(())
-    }
-
-    /// Before it reads: asks that no rival cost it its run, whatever it discovers.
-    pub fn guard(&mut self) -> Result<(), Missing> {
-        self.confirmed = self.confirmed.checked_sub(1).ok_or(Missing(Lack::Guard))?;
         Ok(())
     }
 
@@ -369,7 +362,6 @@ impl<B: Body> Open<B> {
                 let waiting = RunState::Waiting(seen(objects), Some(want.object));
                 (waiting, Step::Need { read, wants: Wants::from_elem(want, 1) })
             }
-            Err(Missing(Lack::Guard)) => (RunState::Waiting(Objects::new(), None), Step::Guard),
             Err(Missing(Lack::Confirmation(writes))) => {
                 let is_written = |object| find(&writes, object).or(find(&run.overwritten, object)).is_some();
                 run.overwritten =

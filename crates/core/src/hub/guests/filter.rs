@@ -15,8 +15,7 @@ use crate::types::client::{
 };
 use crate::types::line::Rights;
 use crate::types::messages::{
-    LogMessage, Message, MessagePart, OWN_BUSINESS, Record, Reserved, Scanning, ToHub, TurnRequest,
-    ValueSource,
+    LogMessage, Message, MessagePart, OWN_BUSINESS, Record, Scanning, ToHub, TurnRequest, ValueSource,
 };
 use crate::types::seats::Tenancy;
 use crate::types::{NodeId, ObjectId, wire};
@@ -193,9 +192,7 @@ impl Hub {
         let held = if request.source == ValueSource::Turn { turn_bytes(request.wants.len()) } else { cost };
         request.age_us = request.age_us.min(MOST_AGE_US);
         request.retries = request.retries.min(MAX_RETRIES);
-        if !self.holds.may_reserve(cx, (seat.member_index, request.ask.txn)) {
-            request.reserved = Reserved::No;
-        }
+        request.reserved &= self.holds.may_reserve(cx, (seat.member_index, request.ask.txn));
         request.charge = seat.account.charge(held + args);
         Ok(cost + args)
     }

@@ -10,7 +10,6 @@ use crate::context::Context;
 use crate::hub::Hub;
 use crate::table::{Map, Set};
 use crate::types::client::{Failure, TxnId};
-use crate::types::messages::Reserved;
 use crate::types::messages::{GrantId, Ticket, ToMember, TurnRequest, Up};
 use crate::types::{MemberIndex, Rare, Time};
 use std::hash::Hash;
@@ -73,7 +72,7 @@ impl Hub {
                 grants.push(grant);
                 readers_hold |= self.sessions.only_reads(turn.member_index);
             }
-            reservers.extend((turn.request.reserved != Reserved::No).then_some(txn));
+            reservers.extend(turn.request.reserved.then_some(txn));
             if turn.request.uses_token {
                 if grant.is_some() { &mut running } else { &mut waiting }.insert(txn);
             }
@@ -142,7 +141,7 @@ impl Hub {
             cx.reached(Rare::ReadOnlyGuestGivesWay);
             let again = TurnRequest {
                 age_us: 0,
-                reserved: Reserved::No,
+                reserved: false,
                 uses_token: token.is_some(),
                 deadline_ms: None,
                 ..request.clone()

@@ -17,7 +17,7 @@ pub(crate) struct Request {
     pub member: NodeId,
     /// Sorted by object, each once.
     pub claims: Vec<Claim>,
-    /// Rises with each retry. [`Request::FIRM`] stands for firm reservations.
+    /// Rises with each retry.
     pub priority: u8,
     /// How long it had waited before it came to this vertex.
     pub age_us: u64,

@@ -239,23 +239,14 @@ pub(crate) struct TurnRequest {
     pub allowance: Allowance,
     /// Whether it runs under the priority token.
     pub uses_token: bool,
-    pub reserved: Reserved,
+    /// Whether it asks the vertices that it passes to hold younger writers back.
+    pub reserved: bool,
     pub age_us: u64,
     /// The age at which it is given up, if it has a deadline and this is its first request.
     pub deadline_ms: Option<u32>,
     pub offer: Option<Box<CallOffer>>,
     #[serde(skip)]
     pub charge: Charge,
-}
-
-/// Which writers of a request's objects the vertices that it passes are to hold back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Reserved {
-    No,
-    /// Those of lower rank.
-    ByAge,
-    /// All but the priority token's holder.
-    Firmly,
 }
 
 /// Where a request's values are to come from.
@@ -288,7 +279,7 @@ impl TurnRequest {
             retries: 0,
             allowance: Allowance::Short,
             uses_token: false,
-            reserved: Reserved::No,
+            reserved: false,
             age_us: 0,
             deadline_ms: None,
             offer: None,
