@@ -20,7 +20,7 @@ Damage to the end of a log looks like a torn write. From three nodes on, other d
 | A hub marks for its lenders | Chosen there, since they share its device. That alone was [too little](bugs/1500-lenders-have-no-marks-of-their-own.md), so it also marks in each lent segment |
 | Count a damaged disk as an emptied one | A lone node or a pair would never start again, though nothing is missing |
 
-Marks only rise, so a start takes the highest of all intact slots, and needs no sequence numbers. The file is made longer after its first write, so one that is long and has no intact slot was ruined.
+Marks only rise, so a start takes the highest of all intact slots, and needs no sequence numbers. The file is made longer after its first write, so one that is long and has no intact slot was ruined. It is also [whole before the first record](bugs/1703-missing-marks-pass-for-unwritten.md), so one that is short or missing beside a record was lost.
 In a pair, a member marks [only what both hold](bugs/1302-pair-refuses-for-an-unacknowledged-write.md). `crates/core/tests/model/log_end.rs` checks the rules.
 
 ## Outside the directory
@@ -31,4 +31,4 @@ A node whose [directory is replaced](bugs/812-replaced-directory-loses-writes.md
 - A member could lend its segment between a record and its mark, and the hub then wrote that epoch again. The loan now names such epochs.
 
 ## What is left
-A disk that is put back whole, while its node is stopped, has old marks too. A `marks` that was deleted passes for one that was never made.
+A disk that is put back whole, while its node is stopped, has old marks too.

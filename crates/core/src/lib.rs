@@ -23,7 +23,7 @@ pub mod views;
 
 pub use client_side::Client;
 pub use guest::Guest;
-pub use log::{has_marks, prepare_coding, salvage};
+pub use log::{has_marks, marks_a_write, prepare_coding, salvage};
 pub use node::{Boot, Node};
 pub use party::Party;
 pub use types::batch::Batch;

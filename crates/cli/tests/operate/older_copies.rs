@@ -311,7 +311,9 @@ fn an_orderly_stop_removes_the_note_of_a_node_that_was_started_empty() {
     cluster.run("cluster start --node 0");
     cluster.wait_for_states("up up up");
     eventually(|| cluster.redis::<()>(0, "SET berth:1 Borealis"));
-    eventually(|| expect(path.join("marks").exists(), || "it has marked nothing".to_owned()));
+    // The first write has only a checksum.
+    let has_marked = || fs::read(path.join("marks")).is_ok_and(|marks| marks.iter().take(512).skip(4).any(|&byte| byte != 0));
+    eventually(|| expect(has_marked(), || "it has marked nothing".to_owned()));
     stop_while_idle(&cluster);
     eventually(|| expect(!note.exists(), || "its note is left".to_owned()));
 }
@@ -334,7 +336,5 @@ fn a_lone_node_does_not_serve_without_its_last_write_though_its_marks_are_gone()
         }
     }
     let served = berth_after_a_start(&cluster);
-    harbor_known_bugs::expect_failure(1703, "an old value", || {
-        assert!(served.is_none(), "it serves an old value")
-    });
+    assert!(served.is_none(), "it serves an old value");
 }

@@ -395,6 +395,11 @@ pub fn has_marks(salt: u32, node: NodeId, bytes: &[u8]) -> bool {
     store::LogMarks::read(salt, node, bytes).is_some()
 }
 
+/// Whether this write to [`File::Marks`] says how far the log has gone.
+pub fn marks_a_write(bytes: &[u8]) -> bool {
+    store::LogMarks::name_a_batch(bytes)
+}
+
 /// How many bytes of writes one hub should put in one epoch. With a bare majority every member stores
 /// everything, and this is the throttle.
 pub(crate) fn epoch_allowance(view: &View) -> usize {

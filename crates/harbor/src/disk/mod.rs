@@ -137,6 +137,7 @@ impl Disk {
     pub fn push(&mut self, id: OpId, file: File, op: Op) {
         if let (File::Marks, Op::Write { data, .. }) = (file, &op) {
             self.last_marks = [data.first_chunk().copied(), self.last_marks[0]];
+            self.directory.outer_marks.note_own(data);
         }
         let queue = self.files.entry(file).or_default();
         if !queue.busy && queue.waiting.is_empty() {

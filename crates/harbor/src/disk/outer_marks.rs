@@ -37,6 +37,8 @@ pub(super) struct OuterMarks {
     is_syncing_spare: AtomicBool,
     /// The core has then read no notes, and so removes none.
     began_empty: AtomicBool,
+    /// It began empty, and has since marked a write in the directory.
+    has_outrun_notes: AtomicBool,
 }
 
 #[derive(Default)]
@@ -68,6 +70,7 @@ impl OuterMarks {
             spare: Mutex::default(),
             is_syncing_spare: AtomicBool::new(false),
             began_empty: AtomicBool::new(false),
+            has_outrun_notes: AtomicBool::new(false),
         }
     }
 
@@ -95,6 +98,13 @@ impl OuterMarks {
             )));
         }
         if is_founder { self.discard() } else { Ok(()) }
+    }
+
+    /// These are being written inside the directory.
+    pub fn note_own(&self, marks: &[u8]) {
+        if self.began_empty.load(Ordering::SeqCst) && !self.has_outrun_notes.load(Ordering::SeqCst) {
+            self.has_outrun_notes.store(harbor_core::marks_a_write(marks), Ordering::SeqCst);
+        }
     }
 
     fn names(&self) -> String {
@@ -143,7 +153,7 @@ impl OuterMarks {
             std::mem::replace(&mut *kept, KeptMarks::Closed),
             KeptMarks::In(..) | KeptMarks::Nowhere
         );
-        if (were_kept || self.began_empty.load(Ordering::SeqCst)) && has_all() {
+        if (were_kept || self.has_outrun_notes.load(Ordering::SeqCst)) && has_all() {
             self.found().for_each(|place| _ = fs::remove_file(place));
         } else if were_kept && let Err(error) = self.put(HANDED_MARKS, &self.with_earlier(&self.last.lock()))
         {

@@ -335,6 +335,11 @@ impl Disk {
 }
 
 impl Files {
+    pub fn without(mut self, file: File) -> Files {
+        self.0.remove(&file);
+        self
+    }
+
     pub(super) fn list(&self) -> Vec<File> {
         self.0.keys().copied().collect()
     }

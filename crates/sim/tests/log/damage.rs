@@ -294,6 +294,38 @@ fn a_damaged_last_write_is_missed_though_all_marks_are_ruined_too() {
     }
 }
 
+fn delete_marks(story: &mut Story, node: NodeId) {
+    let files = story.save_disk(node).without(harbor_core::disk::File::Marks);
+    story.rewind(node, files.without(harbor_core::disk::File::OuterMarks));
+}
+
+#[test]
+fn a_damaged_last_write_is_missed_though_all_marks_are_deleted_too() {
+    for nodes in 1..=3 {
+        let mut story = without_its_last_write(nodes);
+        story.nodes().into_iter().for_each(|id| delete_marks(&mut story, id));
+        expect_gap(&mut story);
+        cut_all_power(&mut story);
+        expect_gap(&mut story);
+    }
+}
+
+#[test]
+fn a_power_cut_in_the_first_start_is_not_taken_for_lost_marks() {
+    for (nodes, micros) in (1..=2).flat_map(|nodes| (0..40).map(move |step| (nodes, step * 250))) {
+        let mut story = Story::new(nodes);
+        story.found_again();
+        story.run_until("a node has made its marks", |story| {
+            let files = story.save_disk(NodeId(0));
+            files.bytes() > files.without(harbor_core::disk::File::Marks).bytes()
+        });
+        story.run_for(std::time::Duration::from_micros(micros));
+        cut_all_power(&mut story);
+        start_all(&mut story);
+        story.commit(NodeId(0), txn().set("berth", 1));
+    }
+}
+
 #[test]
 fn the_marks_of_every_node_may_be_ruined_in_turn() {
     for nodes in 1..=3 {

@@ -63,7 +63,7 @@ impl FragmentStore {
                 // A record that has no receipt may lie where the next will go. The member itself writes over that.
                 let may_have_late = self.synced.is_some_and(|(synced, _)| synced.serial < self.label.serial);
                 self.label_is_due |= may_have_late && !cx.planted(Bug::LendOverLateRecord);
-                if self.label_is_due || !self.owns_its_segments(cx) {
+                if self.label_is_due || !self.owns_its_segments(cx) || !self.marks.make_whole(cx) {
                     return;
                 }
                 self.segments.prepare(cx);

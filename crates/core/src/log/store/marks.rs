@@ -2,6 +2,9 @@
 //!
 //! Each sector of that file is a *slot*, with a whole copy, and each write fills them all. A torn write leaves each sector
 //! old or new, so only damage spoils a slot. Marks only rise, so of all intact slots the highest count.
+//!
+//! Invariant: the file is whole before the disk gets a record of this format. So such a record shows that marks which are
+//! missing or cut short were lost.
 
 use super::record::Key;
 use crate::context::Context;
@@ -43,8 +46,9 @@ pub(in crate::log) struct MarkFile {
     reading: SmallVec<[OpId; 2]>,
     /// What each file said by itself. Those of a copy may be higher than the ones kept outside, and would hide them.
     as_read: Witness,
-    /// The file was once whole, and no intact slot has been read.
-    seems_ruined: bool,
+    /// Whether its length or a record has shown that the file was once whole, and whether an intact slot has been read.
+    must_have_slot: bool,
+    has_slot: bool,
     /// Whether it has been written whole, and whether its length says so.
     was_whole: bool,
     is_extended: bool,
@@ -60,6 +64,12 @@ impl LogMarks {
     /// `None` if no slot is intact.
     pub fn read(salt: u32, node: NodeId, file: &[u8]) -> Option<LogMarks> {
         file.chunks(SECTOR).filter_map(|slot| LogMarks::in_slot(salt, node, slot)).reduce(LogMarks::merged)
+    }
+
+    /// Whether this file, as it is about to be written, names a batch. Its first write does not.
+    pub fn name_a_batch(file: &[u8]) -> bool {
+        let marks = file.get(size_of::<u32>()..).and_then(|body| postcard::from_bytes::<LogMarks>(body).ok());
+        marks.is_some_and(|marks| marks.held.is_some())
     }
 
     /// What a hub writes at the end of a lender's segment.
@@ -152,7 +162,7 @@ impl MarkFile {
             let len = (len as usize).next_multiple_of(ALIGN);
             marks.reading.push(cx.disk(file, Op::Read { offset: 0, len }));
         }
-        MarkFile { seems_ruined: marks.is_extended, ..marks }
+        MarkFile { must_have_slot: marks.is_extended, ..marks }
     }
 
     pub fn is_loaded(&self) -> bool {
@@ -184,6 +194,28 @@ impl MarkFile {
     /// A hub has marked this in a segment, so it is on the disk. The file has yet to say so.
     pub fn note_found(&mut self, held: Option<Key>) {
         (self.wanted.held, self.synced.held) = (self.wanted.held.max(held), self.synced.held.max(held));
+    }
+
+    /// The start has found a record of this format.
+    pub fn note_record(&mut self) {
+        self.must_have_slot = true;
+        self.check_for_loss();
+    }
+
+    /// Whether a record may be written. If not, it begins to make the file.
+    pub fn make_whole(&mut self, cx: &mut Context) -> bool {
+        let is_whole = self.was_whole || self.is_extended;
+        if !is_whole && self.writing.is_none() {
+            self.is_due = true;
+            self.write(cx);
+        }
+        is_whole
+    }
+
+    /// For tests of the segments alone.
+    #[cfg(test)]
+    pub fn take_for_whole(&mut self) {
+        self.was_whole = true;
     }
 
     pub fn note_lent(&mut self, lender: NodeId, key: Key) {
@@ -245,12 +277,19 @@ impl MarkFile {
     fn load(&mut self, cx: &Context, file: &[u8]) {
         if let Some(read) = LogMarks::read(cx.settings.disk_salt, cx.me, file) {
             self.as_read.extend(&LogMarks::witness_of(cx.settings.disk_salt, cx.me, file));
-            (self.synced, self.seems_ruined) = (std::mem::take(&mut self.synced).merged(read), false);
-        } else if self.is_loaded() && self.seems_ruined {
-            self.synced =
-                LogMarks { were_lost: true, found: 1, held: self.synced.held, ..LogMarks::default() };
+            (self.synced, self.has_slot) = (std::mem::take(&mut self.synced).merged(read), true);
         }
         self.wanted = self.synced.clone();
+        self.check_for_loss();
+    }
+
+    /// The marks and the segments are read side by side, and either may come last.
+    fn check_for_loss(&mut self) {
+        if self.is_loaded() && self.must_have_slot && !self.has_slot {
+            for marks in [&mut self.synced, &mut self.wanted] {
+                (marks.were_lost, marks.found) = (true, 1);
+            }
+        }
     }
 }
 

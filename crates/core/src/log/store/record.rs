@@ -111,6 +111,10 @@ impl Label {
         Label { serial: self.serial.max(FIRST_SERIAL) + 2, ..self }
     }
 
+    pub fn is_of_this_format(self) -> bool {
+        self.serial > FIRST_SERIAL
+    }
+
     fn of_opening(self) -> Label {
         Label { serial: self.serial - 1, ..self }
     }

@@ -58,6 +58,7 @@ mod tests {
         let mut cx = Context::new(Time(0), Settings::new(NodeId(0), Vec::new()), Incarnation(1), 0);
         cx.settings.limits.segment_bytes = SEGMENT;
         let (mut store, mut peak) = (FragmentStore::default(), 0);
+        store.marks.take_for_whole();
         for (view, record) in (2..).zip([16, 200, 132, 248, 100, 400].map(|kib| kib << 10)) {
             store.set_packing(packs);
             store.free_dead(&mut cx, &History::begun_by(tag(1), 1, 1), tag(view));

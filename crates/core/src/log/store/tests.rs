@@ -81,6 +81,7 @@ impl Walk {
     }
 
     fn poll(&mut self) {
+        self.store.marks.take_for_whole();
         if self.store.is_loaded() {
             match self.catching_up {
                 0 => self.store.lend(&mut self.cx, Incarnation::default()),
