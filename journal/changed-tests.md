@@ -492,6 +492,20 @@ That of [1625](bugs/1625-watch-loop-that-slows-down-fails-again.md) holds while 
 ## Changes that have had no second reading
 - Long turns were cut by 500 ms for [1750](bugs/1750-write-behind-long-turns-counts-twice.md). So the simulator's slowest loops that must commit think for 500 ms less, which is weaker, and a writer may wait for 500 ms less, which is stricter.
 
+## With the operator's word, the spare marks and the room on the disks
+A tester of these fixes read five of those too, and accepted all.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Three of the brief word in `views/tests/growth.rs` | Their last command also confirms its word, as a real one does. One leaves the stage's number out of its comparison | As strict: the same faults and verdicts |
+| `a_disk_that_feigns_its_flushes_loses_acknowledged_writes`, `an_older_copy_that_was_once_started_is_not_served` | They delete the lone node's spare marks too | As strict. Only the set-up has changed |
+| The model of spans | It demands a change with no rewrite, to an even size, only where every member has the log and a quorum is fewer than all | Weaker about pauses, by the cost of bug 1200's fix. Its two properties of safety are as they were, it starts from more states, and it also demands the spare disk |
+| The store's walk | It also writes lenders' marks, and its pens have a page less. The first seeds that show its six planted bugs were searched anew | As strict: each is still caught, and the old seeds still run. One takes 177,046 seeds, not 4,848, so an ordinary run is less likely to find its like |
+| `an_upgrade_does_not_fill_the_disk_of_an_emptied_node` | The start of that node may fail | The same verdict. But it now ends at that refusal, so no test leaves a short member out of an upgrade |
+
+## Changes that have had no second reading
+- The store's walk and its test of packing take `marks` for made, since they test the segments alone. Their seeds are the same. `an_orderly_stop_removes_the_note_of_a_node_that_was_started_empty` waits for a mark, and not only for the file.
+
 ## Crowds and gathering
 A second reader has read these. The verdicts are below the table.
 

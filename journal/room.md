@@ -39,8 +39,8 @@ At first a checkpoint kept its usual pace, of twice the writes at most. Beside c
 
 ## What is left
 - A minority whose disks fill still stops.
-- Another program can take the space after the check. Nodes in separate containers on one file system do not see that they share it.
-- A burst that is larger than two reserves may be under way before the refusal is heard.
+- Another program can take the space after the check. Nodes in separate containers on one file system [do not see that they share it](bugs/1742-containers-count-the-same-space.md).
+- [A burst](bugs/1741-burst-outruns-the-reserve-on-the-disks.md) that is larger than two reserves may be under way before the refusal is heard.
 
 ## What we got wrong
 - We assumed that the view after a refusal [keeps the old shards](bugs/1030-one-short-disk-stops-the-cluster-after-a-setting.md), and that a cold start [waits for a node that refuses](bugs/1036-even-upgrade-has-no-way-on-or-back.md). We had tested only removals, and an odd cluster.

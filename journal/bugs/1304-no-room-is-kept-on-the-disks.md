@@ -15,10 +15,11 @@ That refused a cluster whose disks were half empty, which `bug_861_a_rewrite_tha
 
 | Elsewhere | Verdict |
 |---|---|
-| A restore | Its writes are refused as any others are. Read, not run |
+| A restore | Its data is refused once the disks are full. At first [so was its abort](1740-full-disks-refuse-the-end-of-a-restore.md) |
 | A checkpoint, a late report | [1421](1421-catching-up-fills-other-disks.md), [1420](1420-rewrite-skips-a-late-report.md) |
 | A minority's disks fill | Those nodes stop, as at any failed write. One disk must not stop all writes |
-| Another program takes the space between two looks, or during a rewrite | The node stops. Segments that are allocated beforehand would narrow that for a rewrite, and were not built |
+| Another program takes the space between two looks, or during a rewrite | The node stops. That is part of [1743](1743-restart-fills-disks-that-refuse-writes.md) |
+| A burst, containers, a view's beginning | [1741](1741-burst-outruns-the-reserve-on-the-disks.md), [1742](1742-containers-count-the-same-space.md), [1744](1744-one-short-disk-refuses-as-a-view-begins.md) |
 
 **Test.** `writes_that_do_not_fit_on_the_disks_stop_no_node`, and the two on disks that are nearly full, in `crates/sim/tests/log/room.rs`.
 

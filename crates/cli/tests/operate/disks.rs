@@ -7,7 +7,7 @@ use crate::support::{
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
 
-fn cluster_on(disks: &VolatileDisks, nodes: usize) -> Cluster {
+pub fn cluster_on(disks: &VolatileDisks, nodes: usize) -> Cluster {
     let cluster = Cluster::not_yet();
     fs::create_dir(cluster.dir()).unwrap();
     for node in 0..nodes {

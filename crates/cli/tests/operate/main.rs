@@ -11,6 +11,7 @@ mod disks;
 mod embedded;
 mod first_starts;
 mod founding;
+mod full_disks;
 mod growth;
 mod guests;
 mod health;

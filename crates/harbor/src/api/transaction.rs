@@ -62,6 +62,7 @@ pub struct Transaction<'a> {
     /// Only the library's own transactions may enter a half-restored cluster, or pass the memory limit.
     is_exempt: bool,
     ends_flush: bool,
+    brings_data: bool,
     is_rationed: bool,
     pub(crate) shares_thread: bool,
     /// What another node would need to run its body.
@@ -86,6 +87,7 @@ impl<'a> Transaction<'a> {
             is_withdrawable: false,
             is_exempt: false,
             ends_flush: false,
+            brings_data: false,
             is_rationed: false,
             shares_thread: false,
             call: None,
@@ -100,6 +102,11 @@ impl<'a> Transaction<'a> {
     /// Even a node that is stopping takes it, since its open transactions may be held up.
     pub(super) fn ending_flush(self) -> Self {
         Transaction { ends_flush: true, ..self }
+    }
+
+    /// For an exempt one that full disks must refuse all the same.
+    pub(crate) fn bringing_data(self) -> Self {
+        Transaction { brings_data: true, ..self }
     }
 
     /// For a body that runs a client's script. Such bodies leave some of the node's threads to the others.
@@ -304,6 +311,7 @@ impl<'a> Transaction<'a> {
             cancels: self.cancels,
             is_withdrawable: self.is_withdrawable,
             ignores_memory_limit: self.is_exempt,
+            brings_data: self.brings_data,
             is_rationed: self.is_rationed,
             shares_thread: self.shares_thread,
             body_type: std::any::Any::type_id(&body),
@@ -388,6 +396,7 @@ fn or_first_result(node: &LocalNode, first: Submission, digest: [u8; 32]) -> Sub
             cancels,
             is_withdrawable: false,
             ignores_memory_limit: false,
+            brings_data: false,
             is_rationed: false,
             shares_thread,
             body_type,

@@ -5,6 +5,7 @@
 //! [no node lets a client in](crate::api::restore_check). Every step checks it, in the same transaction.
 //!
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
+//! Full disks refuse its data, but not its end.
 
 use super::file::Contents;
 use super::held_back;
@@ -155,7 +156,7 @@ impl Attempt {
                 .write(tx)
                 .map(|marker| Some(marker.salt))
         };
-        let salt = Marker::transaction(harbor, Mode::Write).run(claim);
+        let salt = Marker::transaction(harbor, Mode::Write).bringing_data().run(claim);
         let Some(salt) = salt? else { return Ok(Err(Obstacle::AnotherRestore)) };
         announce(harbor)?;
         // Once this has committed, the views before the announcement are over.
@@ -192,7 +193,7 @@ impl Attempt {
             }
         }
         let written = in_batches(&entries, |batch| {
-            let mut transaction = Marker::transaction(harbor, Mode::Read);
+            let mut transaction = Marker::transaction(harbor, Mode::Read).bringing_data();
             batch.iter().for_each(|entry| transaction.declare(entry.as_key(), Mode::Write));
             let has_receipts = batch.iter().any(|entry| holds_receipts(entry.as_key()));
             if has_receipts {

@@ -34,6 +34,8 @@ pub(crate) struct Submission {
     /// The first of those ends it whether it waits or not, unless it has committed.
     pub is_withdrawable: bool,
     pub ignores_memory_limit: bool,
+    /// Full disks refuse it, though it ignores that limit.
+    pub brings_data: bool,
     /// Its runs start only while few enough of their kind have threads.
     pub is_rationed: bool,
     /// Other jobs may use the thread of a run that is paused.
@@ -61,6 +63,7 @@ impl Submission {
             cancels,
             is_withdrawable: false,
             ignores_memory_limit: false,
+            brings_data: false,
             is_rationed: false,
             shares_thread: false,
             body_type: TypeId::of::<()>(),

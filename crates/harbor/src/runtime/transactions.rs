@@ -170,7 +170,10 @@ impl Driver {
         open.will_pause |= matches!(progress, Progress::Paused(_));
         let running = open.running.as_mut().expect("it has this run");
         let excused = match &progress {
-            _ if open.submission.ignores_memory_limit => Excuse { bytes: isize::MAX, removes: false },
+            _ if open.submission.ignores_memory_limit => {
+                // The library's own steps end a restore and empty a cluster, so even full disks must take them.
+                Excuse { bytes: isize::MAX, removes: !open.submission.brings_data }
+            }
             Progress::Finished(Step::Finished { writes, .. }, _)
             | Progress::Paused(Pause::Step(Step::Confirm { writes, .. }, _))
                 if !writes.is_empty() =>

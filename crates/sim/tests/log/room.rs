@@ -210,6 +210,59 @@ fn disks_that_are_nearly_full_refuse_more_data_and_go_on_with_what_they_have() {
 }
 
 #[test]
+fn a_burst_of_large_overwrites_fills_no_disk() {
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = SEGMENT));
+    STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(COPY)));
+    let taken = (0..).take_while(|&n| write(&mut story, n, VALUE_BYTES)).count() as i64;
+    harbor_known_bugs::expect_failure(1741, "a disk has filled", || {
+        for _ in 0..10 {
+            for (n, node) in (0..taken).zip(STAYERS.into_iter().cycle()) {
+                story.submit(node, txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
+            }
+            expect_no_disk_to_fill(&mut story, ms(1000));
+        }
+    });
+}
+
+#[test]
+fn restarts_fill_no_disk_that_refuses_writes() {
+    harbor_known_bugs::expect_failure(1743, "a disk has filled", || {
+        for free in [SEGMENT / 4, SEGMENT * 3 / 4, SEGMENT * 3 / 2] {
+            let mut story = filled(Setup::new(3));
+            STAYERS.into_iter().for_each(|node| leave_free(&mut story, node, free));
+            for node in STAYERS {
+                story.kill(node);
+                story.run_for(ms(2000));
+                story.start(node);
+                expect_no_disk_to_fill(&mut story, ms(5000));
+            }
+        }
+    });
+}
+
+#[test]
+fn one_short_disk_of_five_has_no_write_refused_as_a_view_begins() {
+    let mut story = filled(Setup::new(5));
+    let ((hub, _), plain) = (hub_and_others(&story), story.plain_members());
+    let (short, late) = (plain[0], plain[1]);
+    leave_free(&mut story, short, 8 * SEGMENT);
+    story.run_for(ms(3000));
+    assert!(write(&mut story, OBJECTS, 100));
+    story.kill(hub);
+    story.pause(late);
+    let mut writes = Vec::new();
+    for n in 0..100 {
+        writes.push(story.submit(short, txn().set(&format!("berth{n}"), 1)));
+        story.run_for(ms(1));
+    }
+    story.resume(late);
+    let outcomes = Vec::from_iter(writes.into_iter().map(|id| story.wait_for(id).outcome));
+    harbor_known_bugs::expect_failure(1744, "for want of room", || {
+        assert!(!outcomes.contains(&Outcome::Failed(Failure::OutOfMemory)), "it refuses for want of room")
+    });
+}
+
+#[test]
 fn one_disk_that_is_nearly_full_has_no_write_refused_until_it_is_needed() {
     let mut story = filled(Setup::new(3));
     let (_, others) = hub_and_others(&story);

@@ -1,0 +1,71 @@
+//! Disks that have no room even for an overwrite.
+
+use crate::disks::cluster_on;
+use crate::support::{Cluster, VolatileDisks, eventually, expect};
+use harbor::{Harbor, NodeId};
+use std::fs;
+use std::path::Path;
+
+/// Less than a node keeps in reserve.
+const LEFT: u64 = 1 << 20;
+
+fn fill(disk: &Path) {
+    let stats = rustix::fs::statvfs(disk).unwrap();
+    fs::write(disk.join("ballast"), vec![1; (stats.f_bavail * stats.f_frsize - LEFT) as usize]).unwrap();
+    rustix::fs::syncfs(fs::File::open(disk).unwrap()).unwrap();
+}
+
+#[test]
+fn a_cluster_whose_disks_are_full_can_be_flushed() {
+    let Some(disks) = VolatileDisks::new(1) else { return };
+    let cluster = cluster_on(&disks, 1);
+    cluster.redis::<()>(0, "SET berth:1 Aurora").unwrap();
+    fill(disks.mount_point(0));
+    eventually(|| {
+        let refusal = cluster.redis::<()>(0, "SET berth:1 Corona").err();
+        expect(refusal.is_some_and(|it| it.code() == Some("OOM")), || "it still overwrites".to_owned())
+    });
+    cluster.redis::<()>(0, "FLUSHALL").unwrap();
+    assert_eq!(cluster.redis::<u64>(0, "DBSIZE").unwrap(), 0);
+}
+
+#[test]
+fn a_restore_that_full_disks_refuse_can_be_given_up() {
+    let Some(disks) = VolatileDisks::new(1) else { return };
+    let node = Harbor::open(disks.mount_point(0).join("data")).unwrap();
+    node.atomically(|tx| tx.set_raw("berth:1", "Aurora")).unwrap();
+    let entries = Vec::from_iter(node.admin().backup().flat_map(Result::unwrap));
+    let restore = node.admin().restore(1);
+    restore.begin().and_then(|()| restore.end_tokens()).unwrap();
+    fill(disks.mount_point(0));
+    eventually(|| expect(restore.write(entries.clone()).is_err(), || "it still takes data".to_owned()));
+    assert!(node.admin().abort_restore().unwrap());
+    assert!(node.atomically(|tx| tx.get_raw("berth:1")).unwrap().is_some());
+}
+
+/// As in containers, each node sees only its own directory.
+#[test]
+fn nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_other() {
+    let [seen, unseen] = [false, true].map(|is_unseen| {
+        let (disks, cluster) = (VolatileDisks::new(1)?, Cluster::unfounded(3));
+        let nodes = [0, 1, 2].map(NodeId).map(|id| {
+            let mut config = cluster.config();
+            for node in config.nodes.iter_mut().filter(|node| node.id == id || !is_unseen) {
+                node.data_dir = disks.mount_point(0).join(node.id.to_string());
+            }
+            Harbor::found(&config, id).unwrap();
+            (config, id)
+        });
+        let nodes = nodes.map(|(config, id)| Harbor::start(config, id).unwrap());
+        cluster.wait_until_healthy();
+        let is_taken = |n: &u32| {
+            let key = format!("berth:{n}");
+            nodes[0].atomically(move |tx| tx.set_raw(&key, vec![7; 20_000])).is_ok()
+        };
+        Some((0..).take_while(is_taken).count())
+    });
+    let Some((seen, unseen)) = seen.zip(unseen) else { return };
+    harbor_known_bugs::expect_failure(1742, "counts the same space", || {
+        assert!(unseen <= seen + 50, "each counts the same space: {unseen} values were taken, not {seen}")
+    });
+}

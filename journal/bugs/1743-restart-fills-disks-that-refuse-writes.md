@@ -1,0 +1,13 @@
+# 1743. A restart fills disks that have less than two segments free
+
+**Status:** open
+
+**Found by.** A tester of the fixes of [1304](1304-no-room-is-kept-on-the-disks.md) and [1421](1421-catching-up-fills-other-disks.md), on real processes.
+
+**How it shows.** Another program leaves each node 6 MiB or less. Writes are refused, and reads go on. A rolling restart then stops nodes, also some that were not restarted, and the cluster may stop with them. With 10 MiB it does not. Nothing is lost, and they start once there is room.
+
+**Cause,** by reading. A new view and a checkpoint's slice must be written whatever the room. The log grows by whole segments of 4 MiB, and the reserve is only counted, so another program can take it. For the same reason, one that takes the space between two looks, or during a rewrite, stops the node.
+
+**Proposed fix,** not tried. Each node keeps its reserve as allocated segments, and allocates a rewrite's before it reports the room.
+
+**Test.** `restarts_fill_no_disk_that_refuses_writes` in `crates/sim/tests/log/room.rs` is expected to fail.
