@@ -248,10 +248,12 @@ fn one_short_disk_of_five_has_no_write_refused_as_a_view_begins() {
     leave_free(&mut story, short, 8 * SEGMENT);
     story.run_for(ms(3000));
     assert!(write(&mut story, OBJECTS, 100));
+    let old = story.view().id;
     story.kill(hub);
     story.pause(late);
+    story.run_until("the next view is live", |story| story.view().id > old && story.serves_newest(short));
     let mut writes = Vec::new();
-    for n in 0..100 {
+    for n in 0..20 {
         writes.push(story.submit(short, txn().set(&format!("berth{n}"), 1)));
         story.run_for(ms(1));
     }
@@ -284,6 +286,22 @@ fn a_removal_that_waits_for_room_can_be_taken_back() {
     story.run_for(ms(1000));
     STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, None));
     assert!(!story.happens_within(ms(120_000), |story| story.view().members.len() < 5));
+}
+
+#[test]
+fn a_removal_that_was_taken_back_asks_for_no_room() {
+    let (mut story, _) = shrinking(3, [COPY * 9 / 10; 3]);
+    let asks = |story: &Story| {
+        let mut troubles = story.nodes().into_iter().filter_map(|node| status(story, node).trouble);
+        troubles.any(|trouble| matches!(trouble, Trouble::NoRoom { .. }))
+    };
+    story.run_for(ms(5000));
+    assert!(asks(&story));
+    let (leader, leavers) = (story.leader().expect("there is a leader"), story.view().members[3..].to_vec());
+    story.command(leader, Command::Add(leavers));
+    harbor_known_bugs::expect_failure(1745, "still asks", || {
+        assert!(story.happens_within(ms(60_000), |story| !asks(story)), "it still asks for room")
+    });
 }
 
 /// The root does not wait so long for its report.

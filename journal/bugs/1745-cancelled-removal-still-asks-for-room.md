@@ -1,0 +1,13 @@
+# 1745. A removal that was taken back still asks for room
+
+**Status:** open
+
+**Found by.** A tester of the fix of [1420](1420-rewrite-skips-a-late-report.md), on real processes.
+
+**How it shows.** After `harbor cluster remove --cancel`, `status` still says that a change has been put off, and to make room. No change is tried again.
+
+**Cause.** The root keeps `lack_of_room` until a later view (`log/mod.rs`), and the cancel brings none.
+
+**Proposed fix,** not tried. Drop it once nobody is joining or leaving, unless new shards were refused.
+
+**Test.** `a_removal_that_was_taken_back_asks_for_no_room` in `crates/sim/tests/log/room.rs` is expected to fail.
