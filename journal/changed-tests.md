@@ -489,9 +489,6 @@ A second reader judged these, from 1f183267 to ff78fde5.
 The proofs that [1316](bugs/1316-outage-drops-a-client-that-only-sends.md), [1621](bugs/1621-stalled-pipeline-is-broken.md) and [1623](bugs/1623-refused-connection-serves-no-more.md) are limits hold.
 That of [1625](bugs/1625-watch-loop-that-slows-down-fails-again.md) holds while a first turn is promised to end after 200 ms, but did not cover [read-only users](bugs/1751-slow-read-only-loop-fails-twice.md).
 
-## Changes that have had no second reading
-- Long turns were cut by 500 ms for [1750](bugs/1750-write-behind-long-turns-counts-twice.md). So the simulator's slowest loops that must commit think for 500 ms less, which is weaker, and a writer may wait for 500 ms less, which is stricter.
-
 ## With the operator's word, the spare marks and the room on the disks
 A tester of these fixes read five of those too, and accepted all.
 
@@ -504,6 +501,8 @@ A tester of these fixes read five of those too, and accepted all.
 | `an_upgrade_does_not_fill_the_disk_of_an_emptied_node` | The start of that node may fail | The same verdict. But it now ends at that refusal, so no test leaves a short member out of an upgrade |
 
 ## Changes that have had no second reading
+- Long turns were cut by 500 ms for [1750](bugs/1750-write-behind-long-turns-counts-twice.md). So the simulator's slowest loops that must commit think for 500 ms less, which is weaker, and a writer may wait for 500 ms less, which is stricter.
+- `a_majority_serves_beside_several_nodes_whose_data_connections_keep_being_reset` is expected to fail again, for [1746](bugs/1746-roles-keep-going-to-nodes-that-flap.md). Its seed and verdict are the same. A new test demands the same on two other seeds.
 - The store's walk and its test of packing take `marks` for made, since they test the segments alone. Their seeds are the same. `an_orderly_stop_removes_the_note_of_a_node_that_was_started_empty` waits for a mark, and not only for the file.
 
 ## Crowds and gathering

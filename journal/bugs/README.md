@@ -674,7 +674,7 @@ At e4d223f it was busy during the first two.
 | [1710](1710-block-runs-after-a-watch-of-too-many-keys.md) | A block runs unguarded after a `WATCH` that is over a size limit | fixed |
 | [1706](1706-abandoned-write-behind-hung-disks.md) | While the majority's disks hang, a Redis write that its client has abandoned is applied later | fixed |
 | [1702](1702-copy-of-a-founder-discards-the-notes.md) | A copy from before the first start discards the notes | fixed |
-| [1703](1703-missing-marks-pass-for-unwritten.md) | Marks that are cut short or missing pass for never written | open |
+| [1703](1703-missing-marks-pass-for-unwritten.md) | Marks that are cut short or missing pass for never written | fixed |
 | [1704](1704-second-copy-erases-the-handed-marks.md) | A second copy overwrites the handed marks with the first copy's | fixed |
 | [1705](1705-stale-note-refuses-a-rollback.md) | A stale note keeps a cluster from a rollback | fixed |
 | [1631](1631-storm-that-discovers-in-turns.md) | A storm whose bodies must discover in turns has more aborts than commits | open |
@@ -697,3 +697,10 @@ At e4d223f it was busy during the first two.
 | [1750](1750-write-behind-long-turns-counts-twice.md) | With no fault, a stock client's write counts twice behind long turns | fixed |
 | [1751](1751-slow-read-only-loop-fails-twice.md) | A read-only user's `WATCH` loop fails twice if each attempt takes over 200 ms | open |
 | [1780](1780-declared-large-collection-falls-behind.md) | Writers that declare a large collection fall behind a light load | fixed |
+| [1740](1740-full-disks-refuse-the-end-of-a-restore.md) | Full disks refuse the end of a restore, and a flush | fixed |
+| [1741](1741-burst-outruns-the-reserve-on-the-disks.md) | A burst of large writes fills disks that are nearly full | open |
+| [1742](1742-containers-count-the-same-space.md) | Nodes in containers each count the same free space | open |
+| [1743](1743-restart-fills-disks-that-refuse-writes.md) | A restart fills disks that have less than two segments free | open |
+| [1744](1744-one-short-disk-refuses-as-a-view-begins.md) | One short disk can have writes refused as a view begins | open |
+| [1745](1745-cancelled-removal-still-asks-for-room.md) | A removal that was taken back still asks for room | open |
+| [1746](1746-roles-keep-going-to-nodes-that-flap.md) | Roles keep going to nodes whose data links flap | open |

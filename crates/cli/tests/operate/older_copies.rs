@@ -312,7 +312,9 @@ fn an_orderly_stop_removes_the_note_of_a_node_that_was_started_empty() {
     cluster.wait_for_states("up up up");
     eventually(|| cluster.redis::<()>(0, "SET berth:1 Borealis"));
     // The first write has only a checksum.
-    let has_marked = || fs::read(path.join("marks")).is_ok_and(|marks| marks.iter().take(512).skip(4).any(|&byte| byte != 0));
+    let has_marked = || {
+        fs::read(path.join("marks")).is_ok_and(|marks| marks.iter().take(512).skip(4).any(|&byte| byte != 0))
+    };
     eventually(|| expect(has_marked(), || "it has marked nothing".to_owned()));
     stop_while_idle(&cluster);
     eventually(|| expect(!note.exists(), || "its note is left".to_owned()));
