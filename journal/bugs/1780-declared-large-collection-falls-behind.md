@@ -12,6 +12,7 @@ They pushed and popped on a `Queue`, or wrote an entry of a `Map`. The table has
 | With that fix | 68; 48 | 1,480; 1,389 |
 | The same, with nothing declared | All | All |
 | Declared, from Python, at 590cc3e9 and at 8ffb54bd | All | All |
+| Declared, from Rust, with that fix taken out | All | All |
 
 The machine was very busy. Redis lists were no different.
 
