@@ -436,6 +436,19 @@ A tester who had not written them accepted both. The first is slightly weaker, s
 Two tests hold only on most seeds, and failed on their own during this work, until a start's order of writes changed again. Of 24 seeds, `a_body_in_a_storm_loses_one_run_at_most_if_its_third_object_is_its_own` failed on 2 before the marks and 3 after.
 `a_busy_ring_waits_out_a_short_stall_and_starts_no_second_lap` failed on 1 in both. Neither was changed.
 
+## With the standstill, sightings and keys that a restore holds back
+A tester who had written none of them read the changes of 2907be6f and 5ce60d33, and planted no bug. Those not listed only lost their mark of an expected failure, or followed a signature.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Six of restores: `step_in_mid_restore` and two more in `backups.rs`, one in `transactions.rs`, and two in Redis's `library.rs` | They call `end_tokens` | As strict. Five need their keys written in mid-restore, and `a_restore_brings_back_every_envelope` does the same either way. No other test looks for keys before `finish` |
+| `a_nightly_token_is_forgotten_though_the_machine_reboots` | It is renamed, and the file that it deletes is gone | The same verdict, but it tests only a halt. A reboot still costs a run, which is [1762](bugs/1762-token-outlasts-a-reboot.md) |
+| The two of `api/stops.rs` | One of sightings replaces them | As strict about both clocks and the boot. The rest was about the file |
+| The random runs of ageing | They excuse no leap, and machines also go forward | Stricter. They model the pulse, and call only its `awake_in` |
+| `a_lone_members_time_down_counts_as_far_as_both_its_clocks_agree` | A wall clock that went back counts 0 s, not 4 | Stricter |
+| Two of waiters on a cut-off node, in the simulator | An item after 5 s wakes nobody, so they also try one after 1.5 s | As strict. That case keeps the old verdicts, within 9 s of the cut and not 10, and a lease that counted from the item would take 9.5 |
+| `locked_reads_stay_locked_while_the_body_discovers_another_key` | Its mark moves to a new test, whose key is in use | Stricter |
+
 ## From 181be7a7 to 9301a9ee
 
 A reader who had written none of them read every change to an older test, and accepts the three above. Those not listed only moved, followed a signature, lost their mark of an expected failure, or grew stricter.

@@ -12,8 +12,7 @@ If the program never closes its node, every second run is answered so.
 **Fix.** The file of stops is gone. Before a lone member answers for a token, a second transaction stores a *sighting* with the receipt: both clocks, read after the commit (`api/sighting.rs`).
 A repeat does so too, if the receipt has no sighting of this boot. A node that starts a term after a sighting ignores the receipt. So it does not matter how the program ends, and after a reboot or a restore one run gets the old result, and not many.
 
-**What no design can mend** is that one run, and so a machine that boots before every run. Take a night with the machine off, and a reboot of ten seconds after which the wall clock is a day fast. The disk and all clocks are the same, and in the second case the token must be remembered.
-The time since the boot proves nothing either, for the disk may have come from another machine a moment ago.
+**What was left.** We first thought that no design could spare that one run. That is true of [the first run after a reboot](1762-token-outlasts-a-reboot.md), but not of [a restore](1761-restored-token-outlasts-its-term.md), nor of [other tokens in later runs](1763-each-token-outlasts-a-reboot.md).
 
 **Options.** To date the receipt by the tally, the repeat would have to discover the tally, and hold it through the user's body. Sightings in a file would spare the commit, but need their own compaction, and a write on the node's thread.
 

@@ -9,10 +9,10 @@
 **Cause.** The caller chooses the order of the pages, so the tokens need not come first.
 
 **Fix.** `Restore::write` writes tokens at once, and keeps all other keys in a nameless file until `finish`, or until the program calls `end_tokens` (`backup/held_back.rs`). `Restore::load` calls that after its first pass.
-A program that spread its pages over several `Restore`s would now lose keys unseen. So the cluster lists one key of each file, and `finish` fails while any of those is unwritten.
+A program that spread its pages over several `Restore`s would now lose keys unseen. So the cluster lists one key of each file, and `finish` fails while any of those is unwritten. That [missed roots and results](1760-split-restore-loses-collections.md).
 
 **Options.** A backup that gives its tokens first helps neither old files nor a program that reorders pages: the abort may come before the token that would be refused. Keys that wait in the cluster would double its memory.
 
-**Cost.** Such a restore needs room for its keys in the node's data directory, and one more transaction for each page. An abort before `finish` leaves none of its keys. Five tests that need keys in mid-restore now call `end_tokens`.
+**Cost.** Such a restore needs room for its keys in the node's data directory, and one more transaction for each page. An abort before `finish` leaves none of its keys. Six tests that need keys in mid-restore now call `end_tokens`.
 
 **Test.** `a_programs_own_restore_leaves_no_write_without_its_token_whenever_it_is_aborted` and `a_restore_does_not_finish_without_the_keys_that_another_handle_has_held_back` in `crates/harbor/tests/library/backups.rs`.

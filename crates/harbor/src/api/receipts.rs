@@ -257,24 +257,41 @@ pub(super) mod tests {
         encode(&receipts)
     }
 
-    #[test]
-    fn a_token_of_an_earlier_boot_is_forgotten_a_term_after_its_first_repeat() {
-        let dir = tempfile::tempdir().unwrap();
-        let (harbor, term) = (Harbor::open(dir.path()).unwrap(), std::time::Duration::from_millis(1));
-        let digest = ring::digest::digest(&ring::digest::SHA256, b"nightly").as_ref().try_into().unwrap();
+    /// Stores the token as an earlier boot has left it. The function tells whether a node that starts a term later runs it.
+    fn of_an_earlier_boot<'a>(harbor: &'a Harbor, token: &str) -> impl Fn() -> bool + use<'a> {
+        let term = std::time::Duration::from_millis(1);
+        let digest =
+            ring::digest::digest(&ring::digest::SHA256, token.as_bytes()).as_ref().try_into().unwrap();
         let (list, earlier) = (ReceiptList::of(&digest), Stamp { clock: 7, millis: 0 });
         let (kind, result) = typed::encode(&1).unwrap();
         let receipt =
             move || Receipt { sighting: Some((earlier, 0)), ..Receipt::new(digest, kind, result.clone()) };
         harbor.atomically(move |tx| list.write(tx, &[(receipt(), earlier)])).unwrap();
-        let runs_after_a_start = || {
+        move || {
             std::thread::sleep(term * 5);
             let stamper = harbor.node().stamper.forgetting_after(term);
             harbor.atomically(move |tx| list.once(tx, digest, stamper, |_| Err(Error::abort("ran")))).is_err()
-        };
+        }
+    }
+
+    #[test]
+    fn a_token_of_an_earlier_boot_is_forgotten_a_term_after_its_first_repeat() {
+        let dir = tempfile::tempdir().unwrap();
+        let harbor = Harbor::open(dir.path()).unwrap();
+        let runs_after_a_start = of_an_earlier_boot(&harbor, "nightly");
         assert!(!runs_after_a_start());
         assert_eq!(harbor.transaction().token("nightly").run(|_| Ok(2)).unwrap(), 1);
         assert!(runs_after_a_start());
+    }
+
+    #[test]
+    fn a_token_of_an_earlier_boot_is_forgotten_a_term_after_the_repeat_of_another() {
+        let dir = tempfile::tempdir().unwrap();
+        let harbor = Harbor::open(dir.path()).unwrap();
+        let [nightly, weekly] = ["nightly", "weekly"].map(|token| of_an_earlier_boot(&harbor, token));
+        harbor.transaction().token("nightly").run(|_| Ok(2)).unwrap();
+        assert!(nightly());
+        harbor_known_bugs::expect_failure(1763, "did not run", || assert!(weekly(), "it did not run"));
     }
 
     #[test]

@@ -199,17 +199,19 @@ impl Attempt {
             if has_receipts {
                 transaction.declare(TAKEN, Mode::Read);
             }
+            let sighter = harbor.node().sighter();
             transaction.run(move |tx| {
                 let backup = Marker::loading(tx, salt)?.backup;
                 let is_of_this_cluster = has_receipts && taken::is_listed(tx, backup)?;
-                batch.iter().map(|entry| self.write_entry(tx, entry, is_of_this_cluster)).collect()
+                let restoring = Restoring { stamp: Stamp::of_restore(salt), is_of_this_cluster, sighter };
+                batch.iter().map(|entry| self.write_entry(tx, entry, restoring)).collect()
             })
         });
         written.map(drop)
     }
 
     /// An entry that has expired replaces no key that outlasts it, and nor does a script.
-    fn write_entry(self, tx: &mut Tx, entry: &Entry, is_of_this_cluster: bool) -> Result<()> {
+    fn write_entry(self, tx: &mut Tx, entry: &Entry, restoring: Restoring) -> Result<()> {
         // A backup of format 29 may have marks.
         let key = entry.as_key();
         let (envelope, ref value) = undated(key, Envelope { mark: None, ..entry.envelope }, &entry.value);
@@ -226,7 +228,7 @@ impl Attempt {
         {
             return Ok(());
         }
-        Restoring { stamp: Stamp::of_restore(self.0), is_of_this_cluster }.write(tx, key, envelope, value)
+        restoring.write(tx, key, envelope, value)
     }
 
     /// A large collection's parts become garbage. So the marker keeps the verdict, or a repeat of this step on a slower
@@ -247,13 +249,12 @@ impl Attempt {
     pub fn list_held_back(
         self,
         harbor: &Harbor,
-        add: Option<u64>,
+        add: BTreeSet<u64>,
         written: BTreeSet<u64>,
     ) -> Result<BTreeSet<u64>> {
         Marker::transaction(harbor, Mode::Read).run(move |tx| {
             Marker::loading(tx, self.0)?;
-            let listed =
-                held_back::listed(tx)?.into_iter().chain(add).filter(|it| !written.contains(it)).collect();
+            let listed = &(&held_back::listed(tx)? | &add) - &written;
             held_back::list(tx, &listed).map(|()| listed)
         })
     }
@@ -336,7 +337,12 @@ mod tests {
             let root = root.clone();
             let written = Marker::transaction(&node, Mode::Read).run(move |tx| {
                 tx.simulate(move || now, fastrand::Rng::new());
-                attempt.write_entry(tx, &root, false)
+                let restoring = Restoring {
+                    stamp: Stamp::of_restore(attempt.0),
+                    is_of_this_cluster: false,
+                    sighter: None,
+                };
+                attempt.write_entry(tx, &root, restoring)
             });
             written.unwrap();
         }

@@ -1,7 +1,7 @@
 //! The keys that a program has given to a [`Restore`](super::Restore), while some of its tokens may be yet to come.
 //!
-//! They wait in a nameless file. The cluster lists one key of each such file, so that a restore whose pages went to several
-//! `Restore`s cannot finish without them.
+//! They wait in a nameless file. The cluster lists one key of each such file, and one root and one receipt of each `Restore`.
+//! So a restore whose pages went to several cannot finish without them.
 
 use super::format::{Decoder, Encoder, Frame};
 use super::save::frames;

@@ -105,9 +105,16 @@ impl<'a> Restore<'a> {
         let (receipts, roots) = (take_receipts(&mut entries), take_roots(&mut entries));
         attempt.write(self.harbor, receipts.iter().map(withheld).collect())?;
         let mut held_back = self.held_back.lock();
+        let firsts = [
+            entries.first().filter(|_| held_back.as_ref().is_some_and(HeldBack::is_empty)),
+            roots.first().filter(|_| self.roots.lock().is_empty()),
+            receipts.first().filter(|_| self.receipts.lock().is_empty()),
+        ];
+        let firsts = BTreeSet::from_iter(firsts.into_iter().flatten().map(digest));
+        if held_back.is_some() || !firsts.is_empty() {
+            attempt.list_held_back(self.harbor, firsts, BTreeSet::new())?;
+        }
         if let Some(held_back) = &mut *held_back {
-            let first = entries.first().filter(|_| held_back.is_empty()).map(digest);
-            attempt.list_held_back(self.harbor, first, BTreeSet::new())?;
             held_back.add(self.harbor, entries)?;
         } else {
             drop(held_back);
@@ -123,7 +130,7 @@ impl<'a> Restore<'a> {
     pub fn end_tokens(&self) -> Result<()> {
         let (attempt, mut held_back) = (self.attempt()?, self.held_back.lock());
         let Some(waiting) = &*held_back else { return Ok(()) };
-        *self.awaited.lock() = attempt.list_held_back(self.harbor, None, BTreeSet::new())?;
+        *self.awaited.lock() = self.listed(attempt)?;
         waiting.pages().try_for_each(|page| self.write_keys(attempt, page?))?;
         *held_back = None;
         Ok(())
@@ -134,9 +141,13 @@ impl<'a> Restore<'a> {
         let written = BTreeSet::from_iter(entries.iter().map(digest).filter(|it| awaited.contains(it)));
         attempt.write(self.harbor, entries)?;
         if !written.is_empty() {
-            attempt.list_held_back(self.harbor, None, written)?;
+            attempt.list_held_back(self.harbor, BTreeSet::new(), written)?;
         }
         Ok(())
+    }
+
+    fn listed(&self, attempt: Attempt) -> Result<BTreeSet<u64>> {
+        attempt.list_held_back(self.harbor, BTreeSet::new(), BTreeSet::new())
     }
 
     /// Lets clients in, on every node. **All of the backup must have been given to this `Restore`.** To give up, call
@@ -144,13 +155,18 @@ impl<'a> Restore<'a> {
     pub fn finish(&self) -> Result<()> {
         self.end_tokens()?;
         let attempt = self.attempt()?;
-        if !attempt.list_held_back(self.harbor, None, BTreeSet::new())?.is_empty() {
+        let (roots, receipts) = (self.roots.lock().clone(), self.receipts.lock().clone());
+        let listed = self.listed(attempt)?;
+        let own =
+            BTreeSet::from_iter(roots.iter().chain(&receipts).map(digest).filter(|it| listed.contains(it)));
+        if own != listed {
             return Err(Error::Backup(
                 "another `Restore` has not written its keys; write all of the backup with one".into(),
             ));
         }
-        attempt.write(self.harbor, self.roots.lock().clone())?;
-        attempt.write(self.harbor, self.receipts.lock().clone())?;
+        attempt.write(self.harbor, roots)?;
+        attempt.write(self.harbor, receipts)?;
+        attempt.list_held_back(self.harbor, BTreeSet::new(), own)?;
         attempt.finish(self.harbor, false)
     }
 

@@ -456,3 +456,29 @@ fn a_backup_has_no_parts_of_a_collection_that_has_been_dropped() {
         assert!(bytes < 100_000, "it has {bytes} bytes of garbage")
     });
 }
+
+/// Roots and tokens' results wait for `finish`, even after `end_tokens`.
+#[test]
+fn a_restore_does_not_finish_without_the_collections_or_results_that_another_handle_has() {
+    for has_queue in [true, false] {
+        let (old, new) = (one_node(), one_node());
+        let (old, new) = (&old.nodes[0], &new.nodes[0]);
+        let push = |tx: &mut Tx| {
+            let queue = Queue::<u32>::new("ships");
+            (0..5000).try_for_each(|ship| queue.push_back(tx, &ship))
+        };
+        match has_queue {
+            true => old.atomically(push).unwrap(),
+            false => old.transaction().token("invoice").run(|_| Ok(())).unwrap(),
+        }
+        let [first, second] = [(); 2].map(|()| new.admin().restore(1));
+        first.begin().and_then(|()| first.write(entries(old))).and_then(|()| first.end_tokens()).unwrap();
+        second.begin().and_then(|()| second.end_tokens()).unwrap();
+        assert!(matches!(second.finish(), Err(Error::Backup(_))), "it finished with part of the backup");
+        second.write(entries(old)).and_then(|()| second.finish()).unwrap();
+        match has_queue {
+            true => assert_eq!(new.atomically(|tx| Queue::<u32>::new("ships").len(tx)).unwrap(), 5000),
+            false => new.transaction().token("invoice").run(|_| Err(Error::abort("it ran"))).unwrap(),
+        }
+    }
+}

@@ -87,6 +87,19 @@ fn a_nightly_token_is_forgotten_though_it_was_restored() {
 }
 
 #[test]
+fn a_restored_token_is_forgotten_by_a_node_that_starts_a_term_after_the_restore() {
+    let (source, dir) = (one_node(), tempfile::tempdir().unwrap());
+    source.nodes[0].transaction().token("nightly").run(|_| Ok(0)).unwrap();
+    source.nodes[0].admin().save_backup(dir.path().join("backup")).unwrap();
+    let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.2));
+    cluster.nodes[0].admin().restore_backup(dir.path().join("backup"), false).unwrap();
+    cluster.nodes[0].halt();
+    std::thread::sleep(Duration::from_millis(250));
+    cluster.restart_all();
+    assert_eq!(cluster.nodes[0].transaction().token("nightly").run(|_| Ok(1)).unwrap(), 1, "it did not run");
+}
+
+#[test]
 fn a_nightly_token_is_forgotten_though_it_commits_as_its_node_shuts_down() {
     let mut cluster = Cluster::start(1, |config, _| config.settings.token_retention_s = Some(0.2));
     for night in 0..5 {

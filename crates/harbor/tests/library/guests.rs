@@ -7,7 +7,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 pub fn with_guest_ports(config: &mut Config, _: &TempDir) {
@@ -33,6 +33,10 @@ pub struct Balancer {
 
 impl Balancer {
     pub fn before(targets: Vec<String>) -> Balancer {
+        Balancer::with_delay(targets, Duration::ZERO)
+    }
+
+    pub fn with_delay(targets: Vec<String>, delay: Duration) -> Balancer {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, connections, cut_below) =
             (listener.local_addr().unwrap().to_string(), Arc::default(), Arc::default());
@@ -48,7 +52,8 @@ impl Balancer {
                     to.set_nodelay(true).unwrap();
                     std::thread::spawn(move || {
                         let (mut bytes, is_cut) = ([0; 4096], || number < cut_below.load(SeqCst));
-                        while let Ok(count @ 1..) = from.read(&mut bytes)
+                        while let Ok(count @ 1..) =
+                            from.read(&mut bytes).inspect(|_| std::thread::sleep(delay))
                             && (is_cut() || to.write_all(&bytes[..count]).is_ok())
                         {}
                         _ = (!is_cut()).then(|| to.shutdown(Shutdown::Write));

@@ -1,10 +1,12 @@
 //! A body that loses runs to the clock, even under the priority token, while others write.
 
+use crate::guests::{Balancer, addresses, with_guest_ports};
 use crate::one_time::{Gate, cluster, now, store_until, viewer};
 use crate::{Cluster, add, eventually, read};
 use harbor::{Harbor, MAX_RETRIES, Mode, Result, Tx};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::mpsc;
+use std::time::Duration;
 
 /// The token's holder waits out what expires within a second.
 const LIFE_MS: i64 = 1200;
@@ -116,4 +118,51 @@ fn the_tokens_holder_is_not_refused_for_what_has_grown_too_large_after_its_time(
         charts().for_each(|chart| node.atomically(move |tx| tx.set_raw(chart, vec![0; 1_000_000])).unwrap())
     });
     reader.wait().unwrap();
+}
+
+/// The slow writers are at the hub, so after each standstill one of them has the berth before the guest has asked again.
+#[test]
+fn a_quick_writer_is_not_overtaken_again_and_again_between_standstills() {
+    const MOST: u32 = 4;
+    let cluster = Cluster::start(1, with_guest_ports);
+    let distant = Balancer::with_delay(addresses(&cluster.config), Duration::from_millis(20));
+    let (node, guest) =
+        (&cluster.nodes[0], Harbor::connect(&format!("harbor://{}", distant.address)).unwrap());
+    let (is_over, standstills, commits) = (&AtomicBool::new(false), &AtomicU32::new(0), &AtomicU32::new(0));
+    let repeat = |work: &dyn Fn(), count: &AtomicU32| {
+        while !is_over.load(SeqCst) {
+            work();
+            count.fetch_add(1, SeqCst);
+        }
+    };
+    let outlive = |worker: u8| {
+        let lease = move |tx: &mut Tx, run, life| {
+            // So the standstill outlasts a slow body that began after the last.
+            std::thread::sleep(Duration::from_millis(if run > TOKEN_FROM { 1500 } else { 0 }));
+            let (key, expires) = (format!("lease {worker}"), now() + life);
+            tx.prefetch([&key], Mode::Write).and_then(|()| store_until(tx, &key, expires))?;
+            Ok(tx.get_raw(&key)?.map(|_| expires))
+        };
+        outlive_leases(node, lease);
+    };
+    let slow = |tx: &mut Tx| add(tx, "berth", 1).inspect(|_| std::thread::sleep(Duration::from_millis(2500)));
+    let write_slowly = || _ = node.transaction().writes(["berth"]).run(slow).unwrap();
+    let is_overtaken = std::thread::scope(|scope| {
+        scopeguard::defer!(is_over.store(true, SeqCst));
+        (0..4).for_each(|worker| _ = scope.spawn(move || repeat(&|| outlive(worker), standstills)));
+        (0..3).for_each(|_| _ = scope.spawn(move || repeat(&write_slowly, commits)));
+        eventually(|| standstills.load(SeqCst) > 0);
+        (0..4).any(|_| {
+            let (before, (tell, told)) = (commits.load(SeqCst), mpsc::channel());
+            let quick = |tx: &mut Tx| add(tx, "berth", 1);
+            guest.transaction().writes(["berth"]).submit(quick, move |_, _| _ = tell.send(()));
+            while told.recv_timeout(Duration::from_millis(100)).is_err() {
+                if commits.load(SeqCst) - before > MOST {
+                    return true;
+                }
+            }
+            false
+        })
+    });
+    harbor_known_bugs::expect_failure(1764, "overtaken", || assert!(!is_overtaken, "it was overtaken"));
 }

@@ -5,7 +5,7 @@
 //! it is after all else.
 
 use super::{Receipt, ReceiptList, encode, is_of_one_token};
-use crate::api::stamp::Stamp;
+use crate::api::stamp::{Stamp, Stamper};
 use crate::body::Tx;
 use crate::encoding::age::Age;
 use crate::encoding::envelope::{Envelope, Kind};
@@ -28,6 +28,8 @@ pub(crate) struct Restoring {
     pub stamp: Stamp,
     /// Whether the cluster has gone on from the backup's state, so that none of its receipts is the earlier one.
     pub is_of_this_cluster: bool,
+    /// That of a lone member, which [sights](crate::api::sighting) each receipt as it gets its result.
+    pub sighter: Option<Stamper>,
 }
 
 /// One use of a token.
@@ -107,12 +109,13 @@ impl Restoring {
                     receipts.push(saved);
                     continue;
                 };
+                let sighter = self.sighter.filter(|_| !Use::of(&saved).is_withheld());
                 match self.judge(Use::of(kept), Use::of(&saved)) {
                     Verdict::Kept => {}
                     Verdict::Saved => *kept = saved,
                     Verdict::Neither(other) => *kept = other.listed(saved.0.digest),
                 }
-                (kept.0.expires, kept.0.sighting) = (Age::NEW, None);
+                (kept.0.expires, kept.0.sighting) = (Age::NEW, sighter.map(Stamper::both_clocks));
             }
             return list.write_or_spill(tx, &mut receipts);
         }
