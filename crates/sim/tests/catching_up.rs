@@ -3,7 +3,7 @@
 use harbor_core::client::Failure;
 use harbor_core::scan::Scan;
 use harbor_core::views::Command;
-use harbor_core::{MessageKind, NodeId};
+use harbor_core::{Lane, MessageKind, NodeId};
 use harbor_sim::{DiskTrouble, Outcome, Setup, Story, ms, reader, txn};
 use std::time::Duration;
 
@@ -254,4 +254,22 @@ fn an_empty_disk_has_no_vote_in_a_cold_start_unless_a_member_is_missing() {
         assert_eq!(story.leader() == Some(NodeId(0)), usize::from(started) < nodes);
         story.expect("berth", 7);
     }
+}
+
+/// Only the hub sees the gap, and the packet that shows it is an acknowledgement.
+#[test]
+fn a_node_catches_up_in_an_idle_cluster_though_its_word_of_what_it_needs_is_lost_unseen() {
+    let mut story = Story::new(5);
+    let (hub, node) = (story.view().root, *idlers(&story).last().unwrap());
+    story.commit(hub, txn().set("berth", 7));
+    story.rewind(node, Default::default());
+    story.run_for(ms(3000));
+    story.hold_from(node, hub, MessageKind::Needs);
+    story.start(node);
+    story.run_until("it has said what it needs", |story| story.is_holding(node, hub));
+    story.commit(hub, txn().add("berth", 1));
+    story.run_for(ms(20));
+    story.lose_held(node, hub, Lane::Data);
+    story.release(node, hub);
+    assert!(story.happens_within(ms(30_000), |story| story.is_caught_up(node)), "{}", story.describe());
 }

@@ -417,6 +417,11 @@ impl<B: Body> World<B> {
             .clone()
     }
 
+    /// Loses that packet with no word to either end, as a node that dies while it relays does.
+    pub fn lose_held(&mut self, from: NodeId, to: NodeId, lane: Lane) {
+        self.network.lose_first(Ends { from, to, lane });
+    }
+
     /// Hands over a packet out of turn, as a dead process's connection may after its successor's.
     pub fn deliver(&mut self, from: NodeId, to: NodeId, packet: Packet) {
         self.give(to, Input::Packet(from, packet));

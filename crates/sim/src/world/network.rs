@@ -527,6 +527,11 @@ impl<P: Debug> Network<P> {
         }
     }
 
+    pub fn lose_first(&mut self, ends: Ends) {
+        let link = self.link(ends);
+        self.links[link].in_flight.pop_front().expect("a packet is on its way");
+    }
+
     pub fn release(&mut self, now: Time, released: impl Fn(Ends) -> bool) {
         for link in 0..self.links.len() {
             if !matches!(self.links[link].hold, Hold::No) && released(self.links[link].ends) {

@@ -161,7 +161,11 @@ impl MemberStream {
 
     pub fn note_stored(&mut self, now: Time, epochs: &[Epoch]) {
         self.unacknowledged.retain(|sent| !epochs.contains(&sent.epoch));
-        (self.owes_since, self.is_deaf) = (now, false);
+        self.is_deaf = false;
+        // Only a hello answers the news of a break. An idle hub checks once, and must tell it then.
+        if self.state != StreamState::Broken {
+            self.owes_since = now;
+        }
         if self.state == StreamState::Silent {
             self.state = StreamState::Answering;
         }
