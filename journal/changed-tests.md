@@ -513,6 +513,18 @@ A tester of these fixes read five of those too, and accepted all.
 | The store's walk | It also writes lenders' marks, and its pens have a page less. The first seeds that show its six planted bugs were searched anew | As strict: each is still caught, and the old seeds still run. One takes 177,046 seeds, not 4,848, so an ordinary run is less likely to find its like |
 | `an_upgrade_does_not_fill_the_disk_of_an_emptied_node` | The start of that node may fail | The same verdict. But it now ends at that refusal, so no test leaves a short member out of an upgrade |
 
+## With trials and trickling
+A tester of links read these. Pieces now get past `lose_large_packets`, so four tests use `lose_large_packets_however_cut`, which also loses each piece that does not end its packet.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_member_whose_every_link_loses_large_packets_refuses_and_the_others_carry_on` | The harsher fault | As strict. The fault loses all that it did, and no assertion has changed |
+| `no_node_says_that_it_serves_while_large_writes_cannot_reach_a_majority`, `nodes_that_have_waited_in_vain_serve_again_with_no_new_transaction` | The same | As strict. Under the old fault the writes now commit, which `tests/paths.rs` demands |
+| `detours_that_work_do_not_add_up_to_a_refusal` | The same, and 20 rounds for 10 | As strict on the refusal: over 10 detours, in twice the time. Weaker on a side effect: it no longer shows that each round takes a detour |
+| `large_segments_are_soon_tried_again_unless_they_have_failed_twice` | Replaced by `…_unless_they_have_failed_a_trial` | As strict for the new rule. The first term is checked as before. The second term is gone, and a finding must now last, and end at a trial that passes |
+
+The test of [bug 1203](bugs/1203-idle-nodes-serve-though-large-writes-stall.md) keeps the old fault, and passes because the write now commits. It says nothing of an idle node whose pieces are lost too.
+
 ## Changes that have had no second reading
 - Long turns were cut by 500 ms for [1750](bugs/1750-write-behind-long-turns-counts-twice.md). So the simulator's slowest loops that must commit think for 500 ms less, which is weaker, and a writer may wait for 500 ms less, which is stricter.
 - `a_majority_serves_beside_several_nodes_whose_data_connections_keep_being_reset` is expected to fail again, for [1746](bugs/1746-roles-keep-going-to-nodes-that-flap.md). Its seed and verdict are the same. A new test demands the same on two other seeds.

@@ -709,3 +709,6 @@ At e4d223f it was busy during the first two.
 | [1762](1762-token-outlasts-a-reboot.md) | The first run after a reboot finds an old token still used | limit |
 | [1763](1763-each-token-outlasts-a-reboot.md) | After a reboot, a short-lived program finds each of its tokens used once more | open |
 | [1764](1764-standstills-starve-a-writer.md) | A chain of standstills can starve a writer | open |
+| [1770](1770-idle-hub-keeps-a-break-to-itself.md) | An idle hub never tells a member that its stream is broken, so the member never catches up | fixed |
+| [1771](1771-handshake-goes-in-large-segments.md) | With a wrong MTU and long certificates, no link opens again | fixed |
+| [1772](1772-handshake-does-not-trickle.md) | Under TLS, no link opens on a path that carries only pieces smaller than a handshake | open |

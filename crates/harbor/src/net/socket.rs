@@ -42,7 +42,9 @@ impl Socket {
         tls: Option<&tls::Mutual>,
         calling: Option<NodeId>,
     ) -> io::Result<Socket> {
-        Socket::adopt(stream, tls.map(|tls| tls.session(calling)).transpose().map_err(io::Error::other)?)
+        let session = tls.map(|tls| tls.session(calling)).transpose().map_err(io::Error::other)?;
+        // Certificates may fill several segments, and nobody knows yet what this path carries.
+        Ok(Socket { has_small_segments: session.is_some(), ..Socket::adopt(stream, session)? })
     }
 
     /// The session's handshake may be over already.
@@ -274,6 +276,7 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::config::{Config, NodeConfig};
     use std::os::unix::net::UnixStream;
 
     #[test]
@@ -294,6 +297,40 @@ mod tests {
             }
         }
         assert!(received == sent);
+    }
+
+    /// The sizes of the segments with which a node that has a chain of certificates answers a caller's first words.
+    fn answer_in_a_handshake() -> Vec<usize> {
+        let (config, dir) = (Config::new(vec![NodeConfig::new(NodeId(0), "")]), tempfile::tempdir().unwrap());
+        let files = tls::generate(&config, dir.path()).unwrap();
+        let [own, authority] = ["node-0.pem", "ca.pem"].map(|name| dir.path().join(name));
+        let chain = [&own, &authority].map(|path| std::fs::read(path).unwrap()).concat();
+        std::fs::write(own, chain).unwrap();
+        let tls = tls::Mutual::load(&files, NodeId(0)).unwrap();
+        let (near, mut far) =
+            socket2::Socket::pair(socket2::Domain::UNIX, socket2::Type::SEQPACKET, None).unwrap();
+        let (mut socket, mut scratch) = (Socket::new(near, Some(&tls), None).unwrap(), vec![0; 256 << 10]);
+        tls.session(Some(NodeId(0))).unwrap().write_tls(&mut far).unwrap();
+        socket.lend(&mut scratch).unwrap().unwrap()();
+        socket.take_back(&mut Vec::new()).unwrap();
+        socket.write(&[]).unwrap();
+        far.set_nonblocking(true).unwrap();
+        std::iter::from_fn(|| far.read(&mut scratch).ok()).collect()
+    }
+
+    #[test]
+    fn a_handshake_goes_in_small_segments() {
+        let segments = answer_in_a_handshake();
+        assert!(segments.iter().sum::<usize>() > LinkPath::SMALL_SEGMENT);
+        assert!(segments.iter().all(|&bytes| bytes <= LinkPath::SMALL_SEGMENT), "{segments:?}");
+    }
+
+    #[test]
+    fn a_handshake_passes_where_only_pieces_do() {
+        let joined: usize = answer_in_a_handshake().iter().sum();
+        harbor_known_bugs::expect_failure(1772, "at once", || {
+            assert!(joined <= LinkPath::SMALL_SEGMENT, "it sends {joined} bytes at once")
+        });
     }
 
     #[test]
