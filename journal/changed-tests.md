@@ -469,6 +469,20 @@ A reader who had written none of them read every change to an older test, and ac
 | `a_guest_s_waiters_take_about_128_mb_of_its_hub_at_most`, `a_forked_child_may_use_a_map_that_its_parent_was_reading` | With their marks they lost their own processes | Put back, since a fork could copy other tests' locks |
 | `parts`, in `large.rs` | It counts them in a backup's pages, with no file | As strict about parts |
 
+## With guests' keys, the operator's key and signed heartbeats
+A tester of those fixes read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_guest_cannot_write_the_keys_of_the_redis_layer` | It lost its mark | As strict. It meets only the library's refusal. The hub's is in the next |
+| `a_hub_takes_no_bad_object_from_a_guest_and_no_write_to_its_own_keys` | Three more writes | Stricter |
+| `the_file_of_a_removed_node_takes_no_backup` | It lost its mark, tries a file that names no key, and has a control | Stricter |
+| `an_indirect_heartbeat_counts_only_with_its_senders_key` | It lost its mark | As strict: the same limit |
+| `a_copy_counts_only_with_its_senders_key`, `init_makes_a_cluster_that_runs_and_keeps_strangers_out` | One more check each | Stricter |
+| The backup tests' `behind_relays`, and the audit's operator with a stale file | They copy `operator.key` too | As strict: only the set-up. Without it their commands would not be given |
+| The tests of `http/access.rs` and `http/server` | They follow the functions' new signatures | As strict |
+| `waiters_are_not_refused_for_the_open_transactions_of_their_user` | Each waiter first adds to a key of its own, and so has its turn before the burst | As strict about refusals. It no longer has a waiter whose first run queues behind the burst. That is [bug 1716](bugs/1716-long-queue-starves-among-short-ones.md), which is open and has its own test |
+
 ## Eleven more, read by a tester of other fixes
 | Test | Change | Verdict |
 |---|---|---|

@@ -712,3 +712,5 @@ At e4d223f it was busy during the first two.
 | [1770](1770-idle-hub-keeps-a-break-to-itself.md) | An idle hub never tells a member that its stream is broken, so the member never catches up | fixed |
 | [1771](1771-handshake-goes-in-large-segments.md) | With a wrong MTU and long certificates, no link opens again | fixed |
 | [1772](1772-handshake-does-not-trickle.md) | Under TLS, no link opens on a path that carries only pieces smaller than a handshake | open |
+| [1790](1790-command-without-the-key-waits-in-silence.md) | A command that lacks the operator's key waits in silence, or takes live nodes for dead | fixed |
+| [1791](1791-lost-key-needs-a-restart.md) | A lost operator's key cannot be replaced in time to save the nodes' tables | fixed |

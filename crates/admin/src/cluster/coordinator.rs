@@ -2,6 +2,7 @@
 
 use super::Cluster;
 use crate::monitor::ClusterPoll;
+use anyhow::Result;
 use harbor::NodeId;
 use harbor::internal::Command;
 use std::collections::BTreeSet;
@@ -13,14 +14,14 @@ const SEARCH_TIME: Duration = Duration::from_secs(30);
 
 impl Cluster {
     /// A node that hears all that answer, or else the one that hears the most. `None` if there is nobody to ask.
-    pub(super) fn choose_coordinator(&self) -> Option<NodeId> {
+    pub(super) fn choose_coordinator(&self) -> Result<Option<NodeId>> {
         let (start, mut asked, mut asked_at) = (Instant::now(), BTreeSet::new(), None::<Instant>);
         let (mut waiting, mut best) = (BTreeSet::new(), None::<(NodeId, BTreeSet<NodeId>)>);
         loop {
             let poll = self.block_on(ClusterPoll::take(&self.client));
             let nodes = poll.status(self.config()).nodes;
             if poll.view_is_live(&nodes) {
-                return None;
+                return Ok(None);
             }
             // The file may be wrong to call one a joiner. And one that has answered may miss a poll.
             waiting.extend(nodes.iter().map(|node| node.id).filter(|&id| can_coordinate(&poll, id)));
@@ -30,14 +31,14 @@ impl Cluster {
             // A census lapses, so the best is remembered.
             let candidates = best.filter(|(id, _)| waiting.contains(id)).into_iter().chain(heard);
             best = candidates.max_by_key(|(_, heard)| heard.len());
-            let (node, heard) = best.as_ref()?;
+            let Some((node, heard)) = &best else { return Ok(None) };
 
             let is_majority = 2 * heard.len() > members;
             let hears_all = waiting.is_subset(heard) && (is_majority || start.elapsed() > CENSUS_TIME);
             let is_due = asked_at.is_none_or(|at| at.elapsed() > CENSUS_TIME);
             let mut unasked = Vec::from_iter(waiting.difference(&asked).copied());
             if hears_all || is_majority && is_due && unasked.is_empty() || start.elapsed() > SEARCH_TIME {
-                return Some(*node);
+                return Ok(Some(*node));
             }
             if is_due {
                 if unasked.is_empty() {
@@ -46,7 +47,7 @@ impl Cluster {
                 // At random, so that a second run tries others.
                 if let Some(next) = fastrand::choice(unasked) {
                     asked.insert(next);
-                    asked_at = self.give(next, &Command::WriteOff(Vec::new())).is_ok().then(Instant::now);
+                    asked_at = self.give(next, &Command::WriteOff(Vec::new()))?.then(Instant::now);
                 }
             }
             std::thread::sleep(Duration::from_millis(50 + nodes.len() as u64));

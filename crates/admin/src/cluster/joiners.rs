@@ -55,6 +55,7 @@ impl Cluster {
     /// Puts `fresh` into the file as joiners, unless the cluster would not take them.
     /// Returns all the joiners, with any that an earlier, interrupted command left waiting.
     pub fn list_joiners(&mut self, fresh: Vec<NodeConfig>, how: Addition) -> Result<Vec<NodeId>> {
+        self.client.check_key()?;
         self.check_growth(&Vec::from_iter(self.joiners().chain(&fresh).map(|node| node.id)), how)?;
         let tls = self.config().tls.clone();
         self.edit_file(|config| {

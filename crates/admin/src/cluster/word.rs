@@ -34,7 +34,7 @@ impl Confirmations {
             |stage: &u64| self.0.is_none_or(|(last, at)| last != *stage || at.elapsed() > REPEAT_EVERY);
         if let Some(stage) = growth.map(|growth| growth.stage).filter(is_due)
             && let Some(node) = listener(poll, &poll.status(cluster.config()))
-            && cluster.give(node, &Command::Confirm(stage)).is_ok()
+            && cluster.give(node, &Command::Confirm(stage))?
         {
             self.0 = Some((stage, Instant::now()));
         }

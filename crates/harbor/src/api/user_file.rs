@@ -1,4 +1,4 @@
-//! Keeps a running node's users as its cluster file has them.
+//! Keeps a running node's users and operator as its cluster file has them.
 //!
 //! Whether a node needs passwords at all is settled when it starts. So no edit can open a running node to strangers.
 
@@ -50,6 +50,10 @@ fn stamp(file: &Path) -> Option<(u64, u64, i64, i64)> {
 fn take_users(runtime: &Runtime, config: Config) -> Result<()> {
     if config.cluster != runtime.config.cluster {
         return Err(Error::Config("the cluster file is now that of another cluster".into()));
+    }
+    // A file that names none takes none away.
+    if config.operator.is_some_and(|operator| runtime.roster.replace_operator(operator)) {
+        tracing::info!("the operator's key has changed");
     }
     if runtime.roster.replace(config.users) {
         runtime.with_driver(|driver, _| driver.drop_former_users());

@@ -44,6 +44,11 @@ pub(crate) fn token_for(config: &Config, node: NodeId) -> String {
 )]
 pub(crate) struct OtherFormat;
 
+/// The operator's key is missing, or is not the node's. To try again is of no use.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NoAuthority(pub(crate) String);
+
 /// A change, or an answer, means something only within one format. A change is sent only after its challenge has passed this.
 pub(crate) fn check_format(headers: &HeaderMap) -> anyhow::Result<()> {
     anyhow::ensure!(
@@ -97,7 +102,7 @@ pub(crate) fn access_of<B>(
         let signature = hex::decode(signature).ok()?;
         let (by_secret, by_key) = signature.split_first_chunk::<32>()?;
         let is_signed = config.secret.signed(PURPOSE, text.as_bytes(), by_secret)
-            && config.operator.is_none_or(|operator| operator.signed(by_secret, by_key));
+            && roster.operator().is_none_or(|operator| operator.signed(by_secret, by_key));
         Some(granted(is_signed, Access::Operator(hex::decode(digest).ok()?.try_into().ok()?)))
     };
     match header(AUTHORIZATION).and_then(|value| value.split_once(' ')) {
@@ -133,7 +138,7 @@ mod tests {
 
     fn check(config: &Config, header: hyper::header::HeaderName, value: &str, expected: Access) {
         let request = Request::post("/path").header(header, value).body(()).unwrap();
-        let roster = Roster::new(config.users.clone());
+        let roster = Roster::new(config);
         assert_eq!(
             access_of(&request, config, &roster, NodeId(0), Some("fresh".into())),
             expected,

@@ -1,7 +1,8 @@
 //! The asking end of the admin channel.
 
 use crate::http::access::{
-    CHALLENGE_PATH, FORMAT_HEADER, HOOKS_PATH, OtherFormat, check_format, signature_for, token_for,
+    CHALLENGE_PATH, FORMAT_HEADER, HOOKS_PATH, NoAuthority, OtherFormat, check_format, signature_for,
+    token_for,
 };
 use crate::os::Resolver;
 use crate::{Config, Format, NodeId};
@@ -12,7 +13,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::SendRequest;
-use hyper::{Method, Request, header};
+use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -94,18 +95,33 @@ impl Client {
         Err(problem)
     }
 
+    /// For a command that would change something before its first post.
+    pub fn check_key(&self) -> Result<(), NoAuthority> {
+        self.config.sign_as_operator(&[]).map(drop).map_err(unsigned)
+    }
+
     /// Posts, and returns the body of a successful answer as it arrives.
     pub(crate) async fn open(&self, node: NodeId, path: &str, body: Bytes) -> Result<Incoming> {
         let mut connection = self.connect(node).await?;
         let mut request = self.request(node, Method::POST, path, body.clone())?;
-        if !path.starts_with(HOOKS_PATH) {
-            let mut ask = self.request(node, Method::GET, CHALLENGE_PATH, Bytes::new())?;
-            ask.headers_mut().remove(header::CONNECTION);
-            let challenge = read_all(send(&mut connection, ask).await?).await?;
-            let signature = signature_for(&self.config, node, str::from_utf8(&challenge)?, path, &body)?;
-            request.headers_mut().insert(header::AUTHORIZATION, signature.try_into()?);
+        if path.starts_with(HOOKS_PATH) {
+            return send(&mut connection, request).await;
         }
-        send(&mut connection, request).await
+        let mut ask = self.request(node, Method::GET, CHALLENGE_PATH, Bytes::new())?;
+        ask.headers_mut().remove(header::CONNECTION);
+        let challenge = read_all(send(&mut connection, ask).await?).await?;
+        let signature = signature_for(&self.config, node, str::from_utf8(&challenge)?, path, &body);
+        request.headers_mut().insert(header::AUTHORIZATION, signature.map_err(unsigned)?.try_into()?);
+        connection.ready().await?;
+        let response = connection.send_request(request).await?;
+        // It gave the challenge, so the secret is right.
+        if response.status() == StatusCode::UNAUTHORIZED {
+            bail!(NoAuthority(format!(
+                "node {node} obeys another operator's key. Its cluster file must have the same `operator` as this one, \
+                 and if it has no users it must be restarted"
+            )));
+        }
+        body_of(response).await
     }
 
     /// A GET is safe to repeat, so if a kept connection turns out dead, a new one is tried.
@@ -162,7 +178,14 @@ async fn start_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static
 
 async fn send(connection: &mut HttpConnection, request: Request<Full<Bytes>>) -> Result<Incoming> {
     connection.ready().await?;
-    let response = connection.send_request(request).await?;
+    body_of(connection.send_request(request).await?).await
+}
+
+fn unsigned(error: crate::Error) -> NoAuthority {
+    NoAuthority(error.to_string())
+}
+
+async fn body_of(response: Response<Incoming>) -> Result<Incoming> {
     if !response.status().is_success() {
         bail!("{}", String::from_utf8_lossy(&read_all(response.into_body()).await?).trim_end());
     }

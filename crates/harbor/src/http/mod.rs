@@ -14,6 +14,7 @@ mod runtime;
 pub mod server;
 
 pub use crate::words;
+pub use access::NoAuthority;
 pub use client::Client;
 pub use runtime::runtime;
 pub(crate) use runtime::serve_until_stopped;

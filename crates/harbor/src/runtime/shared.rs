@@ -62,7 +62,7 @@ impl Runtime {
             driver: Mutex::new(driver),
             stopped: Condvar::default(),
             watchdog,
-            roster: Roster::new(config.users.clone()),
+            roster: Roster::new(&config),
             config,
             inbox,
             procedures,

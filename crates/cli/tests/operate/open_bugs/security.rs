@@ -1,7 +1,9 @@
 //! Those who should have no power over a cluster.
 
 use super::attempt;
-use crate::support::{Cluster, TIMEOUT};
+use crate::support::{Cluster, TIMEOUT, eventually, expect};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use harbor::config::{Role, User};
 use harbor_known_bugs::expect_failure;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
@@ -22,6 +24,59 @@ fn the_file_of_a_removed_node_takes_no_backup() {
         assert!(!is_obeyed, "it is obeyed: {said}");
     }
     cluster.run(&format!("backup {}", cluster.scratch("backup")));
+}
+
+/// Returns a copy of the cluster's file that names a new key, which lies beside it.
+fn with_another_key(cluster: &Cluster) -> Cluster {
+    let (mut config, other) = (cluster.config(), Cluster::not_yet());
+    std::fs::create_dir(other.dir()).unwrap();
+    config.make_operator_key(&other.dir()).unwrap();
+    config.save(other.dir().join("cluster.toml")).unwrap();
+    other
+}
+
+#[test]
+fn a_command_that_lacks_the_operators_key_says_so() {
+    let cluster = Cluster::up("--nodes 3");
+    let other = with_another_key(&cluster);
+    let check = |words| {
+        for line in
+            ["restore --abort", "cluster remove --node 2", &format!("backup {}", other.scratch("backup"))]
+        {
+            other.refuses(line, words);
+        }
+        let tables = format!("save-tables {}", other.scratch("tables"));
+        other.refuses(&tables, words);
+        other.refuses(&tables, "leave the nodes running");
+    };
+    check("obeys another operator's key");
+    std::fs::remove_file(other.dir().join("operator.key")).unwrap();
+    check("operator.key");
+    other.refuses("cluster add --nodes 1", "operator.key");
+    assert_eq!(other.config().nodes.len(), 3);
+
+    // A cold start that waits for node 2.
+    cluster.run("cluster down");
+    (0..2).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    other.refuses("cluster write-off --node 2", "operator.key");
+}
+
+#[test]
+fn a_lost_key_is_replaced_with_no_restart() {
+    let cluster = Cluster::up("--nodes 1");
+    cluster.run("cluster down");
+    super::edit_file(&cluster, |config| config.users = vec![User::new("app", "secret", Role::Admin)]);
+    cluster.run("cluster up");
+    let other = with_another_key(&cluster);
+    super::edit_file(&cluster, |config| config.operator = other.config().operator);
+    let obeys = |operator| attempt(operator, "mend").0;
+    eventually(|| expect(obeys(&other), || "the new key is not obeyed".into()));
+
+    // A file that names no key takes none away. The node has read it once the user's password is refused.
+    super::edit_file(&cluster, |config| (config.operator, config.users) = (None, Vec::new()));
+    let basic = format!("Basic {}", BASE64_STANDARD.encode("app:secret"));
+    eventually(|| expect(cluster.http(0, "GET /", Some(&basic)).0 == 401, || "the user stays".into()));
+    assert!(obeys(&other) && !obeys(&cluster));
 }
 
 #[test]

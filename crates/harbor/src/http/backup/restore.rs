@@ -5,7 +5,7 @@ use crate::backup::attempt::{self, Attempt, take_roots, withheld};
 use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
 use crate::backup::{CheckedFile, Contents, Obstacle, check_rereadable};
-use crate::http::Client;
+use crate::http::{Client, NoAuthority};
 use crate::{Entry, Error, Harbor, NodeId};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
@@ -211,6 +211,7 @@ async fn persist<T, Answer: Future<Output = Result<T>>>(
         let asked = Instant::now();
         match ask(patience).await {
             Ok(answer) => return Ok(answer),
+            Err(error) if error.is::<NoAuthority>() => return Err(error),
             Err(_) if asked.elapsed() >= patience && patience < longest => {
                 (first_failure, patience) = (None, 2 * patience)
             }

@@ -5,7 +5,7 @@
 
 use super::{TIMEOUT, await_serving_node};
 use crate::backup::{Contents, Draft, MAX_ATTEMPTS, tables};
-use crate::http::Client;
+use crate::http::{Client, NoAuthority};
 use crate::{Error, Harbor, NodeId};
 use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
@@ -79,7 +79,10 @@ async fn receive(
 
 async fn from_node<T>(node: NodeId, answer: impl Future<Output = Result<T>>) -> crate::Result<T> {
     let answer = timeout(TIMEOUT, answer).await.unwrap_or_else(|_| Err(anyhow!("it fell silent")));
-    answer.map_err(|error| Error::BackupInterrupted(format!("node {node}: {error:#}")))
+    answer.map_err(|error| match error.downcast() {
+        Ok(NoAuthority(why)) => Error::Config(why),
+        Err(error) => Error::BackupInterrupted(format!("node {node}: {error:#}")),
+    })
 }
 
 /// The node's end of [`save`]. It goes at the reader's pace, and lets the snapshot go if the reader leaves.
