@@ -567,4 +567,5 @@ Of the two tests that held only on most seeds:
 
 ## A stuck body across a change of view
 Seed 86 of the waiters failed the judge of standstills. Its only open transaction was a body that hangs. It used up its 4.6 s across a change of view, so [its error could not be confirmed](bugs/1611-time-limit-on-values-that-never-were.md), and it ran once more, on a value that had changed. Nothing ended for 8 s, but nothing waited for the cluster.
-The judge now counts that run's end where it had counted the error, which came at the same moment. Its limit is unchanged. This has had no second reading.
+The judge now counts that run's end where it had counted the error, which came at the same moment. Its limit is unchanged.
+A second reader accepts that, by reading. The event comes only where the error did, and each takes a whole time limit, a lost session and a retry, so it cannot hide a lasting stall.
