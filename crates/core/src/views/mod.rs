@@ -115,7 +115,10 @@ impl Views {
         act: impl FnOnce(&mut Control, &mut ControlContext, &mut RaftStore) -> T,
     ) -> T {
         let mut cx = ControlContext::new(node_cx, &mut self.clock, self.control.state().members().len());
-        let own_write = self.store.usual_write().max(cx.node.sync_timer.steady_pace(cx.node.now));
+        // If the disk takes Raft's writes quickly, the log's are held up, as by reads that hang, and not slow.
+        let pace = Some(cx.node.sync_timer.steady_pace(cx.node.now));
+        let pace = pace.filter(|&pace| !self.store.was_quicker_than(cx.now, pace));
+        let own_write = self.store.usual_write().max(pace.unwrap_or_default());
         cx.timeouts.allow_for_writes(own_write, self.control.joining.founders_write);
         cx.node.slow_write = cx.timeouts.write;
         let result = act(&mut self.control, &mut cx, &mut self.store);

@@ -136,6 +136,12 @@ impl RaftStore {
         self.took.into_iter().flatten().min().unwrap_or_default()
     }
 
+    /// Whether a write that began within this `span` took under a quarter of it.
+    pub fn was_quicker_than(&self, now: Time, span: Duration) -> bool {
+        let is_recent = self.writing.is_none() && self.written_at.is_some_and(|at| now - at <= span);
+        is_recent && self.took[0].is_some_and(|took| 4 * took < span)
+    }
+
     pub fn busy_for(&self, now: Time) -> Duration {
         self.writing.as_ref().map_or(Duration::ZERO, |writing| now - writing.since)
     }
