@@ -1,6 +1,6 @@
 # 1073. One listing takes tens of seconds, and holds all writers up again and again
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** A tester of [the rule of one time](../one-time.md), which caused it.
 
@@ -23,3 +23,5 @@ A guest with 20,000 writes in flight may also wait over 40 s for a snapshot. No 
 **Test.** `one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most`, `a_listing_ends_though_slow_bodies_hold_ever_new_keys_as_they_expire` and `a_listing_ends_though_hushed_writers_have_all_the_places_of_its_node` in `crates/harbor/tests/library/one_time.rs`.
 
 **Second fix.** On a busy machine the first of those tests still saw 4.0 to 5.2 s, since the listing fell back on hushing all writers until the slow bodies had ended. It now [holds up only their like](1520-listing-starves-beside-very-slow-bodies.md).
+
+**Still open.** After the second fix that test saw 4.9 s once, at a load of about 110. It adds up every wait of over 50 ms, so that may be the machine and no hush; nobody has told them apart. It is expected to fail again.

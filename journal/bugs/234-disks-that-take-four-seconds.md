@@ -25,3 +25,5 @@ Only times have changed: who may vote, coordinate or count is as the model has i
 
 **Cost.** Such a start takes about 20 writes. A slow disk that then hangs is noticed later, and it writes Raft's file again after every eight writes' time, to see whether it has recovered.
 If a running cluster's writes suddenly take about as long as the lease, the first few transactions still get `UNKNOWN`: until writes have ended, the disks look hung. No write is believed to take over a minute.
+
+**A regression, mended.** Seeds 280, 332 and 388 of the runs with hung disks failed. The log's writes waited behind reads that hung, at a steady pace, so the node took its disk for slow and went on counting. That pace now counts only if the disk has not lately taken a write of Raft's log quickly.
