@@ -569,3 +569,8 @@ Of the two tests that held only on most seeds:
 Seed 86 of the waiters failed the judge of standstills. Its only open transaction was a body that hangs. It used up its 4.6 s across a change of view, so [its error could not be confirmed](bugs/1611-time-limit-on-values-that-never-were.md), and it ran once more, on a value that had changed. Nothing ended for 8 s, but nothing waited for the cluster.
 The judge now counts that run's end where it had counted the error, which came at the same moment. Its limit is unchanged.
 A second reader accepts that, by reading. The event comes only where the error did, and each takes a whole time limit, a lost session and a retry, so it cannot hide a lasting stall.
+
+## The attack by many arguments, for bug 1014
+`the_published_attacks_on_lua_fail` gave `redis.call` 7,999 arguments, which [now work](bugs/1014-scripts-lower-the-argument-limit.md). It gives 8,998.
+A second reader finds it as strict. The other attacks are the same, and this one must still fail with an error about the stack, and leave no write.
+It still reaches `redis.call`: on a real node the same script passes without that call, and with 100 arguments fewer.
