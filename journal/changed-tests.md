@@ -539,10 +539,20 @@ A tester of links read these. Pieces now get past `lose_large_packets`, so four 
 
 The test of [bug 1203](bugs/1203-idle-nodes-serve-though-large-writes-stall.md) keeps the old fault, and passes because the write now commits. It says nothing of an idle node whose pieces are lost too.
 
-## Changes that have had no second reading
+## Long turns, and marks before the first record
 - Long turns were cut by 500 ms for [1750](bugs/1750-write-behind-long-turns-counts-twice.md). So the simulator's slowest loops that must commit think for 500 ms less, which is weaker, and a writer may wait for 500 ms less, which is stricter.
 - `a_majority_serves_beside_several_nodes_whose_data_connections_keep_being_reset` is expected to fail again, for [1746](bugs/1746-roles-keep-going-to-nodes-that-flap.md). Its seed and verdict are the same. A new test demands the same on two other seeds.
 - The store's walk and its test of packing take `marks` for made, since they test the segments alone. Their seeds are the same. `an_orderly_stop_removes_the_note_of_a_node_that_was_started_empty` waits for a mark, and not only for the file.
+
+A second reader judged these by reading alone.
+
+| Change | Verdict |
+|---|---|
+| The times in `watch_bound.rs` | Weaker for slow loops and stricter for writers. It follows a changed promise: a long turn has 4.5 s |
+| The store's walk | As strict about segments. It never meets the wait for whole marks, which only a story covers |
+| The packing test, and the test of a stale note | As strict |
+| Seed 0 of the nodes that flap | **Weaker.** The test is right, and found [1746](bugs/1746-roles-keep-going-to-nodes-that-flap.md). Its excuse would cover a return of bug 670 too, and seeds 1 and 2 were not seen to fail without that fix |
+| `a_collection_of_which_only_parts_are_left_is_reported` looks in the new list of keyless collections | Stricter. No test sees that list in the command's output |
 
 ## Crowds and gathering
 A second reader has read these. The verdicts are below the table.
