@@ -1,6 +1,6 @@
 # 1722. One damaged record costs a salvaged list many intact items
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** A tester of the operator's tools. 370d2925 has it too.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A queue got only the leaves that its tree led to. An inner part that is full is never written again, so one record was the only way to them.
 
-**Fix.** The stray leaves go where the tree has its first hole. Their counts of names tell the order in which they split off. That is their order in a queue that grows at one end, but for its first few leaves. In others they may be out of order, and a stray whose deletion was lost brings its items back, or doubles those that had moved to another leaf. The salvage names the list as damaged.
+**Tried, and undone.** All stray leaves went into the tree's first hole, ordered by their counts of names. That kept every item, nearly in order. But a stray may be one whose deletion was lost, so it [doubled items and brought popped ones back](1800-salvage-doubles-a-lists-items.md), which is worse. The code is in e42b685c.
 
-**Test.** `a_queue_loses_no_item_with_an_inner_part` in `crates/harbor/src/tree/mending.rs`.
+**Proposed fix,** not tried. Take strays only for a missing inner part, and only if they have exactly as many items as its parent counts.
+
+**Test.** `a_queue_loses_no_item_with_an_inner_part` in `crates/harbor/src/tree/mending.rs` is expected to fail.

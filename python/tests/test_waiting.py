@@ -295,3 +295,16 @@ def test_following_a_key_from_another_node(cluster: list[Harbor]) -> None:
         return seen
 
     assert asyncio.run(main()) == [2, 3]
+
+
+@pytest.mark.xfail(
+    reason="the type is applied after values are compared", raises=AssertionError, strict=False
+)
+def test_a_follower_is_not_given_an_equal_value_of_another_kind(node: Harbor) -> None:
+    node.atomically(lambda tx: tx.set(TIDE, 5))
+    tides = node.follow(TIDE)
+    seen = [tides.next(timeout=0)]
+    node.atomically(lambda tx: tx.set(TIDE.key, "5"))
+    with contextlib.suppress(harbor.TimedOut):
+        seen.append(tides.next(timeout=0))
+    assert seen == [5]

@@ -7,7 +7,7 @@ use super::garbage;
 use super::map::RawMap;
 use super::memory::MemoryParts;
 use super::node::{Node, Pair};
-use super::parts::{PartId, Parts, TALLIES, TOP, fresh_number};
+use super::parts::{PartId, Parts, TALLIES, TOP};
 use super::path::End;
 use super::queue::RawQueue;
 use super::root::{Holding, Root};
@@ -31,7 +31,7 @@ pub(crate) struct OldParts {
 /// What is left of one.
 pub(crate) struct Remains {
     kind: Kind,
-    /// A queue's are in order, with the strays where its tree has a hole. A map's include the strays, and the newest comes last.
+    /// A queue's are those that its tree leads to, in order. A map's include the strays, and the newest comes last.
     leaves: Vec<Dated>,
     /// The names in a sorted set whose entries by score may have been lost.
     unscored: BTreeSet<Vec<u8>>,
@@ -40,7 +40,8 @@ pub(crate) struct Remains {
 }
 
 impl Remains {
-    /// Writes the collection to `new`, and returns its root, unless nothing is left of it.
+    /// Writes the collection to `new`, and returns its root, unless nothing is left of it. A map gets the entries of every
+    /// leaf. A queue gets only those that its tree leads to, for a stray may hold items that have moved or gone.
     pub fn rebuild(&self, new: &mut dyn Parts, key: &[u8]) -> Result<Option<Bytes>> {
         // It may have been moved to a key beside which its largest entry has no room.
         let filled = self.fill(new, Root::open(b"", self.kind, None, None)?)?;
@@ -107,15 +108,7 @@ impl OldParts {
         }
         let tops = if kind == Kind::List { &[End::Back as u64, TOP, End::Front as u64][..] } else { &[TOP] };
         let stale_names = self.parts.get(&PartId::top(id)).map_or(0, |(_, top)| top.header.stale_names());
-        let (mut leaves, oldest, hole) =
-            self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
-        if let Some(hole) = hole.filter(|_| kind == Kind::List) {
-            let strays = self.parts.range(PartId::new(id, TALLIES + 1)..=PartId::new(id, u64::MAX));
-            let strays =
-                strays.filter(|(_, (_, node))| node.is_leaf()).map(|(&part, leaf)| (part, leaf.clone()));
-            let strays = in_order_of_birth(strays.collect(), &leaves);
-            leaves.splice(hole..hole, strays);
-        }
+        let (leaves, oldest) = self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
         let mut leaves = Vec::from_iter(leaves.into_iter().map(|(_, leaf)| leaf));
         let lacks_scores =
             kind == Kind::SortedSet && (oldest.is_none() || lone_names(&leaves) as i64 > stale_names);
@@ -177,9 +170,9 @@ impl OldParts {
     }
 
     /// Removes all below these parts, the last of them first. Returns the leaves in order, and the moment of the oldest
-    /// part, unless one was missing. Then it says how many leaves came before the first that was.
-    fn take_leaves(&mut self, mut due: Vec<PartId>) -> (Vec<(PartId, Dated)>, Option<Moment>, Option<usize>) {
-        let (mut leaves, mut moments, mut hole) = (Vec::new(), Vec::new(), None);
+    /// part, unless one was missing.
+    fn take_leaves(&mut self, mut due: Vec<PartId>) -> (Vec<(PartId, Dated)>, Option<Moment>) {
+        let (mut leaves, mut moments) = (Vec::new(), Vec::new());
         while let Some(id) = due.pop() {
             let part = self.parts.remove(&id);
             moments.push(part.as_ref().map(|&(moment, _)| moment));
@@ -191,26 +184,11 @@ impl OldParts {
                         inner.children().map(|(_, child)| PartId::new(id.collection(), child.number));
                     due.extend(Vec::from_iter(children).into_iter().rev());
                 }
-                None => hole = hole.or(Some(leaves.len())),
+                None => {}
             }
         }
-        (leaves, moments.into_iter().min().flatten(), hole)
+        (leaves, moments.into_iter().min().flatten())
     }
-}
-
-/// Orders a queue's `strays` as the end that has grown most split them off. That end counts the names which its outermost
-/// leaf gives out. Each piece has the count from before its split, and the pieces of one split have the next names in turn.
-fn in_order_of_birth(mut strays: Vec<(PartId, Dated)>, placed: &[(PartId, Dated)]) -> Vec<(PartId, Dated)> {
-    const MOST_PIECES: u32 = 256;
-    let count = |(_, (_, leaf)): &(PartId, Dated)| leaf.header.named;
-    let sign = if placed.first().map(count) > placed.last().map(count) { -1 } else { 1 };
-    let leaves = placed.iter().chain(&strays).filter(|(part, _)| part.number() > TALLIES);
-    let outermost = leaves.max_by_key(|leaf| count(leaf)).map_or(TOP, |(part, _)| part.number());
-    strays.sort_by_cached_key(|stray| {
-        let is_nth = |nth: &u32| fresh_number(outermost, count(stray).wrapping_add(*nth)) == stray.0.number();
-        (sign * i64::from(count(stray)), (0..MOST_PIECES).find(is_nth))
-    });
-    strays
 }
 
 fn entries_of(leaves: &[Dated]) -> impl Iterator<Item = Pair<'_>> {
@@ -332,14 +310,32 @@ mod tests {
                 let remains = OldParts::new(left).take(Kind::List, lost.collection());
                 let found = Vec::from_iter(entries_of(&remains.leaves).map(|(_, item)| item));
                 let expected = Vec::from_iter(whole.iter().map(|item| &item[..]));
-                assert!(remains.is_damaged && found.len() == expected.len(), "{end:?} without {lost:?}");
-                assert_eq!(BTreeSet::from_iter(&found), BTreeSet::from_iter(&expected));
-                // The first few leaves came of both ends, and nothing tells their order.
-                let steps_back =
-                    found.windows(2).filter(|pair| (pair[0] > pair[1]) == (end == End::Back)).count();
-                assert!(steps_back <= 4, "{end:?}: {steps_back} steps back without {lost:?}");
+                assert!(remains.is_damaged);
+                harbor_known_bugs::expect_failure(1722, "intact items", || {
+                    assert!(found == expected, "intact items are missing: {end:?} without {lost:?}")
+                });
             }
         }
+    }
+
+    /// The write that is lost had moved a leaf's items to the front, and had split off another leaf.
+    #[test]
+    fn a_queue_gets_no_item_twice_from_a_leaf_whose_deletion_is_lost() {
+        let mut parts = MemoryParts::default();
+        let mut queue = RawQueue::new(Root::open(b"", Kind::List, None, None).unwrap());
+        let items = Vec::from_iter((0..400).map(|n| format!("{n:0400}")));
+        items.chunks(4).for_each(|items| queue.push(&mut parts, End::Back, items).unwrap());
+        let older = parts.parts.clone();
+        (0..50).for_each(|_| _ = queue.pop(&mut parts, End::Front, 1).unwrap());
+        let is_leaf = |(id, bytes): &(&PartId, &Bytes)| {
+            id.number() > TALLIES && Node::parse((*bytes).clone()).unwrap().is_leaf()
+        };
+        let lost = *parts.parts.iter().find(is_leaf).unwrap().0;
+        let left = older.into_iter().chain(parts.parts).filter(|(id, _)| *id != lost);
+        let dated = left.map(|(id, bytes)| (id, Moment { log: 1, epoch: 1 }, bytes));
+        let remains = OldParts::new(dated).take(Kind::List, lost.collection());
+        let found = Vec::from_iter(entries_of(&remains.leaves).map(|(_, item)| item));
+        assert!(found.is_sorted_by(|a, b| a < b) && found[0] == items[50].as_bytes());
     }
 
     /// Each part in turn is lost from the newer of two states, so that the older one's stands in for it, if it has one.
