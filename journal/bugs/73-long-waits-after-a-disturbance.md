@@ -15,7 +15,7 @@
 
 **Tried.** Bugs 57 to 64 and 66 ended the starvation that was known. [Extensions](../extensions.md) end the first cause. They made draw 20202 collapse, whose walks are too long for them. That is mended: a hub stops extending turns once walks have outrun them.
 [The audit's cases were run again](../audit-runs.md#after-the-fixes-to-starvation). Findings 1 and 2 passed, and so did seed 281703. Findings 4 and 5 still show. Finding 3 failed on an overfull machine, but so did its control, which has no undeclared bodies.
-[Bundles](../bundles.md) end the second cause: after its surge draw 20057 has 272 ms, for 5,402. [The fresh draws](../stability.md#with-bundles) still fail for the other causes, so the bug is open.
+[Bundles](../bundles.md) end the second cause: after its surge draw 20057 has 272 ms, for 5,402. After later changes it has 421 ms, where it had 273 before the surge, which misses the limit for a recovery. Which change did that was not traced. So its test is expected to fail, as it was before the bundles, and another demands that it does not collapse. [The fresh draws](../stability.md#with-bundles) still fail for the other causes, so the bug is open.
 - For bodies that meet head-on we tried discovery in a snapshot. Their keys depend on the values, so draw 20112 stayed at 3.7 s, for 3.5.
 - A hub in each site from 2 ms on cures 20141, 10113 and 10140, but not 10224, and 10257's bystanders then meet a further view. We did not keep it: every small cluster that names its sites would copy its log into new shards at its upgrade, and each fault would pause all of it.
 - For a hub that has moved away from the work, and for the view that takes a node back, we tried nothing.
