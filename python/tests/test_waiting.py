@@ -297,9 +297,6 @@ def test_following_a_key_from_another_node(cluster: list[Harbor]) -> None:
     assert asyncio.run(main()) == [2, 3]
 
 
-@pytest.mark.xfail(
-    reason="the type is applied after values are compared", raises=AssertionError, strict=False
-)
 def test_a_follower_is_not_given_an_equal_value_of_another_kind(node: Harbor) -> None:
     node.atomically(lambda tx: tx.set(TIDE, 5))
     tides = node.follow(TIDE)
@@ -308,3 +305,37 @@ def test_a_follower_is_not_given_an_equal_value_of_another_kind(node: Harbor) ->
     with contextlib.suppress(harbor.TimedOut):
         seen.append(tides.next(timeout=0))
     assert seen == [5]
+
+
+def test_a_follower_is_given_each_real_change_around_one_of_kind(node: Harbor) -> None:
+    def store(value: object) -> None:
+        node.atomically(lambda tx: tx.set(TIDE.key, value))
+
+    store(5)
+    typed, untyped = node.follow(TIDE), node.follow(TIDE.key)
+    assert (typed.next(), untyped.next()) == (5, 5)
+    store("5")
+    assert untyped.next() == "5"
+    with pytest.raises(harbor.TimedOut):
+        typed.next(timeout=0.01)
+    store("low")
+    with pytest.raises(harbor.EncodingError):
+        typed.next()
+    store(5)
+    assert typed.next() == 5
+    store("6")
+    assert typed.next() == 6
+
+
+def test_an_async_follower_waits_on_past_a_change_of_kind(node: Harbor) -> None:
+    async def main() -> list[int | None]:
+        node.atomically(lambda tx: tx.set(TIDE, 5))
+        tides = node.follow(TIDE)
+        first = await anext(tides)
+        node.atomically(lambda tx: tx.set(TIDE.key, "5"))
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(anext(tides), 0.2)
+        node.atomically(lambda tx: tx.set(TIDE, 6))
+        return [first, await anext(tides)]
+
+    assert asyncio.run(main()) == [5, 6]
