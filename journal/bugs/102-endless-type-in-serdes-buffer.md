@@ -30,7 +30,7 @@ The fix belongs in serde, as a limit like that of [bug 53](53-recursive-type.md)
 **Review.** The open part was read, and its test run. No way was found either. Another read the argument, and **it holds:** serde calls nothing of ours on the way down.
 Probing with null would not even help, since `Endless` and `struct W(Option<u32>)` answer null alike, and any other data is fatal.
 The sibling's fix was read, and its test run. With `panic = "abort"` it would have ended the process in a sound reading that took over 2 MiB of stack. It now stands aside there; no such build was run.
-A procedure's arguments and result are also read on the caller's thread. If that has 2 MiB of stack or less, such an enum overflows it as before.
+A procedure's arguments and result were also read on the caller's own stack, which was [bug 1216](1216-recursive-enum-overflows-a-small-stack.md).
 
 **Cost.** None known. The fix needs unwinding, so a program that is built with `panic = "abort"` still ends. Until it is stopped, such an enum copies its data at each level, so a large list may still take all memory.
 

@@ -582,7 +582,7 @@ At e4d223f it was busy during the first two.
 | [1213](1213-indirect-heartbeats-are-unsigned.md) | Indirect heartbeats and requests for copies are not signed | fixed |
 | [1214](1214-certificate-works-before-its-date.md) | A certificate works before its first day | fixed |
 | [1215](1215-read-only-watcher-delays-writers.md) | A read-only Redis user can make writers wait | limit |
-| [1216](1216-recursive-enum-overflows-a-small-stack.md) | A recursive untagged enum can still end the process | open |
+| [1216](1216-recursive-enum-overflows-a-small-stack.md) | A recursive untagged enum can still end the process | fixed |
 | [1217](1217-procedure-ends-its-hub.md) | A procedure that ends its process takes a hub with it | open |
 | [1218](1218-stalls-that-were-never-traced.md) | Stalls and deaths that were never traced | open |
 | [1219](1219-partial-partition-puts-all-on-the-leader.md) | A partial partition can put every role and all data on the leader | open |
@@ -716,4 +716,4 @@ At e4d223f it was busy during the first two.
 | [1791](1791-lost-key-needs-a-restart.md) | A lost operator's key cannot be replaced in time to save the nodes' tables | fixed |
 | [1800](1800-salvage-doubles-a-lists-items.md) | A salvage puts a list's items in twice | fixed |
 | [1801](1801-stop-in-a-flush-holds-everybody-up.md) | An orderly stop of the node that flushes holds everybody up | open |
-| [1802](1802-python-follow-repeats-an-equal-value.md) | Python's `follow` gives an equal value again | open |
+| [1802](1802-python-follow-repeats-an-equal-value.md) | Python's `follow` gives an equal value again | fixed |

@@ -6,6 +6,7 @@ use super::pending::Pending;
 use super::receipts::ReceiptList;
 use super::token::Idempotent;
 use super::transaction::Transaction;
+use crate::body::stack::with_room;
 use crate::body::{Tx, nesting};
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::Key;
@@ -130,7 +131,7 @@ impl<A: Portable, R: Portable> Procedure<A, R> {
         let result = result?;
         let decoded = postcard::from_bytes(&result).map_err(|error| error.to_string());
         decoded
-            .and_then(|(kind, bytes)| typed::decode(kind, bytes))
+            .and_then(|(kind, bytes)| with_room(|| typed::decode(kind, bytes)))
             .map_err(|problem| Error::UnreadableResult { name: self.name, problem })
     }
 }
@@ -233,7 +234,7 @@ impl Transaction<'_> {
             return Err(procedure.error("it was registered with other types of arguments or result"));
         }
         let unfit = |problem| procedure.error(format!("its arguments cannot be sent: {problem}"));
-        let (kind, bytes) = typed::encode(args).map_err(unfit)?;
+        let (kind, bytes) = with_room(|| typed::encode(args)).map_err(unfit)?;
         let unnamed = typed::map_keys(args).map_err(unfit)?.count;
         let args = pack(&Arguments { token, kind, bytes: &bytes, unnamed });
         self.call = Some(ProcedureCall { procedure: id, args: args.clone() });

@@ -8,6 +8,7 @@ use super::receipts::is_spoiled_list;
 use super::restore_check::MARKER;
 use crate::body::appraisal::is_listed;
 use crate::body::nesting;
+use crate::body::stack::with_room;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{Hasher, Key};
 use crate::encoding::marker::Marker;
@@ -207,7 +208,7 @@ impl Harbor {
 impl Entry {
     /// The value, as [`Tx::get`](crate::Tx::get) would return it for an object with no upgrades.
     pub fn decode<T: Serialize + DeserializeOwned>(&self) -> Result<T> {
-        typed::decode(self.envelope.kind, &self.value)
+        with_room(|| typed::decode(self.envelope.kind, &self.value))
             .map_err(|problem| self.as_key().encoding_error(problem))
     }
 

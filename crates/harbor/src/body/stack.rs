@@ -2,6 +2,7 @@
 
 use corosensei::stack::{self, DefaultStack, StackPointer};
 use rustix::mm::{Advice, madvise};
+use std::cell::Cell;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -44,6 +45,18 @@ impl Stack {
         _ = unsafe { madvise(bottom as *mut _, BYTES, Advice::LinuxNoHugepage) };
         Ok(Stack { memory, _mappings })
     }
+}
+
+/// Runs `work` on a stack as large as a run's, which the reading of a value counts on. A caller's own may be small.
+pub(crate) fn with_room<T>(work: impl FnOnce() -> T) -> T {
+    thread_local!(static SPARE: Cell<Option<Stack>> = const { Cell::new(None) });
+    // A result that has committed must be read even if no stack is to be had.
+    let Some(mut stack) = SPARE.try_with(Cell::take).ok().flatten().or_else(|| Stack::new().ok()) else {
+        return work();
+    };
+    let result = corosensei::on_stack(&mut stack, work);
+    _ = SPARE.try_with(|spare| spare.set(Some(stack)));
+    result
 }
 
 // SAFETY: it owns its memory, and a run that uses it is not `Send`.

@@ -79,7 +79,7 @@ fn a_guest_cannot_write_the_keys_of_the_redis_layer() {
 fn an_argument_that_a_recursive_enum_cannot_read_back_is_refused_on_a_small_stack() {
     let dir = tempfile::tempdir().unwrap();
     let status = child("send_an_argument_on_a_small_stack", dir.path()).status().unwrap();
-    expect_failure(1216, "signal", || assert!(status.success(), "the process ended with {status}"));
+    assert!(status.success(), "the process ended with {status}");
 }
 
 #[test]
@@ -96,7 +96,11 @@ fn send_an_argument_on_a_small_stack() {
         let node = Harbor::open("data").unwrap();
         let note = Procedure::<Term, u32>::new("note");
         node.register(note, |_, _| Ok(0)).unwrap();
-        let call = move || node.transaction().call(note, &Term::Name("tide".into())).unwrap_err();
+        node.atomically(|tx| tx.set_raw("tide", "high")).unwrap();
+        let call = move || {
+            node.transaction().call(note, &Term::Name("tide".into())).unwrap_err();
+            node.scan(0, 10).unwrap().entries[0].decode::<Term>().unwrap_err();
+        };
         std::thread::Builder::new().stack_size(256 << 10).spawn(call).unwrap().join().unwrap();
     }
 }
