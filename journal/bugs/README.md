@@ -695,7 +695,7 @@ At e4d223f it was busy during the first two.
 | [1734](1734-copy-overrules-members-that-share-flushes.md) | A copy still overrules a cluster whose hub writes for its members | fixed |
 | [1651](1651-removed-node-can-still-look.md) | A removed node's files can still look at the cluster, and link to its nodes | open |
 | [1750](1750-write-behind-long-turns-counts-twice.md) | With no fault, a stock client's write counts twice behind long turns | fixed |
-| [1751](1751-slow-read-only-loop-fails-twice.md) | A read-only user's `WATCH` loop fails twice if each attempt takes over 200 ms | open |
+| [1751](1751-slow-read-only-loop-fails-twice.md) | A read-only user's `WATCH` loop fails twice if each attempt takes over 200 ms | fixed |
 | [1780](1780-declared-large-collection-falls-behind.md) | Writers that declare a large collection fall behind a light load | fixed |
 | [1740](1740-full-disks-refuse-the-end-of-a-restore.md) | Full disks refuse the end of a restore, and a flush | fixed |
 | [1741](1741-burst-outruns-the-reserve-on-the-disks.md) | A burst of large writes fills disks that are nearly full | open |

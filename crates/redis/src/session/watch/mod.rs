@@ -385,6 +385,7 @@ impl Watch {
         // If it has lost only for want of time, no stronger grip would have helped.
         let grip = if was_barred && !is_idle && (self.read_only || !is_slow)
             || self.had_turn && !was_overrun && (self.read_only || is_slow == self.lateness.is_slow())
+            || is_slow && self.needs_a_whole_short_turn()
         {
             Grip::Pinned
         } else if discovers {

@@ -39,4 +39,9 @@ impl Watch {
         };
         Ok((lateness, is_idle))
     }
+
+    /// For a slow attempt that has failed with no turn. A read-only user gets no long one, but may do with one that is not cut short.
+    pub(super) fn needs_a_whole_short_turn(&self) -> bool {
+        self.read_only && !self.had_turn && self.exec_at.saturating_sub(self.watched_at) < limits::TURN_WAIT
+    }
 }

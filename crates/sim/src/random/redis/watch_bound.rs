@@ -228,7 +228,7 @@ fn a_client_that_thinks_for_so_long_fails_only_once() {
 #[test]
 fn a_read_only_user_that_thinks_for_so_long_fails_only_once() {
     let viewer = Loop { user: "viewer", block: "HGET hot 0", think_ms: 250, ..PLAIN };
-    expect_failure(1751, "it lost", || assert_bounded(1, viewer));
+    assert_bounded(1, viewer);
 }
 
 #[test]
