@@ -541,7 +541,7 @@ The test of [bug 1203](bugs/1203-idle-nodes-serve-though-large-writes-stall.md) 
 
 ## Long turns, and marks before the first record
 - Long turns were cut by 500 ms for [1750](bugs/1750-write-behind-long-turns-counts-twice.md). So the simulator's slowest loops that must commit think for 500 ms less, which is weaker, and a writer may wait for 500 ms less, which is stricter.
-- `a_majority_serves_beside_several_nodes_whose_data_connections_keep_being_reset` is expected to fail again, for [1746](bugs/1746-roles-keep-going-to-nodes-that-flap.md). Its seed and verdict are the same. A new test demands the same on two other seeds.
+- `a_majority_serves_beside_several_nodes_whose_data_connections_keep_being_reset` is expected to fail again, for [1746](bugs/1746-roles-keep-going-to-nodes-that-flap.md). Its seed and verdict are the same. A new test demands the same on two other seeds. Since that bug's fix the mark is gone, and the other seeds are 100.
 - The store's walk and its test of packing take `marks` for made, since they test the segments alone. Their seeds are the same. `an_orderly_stop_removes_the_note_of_a_node_that_was_started_empty` waits for a mark, and not only for the file.
 
 A second reader judged these by reading alone.

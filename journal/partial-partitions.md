@@ -26,7 +26,7 @@ again, across the same cut. Each of those views also told a cut-off node that it
 - While links are dead, the probe is repeated every 4 s. So a view improves when the network has, and not before.
 - One that finds a member parted from its hub ends the view. While a recovery waits for absentees, a probe also [names the best leader](simulator-bugs.md#bug-21-leaders-that-kept-giving-way).
 - The old guessing remains, shortened, for faults that calls do not show, such as a link that passes small packets only (`fallback.rs`). Between a member and its hub, such a link gets [a detour](#detours).
-- Its last step puts every role on the leader. If that fails twice with k = 1, [the leader gives way](bugs/214-sick-leader-keeps-every-role.md) to a node drawn at random. A hub that its members miss [tests its own links](bugs/215-sick-hub-ends-no-view.md).
+- Its last step puts every role on the leader. If that fails twice with k = 1, or the leader is itself sick, [the leader gives way](bugs/214-sick-leader-keeps-every-role.md) to a node drawn at random. A hub that its members miss [tests its own links](bugs/215-sick-hub-ends-no-view.md).
 
 ## Routes
 All that rests on a leader that reaches everybody, and [there may be none](bugs/135-no-leader-reaches-everybody.md). But two nodes that each reach a majority have a neighbour in common. From format 28 on:

@@ -12,6 +12,6 @@ With several such nodes, sound ones may refuse meanwhile. No data is at risk.
 **Fix.** A node remembers how its links have fared (`link/paths.rs`). One that has worked and broken three times in 1.2 s *flaps*, and one that loses large packets [trickles](../link-progress.md#trials).
 Every connectivity probe reports both kinds as stuck, so their node is sick and gets no role. A role holder whose links to half the members flap complains at once, and does not wait for the view to stall.
 
-**Test.** `a_majority_serves_beside_several_nodes_whose_data_connections_keep_being_reset` in `crates/sim/tests/open_bugs.rs`, with only its mark removed. Up to 7 of 15 nodes fall sick, each as it becomes the hub. Its seed has since shown [1746](1746-roles-keep-going-to-nodes-that-flap.md), so `a_majority_serves_beside_such_nodes_on_other_seeds` guards this fix.
+**Test.** `a_majority_serves_beside_several_nodes_whose_data_connections_keep_being_reset` in `crates/sim/tests/open_bugs.rs`, with only its mark removed. Up to 7 of 15 nodes fall sick, each as it becomes the hub. Other seeds showed what this fix had left: [1746](1746-roles-keep-going-to-nodes-that-flap.md).
 
 **Cost.** A node that falls sick only once it has a role still costs one view.

@@ -5,6 +5,7 @@ use harbor_known_bugs::expect_failure;
 use harbor_sim::experiment::{setup_for, simulate};
 use harbor_sim::{MachineModel, Outcome, Setup, Story, ms, txn};
 use harbor_workload::Workload;
+use rayon::prelude::*;
 
 fn story(change: impl FnOnce(&mut Settings)) -> Story {
     Story::with(Setup::new(3).with(change))
@@ -37,15 +38,16 @@ fn locked_reads_stay_locked_while_the_body_discovers_a_key_that_is_in_use() {
 
 #[test]
 fn a_majority_serves_beside_several_nodes_whose_data_connections_keep_being_reset() {
-    expect_failure(1746, "sound nodes refused", || serves_beside_resets(Setup::new(15)));
+    serves_beside_resets(Setup::new(15));
 }
 
 #[test]
 fn a_majority_serves_beside_such_nodes_on_other_seeds() {
-    (1..=2).for_each(|seed| serves_beside_resets(Setup::new(15).seed(seed)));
+    (1..=100).into_par_iter().for_each(|seed| serves_beside_resets(Setup::new(15).seed(seed)));
 }
 
 fn serves_beside_resets(setup: Setup) {
+    let seed = setup.seed;
     let mut story = Story::with(Setup { thorough: false, ..setup });
     let (nodes, mut sick, mut tickets) = (story.nodes(), Vec::new(), Vec::new());
     for step in 0..12_000 {
@@ -67,7 +69,7 @@ fn serves_beside_resets(setup: Setup) {
     }
     tickets
         .retain(|(node, ticket)| !sick.contains(node) && story.outcome(*ticket) != Some(Outcome::Committed));
-    assert_eq!(tickets, [], "sound nodes refused");
+    assert_eq!(tickets, [], "sound nodes refused, on seed {seed}");
 }
 
 /// `experiments/peak/backlog.toml` in small, on machines that lose a third of their time. Returns the last second's p99.

@@ -291,3 +291,27 @@ fn a_sick_leader_gives_way_soon_however_long_the_outage_was() {
     story.run_for(ms(20_000));
     assert_eq!(write_for(&mut story, &[sound, away], 2), 0, "the majority refused\n{}", story.describe());
 }
+
+/// Whoever shares the roles loses the links to the others who do. No probe foresees that, so only the last resort serves.
+#[test]
+fn a_sick_leader_gives_way_when_only_the_last_resort_is_left() {
+    for seed in 0..8 {
+        let mut story = Story::with(Setup { thorough: false, ..Setup::new(15).seed(seed) });
+        let sick = story.leader().unwrap();
+        sicken(&mut story, sick);
+        let client = story.plain_members().into_iter().rfind(|&node| node != sick).unwrap();
+        let mut ticket = None;
+        for step in 0..12_000 {
+            let holders = Vec::from_iter(story.view().holders.keys().copied());
+            for (at, &a) in holders.iter().enumerate() {
+                holders[..at].iter().for_each(|&b| story.break_link(a, b, Lane::Data));
+            }
+            if step == 500 {
+                ticket = Some(story.submit(client, txn().add("berth", 1)));
+            }
+            story.run_for(ms(1));
+        }
+        assert_ne!(story.leader(), Some(sick), "seed {seed}");
+        assert_eq!(story.outcome(ticket.unwrap()), Some(Outcome::Committed), "seed {seed}");
+    }
+}

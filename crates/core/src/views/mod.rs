@@ -17,6 +17,7 @@
 //! | `leader` | Watching everybody, and deciding when a view is over |
 //! | `loading` | Word that nodes are still loading their logs |
 //! | `prober` | Testing links for the leader, which cannot see them |
+//! | `broken_calls` | Links that pass each such test, and then break |
 //! | `placement` | Who gets which role |
 //!
 //! `journal/views.md` has the safety argument.
@@ -25,6 +26,7 @@ mod absences;
 mod best_log;
 mod bootstrap;
 mod breaks;
+mod broken_calls;
 mod cluster_file;
 mod condition;
 mod consensus;

@@ -1,6 +1,7 @@
 //! A node's part in a *connectivity probe*: it calls the nodes that the leader names, and says which did not
 //! answer. `leader/connectivity.rs` says why.
 
+use super::broken_calls::BrokenCalls;
 use super::context::ControlContext;
 use crate::types::messages::{ControlMessage, Reach};
 use crate::types::packet::Lane;
@@ -19,6 +20,7 @@ pub(super) struct Prober {
     excused: BTreeSet<NodeId>,
     /// Their links pass a call, and are known to be no better than stuck ones.
     poor: Vec<NodeId>,
+    broken_calls: BrokenCalls,
     /// When it began, by the links' clock, if it tests the data lane.
     tests_data_since: Option<Time>,
     /// The leader, until it has been told.
@@ -40,6 +42,7 @@ impl Prober {
             (self.nonce, self.until) = (nonce, cx.now + wait.min(cx.timeouts.calm));
             self.reach = Reach { unheard: nodes.clone(), ..Reach::default() };
             self.poor.clear();
+            self.broken_calls.forget_old(cx.now, cx.timeouts);
             self.excused = self.in_handshake.iter().map(|&(peer, _)| peer).collect();
             self.tests_data_since = tests_data.then_some(cx.node.now);
         }
@@ -57,9 +60,18 @@ impl Prober {
             if cx.node.outbox.is_poor(cx.node.now, &cx.node.settings.timing, from) {
                 self.poor.push(from);
             } else if self.tests_data_since.is_some() {
+                // It is called all the same, or nothing would show when it is mended.
+                self.poor.extend(self.broken_calls.keeps_breaking(from).then_some(from));
+                self.broken_calls.note_call(cx.now, from);
                 self.reach.stuck.insert(from);
                 cx.send(from, ControlMessage::DataCall(nonce));
             }
+        }
+    }
+
+    pub fn link_broken(&mut self, cx: &ControlContext, peer: NodeId, lane: Lane) {
+        if lane == Lane::Data {
+            self.broken_calls.note_break(cx.now, cx.timeouts, peer);
         }
     }
 

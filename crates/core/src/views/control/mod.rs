@@ -145,6 +145,7 @@ impl Control {
     }
 
     pub fn link_broken(&mut self, cx: &mut ControlContext, peer: NodeId, lane: Lane) {
+        self.prober.link_broken(cx, peer, lane);
         match (&mut self.leader, self.joining.group()) {
             (Some((_, leader)), Some(group)) => leader.link_broken(cx, group, peer, lane),
             _ => self.follower.link_broken(cx, peer, lane),

@@ -98,10 +98,11 @@ impl Fallback {
         self.shunned.contains(&node)
     }
 
-    /// Whether nothing is left to try but another leader, if the current view fails too.
-    pub fn is_spent(&self, recoveries_in_a_row: u64) -> bool {
-        self.last_resorts
-            >= (recoveries_in_a_row / SHARE_OF_LAST_RESORTS).clamp(LAST_RESORTS, MOST_LAST_RESORTS)
+    /// Whether nothing is left to try but another leader, if the current view fails too. A sick leader gets no role, so it
+    /// has no last resort.
+    pub fn is_spent(&self, recoveries_in_a_row: u64, leader_is_sick: bool) -> bool {
+        let due = (recoveries_in_a_row / SHARE_OF_LAST_RESORTS).clamp(LAST_RESORTS, MOST_LAST_RESORTS);
+        self.last_resorts >= due || leader_is_sick && self.failures >= LEADER_ALONE
     }
 
     /// Hubs that keep stalling may reach fewer members than the leader does.

@@ -62,14 +62,15 @@ impl Leader {
     /// rank, the lead could go round among them for ever.
     pub(super) fn draw_successor(&self, cx: &mut ControlContext, group: &Group) -> Option<NodeId> {
         let ViewChanger { connectivity, fallback, .. } = &self.view_changer;
-        if !self.view_changer.has_tried_everything(group.state()) {
+        if !self.view_changer.has_tried_everything(group.state(), cx.node.me) {
             return None;
         }
         let fit = self.detector.peers.iter().filter(|&(&node, peer)| {
             may_take_over(cx, group, node, peer) && !peer.is_behind() && connectivity.allows(node)
         });
-        let (shunned, others): (Vec<NodeId>, _) =
-            fit.map(|(&node, _)| node).partition(|&node| fallback.shuns(node));
+        let (shunned, others): (Vec<NodeId>, _) = fit
+            .map(|(&node, _)| node)
+            .partition(|&node| fallback.shuns(node) || connectivity.sick.contains(&node));
         cx.node.rng.choice(if others.is_empty() { shunned } else { others })
     }
 

@@ -132,8 +132,10 @@ impl ViewChanger {
     }
 
     /// Whether the view is ending on complaints, and no other that this leader could assign would do better.
-    pub fn has_tried_everything(&self, state: &ClusterState) -> bool {
-        self.ending && !self.complaints.is_empty() && self.fallback.is_spent(state.recoveries_in_a_row())
+    pub fn has_tried_everything(&self, state: &ClusterState, me: NodeId) -> bool {
+        let is_spent =
+            self.fallback.is_spent(state.recoveries_in_a_row(), self.connectivity.sick.contains(&me));
+        self.ending && !self.complaints.is_empty() && is_spent
     }
 
     /// In a recovery, role holders open their links and load their shards, and may be slow to answer.
