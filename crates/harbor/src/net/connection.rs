@@ -7,7 +7,7 @@ use super::socket::Socket;
 use super::{Event, FIRST_CONNECTION, HANDSHAKES, LISTENER, Net, NetTimer, READ_AT_ONCE};
 use crate::config::random_bytes;
 use crate::os::{READABLE, Readiness, WRITABLE};
-use harbor_core::{Lane, Time};
+use harbor_core::{Lane, LinkPath, Time};
 use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -155,7 +155,8 @@ impl Net {
             && connection.preamble.is_empty()
             && !connection.awaits_challenge()
         {
-            connection.socket.has_small_segments = link.path.needs_small_segments(now, lane);
+            connection.socket.segment_bytes =
+                link.path.needs_small_segments(now, lane).then_some(LinkPath::SMALL_SEGMENT);
             while !blocked && link.outbox.has_ready() {
                 let taken;
                 (taken, blocked) = connection.socket.write_pieces(&mut link.outbox.ready())?;

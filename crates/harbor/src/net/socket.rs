@@ -4,7 +4,7 @@ use super::greeting::MAX_GREETING;
 use super::transport;
 use crate::os::Mutex;
 use crate::tls;
-use harbor_core::{LinkPath, NodeId};
+use harbor_core::NodeId;
 use rustix::buffer::spare_capacity;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
@@ -18,6 +18,8 @@ const LARGE_BACKLOG: usize = 4 * MAX_GREETING;
 const MAX_HANDSHAKE: usize = 28 << 10;
 /// Each small segment takes a system call, and other links must have their turn.
 const SEGMENTS_AT_ONCE: usize = 256;
+/// With its headers it fits the 576 bytes that every host of IPv4 must take.
+const HANDSHAKE_SEGMENT: usize = 512;
 
 pub(crate) struct Socket {
     stream: socket2::Socket,
@@ -26,7 +28,8 @@ pub(crate) struct Socket {
     loan: Option<Arc<Mutex<Option<HandshakeStep>>>>,
     /// Bytes that have come off the wire for TLS, which holds on to them until a message is whole.
     tls_received: usize,
-    pub has_small_segments: bool,
+    /// The most bytes in a segment, unless that is left to the kernel.
+    pub segment_bytes: Option<usize>,
 }
 
 /// One step of a handshake.
@@ -44,13 +47,14 @@ impl Socket {
     ) -> io::Result<Socket> {
         let session = tls.map(|tls| tls.session(calling)).transpose().map_err(io::Error::other)?;
         // Certificates may fill several segments, and nobody knows yet what this path carries.
-        Ok(Socket { has_small_segments: session.is_some(), ..Socket::adopt(stream, session)? })
+        let segment_bytes = session.is_some().then_some(HANDSHAKE_SEGMENT);
+        Ok(Socket { segment_bytes, ..Socket::adopt(stream, session)? })
     }
 
     /// The session's handshake may be over already.
     pub fn adopt(stream: socket2::Socket, tls: Option<rustls::Connection>) -> io::Result<Socket> {
         transport::configure(&stream)?;
-        Ok(Socket { stream, tls: tls.map(Box::new), loan: None, tls_received: 0, has_small_segments: false })
+        Ok(Socket { stream, tls: tls.map(Box::new), loan: None, tls_received: 0, segment_bytes: None })
     }
 
     /// Whether a certificate, or the kernel, says who is at the other end.
@@ -140,8 +144,10 @@ impl Socket {
         if self.loan.is_some() {
             return Ok((0, false));
         }
-        let stream: &mut dyn Write =
-            if self.has_small_segments { &mut SmallSegments(&self.stream) } else { &mut Quiet(&self.stream) };
+        let stream: &mut dyn Write = match self.segment_bytes {
+            Some(bytes) => &mut SmallSegments(&self.stream, bytes),
+            None => &mut Quiet(&self.stream),
+        };
         let Some(session) = &mut self.tls else {
             let length = pieces.iter().map(|piece| piece.len()).sum();
             let taken = match length {
@@ -231,19 +237,17 @@ impl AsFd for Socket {
 }
 
 /// As quiet. With `MSG_EOR` the kernel joins no write to the next, and unlike a small `TCP_MAXSEG` that can be undone.
-struct SmallSegments<'a>(&'a socket2::Socket);
+struct SmallSegments<'a>(&'a socket2::Socket, usize);
 
 impl Write for SmallSegments<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let segment = &bytes[..bytes.len().min(LinkPath::SMALL_SEGMENT)];
+        let segment = &bytes[..bytes.len().min(self.1)];
         self.0.send_with_flags(segment, libc::MSG_NOSIGNAL | libc::MSG_EOR)
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        let mut taken = 0;
-        for segment in
-            slices.iter().flat_map(|slice| slice.chunks(LinkPath::SMALL_SEGMENT)).take(SEGMENTS_AT_ONCE)
-        {
+        let (mut taken, most) = (0, self.1);
+        for segment in slices.iter().flat_map(|slice| slice.chunks(most)).take(SEGMENTS_AT_ONCE) {
             match self.write(segment) {
                 Ok(count) if count == segment.len() => taken += count,
                 Err(error) if taken == 0 => return Err(error),
@@ -277,6 +281,7 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
 mod tests {
     use super::*;
     use crate::config::{Config, NodeConfig};
+    use harbor_core::LinkPath;
     use std::os::unix::net::UnixStream;
 
     #[test]
@@ -284,7 +289,8 @@ mod tests {
         // Such a pair keeps each write apart.
         let (near, mut far) =
             socket2::Socket::pair(socket2::Domain::UNIX, socket2::Type::SEQPACKET, None).unwrap();
-        let mut socket = Socket { has_small_segments: true, ..Socket::new(near, None, None).unwrap() };
+        let mut socket =
+            Socket { segment_bytes: Some(LinkPath::SMALL_SEGMENT), ..Socket::new(near, None, None).unwrap() };
         socket.stream.set_send_buffer_size(8 << 10).unwrap();
         let sent = Vec::from_iter((0..100_000u32).flat_map(u32::to_le_bytes));
         let (mut received, mut segment) = (Vec::new(), [0; 4096]);
@@ -323,6 +329,13 @@ mod tests {
         let segments = answer_in_a_handshake();
         assert!(segments.iter().sum::<usize>() > LinkPath::SMALL_SEGMENT);
         assert!(segments.iter().all(|&bytes| bytes <= LinkPath::SMALL_SEGMENT), "{segments:?}");
+    }
+
+    #[test]
+    fn a_handshake_passes_the_least_mtu_of_ipv4() {
+        const HEADERS: usize = 52;
+        let segments = answer_in_a_handshake();
+        assert!(segments.iter().all(|&bytes| bytes + HEADERS <= 576), "{segments:?}");
     }
 
     #[test]
