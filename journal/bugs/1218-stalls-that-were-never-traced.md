@@ -1,21 +1,25 @@
-# 1218. Stalls and deaths that were never traced
+# 1218. Stalls that were never traced
 
 **Status:** open
 
 **Found by.** A reader of the project's records at 370d2925.
 
-**How it shows.** Each of these was seen once or twice.
-- [Checks of the promises](../promise-checks.md): a Python guest vanished 9 s into a freeze, and a cluster did not return after all three disks had been full.
-- [The benchmark](../../docs/performance.md): a node had not committed 20 s after `blackout`.
-- The review of [bug 166](166-full-cluster-ends-a-turn.md): a run in a full cluster printed nothing for 90 s.
-- [Steady tests](../steady-tests.md): a node committed nothing for 60 s beside dead links.
-- [The audit](../audit.md), findings 7 and 8: large values cost views, and once paused commits for over 10 s.
-- [Changed tests](../changed-tests.md): one got `Unknown` on a busy disk.
+**How it shows.** Each of these was seen once or twice. A developer tried each again, briefly, on real processes in the development profile, at a load of 70 to 540 on 32 cores. **No stall returned.**
 
-**Cause.** Unknown. They need not share one, and some may be the harness's, or fixed since.
+| What was seen | Tried again | Verdict |
+|---|---|---|
+| [A Python guest vanished](../promise-checks.md) 9 s into a freeze | Two audits with four such guests and one seed. In the first a frozen guest died of `SIGHUP`, and the shell that had put the audit in the background had ended during that freeze. A frozen `sleep` dies the same way, and lives if the shell stays | **Not Harbor's.** That fits the first sighting, whose signal was not recorded |
+| [A cluster did not return](../promise-checks.md) after all three disks had been full | The audit's `full-disks`, 40 times on all three disks | Not seen. All served within 1.9 s |
+| [A node had not committed](../../docs/performance.md) 20 s after `blackout` | That workload twice, on 120 nodes at a twentieth of its rate | Not seen. All committed within 8.2 s. The first had 600 nodes and a backlog, which was **not repeated** |
+| [A run in a full cluster](166-full-cluster-ends-a-turn.md) printed nothing for 90 s | Such `WATCH` loops for four minutes, through 112 faults | Not seen. No command waited for over 3.8 s |
+| [A node committed nothing](../steady-tests.md) for 60 s beside dead links | `signed_packets_go_around_dead_links`, 60 times | Not seen. Most likely [797](797-early-answers-miss-their-route.md), which is fixed |
+| [Finding 7](../audit.md): large values paused commits for over 10 s | Its seed and its later episodes, once | Not seen. All promises were kept, and the longest wait was 8.5 s |
+| [Finding 8](../audit.md): large values cost a view | Four writers of 15 MB on 7 nodes in sites 40 ms apart, three times for 20 s | Not seen. The view stayed |
+| [`large_values.rs` got `Unknown`](../changed-tests.md) on a busy disk | Five times, but on a disk in memory | Not seen. A disk that stalls for longer than the lease would rightly cause it |
+| `a_caller_that_only_leaves_callbacks_is_held_back` ran out of 60 s | Seven times | **Slow work,** as far as we can tell. All passed: two in 7 s, with 3 s of processor time, and five in about a minute, with 40 s. Why it has two speeds was not traced |
+
+**Cause.** Unknown for those that were not seen. They need not share one, and some may be the harness's, or fixed since.
 
 **Proposed fix.** None. Keep the nodes' logs when one returns.
 
-**Seen since.** Once, at a load of over 100, the last wait of `a_caller_that_only_leaves_callbacks_is_held_back` ran out after 60 s. It did so again at a load of about 50. By itself, at a load of 30, it takes 38 s, with one sync for a commit or with two.
-
-**Test.** None, since none can be repeated.
+**Test.** None is expected to fail, since nothing here can be made to show.

@@ -13,5 +13,6 @@
 **Tried.** Role holders need only reach each other, and hubs their own members. So we gave roles to a set of nodes that a probe had shown to reach each other, and the leader every member that its hub might not reach ([the patch](../../experiments/partners/partners.patch)).
 This bug's test passed. But a new home then asks the old one for its shard across the cut, and waits 0.8 s before it turns to the log. The one pause grew from 3.3 to 4.1 s, and three tests of `partial_partitions.rs` failed, so it was taken out.
 The view would have to say which nodes a home can copy from.
+A second developer read the patch and left it out, with no new trial: it needs that change to views, and a search for all else that takes role holders to reach everybody.
 
 **Test.** `the_data_stays_spread_though_only_the_leader_reaches_everybody` in `crates/sim/tests/weak_spots.rs` is expected to fail.

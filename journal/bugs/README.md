@@ -584,7 +584,7 @@ At e4d223f it was busy during the first two.
 | [1215](1215-read-only-watcher-delays-writers.md) | A read-only Redis user can make writers wait | limit |
 | [1216](1216-recursive-enum-overflows-a-small-stack.md) | A recursive untagged enum can still end the process | fixed |
 | [1217](1217-procedure-ends-its-hub.md) | A procedure that ends its process takes a hub with it | open |
-| [1218](1218-stalls-that-were-never-traced.md) | Stalls and deaths that were never traced | open |
+| [1218](1218-stalls-that-were-never-traced.md) | Stalls that were never traced | open |
 | [1219](1219-partial-partition-puts-all-on-the-leader.md) | A partial partition can put every role and all data on the leader | open |
 | [1220](1220-ill-ranked-nodes-campaign-late.md) | An election can take minutes if only ill-ranked nodes reach a majority | fixed |
 | [1221](1221-wrong-mtu-pauses-again-and-again.md) | A link that loses large packets pauses commits again and again | fixed |
@@ -711,7 +711,7 @@ At e4d223f it was busy during the first two.
 | [1764](1764-standstills-starve-a-writer.md) | A chain of standstills can starve a writer | open |
 | [1770](1770-idle-hub-keeps-a-break-to-itself.md) | An idle hub never tells a member that its stream is broken, so the member never catches up | fixed |
 | [1771](1771-handshake-goes-in-large-segments.md) | With a wrong MTU and long certificates, no link opens again | fixed |
-| [1772](1772-handshake-does-not-trickle.md) | Under TLS, no link opens on a path that carries only pieces smaller than a handshake | open |
+| [1772](1772-handshake-does-not-trickle.md) | Under TLS, no link opens through a proxy that swallows bursts as long as a handshake | open |
 | [1790](1790-command-without-the-key-waits-in-silence.md) | A command that lacks the operator's key waits in silence, or takes live nodes for dead | fixed |
 | [1791](1791-lost-key-needs-a-restart.md) | A lost operator's key cannot be replaced in time to save the nodes' tables | fixed |
 | [1800](1800-salvage-doubles-a-lists-items.md) | A salvage puts a list's items in twice | fixed |
