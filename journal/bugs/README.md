@@ -703,7 +703,7 @@ At e4d223f it was busy during the first two.
 | [1743](1743-restart-fills-disks-that-refuse-writes.md) | A restart fills disks that have less than two segments free | open |
 | [1744](1744-one-short-disk-refuses-as-a-view-begins.md) | One short disk can have writes refused as a view begins | open |
 | [1745](1745-cancelled-removal-still-asks-for-room.md) | A removal that was taken back still asks for room | open |
-| [1746](1746-roles-keep-going-to-nodes-that-flap.md) | Roles keep going to nodes whose data links flap | open |
+| [1746](1746-roles-keep-going-to-nodes-that-flap.md) | Roles keep going to nodes whose data links flap | fixed |
 | [1760](1760-split-restore-loses-collections.md) | A restore over several handles finishes without its large collections | fixed |
 | [1761](1761-restored-token-outlasts-its-term.md) | A short-lived program gets the old result once for each restored token | fixed |
 | [1762](1762-token-outlasts-a-reboot.md) | The first run after a reboot finds an old token still used | limit |

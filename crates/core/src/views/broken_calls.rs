@@ -14,17 +14,17 @@ const MEMORY: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct BrokenCalls {
-    last: BTreeMap<NodeId, Call>,
+    last: BTreeMap<NodeId, LastCall>,
 }
 
-struct Call {
+struct LastCall {
     sent: Time,
     /// How many calls in a row a break had followed, before this one.
     earlier: u8,
     has_broken: bool,
 }
 
-impl Call {
+impl LastCall {
     fn breaks_in_a_row(&self) -> u8 {
         if self.has_broken { self.earlier.saturating_add(1) } else { 0 }
     }
@@ -36,8 +36,8 @@ impl BrokenCalls {
     }
 
     pub fn note_call(&mut self, now: Time, peer: NodeId) {
-        let earlier = self.last.get(&peer).map_or(0, Call::breaks_in_a_row);
-        self.last.insert(peer, Call { sent: now, earlier, has_broken: false });
+        let earlier = self.last.get(&peer).map_or(0, LastCall::breaks_in_a_row);
+        self.last.insert(peer, LastCall { sent: now, earlier, has_broken: false });
     }
 
     pub fn note_break(&mut self, now: Time, timeouts: Timeouts, peer: NodeId) {
