@@ -365,7 +365,7 @@ fn a_write_does_not_wait_behind_a_burst_that_only_reads_the_same_key_and_waits_f
         time_to_commit(&mut story, write)
     });
     assert!(apart < ms(1000), "it takes {apart:?} in any case");
-    expect_failure(1716, "waits for", || assert!(together < ms(1000), "it waits for {together:?}"));
+    assert!(together < ms(1000), "it waits for {together:?}");
 }
 
 #[test]

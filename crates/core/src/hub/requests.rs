@@ -24,7 +24,7 @@ impl Hub {
 
     pub(super) fn waiting(&self, cx: &Context, member_index: MemberIndex, request: TurnRequest) -> Waiting {
         let lags = self.gate.is_slow_link(self.sessions.lag_us(member_index));
-        Waiting::new(cx.now, member_index, request, lags)
+        Waiting::new(cx.now, member_index, request, lags, self.sessions.is_guest(member_index))
     }
 
     /// Returns the number of its turn.
