@@ -225,20 +225,19 @@ fn story_of_unhurried_guests() -> Story {
 }
 
 #[test]
-fn a_read_only_user_cannot_hold_a_keys_writers_up_for_most_of_the_time() {
+fn a_user_that_may_write_cannot_hold_a_keys_writers_up_for_most_of_the_time() {
     let mut story = story_of_unhurried_guests();
     let (start, mut held_up) = (story.now(), Duration::ZERO);
-    for _ in 0..10 {
-        let viewer = new_guest(&mut story, Rights::Read);
-        // It locks the berth for writing, and writes nothing.
-        story.submit(viewer, txn().work(HOUR / 2).stop_at("crane", 0).add("berth", 1));
+    while story.now() - start < ms(120_000) {
+        let guest = new_guest(&mut story, Rights::ReadWrite);
+        story.submit(guest, txn().work(HOUR / 2).add("berth", 1));
         story.run_for(ms(1000));
         let booking = story.submit(NodeId(0), txn().add("berth", 1));
         held_up += time_to_commit(&mut story, booking);
-        story.kill(viewer);
+        story.kill(guest);
     }
     let span = story.now() - start;
-    expect_failure(1556, "held up", || assert!(held_up < span / 2, "held up for {held_up:?} of {span:?}"));
+    expect_failure(1970, "held up", || assert!(held_up < span / 2, "held up for {held_up:?} of {span:?}"));
 }
 
 #[test]
@@ -366,6 +365,20 @@ fn a_write_does_not_wait_behind_a_burst_that_only_reads_the_same_key_and_waits_f
     });
     assert!(apart < ms(1000), "it takes {apart:?} in any case");
     assert!(together < ms(1000), "it waits for {together:?}");
+}
+
+#[test]
+fn guests_that_all_read_one_busy_key_leave_places_for_others() {
+    let mut story = Story::with(Setup { thorough: false, ..Setup::new(3) });
+    let guests = [(); 100].map(|()| new_guest(&mut story, Rights::ReadWrite));
+    story.submit(NodeId(0), txn().add("chart", 1).work(ms(4500)));
+    story.run_for(ms(200));
+    for number in 0..10_000 {
+        story.submit(guests[number % 100], txn().read("chart").add(&format!("slot {number}"), 1));
+    }
+    story.run_for(ms(3000));
+    let write = story.submit(NodeId(1), txn().set("mine", 1));
+    assert!(time_to_commit(&mut story, write) < ms(500));
 }
 
 #[test]

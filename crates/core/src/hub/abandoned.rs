@@ -53,7 +53,8 @@ impl Hub {
         let txns = std::mem::take(&mut self.abandoned.txns);
         let is_abandoned =
             |member_index, request: &TurnRequest| txns.contains(&(member_index, request.ask.txn));
-        for Waiting { member_index, request, .. } in self.admission_queue.remove_all(is_abandoned) {
+        let removed = [self.admission_queue.remove_all(is_abandoned), self.resting.remove_all(is_abandoned)];
+        for Waiting { member_index, request, .. } in removed.into_iter().flatten() {
             cx.send(self.sessions.id(member_index), ToMember::Withdrawn(request.ask));
         }
         self.withdraw_from_directory(cx, is_abandoned);

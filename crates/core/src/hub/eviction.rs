@@ -2,6 +2,7 @@
 
 use super::object_table::ObjectTable;
 use super::sessions::SessionTable;
+use super::turns::Turns;
 use crate::context::Context;
 use crate::directory::VertexAddress;
 use crate::table::Set;
@@ -35,6 +36,7 @@ impl Eviction {
         &mut self,
         cx: &mut Context,
         table: &mut ObjectTable,
+        turns: &Turns,
         sessions: &SessionTable,
         parent: VertexAddress,
     ) -> Time {
@@ -46,7 +48,11 @@ impl Eviction {
             let Some((_, object)) = self.absent.pop_front_if(|(due, _)| *due <= cx.now) else { break };
             self.noted.remove(&object);
             if table.is_absent(object) && !table.is_watched(object) {
-                parent.send_up(cx, Up::Evict(object));
+                // The order would wait for that turn, and its user would have to rest for it.
+                let first = table.queued_turns(object).next();
+                if !first.is_some_and(|turn| sessions.only_reads(turns.turn(turn).member_index)) {
+                    parent.send_up(cx, Up::Evict(object));
+                }
                 // The root may ignore the request, so look again.
                 self.note_absent(cx.now, object);
             }

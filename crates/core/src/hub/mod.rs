@@ -59,6 +59,7 @@ use crate::directory::{Gate, Tree, VertexAddress};
 use crate::log::{Epochs, Log};
 use crate::types::Rare;
 use crate::types::client::Failure;
+use crate::types::line::UserId;
 use crate::types::messages::{
     Cutoff, Destination, Down, Level, ObjectTransfer, ToHub, ToMember, Up, ValueSource,
 };
@@ -69,7 +70,7 @@ use abandoned::AbandonedRequests;
 use eviction::Eviction;
 use fetch_queue::FetchQueue;
 use flow_control::FlowControl;
-use guests::{Holds, Overdraft, Seats};
+use guests::{Holds, Overdraft, Resting, Seats};
 use object_table::ObjectTable;
 use postponed::Postponed;
 use procedures::Procedures;
@@ -99,6 +100,7 @@ pub(crate) struct Hub {
     sessions: SessionTable,
     seats: Seats,
     holds: Holds,
+    resting: Resting,
     overdraft: Overdraft,
     tick: Tick,
     epochs: Epochs,
@@ -134,6 +136,7 @@ impl Hub {
             sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
             seats: Seats::new(cx, view, cell.into()),
             holds: Holds::default(),
+            resting: Resting::default(),
             overdraft: Overdraft::default(),
             tick: Tick::new(view.cells[usize::from(cell)].members.len()),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),
@@ -164,6 +167,7 @@ impl Hub {
             ToHub::WithdrawClaim(object) => self.waiters.withdraw_claim(from, object),
             ToHub::RationHush { asker, millis } => self.ration_hush(cx, asker, millis),
             ToHub::HushFor { what, asker, millis } => self.pass_hush_on(cx, what, asker, millis),
+            ToHub::HeldByReader { user, lanes } => self.resting.charge(cx, UserId(user), &lanes),
             _ => self.hear_member(cx, from, message),
         }
     }
@@ -238,6 +242,7 @@ impl Hub {
             ToHub::Test(record) => self.take_test(cx, member_index, *record),
             ToHub::WantEpoch => _ = self.epochs.want(),
             ToHub::ReleaseToken(txn) => {
+                self.resting.release_token(member_index, txn);
                 if let Some(token_id) = self.sessions.release_token(member_index, txn) {
                     self.parent.send_up(cx, Up::ReleaseToken(token_id));
                 }
@@ -348,12 +353,13 @@ impl Hub {
                 || self.abandoned.needs_watching()
                 || self.procedures.needs_watching()
                 || self.waiters.needs_watching()
+                || self.resting.needs_watching()
                 || self.admission_queue.holds_any())
         {
             self.next_check = cx.now + cx.settings.timing.turn_deadline / 8;
         }
         let supplies = self.turns.supply_late(cx, &self.table, &self.sessions);
-        let eviction = self.eviction.tick(cx, &mut self.table, &self.sessions, self.parent);
+        let eviction = self.eviction.tick(cx, &mut self.table, &self.turns, &self.sessions, self.parent);
         let head_count = self.head_count.tick(cx, &mut self.epochs, &self.sessions);
         let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
@@ -436,6 +442,7 @@ impl Hub {
             self.sessions.doubt(cx.now, self.waiters.owners());
         }
         self.time_guests(cx);
+        self.ration_readers(cx);
         self.turns.revoke_overdue(cx, &mut self.sessions);
         self.turns.retry_visitors();
         self.stop_late_runs(cx);
@@ -456,6 +463,7 @@ impl Hub {
     fn fence(&mut self, cx: &mut Context, member_index: MemberIndex) {
         let Some(debts) = self.sessions.detach(cx, member_index) else { return };
         self.admission_queue.remove_all(|of, _| of == member_index);
+        self.resting.remove_all(|of, _| of == member_index);
         self.abandoned.drop_all_of(member_index);
         self.awaiting_rebuild.drop_all_of(member_index);
         self.postponed.drop_all_of(member_index);

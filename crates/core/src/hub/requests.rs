@@ -11,7 +11,10 @@ impl Hub {
     pub(super) fn take_request(&mut self, cx: &mut Context, mut waiting: Waiting) {
         self.admission_queue.review_urgency(cx, &mut waiting);
         let is_urgent = waiting.is_urgent();
-        if !is_urgent && self.awaiting_rebuild.must_wait(&waiting.request) {
+        if self.must_rest(cx, &waiting) {
+            cx.reached(Rare::ReadOnlyGuestRests);
+            self.resting.add(waiting);
+        } else if !is_urgent && self.awaiting_rebuild.must_wait(&waiting.request) {
             cx.reached(Rare::RequestWaitsForRebuild);
             self.awaiting_rebuild.add(waiting);
         } else if is_urgent || self.admission_queue.has_nobody_ahead(cx, &waiting) {

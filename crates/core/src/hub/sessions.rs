@@ -383,10 +383,10 @@ impl SessionTable {
         }
     }
 
-    pub fn guests_that_ignore_recalls(&self, cx: &Context) -> Vec<MemberIndex> {
-        let is_overdue = |&since: &Time| cx.now - since > cx.settings.timing.longest_hold();
+    /// The recalls that guests have yet to answer, with when each was made.
+    pub fn recalls_from_guests(&self) -> impl Iterator<Item = (MemberIndex, ObjectId, Time)> {
         let guests = self.watched.iter().copied().filter(|&index| self.is_guest(index));
-        guests.filter(|&index| self.at(index).debts.recalls.values().any(is_overdue)).collect()
+        guests.flat_map(|index| self.at(index).debts.recalls.iter().map(move |(&id, &at)| (index, id, at)))
     }
 
     pub fn returned(&mut self, member_index: MemberIndex, object: ObjectId) {

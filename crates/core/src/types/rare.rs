@@ -32,6 +32,7 @@ rare_events! {
     GuestFindsNoRoom: "guest: a request or a waiter finds no room at the hub",
     GuestHoldsTooLong: "guest: keeps something from others for too long",
     ReadOnlyGuestGivesWay: "guest: one that may only read goes to the back of the queue",
+    ReadOnlyGuestRests: "guest: one that may only read waits, since its user has held others up",
     GuestExpelled: "guest: is expelled",
     GuestSentElsewhere: "guest: is sent elsewhere",
     GuestLeavesSilentHub: "guest: leaves a member that is silent or cut off",

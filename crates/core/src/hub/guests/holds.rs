@@ -5,9 +5,12 @@
 //!
 //! That bounds each turn, but not how many are ahead of a writer. So whenever guests that may only read have held others
 //! up for a body's time limit, all that they have asked for goes to the back of its queues.
+//! So it does if their user must [rest](super::resting).
 
+use super::resting::lane_of;
 use crate::context::Context;
 use crate::hub::Hub;
+use crate::hub::sessions::SessionTable;
 use crate::table::{Map, Set};
 use crate::types::client::{Failure, TxnId};
 use crate::types::messages::{GrantId, Ticket, ToMember, TurnRequest, Up};
@@ -37,6 +40,8 @@ struct TokenHold {
     spent: Duration,
     /// The most that it has been granted at once.
     objects: usize,
+    /// Those of its latest grant, which stay reserved. Only for one that may only read.
+    lanes: Vec<u16>,
 }
 
 /// Keeps only those that are `seen`, each with `elapsed` more.
@@ -51,6 +56,16 @@ fn age<K: Hash + Eq>(spans: &mut Map<K, Duration>, seen: Vec<K>, elapsed: Durati
 impl Holds {
     pub(super) fn may_reserve(&self, cx: &Context, txn: GuestTxn) -> bool {
         self.reservers.get(&txn).is_none_or(|&span| span <= cx.settings.timing.longest_hold())
+    }
+
+    /// Who has been granted the token and has it still, with the lanes of its objects.
+    pub(super) fn under_tokens(
+        &self,
+        sessions: &SessionTable,
+    ) -> impl Iterator<Item = (MemberIndex, &[u16])> {
+        self.tokens.iter().filter_map(|(&ticket, TokenHold { holder: (member_index, txn), lanes, .. })| {
+            (sessions.token_of(*member_index, *txn) == Some(ticket)).then_some((*member_index, &lanes[..]))
+        })
     }
 }
 
@@ -98,7 +113,9 @@ impl Hub {
 
     fn end_overdue_holds(&mut self, cx: &mut Context) {
         let longest = cx.settings.timing.longest_hold();
-        let mut overdue = self.sessions.guests_that_ignore_recalls(cx);
+        let ignored = self.sessions.recalls_from_guests().filter(|&(.., since)| cx.now - since > longest);
+        let mut overdue = Vec::from_iter(ignored.map(|(member_index, ..)| member_index));
+        overdue.dedup();
         for (&grant, _) in self.holds.grants.iter().filter(|&(_, &span)| span > longest) {
             let turn = self.turns.turn(grant.turn);
             if !turn.request.is_for_client() {
@@ -137,7 +154,11 @@ impl Hub {
         // A run that has begun under the token counts on having had it all along.
         let may_give_way =
             only_reads && request.is_for_client() && token.is_none_or(|ticket| ticket.number == number);
-        if may_give_way && self.holds.sent_back.is_some_and(|then| turn.is_from_before(cx.now, then)) {
+        let is_sent_back = self.holds.sent_back.is_some_and(|then| turn.is_from_before(cx.now, then));
+        let must_rest = self.is_in_debt(cx, member_index, &request.wants, token.is_some())
+            && request.is_for_client()
+            && token.is_none_or(|ticket| !self.holds.tokens.contains_key(&ticket));
+        if may_give_way && is_sent_back || must_rest {
             cx.reached(Rare::ReadOnlyGuestGivesWay);
             let again = TurnRequest {
                 age_us: 0,
@@ -155,8 +176,16 @@ impl Hub {
             return false;
         }
         if let Some(ticket) = token {
-            let new = TokenHold { holder: (member_index, txn), spent: Duration::ZERO, objects: 0 };
+            let new = TokenHold {
+                holder: (member_index, txn),
+                spent: Duration::ZERO,
+                objects: 0,
+                lanes: Vec::new(),
+            };
             let hold = self.holds.tokens.entry(ticket).or_insert(new);
+            if only_reads {
+                hold.lanes = request.wants.iter().map(|want| lane_of(want.object)).collect();
+            }
             // Each discovery takes a round trip, and a body may make thousands.
             if !only_reads && request.wants.len() > hold.objects {
                 let earned = cx.settings.timing.turn_deadline + turn.slowness();

@@ -9,11 +9,13 @@
 mod filter;
 mod holds;
 mod overdraft;
+mod resting;
 mod room;
 
 pub(crate) use filter::Breach;
 pub(super) use holds::Holds;
 pub(super) use overdraft::Overdraft;
+pub(super) use resting::Resting;
 
 use super::Hub;
 use crate::context::Context;

@@ -58,6 +58,8 @@ pub(super) struct ObjectTable {
 pub(super) struct Lock {
     pub object: ObjectId,
     pub mode: Mode,
+    /// As of its admission.
+    pub is_hot: bool,
     slot: SlabIndex,
 }
 
@@ -143,8 +145,8 @@ impl ObjectTable {
         locks.iter().for_each(|lock| self[lock].prefetch_value());
     }
 
-    pub fn enqueue(&mut self, object: ObjectId, number: u64, mode: Mode) -> Lock {
-        let lock = Lock { object, mode, slot: self.find_or_add(object) };
+    pub fn enqueue(&mut self, &Claim { object, mode, hot }: &Claim, number: u64) -> Lock {
+        let lock = Lock { object, mode, is_hot: hot, slot: self.find_or_add(object) };
         let slot = &mut self.slots[lock.slot];
         slot.reach = slot.reach.max(Some(mode));
         slot.used = true;
@@ -274,12 +276,12 @@ impl ObjectTable {
         let QueueEntry::Turn { number, mode } = head else { return true };
         slot.is_sole()
             || only_reads && slot.is_here()
-            || self.gather(cx, Lock { object, mode, slot: index }, number)
+            || self.gather(cx, Lock { object, mode, is_hot: false, slot: index }, number)
     }
 
     /// Puts what has arrived for a turn in the slot, if that is all that the turn needs. Returns whether it is.
     #[inline(never)]
-    fn gather(&mut self, cx: &Context, Lock { object, mode, slot }: Lock, turn: u64) -> bool {
+    fn gather(&mut self, cx: &Context, Lock { object, mode, slot, .. }: Lock, turn: u64) -> bool {
         let slot = &mut self.slots[slot];
         let Some(collected) = self.arrivals.get_mut(&(object, turn)) else { return false };
         if mode == Mode::Write {

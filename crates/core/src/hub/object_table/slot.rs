@@ -1,6 +1,6 @@
 //! All that a hub knows of one object, in one cache line.
 
-use super::wait_queue::WaitQueue;
+use super::wait_queue::{QueueEntry, WaitQueue};
 use crate::hub::sessions::SessionTable;
 use crate::types::client::Mode;
 use crate::types::messages::ObjectTransfer;
@@ -68,6 +68,19 @@ impl Slot {
     /// Whether anyone is in the wait queue behind that turn.
     pub fn is_awaited_after(&self, turn: u64) -> bool {
         self.queue.last().is_some_and(|last| last.turn() != Some(turn))
+    }
+
+    /// Whether that turn is at the front of the wait queue, and cleared.
+    pub fn is_first(&self, turn: u64) -> bool {
+        self.queue.cleared() > 0 && self.queue.get(0).and_then(QueueEntry::turn) == Some(turn)
+    }
+
+    /// Whether an order, or a turn that `counts`, waits for those ahead of it.
+    pub fn holds_up(&self, counts: impl Fn(u64) -> bool) -> bool {
+        let first_is_read = matches!(self.queue.get(0), Some(QueueEntry::Turn { mode: Mode::Read, .. }));
+        // Readers at the front are cleared together, and wait for nobody.
+        let sharing = if first_is_read { self.queue.cleared() } else { 1 };
+        (sharing..).map_while(|place| self.queue.get(place)).any(|entry| entry.turn().is_none_or(&counts))
     }
 
     pub fn prefetch_value(&self) {

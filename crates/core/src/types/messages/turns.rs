@@ -113,6 +113,11 @@ pub(crate) enum ToHub {
     },
     /// Close the open epoch, even if a roll call would do: the member wants to know that the disks work.
     WantEpoch,
+    /// From any hub: this user, who may only read, keeps objects of these lanes from others.
+    HeldByReader {
+        user: u64,
+        lanes: Vec<u16>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
