@@ -350,11 +350,11 @@ fn waiters_are_not_refused_for_the_open_transactions_of_their_user() {
     }
 }
 
-#[test]
-fn a_write_does_not_wait_behind_a_burst_that_only_reads_the_same_key_and_waits_for_others() {
+/// How long a write takes beside a burst that reads the same key, and waits for others.
+fn wait_beside_a_burst(parties: impl Fn(&mut Story) -> [NodeId; 2]) -> Duration {
     let [apart, together] = ["chart", "marker"].map(|read_by_burst| {
         let mut story = Story::with(Setup { thorough: false, ..Setup::new(3) });
-        let [busy, newcomer] = [(); 2].map(|()| new_guest(&mut story, Rights::ReadWrite));
+        let [busy, newcomer] = parties(&mut story);
         let slots = Vec::from_iter((0..600).map(|slot| format!("slot {slot}")));
         story.submit(NodeId(0), slots.iter().fold(txn(), |body, slot| body.add(slot, 1)).work(ms(4000)));
         story.run_for(ms(200));
@@ -364,7 +364,22 @@ fn a_write_does_not_wait_behind_a_burst_that_only_reads_the_same_key_and_waits_f
         time_to_commit(&mut story, write)
     });
     assert!(apart < ms(1000), "it takes {apart:?} in any case");
+    together
+}
+
+#[test]
+fn a_write_does_not_wait_behind_a_burst_that_only_reads_the_same_key_and_waits_for_others() {
+    let together = wait_beside_a_burst(|story| [(); 2].map(|()| new_guest(story, Rights::ReadWrite)));
     assert!(together < ms(1000), "it waits for {together:?}");
+    let guest = wait_beside_a_burst(|story| [NodeId(1), new_guest(story, Rights::ReadWrite)]);
+    let member = wait_beside_a_burst(|story| [new_guest(story, Rights::ReadWrite), NodeId(1)]);
+    assert!(guest.max(member) < ms(1000), "a guest waits for {guest:?}, and a member for {member:?}");
+}
+
+#[test]
+fn a_members_write_does_not_wait_behind_another_members_burst_that_only_reads_the_same_key() {
+    let together = wait_beside_a_burst(|_| [NodeId(1), NodeId(2)]);
+    expect_failure(1971, "waits for", || assert!(together < ms(1000), "it waits for {together:?}"));
 }
 
 #[test]
