@@ -584,3 +584,7 @@ A second reader accepts that, by reading. The event comes only where the error d
 `the_published_attacks_on_lua_fail` gave `redis.call` 7,999 arguments, which [now work](bugs/1014-scripts-lower-the-argument-limit.md). It gives 8,998.
 A second reader finds it as strict. The other attacks are the same, and this one must still fail with an error about the stack, and leave no write.
 It still reaches `redis.call`: on a real node the same script passes without that call, and with 100 arguments fewer.
+
+## A read-only user's holds, for bug 1556
+`a_read_only_user_cannot_hold_a_keys_writers_up_for_most_of_the_time` was expected to fail, and ran ten rounds of its attack. A round that holds nobody up lasts a second, so one sound turn's 11 s was over half of the whole, whatever followed.
+It now runs for three minutes, where the ten rounds took two without [the fix](bugs/1556-hostile-guest-still-delays-others.md). The attack and the limit of one half are the same. It also changes hubs, and must show some delay.

@@ -20,4 +20,4 @@
 
 **Cost.** A sound guest gets `TimeLimit` if its line or its processor is so slow that it keeps others waiting for 24 s. A read-only guest takes no handoffs from itself. A busy hub with guests looks at all its turns five times a second.
 
-**What is left** is in [1556](1556-hostile-guest-still-delays-others.md).
+**What was left** is in [1556](1556-hostile-guest-still-delays-others.md) and [1970](1970-guest-that-may-write-delays-others.md).

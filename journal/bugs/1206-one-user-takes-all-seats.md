@@ -18,4 +18,4 @@
 
 **Cost.** One user's guests have 8 snapshots at a hub at once, not 16. More wait. At a full hub a guest may still lose its seat, and so get `Unknown`.
 
-**What is left** is in [1556](1556-hostile-guest-still-delays-others.md).
+**What was left** is in [1556](1556-hostile-guest-still-delays-others.md) and [1970](1970-guest-that-may-write-delays-others.md).

@@ -17,4 +17,4 @@ It then doubles, up to 4 s, so that a listing on a slow cluster still ends. So t
 
 **Test.** `a_read_only_guest_does_not_hush_the_writers_for_seconds` and `read_only_guests_that_keep_asking_get_a_long_hush_in_the_end_but_little_of_the_time` in `crates/sim/tests/weak_spots.rs`.
 
-**What is left** is in [1556](1556-hostile-guest-still-delays-others.md).
+**What was left** is in [1556](1556-hostile-guest-still-delays-others.md) and [1970](1970-guest-that-may-write-delays-others.md).

@@ -9,5 +9,6 @@
 **Cause.** Such a guest must not be able to stop all writers. So in place of a standstill it gets the rationed hush, which may be over before its run is.
 
 **Proposed fix,** not tried. Run it in a lull's snapshot, and confirm without leaving that.
+A rationed standstill was considered and not built. To keep the bound it must last a whole run, so a read-only user could stop all writers for longer than its hush does now.
 
 **Test.** `a_guest_that_may_only_read_has_8_retries_at_most_though_it_outlives_leases` in `crates/harbor/tests/library/standstill.rs` is expected to fail.

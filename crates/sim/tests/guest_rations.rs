@@ -166,3 +166,28 @@ fn quick_readers_of_a_busy_key_never_rest() {
     looks.into_iter().for_each(|look| assert!(time_to_commit(&mut story, look) < ms(200)));
     assert_eq!(story.reached(Rare::ReadOnlyGuestRests), 0);
 }
+
+#[test]
+fn a_reader_of_many_keys_does_not_starve_while_its_user_keeps_running_into_debt_for_each() {
+    let mut story = story(3);
+    let keys = Vec::from_iter((0..20).map(|key| format!("berth {key}")));
+    let (viewers, auditor) = ([(); 20].map(|()| new_viewer(&mut story, 0)), new_viewer(&mut story, 0));
+    let start = |story: &mut Story, place: usize| match place % 2 {
+        0 => story.submit(viewers[place / 2], txn().read(&keys[place / 2]).work(ms(300 + 17 * place as u64))),
+        _ => story.submit(NodeId(0), txn().add(&keys[place / 2], 1)),
+    };
+    let mut open = Vec::from_iter((0..40).map(|place| start(&mut story, place)));
+    let mut keep_busy = |story: &mut Story, span: Duration| {
+        for _ in 0..span.as_millis() / 20 {
+            story.run_for(ms(20));
+            for (place, ticket) in open.iter_mut().enumerate() {
+                *ticket = if story.outcome(*ticket).is_some() { start(story, place) } else { *ticket };
+            }
+        }
+    };
+    keep_busy(&mut story, ms(20_000));
+    assert!(story.reached(Rare::ReadOnlyGuestRests) > 0);
+    let audit = story.submit(auditor, keys.iter().fold(txn(), |body, key| body.read(key)));
+    keep_busy(&mut story, ms(30_000));
+    assert_eq!(story.outcome(audit), Some(Outcome::Committed));
+}

@@ -32,7 +32,7 @@ impl Hub {
         let is_queued_for = wants.iter().any(|want| self.table.has_wait_queue(want.object));
         let charge = self.charge_extension(member_index, wants.len());
         if is_queued_for
-            || self.is_in_debt(cx, member_index, &wants, false)
+            || self.is_in_debt(cx, (member_index, ask.txn), &wants, false)
             || !self.has_room_to_ask(cx, member_index)
             || !self.turns.may_extend(cx, grant, member_index, wants.len())
         {

@@ -155,7 +155,7 @@ impl Hub {
         let may_give_way =
             only_reads && request.is_for_client() && token.is_none_or(|ticket| ticket.number == number);
         let is_sent_back = self.holds.sent_back.is_some_and(|then| turn.is_from_before(cx.now, then));
-        let must_rest = self.is_in_debt(cx, member_index, &request.wants, token.is_some())
+        let must_rest = self.is_in_debt(cx, (member_index, txn), &request.wants, token.is_some())
             && request.is_for_client()
             && token.is_none_or(|ticket| !self.holds.tokens.contains_key(&ticket));
         if may_give_way && is_sent_back || must_rest {

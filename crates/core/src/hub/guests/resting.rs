@@ -4,6 +4,8 @@
 //! third of the time at most. Each hub looks at what they hold at random moments, and tells every hub, so that another
 //! hub is no way out. Once the user is too deep in debt for an object, its requests for that *rest* here, claiming nothing.
 //!
+//! One that has rested for long may go deeper, or one with many objects would never find them all paid for at once.
+//!
 //! Its other requests go on, and so do its snapshots, which hold nobody up.
 
 use crate::admission::Waiting;
@@ -18,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A hold is paid for by a rest that is so many times as long. The first body's time limit of holds is on credit.
 const RECOVERY: u32 = 2;
+/// A transaction earns further credit, for one longest hold at most, so many times more slowly than it waits.
+const SENIORITY_DISCOUNT: u32 = 4;
 /// Objects share so many debts, which bounds those and the messages. The one after the last is the token's.
 const LANES: u16 = 4096;
 const TOKEN: u16 = LANES;
@@ -31,6 +35,13 @@ pub(in crate::hub) struct Resting {
     requests: Vec<Waiting>,
     /// The latest of those that asks for the token, for each transaction that still wants it.
     for_token: Map<(MemberIndex, TxnId), Ask>,
+    seniors: Map<(MemberIndex, TxnId), Senior>,
+}
+
+/// A transaction that has had to rest. It is forgotten once it has been out of sight for a body's time limit.
+struct Senior {
+    since: Time,
+    seen: Time,
 }
 
 #[derive(Default)]
@@ -59,6 +70,26 @@ impl Resting {
                 debt.paid_at = debt.paid_at.max(cx.now) + period * (1 + RECOVERY);
             }
         }
+    }
+
+    /// By when a debt must be paid, if it is not to hold that transaction up.
+    fn credit(&self, cx: &Context, txn: (MemberIndex, TxnId)) -> Time {
+        let timing = &cx.settings.timing;
+        let waited = cx.now - self.seniors.get(&txn).map_or(cx.now, |senior| senior.since);
+        cx.now
+            + timing.body_limit * RECOVERY
+            + (waited / SENIORITY_DISCOUNT).min(timing.longest_hold() * RECOVERY)
+    }
+
+    fn note_seniors(&mut self, cx: &Context, with_turns: impl Iterator<Item = (MemberIndex, TxnId)>) {
+        for Waiting { member_index, request, .. } in &self.requests {
+            let new = Senior { since: cx.now, seen: cx.now };
+            self.seniors.entry((*member_index, request.ask.txn)).or_insert(new).seen = cx.now;
+        }
+        for txn in with_turns {
+            self.seniors.entry(txn).and_modify(|senior| senior.seen = cx.now);
+        }
+        self.seniors.retain(|_, senior| cx.now - senior.seen < cx.settings.timing.body_limit);
     }
 
     pub fn add(&mut self, waiting: Waiting) {
@@ -94,18 +125,18 @@ impl Hub {
         self.sessions.only_reads(member_index).then(|| self.seats.seats[place].user)
     }
 
-    /// Whether that party is too deep in debt for any of these.
+    /// Whether its user is too deep in debt for any of these.
     pub(in crate::hub) fn is_in_debt(
         &self,
         cx: &Context,
-        member_index: MemberIndex,
+        (member_index, txn): (MemberIndex, TxnId),
         wants: &[Want],
         uses_token: bool,
     ) -> bool {
         let debts = &self.resting.debts;
         !debts.is_empty()
             && self.reading_user(member_index).is_some_and(|user| {
-                let most = cx.now + cx.settings.timing.body_limit * RECOVERY;
+                let most = self.resting.credit(cx, (member_index, txn));
                 let mut lanes =
                     wants.iter().map(|want| lane_of(want.object)).chain(uses_token.then_some(TOKEN));
                 lanes.any(|lane| debts.get(&(user, lane)).is_some_and(|debt| debt.paid_at > most))
@@ -115,7 +146,7 @@ impl Hub {
     /// Others would wait for one that has the token, or a place in the queue for it.
     pub(in crate::hub) fn must_rest(&self, cx: &Context, waiting: &Waiting) -> bool {
         let Waiting { member_index, request, .. } = waiting;
-        self.is_in_debt(cx, *member_index, &request.wants, request.uses_token)
+        self.is_in_debt(cx, (*member_index, request.ask.txn), &request.wants, request.uses_token)
             && request.is_for_client()
             && !(request.uses_token && self.sessions.token_of(*member_index, request.ask.txn).is_some())
     }
@@ -127,9 +158,12 @@ impl Hub {
         }
         self.resting.debts.retain(|_, debt| debt.paid_at > cx.now);
         if !self.seats.seats.iter().any(|seat| self.sessions.only_reads(seat.member_index)) {
+            self.resting.seniors = Map::default();
             return self.resting.checks_to_skip = MOST_CHECKS_BETWEEN_LOOKS;
         }
         self.resting.checks_to_skip = cx.rng.u8(..=MOST_CHECKS_BETWEEN_LOOKS);
+        let turns = self.turns.of_guests(&self.sessions);
+        self.resting.note_seniors(cx, turns.map(|(_, turn)| (turn.member_index, turn.request.ask.txn)));
         for (UserId(user), lanes) in self.held_by_readers() {
             let message = ToHub::HeldByReader { user, lanes: lanes.into_iter().collect() };
             self.view.hubs().for_each(|hub| cx.send_now(hub, message.clone()));
