@@ -636,7 +636,7 @@ At e4d223f it was busy during the first two.
 | [1553](1553-retry-without-a-token.md) | A Redis write that is sent again without a token can count twice | limit |
 | [1554](1554-time-to-live-is-short-by-a-read.md) | A time to live can be short by as long as its read took | fixed |
 | [1555](1555-own-restore-writes-keys-before-tokens.md) | A program's own restore, if aborted, can leave writes without their tokens | fixed |
-| [1556](1556-hostile-guest-still-delays-others.md) | A hostile guest can still hold others up, again and again | open |
+| [1556](1556-hostile-guest-still-delays-others.md) | A hostile guest can still hold others up, again and again | fixed |
 | [1557](1557-disks-that-look-sound.md) | Some wrong disks look just like sound ones | limit |
 | [1558](1558-leaps-of-a-clock-shorten-tokens.md) | Leaps of the sweeper's monotonic clock shorten a token's time | fixed |
 | [1559](1559-three-needless-errors.md) | Three errors where an answer could be had | open |
@@ -681,7 +681,7 @@ At e4d223f it was busy during the first two.
 | [1650](1650-changed-password-needs-a-restart.md) | A changed password shuts nobody out until every node is restarted | fixed |
 | [1711](1711-waiter-is-refused-in-a-burst.md) | A waiter gets `OutOfMemory` while other guests of its user have a burst | fixed |
 | [1714](1714-guest-never-learns-of-later-members.md) | A guest that connected before its cluster started or grew never learns of the other members | fixed |
-| [1716](1716-long-queue-starves-among-short-ones.md) | A new guest's first write waits for as long as other guests' load lasts | open |
+| [1716](1716-long-queue-starves-among-short-ones.md) | A new guest's first write waits for as long as other guests' load lasts | fixed |
 | [1712](1712-flush-refuses-a-guests-writes.md) | A `FLUSHALL` makes a guest's plain writes fail with `OutOfMemory` | fixed |
 | [1715](1715-exit-in-a-flush-drops-open-writes.md) | A program that exits during a `FLUSHALL` drops its open writes | fixed |
 | [1722](1722-lost-inner-part-costs-a-list-its-leaves.md) | One damaged record costs a salvaged list many intact items | open |
@@ -717,3 +717,5 @@ At e4d223f it was busy during the first two.
 | [1800](1800-salvage-doubles-a-lists-items.md) | A salvage puts a list's items in twice | fixed |
 | [1801](1801-stop-in-a-flush-holds-everybody-up.md) | An orderly stop of the node that flushes holds everybody up | open |
 | [1802](1802-python-follow-repeats-an-equal-value.md) | Python's `follow` gives an equal value again | fixed |
+| [1970](1970-guest-that-may-write-delays-others.md) | A hostile guest that may write can hold others up, and any can flood its hub | open |
+| [1971](1971-member-waits-behind-a-burst-of-readers.md) | A member's write waits behind another member's burst that reads the same key | open |

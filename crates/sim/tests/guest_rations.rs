@@ -61,20 +61,20 @@ fn a_read_only_user_cannot_hold_a_keys_writers_up_for_most_of_the_time() {
 }
 
 #[test]
-fn nor_with_long_reads() {
+fn a_read_only_users_long_reads_leave_writers_most_of_the_time() {
     let look = txn().read("berth").work(HOUR / 2);
     expect_writers_to_have_most_of_the_time(|story, viewer| _ = story.submit(viewer, look.clone()));
 }
 
 #[test]
-fn nor_with_many_short_turns() {
+fn a_read_only_users_many_short_turns_leave_writers_most_of_the_time() {
     expect_writers_to_have_most_of_the_time(|story, viewer| {
         (0..60).for_each(|_| _ = story.submit(viewer, lock_berth(ms(100))))
     });
 }
 
 #[test]
-fn nor_by_ignoring_recalls() {
+fn a_read_only_user_that_ignores_recalls_leaves_writers_most_of_the_time() {
     expect_writers_to_have_most_of_the_time(|story, viewer| {
         for _ in 0..3 {
             story.submit(viewer, lock_berth(ms(0)));
@@ -86,7 +86,7 @@ fn nor_by_ignoring_recalls() {
 
 /// They lose runs to whoever books the berth, and so come to have reservations and the priority token. Some give up.
 #[test]
-fn nor_with_bodies_that_discover_their_keys_and_those_all_end() {
+fn read_only_bodies_that_discover_their_keys_leave_writers_most_of_the_time_and_all_end() {
     for cell_size in [3, 1] {
         let mut story = story(cell_size);
         let viewers = [0, 1, 2].map(|member| new_viewer(&mut story, member));

@@ -70,7 +70,7 @@ use abandoned::AbandonedRequests;
 use eviction::Eviction;
 use fetch_queue::FetchQueue;
 use flow_control::FlowControl;
-use guests::{Holds, Overdraft, Resting, Seats};
+use guests::{Holds, Overdraft, Rations, Seats};
 use object_table::ObjectTable;
 use postponed::Postponed;
 use procedures::Procedures;
@@ -100,7 +100,7 @@ pub(crate) struct Hub {
     sessions: SessionTable,
     seats: Seats,
     holds: Holds,
-    resting: Resting,
+    resting: Rations,
     overdraft: Overdraft,
     tick: Tick,
     epochs: Epochs,
@@ -136,7 +136,7 @@ impl Hub {
             sessions: SessionTable::new(cx, &view.cells[usize::from(cell)].members),
             seats: Seats::new(cx, view, cell.into()),
             holds: Holds::default(),
-            resting: Resting::default(),
+            resting: Rations::default(),
             overdraft: Overdraft::default(),
             tick: Tick::new(view.cells[usize::from(cell)].members.len()),
             epochs: Epochs::new(cx, view.clone(), cell, first_epoch),

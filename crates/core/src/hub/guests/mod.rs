@@ -15,7 +15,7 @@ mod room;
 pub(crate) use filter::Breach;
 pub(super) use holds::Holds;
 pub(super) use overdraft::Overdraft;
-pub(super) use resting::Resting;
+pub(super) use resting::Rations;
 
 use super::Hub;
 use crate::context::Context;

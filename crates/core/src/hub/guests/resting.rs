@@ -29,7 +29,7 @@ const TOKEN: u16 = LANES;
 const MOST_CHECKS_BETWEEN_LOOKS: u8 = 14;
 
 #[derive(Default)]
-pub(in crate::hub) struct Resting {
+pub(in crate::hub) struct Rations {
     checks_to_skip: u8,
     debts: BTreeMap<(UserId, u16), Debt>,
     requests: Vec<Waiting>,
@@ -55,7 +55,7 @@ pub(super) fn lane_of(object: ObjectId) -> u16 {
     (object.0 % u64::from(LANES)) as u16
 }
 
-impl Resting {
+impl Rations {
     pub fn needs_watching(&self) -> bool {
         !self.requests.is_empty()
     }
