@@ -37,10 +37,20 @@ Each member tells its hub what it can still store (`log/space.rs`). Its *share* 
 Refusing by the least room would let one full disk stop all writes. Holding writes back, in place of refusing them, would hang the deletions that make room.
 At first a checkpoint kept its usual pace, of twice the writes at most. Beside cold data that could not hold so short a log, and 86% of overwrites were refused. A quicker one made large records, and the ends of segments that those wasted left the disks full for good, with a log that was within its budget. Hence the packing.
 
+## Bursts
+A refusal begins only when members have heard of it. So what they can send before that must fit. These apply once no majority has room for eight usual budgets from each member.
+
+| Who | What |
+|---|---|
+| Each member: the *ration* | All budgets together take a 32nd of the least room. With an eighth, the tables outgrew the disks before their size was known |
+| | A record is refused if one such from each member would take over half of the room, or with two or three members all of it. Half refused a lone write of 2.7 MB on three small disks, which fitted well. All filled the disks of nine |
+| Each hub: the *brake* | One epoch with heavy records is under way at a time |
+| | While any disk is full and the log is over its budget, only one epoch in 64 takes them. None at all could hang them, where a checkpoint cannot help |
+
 ## What is left
 - A minority whose disks fill still stops.
-- Another program can take the space after the check. Nodes in separate containers on one file system [do not see that they share it](bugs/1742-containers-count-the-same-space.md).
-- [A burst](bugs/1741-burst-outruns-the-reserve-on-the-disks.md) that is larger than two reserves may be under way before the refusal is heard.
+- Another program can take the space after the check.
+- [New values from many guests](bugs/1975-burst-of-new-values-overshoots.md) may be under way before the refusal is heard.
 
 ## What we got wrong
 - We assumed that the view after a refusal [keeps the old shards](bugs/1030-one-short-disk-stops-the-cluster-after-a-setting.md), and that a cold start [waits for a node that refuses](bugs/1036-even-upgrade-has-no-way-on-or-back.md). We had tested only removals, and an odd cluster.

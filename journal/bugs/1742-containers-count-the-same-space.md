@@ -1,6 +1,6 @@
 # 1742. Nodes in containers each count the same free space
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** The author of [the checks of room](../room.md), by reading. A tester showed it on real processes.
 
@@ -8,6 +8,13 @@
 
 **Cause.** A node counts those that share its space by looking at their directories (`disk/space.rs`).
 
-**Proposed fix,** not tried. Members report their machine and device with their room, and the hub divides it.
+**Fix.** Each member names its file system to its hub, by the machine's boot, the device and its size. The hub tells its cell, and each divides its free space by those that share it. The count outlasts the view, so it also holds for a later rewrite.
 
-**Test.** `nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_other` in `crates/cli/tests/operate/full_disks.rs` is expected to fail.
+| Elsewhere | Verdict |
+|---|---|
+| An upgrade | Its check comes before any hub has spoken: [1976](1976-upgrade-in-containers-counts-the-same-space.md) |
+| Other programs and other clusters | They show as less free space |
+
+**Test.** `nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_other` in `crates/cli/tests/operate/full_disks.rs`.
+
+**Cost.** Two small messages for each member and view. Machines that were cloned while they ran count as one, and so refuse data early.

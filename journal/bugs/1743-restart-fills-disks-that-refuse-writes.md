@@ -10,4 +10,8 @@
 
 **Proposed fix,** not tried. Each node keeps its reserve as allocated segments, and allocates a rewrite's before it reports the room.
 
+That changes how every disk is laid out, also one with ample room.
+
+**Considered, and not built.** To put off the checkpoint that lets a member catch up, while the disks have under three segments free. The restarted node would then serve nobody until there is room, and a rolling restart would still end in an outage. A view's own epochs may need a new segment too.
+
 **Test.** `restarts_fill_no_disk_that_refuses_writes` in `crates/sim/tests/log/room.rs` is expected to fail.

@@ -1,6 +1,6 @@
 # 1745. A removal that was taken back still asks for room
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fix of [1420](1420-rewrite-skips-a-late-report.md), on real processes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The root keeps `lack_of_room` until a later view (`log/mod.rs`), and the cancel brings none.
 
-**Proposed fix,** not tried. Drop it once nobody is joining or leaving, unless new shards were refused.
+**Fix.** If the refused view changed the members, the root drops it once nobody is joining or leaving.
 
-**Test.** `a_removal_that_was_taken_back_asks_for_no_room` in `crates/sim/tests/log/room.rs` is expected to fail.
+**Test.** `a_removal_that_was_taken_back_asks_for_no_room` in `crates/sim/tests/log/room.rs`.

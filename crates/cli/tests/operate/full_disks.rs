@@ -5,13 +5,18 @@ use crate::support::{Cluster, VolatileDisks, eventually, expect};
 use harbor::{Harbor, NodeId};
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 /// Less than a node keeps in reserve.
 const LEFT: u64 = 1 << 20;
 
 fn fill(disk: &Path) {
+    fill_but_for(disk, LEFT);
+}
+
+fn fill_but_for(disk: &Path, left: u64) {
     let stats = rustix::fs::statvfs(disk).unwrap();
-    fs::write(disk.join("ballast"), vec![1; (stats.f_bavail * stats.f_frsize - LEFT) as usize]).unwrap();
+    fs::write(disk.join("ballast"), vec![1; (stats.f_bavail * stats.f_frsize - left) as usize]).unwrap();
     rustix::fs::syncfs(fs::File::open(disk).unwrap()).unwrap();
 }
 
@@ -65,7 +70,28 @@ fn nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_oth
         Some((0..).take_while(is_taken).count())
     });
     let Some((seen, unseen)) = seen.zip(unseen) else { return };
-    harbor_known_bugs::expect_failure(1742, "counts the same space", || {
-        assert!(unseen <= seen + 50, "each counts the same space: {unseen} values were taken, not {seen}")
+    assert!(unseen <= seen + 50, "each counts the same space: {unseen} values were taken, not {seen}");
+}
+
+#[test]
+fn an_upgrade_waits_for_room_for_all_nodes_that_share_a_disk_unseen() {
+    let (cluster, _) = Cluster::old("29-seven");
+    let Some(disks) = VolatileDisks::new(1) else { return };
+    let (disk, mut held) = (disks.mount_point(0), 0);
+    let configs = [0, 1].map(|place| {
+        let mut config = cluster.config();
+        let (node, moved) = (&mut config.nodes[place], disk.join(place.to_string()));
+        assert!(Command::new("mv").arg(&node.data_dir).arg(&moved).status().unwrap().success());
+        held = held.max(fs::read_dir(&moved).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum());
+        node.data_dir = moved;
+        (node.id, config)
     });
+    // Enough for either, but not for both.
+    fill_but_for(disk, held * 17 / 16 + (9 << 20));
+    let nodes = configs.map(|(id, config)| Harbor::start(config, id));
+    (2..7).for_each(|node| _ = cluster.run(&format!("cluster start --node {node}")));
+    let status = || String::from_utf8(cluster.command("status").output().unwrap().stdout).unwrap();
+    let waits = || nodes.iter().any(Result::is_err) || status().contains("of free disk space");
+    eventually(|| expect(waits() || cluster.redis::<u64>(2, "DBSIZE").is_ok(), status));
+    harbor_known_bugs::expect_failure(1976, "went ahead", || assert!(waits(), "the upgrade went ahead"));
 }

@@ -11,6 +11,7 @@
 
 use crate::table::Map;
 use crate::types::client::TxnId;
+use crate::types::memory::DiskRation;
 use crate::types::settings::Limits;
 use std::collections::VecDeque;
 
@@ -26,6 +27,9 @@ pub(crate) struct Budget {
     sleepers: Line,
     /// How many more the holders have had, while both lines have been in use.
     holders_lead: isize,
+    ration: Option<DiskRation>,
+    /// Whether that is from an earlier session. A new hub may not have heard from the disks yet.
+    ration_is_old: bool,
 }
 
 #[derive(Default)]
@@ -58,7 +62,7 @@ pub(crate) enum BudgetGrantee {
 impl Budget {
     /// Takes a share for a record of this size, or else joins a line.
     pub fn ask(&mut self, limits: &Limits, txn: TxnId, bytes: usize, may_hold: bool) -> BudgetVerdict {
-        if bytes <= limits.light_bytes() {
+        if bytes <= Limits::light_bytes_in(self.window_bytes(limits)) {
             return BudgetVerdict::Go;
         }
         // A holder that has lost its objects is back with them.
@@ -104,6 +108,23 @@ impl Budget {
         self.holders.is_empty() && self.sleepers.is_empty() && self.holders_lead == 0
     }
 
+    pub fn set_ration(&mut self, ration: Option<DiskRation>) {
+        (self.ration, self.ration_is_old) = (ration, false);
+    }
+
+    pub fn note_new_session(&mut self) {
+        self.ration_is_old = true;
+    }
+
+    pub fn drop_old_ration(&mut self) {
+        self.ration.take_if(|_| self.ration_is_old);
+    }
+
+    /// Whether the disks might not take a record of this size.
+    pub fn exceeds_ration(&self, bytes: usize) -> bool {
+        self.ration.is_some_and(|it| bytes > it.record_bytes as usize)
+    }
+
     /// The transaction has ended.
     pub fn release(&mut self, txn: TxnId) {
         if !self.shares.is_empty() {
@@ -123,7 +144,14 @@ impl Budget {
 
     /// Any room is room for one more, however large.
     fn has_room(&self, limits: &Limits) -> bool {
-        self.spent < limits.window_bytes
+        self.spent < self.window_bytes(limits)
+    }
+
+    fn window_bytes(&self, limits: &Limits) -> usize {
+        self.ration
+            .map_or(usize::MAX, |it| it.window_bytes as usize)
+            .max(limits.least_ration())
+            .min(limits.window_bytes)
     }
 }
 

@@ -374,6 +374,11 @@ impl Hub {
 
     /// A home says whether it is full once it has loaded its shard, and so before it closes the view's first epoch.
     fn follow_memory(&mut self, cx: &mut Context, log: &Log) {
+        let ration = log.ration(cx.now);
+        self.epochs.brake = ration.and_then(|ration| log.brake(cx, ration));
+        if std::mem::replace(&mut self.sessions.ration, ration) != ration {
+            self.sessions.tell_all(cx, &ToMember::Ration(ration));
+        }
         if log.watermark() >= self.first_epoch || log.memory().is_full() {
             self.sessions.tell_memory(cx, log.memory());
             self.review_overdraft(cx);
@@ -384,6 +389,11 @@ impl Hub {
 
     /// Closes the epoch or calls the roll. Returns when it next needs a call. Both send this hub messages, which bring one.
     fn cut_off_if_due(&mut self, cx: &mut Context, log: &Log, view_is_ending: bool) -> Time {
+        // A refusal stands only once it is acknowledged. The epoch brings the news of room first, if there is any.
+        if let Some(until) = log.fullness_is_open_until(cx.now) {
+            self.epochs.want();
+            return until;
+        }
         let must_close = self.epochs.must_close(log);
         let due = match must_close {
             true => self.epochs.due(cx, log, view_is_ending),

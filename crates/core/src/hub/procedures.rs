@@ -124,6 +124,10 @@ impl Hub {
         offer.deadline.zip(expired).is_none_or(|(deadline, &expired)| deadline > expired)
             && self.sessions.result_bytes(member_index) < cx.settings.limits.result_bytes()
             && self.sessions.memory().is_some_and(|memory| !memory.is_full())
+            && self
+                .sessions
+                .ration
+                .is_none_or(|it| it.window_bytes as usize >= cx.settings.limits.packet_bytes())
     }
 
     /// A thread has come to a hosted run. Returns whether it may start.

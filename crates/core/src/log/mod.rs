@@ -19,6 +19,7 @@ mod epochs;
 mod fanout;
 mod fragments;
 mod home;
+mod hub_link;
 mod marking;
 mod objects;
 mod reads;
@@ -34,18 +35,19 @@ mod store;
 mod writer;
 
 pub use code::prepare_coding;
+use epochs::Brake;
 pub(crate) use epochs::Epochs;
 
 use crate::context::Context;
 use crate::types::disk::{File, OpId};
 use crate::types::inspect::{Holdings, LogStatus};
-use crate::types::memory::Memory;
+use crate::types::memory::{DiskRation, Memory};
 use crate::types::messages::{Lineage, LogMessage};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
 use crate::types::trouble::Trouble;
 use crate::types::view::View;
 use crate::types::witness::Witness;
-use crate::types::{Epoch, NodeId, ObjectId, Time, Value, ViewId};
+use crate::types::{Epoch, NodeId, ObjectId, Time, Value};
 use recovery::RecoveryCoordinator;
 use replica::Replicas;
 use salvage::SavedTables;
@@ -67,7 +69,7 @@ pub(crate) struct Log {
     /// Rounds for lenders that have outlasted their views, with when they began. They show that the disk hangs.
     old_rounds: Vec<(OpId, Time)>,
     /// Why this node, as the root of that view, refused a rewrite. It says so in the next view too, which does without.
-    lack_of_room: Option<(ViewId, Trouble)>,
+    lack_of_room: Option<(Arc<View>, Trouble)>,
 }
 
 /// The state that ends with the view.
@@ -96,7 +98,7 @@ impl Log {
     /// Seals older views and starts recovery, which ends in [`Log::take_recovery_point`] on one node.
     pub fn enter(&mut self, cx: &mut Context, view: &Arc<View>, disk_is_new: bool) {
         self.old_rounds.extend(self.round_under_way());
-        self.lack_of_room.take_if(|(refused, _)| view.id.0 > refused.0 + 1);
+        self.lack_of_room.take_if(|(refused, _)| view.id.0 > refused.id.0 + 1);
         if let Some(progress) = self.roles.take().and_then(|old| old.writer?.fanout.progress()) {
             self.server.note(progress);
         }
@@ -116,6 +118,11 @@ impl Log {
             standby: Standby::new(cx, view),
             scans: Scans::default(),
         });
+    }
+
+    /// Nobody is joining or leaving, so no room is needed for that.
+    pub fn note_settled_members(&mut self) {
+        self.lack_of_room.take_if(|(refused, _)| refused.changes_members());
     }
 
     /// When each began, if it is under way: a write, a read that is waited for, and a hub's round for its lenders.
@@ -209,6 +216,10 @@ impl Log {
             {
                 standby.copied(cx, view, replicas, *copied);
             }
+            (LogMessage::FileSystem(id), Some(writer)) => writer.fanout.note_file_system(cx, from, id),
+            (LogMessage::FileSystems(found), _) if view.is_hub(from) => {
+                cx.disk_space.note_file_systems(&found, |node| view.cell_of(node).is_some())
+            }
             (message, Some(writer)) => writer.receive(cx, view, replicas, from, message),
             (_, None) => {}
         }
@@ -249,7 +260,7 @@ impl Log {
         if let Some(coordinator) = coordinator {
             wake = wake.min(coordinator.tick(cx, view, *live));
             if let Some(lack) = &coordinator.lack_of_room {
-                self.lack_of_room = Some((view.id, lack.clone()));
+                self.lack_of_room = Some((view.clone(), lack.clone()));
             }
         }
         if let Some(writer) = writer {
@@ -298,6 +309,35 @@ impl Log {
         let disks =
             Memory { level: cluster.fullness_of_disks(roles.view.members.len()), ..Memory::default() };
         cluster.memory.and(disks).news()
+    }
+
+    /// On a hub: what each member may write, if the disks are short.
+    pub fn ration(&self, now: Time) -> Option<DiskRation> {
+        let (view, writer) = (&self.roles.as_ref()?.view, self.writer()?);
+        let cluster = writer.fanout.cluster();
+        let ration = cluster.ration(view)?;
+        let may_pass =
+            now < writer.expects_members_until && cluster.at_best(view.members.len()).ration(view).is_none();
+        Some(if may_pass { DiskRation { record_bytes: u32::MAX, ..ration } } else { ration })
+    }
+
+    /// On a hub. It also holds where the members that have room are a majority only because they have missed epochs.
+    pub fn brake(&self, cx: &Context, ration: DiskRation) -> Option<Brake> {
+        let (view, writer) = (&self.roles.as_ref()?.view, self.writer()?);
+        let each = (ration.window_bytes as usize).max(cx.settings.limits.least_ration());
+        Some(Brake {
+            light_bytes: cx.settings.limits.light_bytes(),
+            epoch_bytes: each.saturating_mul(view.members.len()) / view.cells.len(),
+            awaits_checkpoint: writer.bloated && writer.fanout.cluster().shortage?.full > 0,
+        })
+    }
+
+    /// On a hub: until when it is open whether the disks are full, since members with room may be about to say hello.
+    pub fn fullness_is_open_until(&self, now: Time) -> Option<Time> {
+        let writer = self.writer().filter(|writer| now < writer.expects_members_until)?;
+        let (cluster, members) = (writer.fanout.cluster(), self.roles.as_ref()?.view.members.len());
+        let [now, at_best] = [cluster, cluster.at_best(members)].map(|it| it.fullness_of_disks(members));
+        (at_best < now).then_some(writer.expects_members_until)
     }
 
     /// On a hub: the shards that were still being rebuilt, when it last heard.

@@ -36,9 +36,11 @@ pub(super) struct LogWriter {
     /// Whether the last epoch halved the tables. It takes another epoch to tell all homes, and so let the log
     /// shrink.
     shrunk: bool,
-    bloated: bool,
+    pub bloated: bool,
     /// The most that the log has taken in this view. A member that has missed a trim may still hold as much.
     longest_log: u64,
+    /// A view goes live before its last members have said hello. Until then they are expected.
+    pub expects_members_until: Time,
 }
 
 /// How far a hub of a live view has come.
@@ -75,6 +77,7 @@ impl LogWriter {
             shrunk: false,
             bloated: false,
             longest_log: 0,
+            expects_members_until: Time(0),
         }
     }
 
@@ -91,6 +94,7 @@ impl LogWriter {
         recovery_point: &RecoveryPoint,
     ) {
         self.phase = WriterPhase::Live(before(recovery_point.first_epoch));
+        self.expects_members_until = cx.now + cx.settings.timing.suspect_after / 2;
         self.fanout.go_live(recovery_point.progress());
         if let Some(roster) = recovery_point.history.rosters.last() {
             self.home.trim.members_since = roster.last.next();

@@ -31,7 +31,7 @@ impl Txn {
         let was_late = std::mem::take(&mut self.was_late);
         let handing = match self.hold() {
             Hold::Snapshot { kept_as_of: Some(_), .. } => Handing::KeptSnapshot,
-            _ if self.has_refused_writes() => Handing::Refused,
+            _ if self.refused_bytes().is_some() => Handing::Refused,
             Hold::Turn(_) | Hold::Cached(_) if self.run.as_ref().is_some_and(|run| !run.has_news) => {
                 Handing::Held
             }

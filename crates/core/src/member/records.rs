@@ -33,9 +33,10 @@ impl LocalMember {
         let sizes = writes.iter().map(|(object, value)| (size(*object), value.len()));
         let confirms = matches!(state, Some(RunState::NeedsConfirmation(_)));
         let excuse = txn.run.as_ref().map(|run| run.excuse).unwrap_or_default();
+        let growth = || bytes as isize - replaced.clone().sum::<usize>() as isize;
         if self.is_overdrawn && AddedBytes::of(sizes).exceeds(0)
-            || self.memory.is_full()
-                && self.memory.refuses(bytes, bytes as isize - replaced.sum::<usize>() as isize, excuse)
+            || self.memory.is_full() && self.memory.refuses(bytes, growth(), excuse)
+            || self.budget.exceeds_ration(bytes) && excuse.only_logs(growth())
         {
             return match confirms {
                 true => self.confirm(cx, id, true),
@@ -148,7 +149,10 @@ impl LocalMember {
                 self.confirm_refusal(cx, id, failure);
             } else if matches!(txn.hold(), Hold::Reported) {
                 self.finish(cx, id, Ok(()));
-            } else if txn.has_refused_writes() && !self.memory.is_full() {
+            } else if txn
+                .refused_bytes()
+                .is_some_and(|bytes| !self.memory.is_full() && !self.budget.exceeds_ration(bytes))
+            {
                 self.proceed(cx, id);
             } else {
                 txn.resume_confirmed(cx);

@@ -5,7 +5,7 @@
 //! A confirmation that is refused for memory has such a record too, but keeps its turn, and its body goes on without the writes.
 
 use super::LocalMember;
-use super::hold::Hold;
+use super::hold::{Hold, bytes_of};
 use super::run::{Run, RunState};
 use super::txn::Txn;
 use crate::context::Context;
@@ -69,8 +69,9 @@ impl LocalMember {
 
 impl Txn {
     /// For one whose confirmation is acknowledged.
-    pub fn has_refused_writes(&self) -> bool {
-        matches!(&self.run, Some(Run { state: RunState::NeedsConfirmation(writes), .. }) if !writes.is_empty())
+    pub fn refused_bytes(&self) -> Option<usize> {
+        let Some(Run { state: RunState::NeedsConfirmation(writes), .. }) = &self.run else { return None };
+        (!writes.is_empty()).then(|| bytes_of(writes))
     }
 
     /// For one that needs too much: whether that may rest on values from after its run's time.

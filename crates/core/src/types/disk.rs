@@ -5,7 +5,9 @@
 //! checksum: a disk may also return rubbish.
 
 use super::Incarnation;
+use super::NodeId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Offsets and lengths in a [`File::Segment`] are multiples of this, so that a driver can bypass the page
 /// cache.
@@ -71,8 +73,38 @@ pub enum Op {
 
 pub const YES: u8 = 1;
 
-/// Says by how many bytes this node's files may grow. It is asked for each segment, and now and then.
-pub type Gauge = Box<dyn Fn() -> u64 + Send>;
+/// Says by how many bytes this node's files may grow. It is asked for each segment, and now and then. It is told
+/// how many members are known to share its file system, this one included.
+pub type Gauge = Box<dyn Fn(u64) -> u64 + Send>;
+
+/// The same for nodes that draw on the same free space.
+pub type FileSystemId = u64;
+
+/// This node's part of its file system.
+#[derive(Default)]
+pub(crate) struct DiskSpace {
+    /// Without one, the disk is taken to have no end.
+    pub gauge: Option<Gauge>,
+    pub file_system: Option<FileSystemId>,
+    /// The members that hubs have found on it. One that is down will be back, so it stays.
+    sharers: BTreeSet<NodeId>,
+}
+
+impl DiskSpace {
+    pub fn free_bytes(&self) -> u64 {
+        self.gauge.as_ref().map_or(u64::MAX, |gauge| gauge(self.sharers.len().max(1) as u64))
+    }
+
+    pub fn note_file_systems(
+        &mut self,
+        found: &[(NodeId, FileSystemId)],
+        is_member: impl Fn(NodeId) -> bool,
+    ) {
+        self.sharers.retain(|&node| is_member(node) && found.iter().all(|&(other, _)| other != node));
+        self.sharers
+            .extend(found.iter().filter(|(_, id)| Some(*id) == self.file_system).map(|&(node, _)| node));
+    }
+}
 
 /// The room that a member must have before a recovery sends it so many bytes. The slack is for records' heads and padding,
 /// for the segments that are open or made ready, and for the `views` files.

@@ -125,8 +125,8 @@ impl Memory {
 
     /// Whether a record of so many `bytes` is refused, which adds so many to the data.
     pub(crate) fn refuses(self, bytes: usize, growth: isize, excuse: Excuse) -> bool {
-        let only_logs = bytes > 0 && growth >= 0 && !excuse.removes;
-        self.is_full() && !excuse.covers(growth, self) || self.level == Fullness::DisksFull && only_logs
+        self.is_full() && !excuse.covers(growth, self)
+            || self.level == Fullness::DisksFull && bytes > 0 && excuse.only_logs(growth)
     }
 
     /// Whether objects that have ended take room that is needed.
@@ -140,6 +140,16 @@ impl Memory {
     }
 }
 
+/// What each member may write, where the disks could not take all that the usual budgets allow. The disks' news comes
+/// with the acknowledgement, so they must have room for whatever all can send before that.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DiskRation {
+    /// In place of [`Limits::window_bytes`](super::settings::Limits::window_bytes), for the budget.
+    pub window_bytes: u32,
+    /// A larger record is refused, unless it removes something.
+    pub record_bytes: u32,
+}
+
 /// What a run's next record may add to a cluster that is full.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Excuse {
@@ -150,6 +160,11 @@ pub struct Excuse {
 }
 
 impl Excuse {
+    /// Whether the record takes disk space, and gives none back.
+    pub(crate) fn only_logs(self, growth: isize) -> bool {
+        growth >= 0 && !self.removes
+    }
+
     fn covers(self, growth: isize, memory: Memory) -> bool {
         growth <= self.bytes || self.removes && !memory.is_at_ceiling()
     }

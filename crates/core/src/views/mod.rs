@@ -323,6 +323,12 @@ impl Views {
         self.store.is_new()
     }
 
+    /// Whether no change of members has been asked for, or is under way.
+    pub fn members_are_settled(&self) -> bool {
+        let state = self.control.state();
+        state.is_live() && state.joining.is_empty() && state.leaving.is_empty()
+    }
+
     pub fn disk_hangs(&self) -> bool {
         self.control.disk_hangs()
     }

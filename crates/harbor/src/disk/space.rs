@@ -3,8 +3,10 @@
 use super::Directory;
 use crate::config::Config;
 use crate::error::Result;
+use crate::os::boot_id;
 use harbor_core::Format;
-use harbor_core::disk::{File, Gauge, room_for_copy};
+use harbor_core::disk::{File, FileSystemId, Gauge, room_for_copy};
+use siphasher::sip::SipHasher13;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
@@ -55,11 +57,16 @@ impl Space {
             .problem(format!("a node needs {needed} MiB of free disk space to begin with; make room")))
     }
 
+    pub fn file_system(&self) -> Option<FileSystemId> {
+        let numbers = self.directory.device_and_blocks().ok()?.map(u64::to_le_bytes);
+        Some(SipHasher13::new().hash(&[boot_id()?, numbers.concat()].concat()))
+    }
+
     /// It does not keep the directory locked. Space that cannot be measured is not known to exist.
     pub fn into_gauge(self) -> Gauge {
         let (directory, config) = (Arc::downgrade(&self.directory), self.config);
         let counted = Cell::new(None::<(Instant, u64)>);
-        Box::new(move || {
+        Box::new(move |known_sharers| {
             let Some(Ok((free, device))) = directory.upgrade().map(|it| it.free_bytes_and_device()) else {
                 return 0;
             };
@@ -68,7 +75,7 @@ impl Space {
                 .filter(|(at, _)| at.elapsed() < RECOUNT_FOR_EACH_NODE * config.nodes.len() as u32);
             let (at, sharers) = recent.unwrap_or_else(|| (Instant::now(), sharers(&config, device)));
             counted.set(Some((at, sharers)));
-            free / sharers
+            free / sharers.max(known_sharers)
         })
     }
 

@@ -19,7 +19,7 @@ mod thread;
 mod wakeup;
 mod withheld;
 
-pub(crate) use boot::{boot_name, millis_since_boot};
+pub(crate) use boot::{boot_id, boot_name, millis_since_boot};
 #[cfg(feature = "faults")]
 pub(crate) use clock::uptime;
 pub(crate) use clock::{Clock, sharpen_timers};

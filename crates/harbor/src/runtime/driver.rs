@@ -121,7 +121,8 @@ impl Driver {
                     on_finished,
                 );
                 let mut node = Node::new(clock.now(), settings, Boot { incarnation, seed, files, borrowed });
-                node.measure_free_space_with(space.into_gauge());
+                let file_system = space.file_system();
+                node.measure_free_space_with(space.into_gauge(), file_system);
                 if let Some(tls) = &config.tls {
                     node.sign_with(Box::new(crate::tls::Signatures::load(tls, config.cluster, id)?));
                 }

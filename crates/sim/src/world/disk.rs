@@ -197,7 +197,7 @@ impl Disk {
     pub fn gauge(&self) -> Gauge {
         self.move_gauge();
         let fullness = self.fullness.clone();
-        Box::new(move || u64::MAX - fullness.load(Relaxed))
+        Box::new(move |_| u64::MAX - fullness.load(Relaxed))
     }
 
     fn move_gauge(&self) {

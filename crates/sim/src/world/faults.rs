@@ -76,7 +76,7 @@ impl<B: Body> World<B> {
         } else {
             let mut node =
                 Node::new(clock, settings, Boot { incarnation, seed, files: machine.disk.mount(), borrowed });
-            node.measure_free_space_with(machine.disk.gauge());
+            node.measure_free_space_with(machine.disk.gauge(), None);
             if let Some(key) = key {
                 node.sign_with(Box::new(key));
             }

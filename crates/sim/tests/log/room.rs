@@ -2,6 +2,7 @@
 
 use super::*;
 use harbor_core::client::Failure;
+use harbor_core::line::Rights;
 use harbor_core::trouble::Trouble;
 use harbor_sim::{Outcome, ms};
 
@@ -209,19 +210,128 @@ fn disks_that_are_nearly_full_refuse_more_data_and_go_on_with_what_they_have() {
     }
 }
 
+fn nearly_full(members: usize) -> (Story, i64) {
+    let mut story = Story::with(Setup::new(members).with(|settings| settings.limits.segment_bytes = SEGMENT));
+    story.nodes().into_iter().for_each(|node| story.set_disk_capacity(node, Some(COPY)));
+    let taken = (0..).take_while(|&n| write(&mut story, n, VALUE_BYTES)).count() as i64;
+    (story, taken)
+}
+
 #[test]
 fn a_burst_of_large_overwrites_fills_no_disk() {
-    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = SEGMENT));
-    STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(COPY)));
-    let taken = (0..).take_while(|&n| write(&mut story, n, VALUE_BYTES)).count() as i64;
-    harbor_known_bugs::expect_failure(1741, "a disk has filled", || {
-        for _ in 0..10 {
-            for (n, node) in (0..taken).zip(STAYERS.into_iter().cycle()) {
-                story.submit(node, txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
-            }
-            expect_no_disk_to_fill(&mut story, ms(1000));
+    let (mut story, taken) = nearly_full(3);
+    for _ in 0..10 {
+        for (n, node) in (0..taken).zip(STAYERS.into_iter().cycle()) {
+            story.submit(node, txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
         }
-    });
+        expect_no_disk_to_fill(&mut story, ms(1000));
+    }
+}
+
+/// Each of many guests writes one value, again and again.
+fn burst_from_guests(adds: bool) {
+    let (mut story, taken) = nearly_full(3);
+    let first = if adds { taken } else { 0 };
+    if adds {
+        (0..10).for_each(|n| assert!(write(&mut story, n, 8)));
+        story.run_for(ms(5000));
+    }
+    let guests = Vec::from_iter((0..taken).map(|_| story.start_guest(0, 0, Rights::ReadWrite)));
+    story.run_until("the guests serve", |story| guests.iter().all(|&guest| story.serves_newest(guest)));
+    for _ in 0..10 {
+        for (n, &guest) in (first..).zip(&guests) {
+            story.submit(guest, txn().padded_to(VALUE_BYTES as usize).set(&format!("stack{n}"), n + 1));
+        }
+        expect_no_disk_to_fill(&mut story, ms(1000));
+    }
+}
+
+#[test]
+fn bug_1741_overwrites_from_many_guests_fill_no_disk() {
+    burst_from_guests(false);
+}
+
+#[test]
+fn new_values_from_many_guests_fill_no_disk() {
+    harbor_known_bugs::expect_failure(1975, "a disk has filled", || burst_from_guests(true));
+}
+
+#[test]
+fn bug_1741_bursts_of_new_values_fill_no_disk() {
+    for (members, bytes) in
+        [1, 3, 5, 9].into_iter().flat_map(|n| [3_000, VALUE_BYTES, COPY / 30].map(|it| (n, it)))
+    {
+        let mut story =
+            Story::with(Setup::new(members).with(|settings| settings.limits.segment_bytes = SEGMENT));
+        let nodes = story.nodes();
+        nodes.iter().for_each(|&node| story.set_disk_capacity(node, Some(COPY)));
+        story.run_for(ms(2000));
+        story.commit(NodeId(0), txn().set("berth", 1));
+        for _ in 0..3 {
+            let writes =
+                (0..(3 * COPY / bytes).min(4000) as i64).zip(nodes.iter().cycle()).map(|(n, &node)| {
+                    story.submit(node, txn().padded_to(bytes as usize).set(&format!("stack{n}"), n + 1))
+                });
+            for id in Vec::from_iter(writes) {
+                let outcome = story.wait_for(id).outcome;
+                assert!(
+                    nodes.iter().all(|&node| story.is_up(node)),
+                    "a disk of {members} has filled, at {bytes} bytes"
+                );
+                assert!(
+                    matches!(outcome, Outcome::Committed | Outcome::Failed(Failure::OutOfMemory)),
+                    "{outcome:?}"
+                );
+            }
+        }
+        story.run_for(ms(5000));
+        if bytes <= VALUE_BYTES {
+            story.commit(NodeId(0), txn().set("berth", 2));
+        }
+    }
+}
+
+#[test]
+fn large_writes_get_their_turn_among_smaller_ones_in_cells_with_short_disks() {
+    let mut story = Story::with(Setup::new(8).with(|settings| settings.cell_size = Some(2)));
+    let nodes = story.nodes();
+    nodes.iter().for_each(|&node| story.set_disk_capacity(node, Some(100 << 20)));
+    story.run_for(ms(2000));
+    story.commit(NodeId(0), txn().set("berth", 1));
+    assert!(story.view().cells.len() > 1);
+    let smaller = |story: &mut Story, round: i64| {
+        story.submit(NodeId(0), txn().padded_to(20_000).set(&format!("stack{}", round % 50), 1));
+        story.run_for(ms(1) / 2);
+    };
+    (0..100).for_each(|round| smaller(&mut story, round));
+    let large = ["bow", "hold", "stern"].into_iter().fold(txn().padded_to(900_000), |it, key| it.set(key, 1));
+    let large = story.submit(NodeId(0), large);
+    (0..2000).for_each(|round| smaller(&mut story, round));
+    let ended = story.wait_for(large);
+    assert_eq!(ended.outcome, Outcome::Committed);
+    assert!(ended.ended_at - ended.submitted_at < ms(500));
+}
+
+#[test]
+fn bug_1741_a_write_that_is_larger_than_the_room_is_refused_until_a_majority_has_more() {
+    let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = SEGMENT));
+    STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(COPY / 4)));
+    story.run_for(ms(2000));
+    assert!(write(&mut story, 0, 100));
+    let large = || {
+        ["bow", "hold", "stern"]
+            .into_iter()
+            .fold(txn().padded_to(COPY as usize / 10), |it, key| it.set(key, 1))
+    };
+    let refused = story.submit(NodeId(0), large());
+    expect_no_disk_to_fill(&mut story, ms(1000));
+    assert_eq!(story.wait_for(refused).outcome, Outcome::Failed(Failure::OutOfMemory));
+    assert!(write(&mut story, 2, 100));
+    story.set_disk_capacity(NodeId(0), Some(COPY));
+    STAYERS[1..].iter().for_each(|&node| story.set_disk_capacity(node, None));
+    story.run_for(ms(2000));
+    assert!(write(&mut story, 3, 100));
+    story.commit(NodeId(0), large());
 }
 
 #[test]
@@ -259,9 +369,7 @@ fn one_short_disk_of_five_has_no_write_refused_as_a_view_begins() {
     }
     story.resume(late);
     let outcomes = Vec::from_iter(writes.into_iter().map(|id| story.wait_for(id).outcome));
-    harbor_known_bugs::expect_failure(1744, "for want of room", || {
-        assert!(!outcomes.contains(&Outcome::Failed(Failure::OutOfMemory)), "it refuses for want of room")
-    });
+    assert!(!outcomes.contains(&Outcome::Failed(Failure::OutOfMemory)), "it refuses for want of room");
 }
 
 #[test]
@@ -299,9 +407,7 @@ fn a_removal_that_was_taken_back_asks_for_no_room() {
     assert!(asks(&story));
     let (leader, leavers) = (story.leader().expect("there is a leader"), story.view().members[3..].to_vec());
     story.command(leader, Command::Add(leavers));
-    harbor_known_bugs::expect_failure(1745, "still asks", || {
-        assert!(story.happens_within(ms(60_000), |story| !asks(story)), "it still asks for room")
-    });
+    assert!(story.happens_within(ms(60_000), |story| !asks(story)), "it still asks for room");
 }
 
 /// The root does not wait so long for its report.

@@ -76,7 +76,7 @@ impl Fanout {
         Fanout {
             streams: view.cells[cell].members.iter().map(|&member| MemberStream::new(member)).collect(),
             rounds: Rounds::default(),
-            rooms: Rooms::default(),
+            rooms: Rooms::new(view),
             fetches: FetchRelay::default(),
             ledger: Ledger::default(),
             slots: VecDeque::new(),
@@ -309,7 +309,7 @@ impl Fanout {
                 .flatten()
                 .map(|cell_fragments| cell_fragments.table_bytes)
                 .reduce(u64::saturating_add);
-            self.follow_tables(cx, view);
+            self.follow_tables(cx);
             self.announced_start = self.log_start();
             self.send_to_all(cx, view);
         }
@@ -438,6 +438,7 @@ impl Fanout {
         self.check_at = Time::NEVER;
         self.streams.iter_mut().for_each(|stream| stream.check(cx));
         self.update_lenders(cx);
+        self.tell_file_systems(cx);
         self.review_cell(cx);
         let is_unsettled = |stream: &MemberStream| stream.is_waiting() || stream.has_unread_receipts();
         if !self.slots.is_empty() || self.streams.iter().any(is_unsettled) {

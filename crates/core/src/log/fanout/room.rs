@@ -5,28 +5,44 @@
 use super::Fanout;
 use super::member_stream::MemberStream;
 use crate::context::Context;
-use crate::log::space::Needs;
+use crate::log::space::{Needs, is_cramped};
 use crate::types::NodeId;
-use crate::types::messages::Shortage;
+use crate::types::disk::FileSystemId;
+use crate::types::messages::{LogMessage, Shortage};
 use crate::types::view::View;
+use std::collections::BTreeMap;
 
-#[derive(Default)]
 pub(super) struct Rooms {
     /// What the rewrite that is under way takes of each member.
     for_rewrite: Option<u64>,
-    /// The size of the tables by which the members were last judged, and the view's k.
-    judged_by: (u64, usize),
+    /// The size of the tables by which the members were last judged.
+    judged_by: u64,
+    members: usize,
+    k: usize,
+    file_systems: BTreeMap<NodeId, FileSystemId>,
+    /// Whether the members have yet to be told those.
+    has_news: bool,
 }
 
 impl Rooms {
+    pub fn new(view: &View) -> Rooms {
+        Rooms {
+            for_rewrite: None,
+            judged_by: 0,
+            members: view.members.len(),
+            k: view.k,
+            file_systems: BTreeMap::new(),
+            has_news: false,
+        }
+    }
+
     pub fn leaves_out(&self, stream: &MemberStream) -> bool {
         self.for_rewrite.is_some_and(|needed| stream.room_for_rewrite < needed)
     }
 
     pub fn shortage_of(&self, cx: &Context, stream: &MemberStream) -> Option<Shortage> {
-        let ((table_bytes, k), (free, log)) =
-            (self.judged_by, stream.room.filter(|_| stream.is_answering())?);
-        Needs::new(cx, table_bytes, k.max(1)).shortage(free, log)
+        let (free, log) = stream.room.filter(|_| stream.is_answering())?;
+        Needs::new(cx, self.judged_by, self.k).shortage(free, log, is_cramped(cx, free, self.members, self.k))
     }
 }
 
@@ -43,11 +59,28 @@ impl Fanout {
         self.send_batches(cx, view, member);
     }
 
+    pub fn note_file_system(&mut self, cx: &Context, member: NodeId, id: FileSystemId) {
+        if self.streams.iter().any(|stream| stream.member == member) {
+            self.rooms.file_systems.insert(member, id);
+            self.rooms.has_news = true;
+            self.plan_check(cx);
+        }
+    }
+
+    /// Not at each member's word, since all speak up as a view begins.
+    pub(super) fn tell_file_systems(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.rooms.has_news) {
+            let found = Vec::from_iter(self.rooms.file_systems.clone());
+            let answering = self.streams.iter().filter(|stream| stream.is_answering());
+            answering.for_each(|stream| cx.send(stream.member, LogMessage::FileSystems(found.clone())));
+        }
+    }
+
     /// While a table is being rebuilt, its size is not known.
-    pub(super) fn follow_tables(&mut self, cx: &Context, view: &View) {
-        let (old, _) = self.rooms.judged_by;
+    pub(super) fn follow_tables(&mut self, cx: &Context) {
+        let old = self.rooms.judged_by;
         if let Some(new) = self.table_bytes.filter(|&new| new != u64::MAX && new.abs_diff(old) > old / 64) {
-            self.rooms.judged_by = (new, view.k);
+            self.rooms.judged_by = new;
             self.review_cell(cx);
         }
     }

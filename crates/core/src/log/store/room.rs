@@ -20,12 +20,12 @@ impl FragmentStore {
         let kept = self.index.iter().filter(|&(&key, _)| !is_dead(key, history, current, self.progress()));
         let kept = BTreeSet::from_iter(kept.map(|(_, place)| place.segment));
         let in_use: u64 = kept.into_iter().filter_map(|segment| self.segments.len_in_use(segment)).sum();
-        (cx.free_space)().saturating_add(self.segments.bytes() - in_use)
+        cx.disk_space.free_bytes().saturating_add(self.segments.bytes() - in_use)
     }
 
     /// How many more bytes it can store.
     pub fn room_left(&self, cx: &Context) -> u64 {
-        (cx.free_space)().saturating_add(self.segments.free_bytes())
+        cx.disk_space.free_bytes().saturating_add(self.segments.free_bytes())
     }
 
     pub fn segment_count(&self) -> usize {

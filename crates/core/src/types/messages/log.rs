@@ -2,7 +2,7 @@
 
 use super::{HomeQuestion, Message, Writes};
 use crate::types::charge::Charge;
-use crate::types::disk::LoanId;
+use crate::types::disk::{FileSystemId, LoanId};
 use crate::types::ids::{Epoch, Incarnation, NodeId, ObjectId, UserId, Value};
 use crate::types::memory::Memory;
 use crate::types::recovery_point::{LogPosition, Progress, Span, ViewTag};
@@ -37,6 +37,10 @@ pub(crate) enum LogMessage {
     /// From a home or standby that lacks a shard's table, to a node that has it.
     Copy(Box<CopyRequest>),
     Copied(Box<Copied>),
+    /// From a member to its hub. Nodes in containers cannot see who shares their disk space.
+    FileSystem(FileSystemId),
+    /// From the hub: all that it has heard of its cell.
+    FileSystems(Vec<(NodeId, FileSystemId)>),
 }
 
 /// An object's value, logged again by a checkpoint.
@@ -124,6 +128,9 @@ pub(crate) struct Shortage {
     /// The fewest pages that one can still store, and the fewest that its log can have in all.
     pub least_free: u32,
     pub least_capacity: u32,
+    /// How many could not take all that the members' budgets allow, and the most pages that one of those can store.
+    pub cramped: u16,
+    pub most_free: u32,
     /// How many have no room for more data, and how many of those for no write at all.
     pub tight: u16,
     pub full: u16,

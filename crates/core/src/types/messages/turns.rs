@@ -14,7 +14,7 @@ use super::snapshots::{Cutoff, HomeAnswer};
 use crate::types::charge::Charge;
 use crate::types::client::{Failure, Hushing, Mode, Objects, ProcedureCall, TxnId, Want};
 use crate::types::ids::{CellId, Epoch, Incarnation, NodeId, ObjectId, Value};
-use crate::types::memory::Memory;
+use crate::types::memory::{DiskRation, Memory};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -201,6 +201,8 @@ pub(crate) enum ToMember {
     NoRoomYet(Ask),
     /// Several bodies of this cell have just discovered that object, as their first.
     Crowd(ObjectId),
+    /// One from an earlier session holds until this one's first [`ToMember::Durable`].
+    Ration(Option<DiskRation>),
 }
 
 impl ToHub {
