@@ -19,6 +19,7 @@ use crate::error::{Error, Result};
 use crate::tree::{garbage, id_of};
 use crate::{Cancel, Transaction};
 use harbor_core::client::{Failure, Mode};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 const PAGE: usize = 4000;
 
@@ -35,6 +36,7 @@ pub(crate) fn flush(
     cancel: &Cancel,
     is_wanted: impl Fn() -> Result<()> + Send + Sync + 'static,
 ) -> Result<()> {
+    let _at_work = AtWork::on(harbor);
     // A marker alone deletes nothing.
     let certainly = |error: Error| if error.is_unknown() { Failure::Unavailable.into() } else { error };
     let closing = close(harbor, cancel).map_err(certainly)?;
@@ -48,14 +50,36 @@ pub(crate) fn flush(
 
 /// Ends a flush whose own node may have failed. It does no harm if that is still at work.
 pub(crate) fn settle(harbor: &Harbor, marker: Marker) -> Result<()> {
+    let _at_work = AtWork::on(harbor);
     if marker.phase != Phase::ClosingToFlush {
         return finish(harbor, marker);
     }
     let transaction = ending(harbor, Mode::Write).timeout(harbor.runtime().timing.give_up_after);
-    transaction.run(move |tx| match read_any_marker(tx)? == Some(marker) && tx.may_wait() {
+    let settled = transaction.run(move |tx| match read_any_marker(tx)? == Some(marker) && tx.may_wait() {
         true => tx.retry(),
         false => remove(tx, marker),
-    })
+    });
+    // A node that stops cannot wait, and its own transactions may be held up.
+    if settled.is_err() && harbor.runtime().inbox.is_draining() {
+        return ending(harbor, Mode::Write).run(move |tx| remove(tx, marker));
+    }
+    settled
+}
+
+/// While this lasts, a node that [stops](Harbor::shutdown) waits.
+struct AtWork<'a>(&'a AtomicUsize);
+
+impl AtWork<'_> {
+    fn on(harbor: &Harbor) -> AtWork<'_> {
+        harbor.node().flushes.fetch_add(1, SeqCst);
+        AtWork(&harbor.node().flushes)
+    }
+}
+
+impl Drop for AtWork<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, SeqCst);
+    }
 }
 
 fn ending(harbor: &Harbor, mode: Mode) -> Transaction<'_> {
@@ -222,6 +246,50 @@ mod tests {
         wait_until_held(&harbor);
         harbor.shutdown().unwrap();
         writes.into_iter().for_each(|write| write.wait().unwrap());
+    }
+
+    fn marker(harbor: &Harbor) -> Option<Marker> {
+        Marker::transaction(harbor, Mode::Read).run(read_any_marker).unwrap()
+    }
+
+    #[test]
+    fn a_node_that_stops_ends_its_own_flush_first() {
+        for has_committed in [false, true] {
+            let (harbor, _dir) = with_keys();
+            for hundred in 0..50 {
+                let keys = Vec::from_iter((0..100).map(|number| format!("{hundred}/{number}")));
+                let transaction = harbor.transaction().writes(&keys);
+                transaction.run(move |tx| keys.iter().try_for_each(|key| tx.set_raw(key, "old"))).unwrap();
+            }
+            let flushed = std::thread::scope(|scope| {
+                let view = || harbor.runtime().view().map(|view| view.id);
+                let first = view();
+                let flushing = scope.spawn(|| flush(&harbor, Flushed::Keys, &Cancel::new(), || Ok(())));
+                let is_due = || match has_committed {
+                    true => marker(&harbor).is_some_and(|it| it.phase == Phase::Flushing),
+                    false => view() > first,
+                };
+                while !is_due() && !flushing.is_finished() {}
+                harbor.shutdown().unwrap();
+                flushing.join().unwrap()
+            });
+            // `open` would wait until the root has ended it.
+            let harbor = Harbor::start_without_http(harbor.config().clone(), harbor.id()).unwrap();
+            harbor.wait_until_serving(std::time::Duration::from_secs(60)).unwrap();
+            assert_eq!(marker(&harbor), None, "it is left to the root");
+            assert_eq!(harbor.count_keys().unwrap(), if flushed.is_ok() { 0 } else { 5002 });
+        }
+    }
+
+    #[test]
+    fn a_root_that_stops_calls_off_a_flush_that_was_left_before_its_commit() {
+        let (harbor, _dir) = with_keys();
+        close(&harbor, &Cancel::new()).unwrap();
+        announce(&harbor).unwrap();
+        let write = write(&harbor, "east".into());
+        wait_until_held(&harbor);
+        harbor.shutdown().unwrap();
+        write.wait().unwrap();
     }
 
     #[test]

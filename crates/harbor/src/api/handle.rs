@@ -145,7 +145,7 @@ impl Harbor {
         Transaction::new(self.node())
     }
 
-    /// Stops gracefully: refuses new transactions, finishes the open ones, and gives this node's roles to
+    /// Stops gracefully: refuses new transactions, finishes the open ones and its flush, and gives this node's roles to
     /// others. Those that [wait for a change](Tx::retry) fail with [`Failure::Unavailable`].
     ///
     /// It waits for as long as bodies run, transactions end, or they wait their turn in a cluster that commits. It returns even
@@ -179,8 +179,14 @@ impl Harbor {
         let (mut fewest, mut last_progress, mut left) = (open(), Instant::now(), 0);
         let mut last_epoch = None;
         self.await_condition(Duration::MAX, || {
+            // A flush submits its last step before it is counted out, so this is asked first.
+            let is_flushing = self.node().flushes.load(std::sync::atomic::Ordering::SeqCst) > 0;
             let state = runtime.with_driver(|driver, _| {
-                (driver.has_answered_all(), driver.runs_own_body(), driver.awaits_cluster_at())
+                (
+                    driver.has_answered_all() && !is_flushing,
+                    driver.runs_own_body(),
+                    driver.awaits_cluster_at(),
+                )
             });
             let Some((false, runs_body, epoch)) = state else { return true };
             // Transactions may be queued behind long bodies on other nodes.

@@ -9,7 +9,7 @@ use crate::os::{Mutex, ProcessMark};
 use crate::runtime::{Capacity, Runtime};
 use harbor_core::ObjectId;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 pub(crate) struct LocalNode {
     pub runtime: Arc<Runtime>,
@@ -17,6 +17,8 @@ pub(crate) struct LocalNode {
     pub restore_check: Arc<RestoreCheck>,
     pub stamper: Stamper,
     pub is_halted: AtomicBool,
+    /// How many flushes it is working on. Between its steps, a flush has no open transaction.
+    pub flushes: AtomicUsize,
     /// One that this node's sweeper has met, and not yet found mended.
     pub bad_object: Mutex<Option<ObjectId>>,
     pub guest: Option<GuestTerms>,
@@ -44,6 +46,7 @@ impl LocalNode {
             restore_check,
             stamper,
             is_halted: AtomicBool::new(false),
+            flushes: AtomicUsize::new(0),
             bad_object: Mutex::new(None),
             guest: None,
             begin_in_lull,
