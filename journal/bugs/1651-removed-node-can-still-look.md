@@ -12,4 +12,7 @@ And a cluster from an earlier release, or from `Config::new`, obeys the secret a
 
 **Proposed fix,** not tried for lack of time. Have nodes look with their certificates, and operators with their key. Answer a removed id with its dismissal alone.
 
+**Weighed again, and left.** `status` runs on the hosts, which have no operator's key, and a cluster without TLS has no certificates. So looking needs a new credential for each node, with a step at the upgrade.
+Packets of a removed id could be dropped in `Node::open`, but they may be relayed, and the dismissal answers them. Neither was built.
+
 **Test.** `the_file_of_a_removed_node_shows_nothing` in `crates/cli/tests/operate/open_bugs/security.rs` is expected to fail. It shows only the looking.

@@ -1,6 +1,6 @@
 # 1722. One damaged record costs a salvaged list many intact items
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the operator's tools. 370d2925 has it too.
 
@@ -10,6 +10,17 @@
 
 **Tried, and undone.** All stray leaves went into the tree's first hole, ordered by their counts of names. That kept every item, nearly in order. But a stray may be one whose deletion was lost, so it [doubled items and brought popped ones back](1800-salvage-doubles-a-lists-items.md), which is worse. The code is in e42b685c.
 
-**Proposed fix,** not tried. Take strays only for a missing inner part, and only if they have exactly as many items as its parent counts.
+**Fix,** in `tree/mending/queues.rs`. A leaf's name tells which part it was split from, and when. That gives the order of the leaves that pushes have made.
+A stray goes into the hole of a lost inner part if it stood between that hole's neighbours, which no pop can have passed, and if the parent's count has room.
+Beside an end, that end must be no newer than the stray, and its tally must agree with the top.
+All other strays are saved as a list of their own, `lost+found/N`, which the salvage names.
 
-**Test.** `a_queue_loses_no_item_with_an_inner_part` in `crates/harbor/src/tree/mending.rs` is expected to fail.
+**Elsewhere.** A leaf that the tree does lead to may be old, and share items with a newer one. In a damaged list the older copies are set aside too.
+So are old leaves on the garbage list, if the list has a hole: the random test found live items there.
+
+**Options.** To take strays only if their count is exact fails on the first case, whose lost record also held new leaves. And in a steady queue, a dead leaf is as long as a lost one.
+
+**Test.** `a_queue_loses_no_item_with_an_inner_part` in `crates/harbor/src/tree/mending/mod.rs`, and the seeded `whichever_records_are_lost_no_item_is_doubled_or_thrown_away` in `queues/tests.rs` beside it.
+
+**Cost.** A salvaged backup may have keys that no client wrote. An item that was rightly in a damaged list twice, from either side of a gap, may have its older copy set aside.
+Items are told apart only by their values, so a leaf with values that repeat anyway is not searched for doubles. Nor is a list whose counts all agree.

@@ -684,7 +684,7 @@ At e4d223f it was busy during the first two.
 | [1716](1716-long-queue-starves-among-short-ones.md) | A new guest's first write waits for as long as other guests' load lasts | fixed |
 | [1712](1712-flush-refuses-a-guests-writes.md) | A `FLUSHALL` makes a guest's plain writes fail with `OutOfMemory` | fixed |
 | [1715](1715-exit-in-a-flush-drops-open-writes.md) | A program that exits during a `FLUSHALL` drops its open writes | fixed |
-| [1722](1722-lost-inner-part-costs-a-list-its-leaves.md) | One damaged record costs a salvaged list many intact items | open |
+| [1722](1722-lost-inner-part-costs-a-list-its-leaves.md) | One damaged record costs a salvaged list many intact items | fixed |
 | [1723](1723-add-waits-for-a-dead-newcomer.md) | `cluster add` waits in silence for a new member that has died | fixed |
 | [1724](1724-salvage-calls-a-finished-restore-unfinished.md) | A salvage says that a finished restore had not ended | fixed |
 | [1725](1725-backup-holds-garbage.md) | A backup holds dropped collections, and may be refused for them | open |
@@ -715,9 +715,10 @@ At e4d223f it was busy during the first two.
 | [1790](1790-command-without-the-key-waits-in-silence.md) | A command that lacks the operator's key waits in silence, or takes live nodes for dead | fixed |
 | [1791](1791-lost-key-needs-a-restart.md) | A lost operator's key cannot be replaced in time to save the nodes' tables | fixed |
 | [1800](1800-salvage-doubles-a-lists-items.md) | A salvage puts a list's items in twice | fixed |
-| [1801](1801-stop-in-a-flush-holds-everybody-up.md) | An orderly stop of the node that flushes holds everybody up | open |
+| [1801](1801-stop-in-a-flush-holds-everybody-up.md) | An orderly stop of the node that flushes holds everybody up | fixed |
 | [1802](1802-python-follow-repeats-an-equal-value.md) | Python's `follow` gives an equal value again | fixed |
 | [1970](1970-guest-that-may-write-delays-others.md) | A hostile guest that may write can hold others up, and any can flood its hub | open |
 | [1971](1971-member-waits-behind-a-burst-of-readers.md) | A member's write waits behind another member's burst that reads the same key | open |
 | [1975](1975-burst-of-new-values-overshoots.md) | A burst of new values from many guests fills disks that are nearly full | open |
 | [1976](1976-upgrade-in-containers-counts-the-same-space.md) | An upgrade of nodes in containers counts the same free space for each | open |
+| [1960](1960-salvaged-leaf-out-of-order.md) | A salvage may put a leaf of a damaged list back out of order | open |

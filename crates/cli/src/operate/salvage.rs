@@ -3,7 +3,7 @@
 use super::{Dir, show, table};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
-use harbor::backup::{Doubt, Gap, Salvage, SourcePosition};
+use harbor::backup::{Doubt, Gap, Salvage, SourcePosition, Unplaced};
 use harbor::{Config, NodeId};
 use harbor_admin::backup;
 use harbor_admin::cluster::raise_file_limit;
@@ -156,6 +156,16 @@ fn verdict(salvage: &Salvage) -> Vec<String> {
         )
     };
     lines.extend(listed(salvage.damaged_collections.iter().map(lacks)));
+    let unplaced = |Unplaced { list, key, items, .. }: &Unplaced| {
+        format!(
+            "The new list {} has {} of {} for which there is no sure place. Some may have been removed from it, or be \
+             in it as well. Look through them, and then delete that list.",
+            words::key(key),
+            count(*items, "item"),
+            words::key(list)
+        )
+    };
+    lines.extend(listed(salvage.unplaced.iter().map(unplaced)));
     let keyless = |&entries: &usize| {
         let left = count(entries, "stored item");
         format!("A collection whose key is lost, or that was deleted, is left out, with {left}.")

@@ -38,5 +38,5 @@ pub(crate) use file::{CheckedFile, check_rereadable};
 pub use file::{Contents, Reader, verify};
 pub use harbor_core::salvage::{Doubt, Findings, Gap, SourcePosition};
 pub use restore::Restore;
-pub use salvage::Salvage;
+pub use salvage::{Salvage, Unplaced};
 pub use save::MAX_ATTEMPTS;

@@ -14,11 +14,14 @@ use crate::encoding::keys::{self, Hasher};
 use crate::encoding::marker::{Marker, Phase};
 use crate::error::{Error, Result};
 use crate::tree::memory::MemoryParts;
-use crate::tree::{OldParts, PartId, id_of};
+use crate::tree::{OldParts, PartId, Remains, id_of};
 use harbor_core::salvage::{Doubt, Findings, Moment, SalvageError, Salvaged, Wreck};
 use harbor_core::{NodeId, ObjectId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+
+/// How the keys of [`Unplaced`] items begin.
+const LOST_AND_FOUND: &str = "lost+found/";
 
 /// What [`salvage`] has found. Nothing is written until it is [saved](Salvage::save).
 #[non_exhaustive]
@@ -34,6 +37,8 @@ pub struct Salvage {
     /// The keys of the large collections whose parts did not fit together. Each is built anew, of the items that were left.
     /// One that cannot be is left out.
     pub damaged_collections: Vec<Vec<u8>>,
+    /// The items of those lists for which there is no sure place.
+    pub unplaced: Vec<Unplaced>,
     /// For each large collection of which parts are left, but not the key: how many entries those hold. It is left out.
     /// It may have been deleted, by a write that is lost.
     pub keyless_collections: Vec<usize>,
@@ -44,6 +49,19 @@ pub struct Salvage {
     /// How many objects held something that Harbor did not write. No client could read that, and it is left out.
     pub bad_objects: usize,
     entries: Vec<Entry>,
+}
+
+/// Items that were found of a damaged list, and are saved as a list of their own. Some may have been removed from the
+/// damaged one, or be in it as well.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Unplaced {
+    /// The key of the damaged list.
+    pub list: Vec<u8>,
+    /// Where they are: `lost+found/` and a number.
+    pub key: Vec<u8>,
+    /// How many they are.
+    pub items: usize,
 }
 
 /// Reads what is left of a cluster that cannot start, to make a [backup](crate::backup) for a new one.
@@ -113,7 +131,7 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         && !was_restoring
         && !findings.doubts.contains(&Doubt::Forced)
         && are_collections_sound(&entries);
-    let (damaged_collections, keyless_collections) =
+    let (damaged_collections, keyless_collections, unplaced) =
         if parts_fit { Default::default() } else { mend_collections(&mut entries) };
     Ok(Salvage {
         findings,
@@ -121,6 +139,7 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         table_files,
         empty,
         damaged_collections,
+        unplaced,
         keyless_collections,
         was_restoring,
         restore_may_have_ended,
@@ -222,28 +241,46 @@ fn drop_moved_roots(entries: &mut Vec<(Entry, Moment)>) {
     entries.retain(|(entry, moment)| id(entry).is_none_or(|id| newest[&id] == *moment));
 }
 
-/// Builds every large collection anew, and drops all other parts. Returns the keys of those that were damaged, and the
-/// sizes of those that have no key.
-fn mend_collections(entries: &mut Vec<(Entry, Moment)>) -> (Vec<Vec<u8>>, Vec<usize>) {
+/// Returns the root, unless nothing is left. If it fails, it leaves no part behind.
+fn rebuild(remains: &Remains, new: &mut MemoryParts, key: &[u8]) -> Result<Option<Vec<u8>>> {
+    let last = new.parts.last_key_value().map(|(&part, _)| part);
+    let rebuilt = remains.rebuild(new, key);
+    if !matches!(rebuilt, Ok(Some(_))) {
+        // Ids are drawn in order, so these are its parts.
+        while let Some(part) = new.parts.last_entry().filter(|part| Some(*part.key()) > last) {
+            part.remove();
+        }
+    }
+    new.begin();
+    Ok(rebuilt?.map(|root| root.to_vec()))
+}
+
+/// Builds every large collection anew, and drops all other parts. Returns the keys of those that were damaged, the
+/// sizes of those that have no key, and what has been set aside.
+fn mend_collections(entries: &mut Vec<(Entry, Moment)>) -> (Vec<Vec<u8>>, Vec<usize>, Vec<Unplaced>) {
     let mut old = parts_of(entries);
     entries.retain(|(entry, _)| PartId::of(entry.as_key()).is_none());
     drop_moved_roots(entries);
-    let (mut new, mut damaged) = (MemoryParts::default(), Vec::new());
+    let keys = entries.iter().map(|(entry, _)| &entry.key);
+    let taken = BTreeSet::from_iter(keys.filter(|key| key.starts_with(LOST_AND_FOUND.as_bytes())).cloned());
+    let mut free =
+        (1..).map(|n| format!("{LOST_AND_FOUND}{n}").into_bytes()).filter(|it| !taken.contains(it));
+    let (mut new, mut damaged, mut unplaced) = (MemoryParts::default(), Vec::new(), Vec::new());
     for (mut entry, moment) in std::mem::take(entries) {
         if let Some(id) = id_of(entry.envelope.kind, &entry.value) {
             let remains = old.take(entry.envelope.kind, id);
-            let last = new.parts.last_key_value().map(|(&part, _)| part);
-            let rebuilt = remains.rebuild(&mut new, &entry.key);
+            if let Some((aside, items)) = remains.unplaced()
+                && let Some(key) = free.next()
+                && let Ok(Some(value)) = rebuild(&aside, &mut new, &key)
+            {
+                unplaced.push(Unplaced { list: entry.key.clone(), key: key.clone(), items });
+                let envelope = Envelope { mark: None, ..entry.envelope };
+                entries.push((Entry { key, value, envelope, hidden: false }, moment));
+            }
+            let rebuilt = rebuild(&remains, &mut new, &entry.key);
             damaged.extend((remains.is_damaged || rebuilt.is_err()).then(|| entry.key.clone()));
-            let Ok(Some(root)) = rebuilt else {
-                // Ids are drawn in order, so these are its parts.
-                while let Some(part) = new.parts.last_entry().filter(|part| Some(*part.key()) > last) {
-                    part.remove();
-                }
-                continue;
-            };
-            entry.value = root.to_vec();
-            new.begin();
+            let Ok(Some(root)) = rebuilt else { continue };
+            entry.value = root;
         }
         entries.push((entry, moment));
     }
@@ -257,7 +294,7 @@ fn mend_collections(entries: &mut Vec<(Entry, Moment)>) -> (Vec<Vec<u8>>, Vec<us
     });
     entries.extend(parts.map(|part| (part, Moment::default())));
     damaged.sort();
-    (damaged, old.untaken())
+    (damaged, old.untaken(), unplaced)
 }
 
 #[cfg(test)]
@@ -347,7 +384,7 @@ mod tests {
             envelope,
             hidden: true,
         });
-        let (damaged, keyless) =
+        let (damaged, keyless, _) =
             mend_collections(&mut entries.map(|part| (part, Moment::default())).collect());
         assert_eq!((damaged, keyless), (vec![], vec![1]), "it is dropped in silence");
     }

@@ -36,7 +36,7 @@ pub use batch::Changes;
 pub(crate) use collect::collect_some;
 pub use hints::{Hints, Touch};
 pub use map::RawMap;
-pub(crate) use mending::OldParts;
+pub(crate) use mending::{OldParts, Remains};
 pub(crate) use node::item_bytes;
 pub use parts::{PartId, Parts};
 pub use path::End;

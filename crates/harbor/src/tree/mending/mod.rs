@@ -3,6 +3,8 @@
 //! Such parts cannot be left as they are: counts would be wrong, and a split could give out a name that is taken.
 //! Where two leaves have the same key, the one that is known from the later moment wins.
 
+mod queues;
+
 use super::garbage;
 use super::map::RawMap;
 use super::memory::MemoryParts;
@@ -16,6 +18,7 @@ use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::error::Result;
 use harbor_core::salvage::Moment;
+use queues::Outline;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A part, and the last moment at which it is known to have been so.
@@ -31,8 +34,10 @@ pub(crate) struct OldParts {
 /// What is left of one.
 pub(crate) struct Remains {
     kind: Kind,
-    /// A queue's are those that its tree leads to, in order. A map's include the strays, and the newest comes last.
+    /// A queue's are in order. A map's include the strays, and the newest comes last.
     leaves: Vec<Dated>,
+    /// What cannot be given a place in a queue.
+    aside: Vec<Dated>,
     /// The names in a sorted set whose entries by score may have been lost.
     unscored: BTreeSet<Vec<u8>>,
     /// Whether its tree led to a part that was not there, did not lead to one that was, or had miscounted its items.
@@ -40,8 +45,15 @@ pub(crate) struct Remains {
 }
 
 impl Remains {
-    /// Writes the collection to `new`, and returns its root, unless nothing is left of it. A map gets the entries of every
-    /// leaf. A queue gets only those that its tree leads to, for a stray may hold items that have moved or gone.
+    /// The items that cannot be given a place in a queue, as a queue of their own, and their number.
+    pub fn unplaced(&self) -> Option<(Remains, usize)> {
+        let (leaves, count) = (self.aside.clone(), entries_of(&self.aside).count());
+        let (aside, unscored) = Default::default();
+        (count > 0)
+            .then_some((Remains { kind: Kind::List, leaves, aside, unscored, is_damaged: false }, count))
+    }
+
+    /// Writes the collection to `new`, and returns its root, unless nothing is left of it.
     pub fn rebuild(&self, new: &mut dyn Parts, key: &[u8]) -> Result<Option<Bytes>> {
         // It may have been moved to a key beside which its largest entry has no room.
         let filled = self.fill(new, Root::open(b"", self.kind, None, None)?)?;
@@ -106,6 +118,7 @@ impl OldParts {
         if kind == Kind::SortedSet {
             self.fence_leaves(id);
         }
+        let outline = (kind == Kind::List).then(|| Outline::of(&self.parts, id));
         let tops = if kind == Kind::List { &[End::Back as u64, TOP, End::Front as u64][..] } else { &[TOP] };
         let stale_names = self.parts.get(&PartId::top(id)).map_or(0, |(_, top)| top.header.stale_names());
         let (leaves, oldest) = self.take_leaves(tops.iter().map(|&top| PartId::new(id, top)).collect());
@@ -113,20 +126,22 @@ impl OldParts {
         let lacks_scores =
             kind == Kind::SortedSet && (oldest.is_none() || lone_names(&leaves) as i64 > stale_names);
         let counts_right = counted == Some(leaves.iter().map(|(_, leaf)| leaf.len()).sum());
-        let sound_since = oldest.filter(|_| counts_right && !lacks_scores);
+        let is_miscounted = outline.as_ref().is_some_and(|it| it.is_miscounted);
+        let sound_since = oldest.filter(|_| counts_right && !is_miscounted && !lacks_scores);
         // A leaf that is older than all of a sound tree has been freed.
         let strays = self.parts.range(PartId::new(id, TALLIES + 1)..=PartId::new(id, u64::MAX));
-        let strays = strays
-            .map(|(_, stray)| stray)
-            .filter(|(moment, node)| node.is_leaf() && Some(*moment) >= sound_since);
+        let strays = strays.filter(|(_, (moment, node))| node.is_leaf() && Some(*moment) >= sound_since);
         let is_damaged = sound_since.is_none() || strays.clone().next().is_some();
-        if kind != Kind::List {
-            leaves.extend(strays.cloned());
+        let (strays, mut aside) = (strays.map(|(part, stray)| (part.number(), stray.clone())), Vec::new());
+        let dropped = self.dropped.remove(&id).unwrap_or_default();
+        if let Some(outline) = outline {
+            (leaves, aside) = outline.fill(strays.collect(), &dropped, is_damaged);
+        } else {
+            leaves.extend(strays.map(|(_, stray)| stray));
             leaves.sort_by_key(|&(moment, _)| moment);
         }
-        let dropped = self.dropped.remove(&id).unwrap_or_default();
         let unscored = if lacks_scores { unscored(&leaves, &dropped) } else { BTreeSet::new() };
-        Remains { kind, leaves, unscored, is_damaged }
+        Remains { kind, leaves, aside, unscored, is_damaged }
     }
 
     /// A ranked tree stores no fences, so each leaf would seem to cover all keys. This gives it those of its place in the
@@ -311,9 +326,7 @@ mod tests {
                 let found = Vec::from_iter(entries_of(&remains.leaves).map(|(_, item)| item));
                 let expected = Vec::from_iter(whole.iter().map(|item| &item[..]));
                 assert!(remains.is_damaged);
-                harbor_known_bugs::expect_failure(1722, "intact items", || {
-                    assert!(found == expected, "intact items are missing: {end:?} without {lost:?}")
-                });
+                assert!(found == expected, "intact items are missing: {end:?} without {lost:?}");
             }
         }
     }
