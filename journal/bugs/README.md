@@ -722,3 +722,4 @@ At e4d223f it was busy during the first two.
 | [1975](1975-burst-of-new-values-overshoots.md) | A burst of new values from many guests fills disks that are nearly full | open |
 | [1976](1976-upgrade-in-containers-counts-the-same-space.md) | An upgrade of nodes in containers counts the same free space for each | open |
 | [1960](1960-salvaged-leaf-out-of-order.md) | A salvage may put a leaf of a damaged list back out of order | open |
+| [1941](1941-salvage-drops-a-map-in-silence.md) | A salvage drops a map in silence if the record that made it large is lost | fixed |

@@ -29,6 +29,8 @@ pub(crate) struct OldParts {
     parts: BTreeMap<PartId, Dated>,
     /// The leaves on the garbage list, by their collection.
     dropped: BTreeMap<u64, Vec<Dated>>,
+    /// The collections that have been taken out. Their strays stay behind.
+    taken: BTreeSet<u64>,
 }
 
 /// What is left of one.
@@ -95,25 +97,30 @@ impl OldParts {
     /// Leaves out those that the garbage list leads to.
     pub fn new(parts: impl Iterator<Item = (PartId, Moment, Bytes)>) -> OldParts {
         let parts = parts.filter_map(|(id, moment, bytes)| Some((id, (moment, Node::parse(bytes).ok()?))));
-        let mut old = OldParts { parts: parts.collect(), dropped: BTreeMap::new() };
+        let mut old = OldParts { parts: parts.collect(), dropped: BTreeMap::new(), taken: BTreeSet::new() };
         for (id, leaf) in old.take_leaves(vec![garbage::LIST]).0 {
             old.dropped.entry(id.collection()).or_default().push(leaf);
         }
         old
     }
 
-    /// For each collection whose top has been neither taken out nor dropped, how many entries its leaves hold.
+    /// For each collection that has been neither taken out nor dropped, how many entries its leaves hold. Its top may be
+    /// lost with its key, since one write makes both.
     pub fn untaken(&self) -> Vec<usize> {
-        let tops = self.parts.keys().filter(|id| id.number() == TOP && !id.lists_garbage());
-        let entries = |top: &PartId| {
-            let parts = self.parts.range(*top..=PartId::new(top.collection(), u64::MAX));
-            parts.filter(|(_, (_, node))| node.is_leaf()).map(|(_, (_, leaf))| leaf.len()).sum()
-        };
-        tops.map(entries).collect()
+        let mut entries = BTreeMap::new();
+        for (part, (_, node)) in self.parts.iter().filter(|(part, _)| !part.lists_garbage()) {
+            *entries.entry(part.collection()).or_default() += if node.is_leaf() { node.len() } else { 0 };
+        }
+        entries.retain(|id, &mut count| {
+            self.parts.contains_key(&PartId::top(*id))
+                || count > 0 && !self.taken.contains(id) && !self.dropped.contains_key(id)
+        });
+        entries.into_values().collect()
     }
 
     /// Takes out the collection `id`.
     pub fn take(&mut self, kind: Kind, id: u64) -> Remains {
+        self.taken.insert(id);
         let counted = self.stored_len(kind, id).ok();
         if kind == Kind::SortedSet {
             self.fence_leaves(id);
@@ -305,6 +312,19 @@ mod tests {
         let dated = parts.parts.into_iter().map(|(id, bytes)| (id, Moment { log: 1, epoch: 1 }, bytes));
         let remains = OldParts::new(dated).take(Kind::SortedSet, id);
         assert_eq!(members(&remains.leaves, &remains.unscored).len(), 600);
+    }
+
+    #[test]
+    fn a_map_whose_top_is_lost_with_its_key_is_counted() {
+        let mut parts = MemoryParts::default();
+        let mut map = RawMap::new(Root::open(b"", Kind::Map, None, None).unwrap());
+        (0..3000_u32).for_each(|n| _ = map.insert(&mut parts, &n.to_be_bytes(), b"cargo").unwrap());
+        let id = map.root().id().unwrap();
+        parts.parts.remove(&PartId::top(id));
+        let mut old = OldParts::new(parts.parts.into_iter().map(|(id, part)| (id, Moment::default(), part)));
+        assert_eq!(old.untaken(), [3000]);
+        old.take(Kind::Map, id);
+        assert!(old.untaken().is_empty());
     }
 
     #[test]
