@@ -43,6 +43,8 @@ impl Harbor {
                 result => {
                     // Done now, so that the restore's marker does not count among the first transaction's objects.
                     _ = result.as_ref().map(|()| harbor.check_for_restore(Duration::MAX));
+                    // The program may end before its sweeper has done so.
+                    _ = result.as_ref().map(|()| harbor.sight_earlier_boots());
                     return result.map(|()| harbor);
                 }
             }

@@ -15,8 +15,10 @@ pub(crate) const RESTORED: Key = Key { name: b"restored backup", hidden: true };
 pub(crate) const TAKEN: Key = Key { name: b"backups taken", hidden: true };
 /// Names keys that the unfinished restore has been given, and has yet to write.
 pub(crate) const HELD_BACK: Key = Key { name: b"held back", hidden: true };
+/// The [sighting](super::sighting) that stands for all those by other clocks.
+pub(crate) const FIRST_SIGHTING: Key = Key { name: b"first sighting", hidden: true };
 /// No backup has these, and no guest may write them.
-pub(crate) const OWN_KEYS: [Key; 6] = [MARKER, HELD_BACK, RESTORED, TAKEN, LAST_ORDER, TALLY];
+pub(crate) const OWN_KEYS: [Key; 7] = [MARKER, HELD_BACK, RESTORED, TAKEN, LAST_ORDER, TALLY, FIRST_SIGHTING];
 
 /// The user's keys, the parts of their collections, and the library's receipts.
 fn is_for_guests(key: Key) -> bool {

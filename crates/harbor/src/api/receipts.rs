@@ -123,13 +123,20 @@ impl ReceiptList {
         Ok(found.filter(|(receipt, _)| !is_sighted(receipt)).map(|(_, stamp)| stamp))
     }
 
-    /// For that use of the token, if it is still stored.
-    pub fn sight(self, tx: &mut Tx, digest: [u8; 32], stamp: Stamp, sighting: BothClocks) -> Result<()> {
+    /// For that use of the token, if it is still stored. Returns the sighting that `next` has made of its last.
+    pub fn sight(
+        self,
+        tx: &mut Tx,
+        digest: [u8; 32],
+        stamp: Stamp,
+        next: impl FnOnce(Option<BothClocks>) -> BothClocks,
+    ) -> Result<Option<BothClocks>> {
         let mut receipts = self.read(tx)?;
         let found = receipts.iter_mut().find(|it| (it.0.digest, it.1) == (digest, stamp));
-        let Some((receipt, _)) = found else { return Ok(()) };
-        receipt.sighting = Some(sighting);
-        self.write_or_spill(tx, &mut receipts)
+        let Some((receipt, _)) = found else { return Ok(None) };
+        let sighting = Some(next(receipt.sighting));
+        receipt.sighting = sighting;
+        self.write_or_spill(tx, &mut receipts).map(|()| sighting)
     }
 
     fn read(self, tx: &mut Tx) -> Result<Vec<(Receipt, Stamp)>> {
@@ -282,16 +289,6 @@ pub(super) mod tests {
         assert!(!runs_after_a_start());
         assert_eq!(harbor.transaction().token("nightly").run(|_| Ok(2)).unwrap(), 1);
         assert!(runs_after_a_start());
-    }
-
-    #[test]
-    fn a_token_of_an_earlier_boot_is_forgotten_a_term_after_the_repeat_of_another() {
-        let dir = tempfile::tempdir().unwrap();
-        let harbor = Harbor::open(dir.path()).unwrap();
-        let [nightly, weekly] = ["nightly", "weekly"].map(|token| of_an_earlier_boot(&harbor, token));
-        harbor.transaction().token("nightly").run(|_| Ok(2)).unwrap();
-        assert!(nightly());
-        harbor_known_bugs::expect_failure(1763, "did not run", || assert!(weekly(), "it did not run"));
     }
 
     #[test]

@@ -106,6 +106,7 @@ impl Sweeper {
     }
 
     fn run(mut self) {
+        self.harbor.sight_earlier_boots();
         let mut pause = Duration::ZERO;
         while self.stand_by(pause) {
             pause = self.sweep_page().unwrap_or(PAUSE_AFTER_PASS);

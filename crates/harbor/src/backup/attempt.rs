@@ -13,7 +13,7 @@ use super::order::RestoreOrder;
 use super::orphans::delete_orphans;
 use super::taken;
 use crate::api::ageing::undated;
-use crate::api::own_keys::{OWN_KEYS, RESTORED, TAKEN};
+use crate::api::own_keys::{FIRST_SIGHTING, OWN_KEYS, RESTORED, TAKEN};
 use crate::api::receipts::{Restoring, holds_receipts, withhold};
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::scan::Listing;
@@ -199,7 +199,8 @@ impl Attempt {
             if has_receipts {
                 transaction.declare(TAKEN, Mode::Read);
             }
-            let sighter = harbor.node().sighter();
+            let sighter = harbor.node().sighter().filter(|_| has_receipts);
+            sighter.inspect(|_| transaction.declare(FIRST_SIGHTING, Mode::Read));
             transaction.run(move |tx| {
                 let backup = Marker::loading(tx, salt)?.backup;
                 let is_of_this_cluster = has_receipts && taken::is_listed(tx, backup)?;

@@ -37,7 +37,7 @@ pub(crate) use capacity::Capacity;
 pub(crate) use dialling::Dialling;
 pub(crate) use driver::{Footing, Resources};
 pub use guests::GuestInfo;
-pub(crate) use inbox::Input;
+pub(crate) use inbox::{Inbox, Input};
 pub(crate) use procedures::Registered;
 pub use pulse::Pulse;
 pub(crate) use shared::Runtime;

@@ -71,4 +71,21 @@ impl Submission {
             done: Box::new(|_, _| {}),
         }
     }
+
+    /// The same once more, on this node, and for nobody as yet.
+    pub(crate) fn repeat(&self) -> Submission {
+        Submission {
+            declared: self.declared.clone(),
+            cancels: self.cancels.clone(),
+            reads: self.reads,
+            deadline: self.deadline,
+            is_withdrawable: self.is_withdrawable,
+            ignores_memory_limit: self.ignores_memory_limit,
+            brings_data: self.brings_data,
+            is_rationed: self.is_rationed,
+            shares_thread: self.shares_thread,
+            body_type: self.body_type,
+            ..Submission::bare(self.since, self.body.clone())
+        }
+    }
 }
