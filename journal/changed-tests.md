@@ -588,3 +588,13 @@ It still reaches `redis.call`: on a real node the same script passes without tha
 ## A read-only user's holds, for bug 1556
 `a_read_only_user_cannot_hold_a_keys_writers_up_for_most_of_the_time` was expected to fail, and ran ten rounds of its attack. A round that holds nobody up lasts a second, so one sound turn's 11 s was over half of the whole, whatever followed.
 It now runs for three minutes, where the ten rounds took two without [the fix](bugs/1556-hostile-guest-still-delays-others.md). The attack and the limit of one half are the same. It also changes hubs, and must show some delay.
+
+## A token of an earlier boot, for bug 1763
+`a_token_of_an_earlier_boot_is_forgotten_a_term_after_the_repeat_of_another` called `ReceiptList::once` itself, and [the fix](bugs/1763-each-token-outlasts-a-reboot.md) lies above that. It now sends the same tokens as a program does, with the same term. It also demands that the body runs only once.
+
+## One listing beside slow bodies, for bug 1073
+`one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most` added up each write's whole time beyond 50 ms. On a starved core that passed 4 s [with no hush at all](bugs/1073-one-listing-hushes-again-and-again.md).
+It now adds up each write's wait for its objects beyond 50 ms, which has all that a hush or a sweep causes, and no longer its body and commit. It stops counting if the machine has held a body for over 250 ms, which makes that a slow body. Its limit and workload are the same, and it is no longer expected to fail.
+
+## A writer between standstills, for bug 1764
+In `a_quick_writer_is_not_overtaken_again_and_again_between_standstills` the workers now discover a new key in each run, since [the standstills could stop](bugs/1764-standstills-starve-a-writer.md). Bodies have 60 s, so that a busy machine ends none. Its limit is the same, and it is still expected to fail.

@@ -1,6 +1,6 @@
 # 1073. One listing takes tens of seconds, and holds all writers up again and again
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of [the rule of one time](../one-time.md), which caused it.
 
@@ -24,4 +24,14 @@ A guest with 20,000 writes in flight may also wait over 40 s for a snapshot. No 
 
 **Second fix.** On a busy machine the first of those tests still saw 4.0 to 5.2 s, since the listing fell back on hushing all writers until the slow bodies had ended. It now [holds up only their like](1520-listing-starves-beside-very-slow-bodies.md).
 
-**Still open.** After the second fix that test saw 4.9 s once, at a load of about 110. It adds up every wait of over 50 ms, so that may be the machine and no hush; nobody has told them apart. It is expected to fail again.
+**Third fix.** That test then saw 4.9 s once, at a load of about 110. We ran it twelve times on cores that it shared with 12 to 48 busy loops, with a trace of each write and a note of each hush. Five runs passed 4 s, and there were three causes.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| In two runs, one write waited 3.9 s, just after one that a hush had held for 0.5 s | A transaction that slept and then ran on cached objects had its sleep booked as its body's time. So its like counted as slow, and were held up with the slow bodies | It is booked as `directory`, as it is with a turn (`member/running.rs`). Nor does it put off the deadline any more |
+| In three runs, dozens of writes took up to 0.5 s each, nearly all of it in their bodies and commits | The machine. No hush had been asked for | The test counts only the waits for objects |
+| In one that passed, a write waited 3.2 s in its queue, with no hush | The background sweeper took its key in one batch with those of slow bodies. The listing did not hold that key, and a test of the sweeper alone shows the same wait | It too deletes up to 256 keys one by one |
+
+A body that the machine itself holds for over 250 ms still makes its like count as slow, which is [that fix's cost](1520-listing-starves-beside-very-slow-bodies.md). The sweeper makes up to 256 commits for a page, where it made one.
+
+`a_hush_is_not_booked_as_the_time_of_a_body_that_then_runs_on_cached_objects` in `crates/sim/tests/turns.rs` and `the_sweeper_keeps_no_expired_key_from_its_writer_while_a_slow_body_holds_another` in `crates/harbor/tests/library/one_time.rs` show the two.

@@ -9,7 +9,7 @@ If the program never closes its node, every second run is answered so.
 
 **Cause.** The notes of its stops are by the clock of one boot. Other receipts are left to the sweeper, which gets no time.
 
-**Fix.** The file of stops is gone. Before a lone member answers for a token, a second transaction stores a *sighting* with the receipt: both clocks, read after the commit (`api/sighting.rs`).
+**Fix.** The file of stops is gone. Before a lone member answers for a token, a second transaction stores a *sighting* with the receipt: both clocks, read after the commit (`api/sighting/`).
 A repeat does so too, if the receipt has no sighting of this boot. A node that starts a term after a sighting ignores the receipt. So it does not matter how the program ends, and after a reboot or a restore one run gets the old result, and not many.
 
 **What was left.** We first thought that no design could spare that one run. That is true of [the first run after a reboot](1762-token-outlasts-a-reboot.md), but not of [a restore](1761-restored-token-outlasts-its-term.md), nor of [other tokens in later runs](1763-each-token-outlasts-a-reboot.md).

@@ -34,7 +34,7 @@ So no answer rests on the standstill. Retry 6 has the token, retry 7 cannot lose
 
 **Options.** To let turns under way end first, somebody must know that all have, on every member. The listing's hush ends after 4 s, and a body has 5 s and its waits.
 
-**Cost.** All writers wait for that one run. A body that was under way as it began may lose a run, though it declared its keys. Each late discovery takes a scan, and so an epoch.
+**Cost.** All writers wait for that one run. A body that was under way as it began [may lose a run](1965-standstill-costs-a-declared-body-its-run.md), though it declared its keys. Each late discovery takes a scan, and so an epoch.
 What is left is [1610](1610-read-only-guest-outlives-its-keys.md). The standstill brought [1764](1764-standstills-starve-a-writer.md).
 
 **Test.** `a_body_whose_keys_keep_expiring_while_it_waits_has_8_retries_at_most_and_all_are_counted` and `a_body_whose_keys_keep_expiring_has_8_retries_at_most_though_each_run_takes_a_second` in `crates/harbor/tests/library/expiry.rs`.

@@ -17,6 +17,6 @@ One before login or inside `ONCE` still bars the next `EXEC`. No library takes i
 `the_tokens_holder_is_not_refused_for_what_has_grown_too_large_after_its_time` in `crates/harbor/tests/library/standstill.rs` shows that.
 
 **The token,** by reasoning. Two clusters' uses have no order but by wall clocks, so there the error must stay. A count in the backup would not replace the list, since disks that are put back reach the same count again.
-A guest's backup could be listed by its hub, which would need a new message.
+A guest's backup could be listed by its hub, which would need a new message. The guest cannot do it: it may write none of the cluster's own keys, and one that may only read writes nothing. That was not built.
 
 **Test.** `a_token_that_was_used_again_has_its_result_after_a_guests_backup_is_restored` in `crates/harbor/tests/library/weak_spots.rs` is expected to fail. `a_restore_gives_no_result_of_a_token_that_may_be_the_earlier_one` pins the error for two clusters.

@@ -9,6 +9,6 @@
 **Why no design can mend it.** Take a night with the machine off, and a reboot of ten seconds after which the wall clock is a day fast. The disk and all clocks are the same, and in the second case the token must be remembered.
 The time since the boot proves nothing either, for the disk may have come from another machine a moment ago. [The limits](../../docs/limits.md#tokens-that-are-used-again) say so.
 
-The proof ends once the node has run in the new boot. What happens after that is [1763](1763-each-token-outlasts-a-reboot.md).
+The proof ends once the node has run in the new boot. A node that starts a term after that [forgets all such tokens](1763-each-token-outlasts-a-reboot.md).
 
 **Test.** `a_token_of_an_earlier_boot_is_forgotten_a_term_after_its_first_repeat` in `crates/harbor/src/api/receipts.rs` demands the old result in that run.

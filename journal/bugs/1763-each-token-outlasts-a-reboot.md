@@ -1,6 +1,6 @@
 # 1763. After a reboot, a short-lived program finds each of its tokens used once more
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A second reader of the proof in [1431](1431-nightly-token-outlasts-a-reboot.md), by reading. No machine was rebooted for it.
 
@@ -8,6 +8,14 @@
 
 **Cause.** A receipt gets a sighting in the new boot only from its own repeat.
 
-**Proposed fix,** not tried. Store one sighting at the first start in each boot, which stands for all receipts that were sighted in earlier boots. It must be read before the first body, and dropped whenever the disk has been in another boot.
+**Fix.** A hidden key has the first sighting by the present clock (`api/sighting/`). Every transaction that stores a sighting reads it, and replaces it if it is by another clock. So all sightings by other clocks are older than it, wherever the disk has been.
+A lone member also replaces it as it starts. A repeat that finds a receipt with another clock's sighting gives the receipt that one. If it is a term old, the transaction is sent again before anybody is answered, and its body then runs.
 
-**Test.** `a_token_of_an_earlier_boot_is_forgotten_a_term_after_the_repeat_of_another` in `crates/harbor/src/api/receipts.rs` is expected to fail.
+**Options.**
+- A file in the data directory could be read before the first body. But a log can be copied without it, and a token would then apply twice. The key is in the same log as the receipts.
+- The token's transaction could read the key itself. To discover it would cost the body its [whole turn](72-declared-body-runs-again.md). If it were declared, its writer would wait for every body with a token.
+
+**Cost.** A lone member reads one key as it starts, and with each sighting. If it has ever used tokens, it writes that once in each boot. The first use of an old token takes four commits in place of two.
+
+**Test.** `a_token_of_an_earlier_boot_is_forgotten_a_term_after_the_repeat_of_another` in `crates/harbor/src/api/sighting/tests.rs` replaces the test of that name, which went past `Transaction` to the list.
+Its neighbours cover a run with no token, repeats that race, and a disk that goes to another boot and comes back.

@@ -27,6 +27,20 @@ fn a_member_runs_on_what_it_has_cached_without_asking() {
     story.expect("stack", 3);
 }
 
+/// Or its like would be taken for slow bodies, which a listing holds up for longer.
+#[test]
+fn a_hush_is_not_booked_as_the_time_of_a_body_that_then_runs_on_cached_objects() {
+    let mut story = Story::with(port());
+    let (_, [alice]) = cell(&story, 0);
+    let_cache(&mut story, alice, "stack");
+    story.hush(alice, ms(600));
+    story.run_for(ms(50));
+    let before = story.counters().local_commits;
+    let trace = story.commit(alice, txn().add("stack", 1)).trace;
+    assert_eq!(story.counters().local_commits, before + 1);
+    assert!(trace.directory > ms(400) && trace.body < ms(100), "{trace:?}");
+}
+
 #[test]
 fn a_paused_member_is_fenced_with_no_view_change() {
     let mut story = Story::with(port());

@@ -5,8 +5,11 @@
 //! No answer rests on it, since the asker finds out from the homes whether anything was written. Snapshots go on, and but
 //! in a standstill so do turns that are under way.
 //!
-//! Invariant: however many listings ask for a hush, none holds a transaction up beyond `longest_hush` from when the first did, or
-//! a slow one beyond the longest turn.
+//! Invariants:
+//! - However many listings ask for a hush, none holds a transaction up beyond `longest_hush` from when the first did, or a slow
+//!   one beyond the longest turn.
+//! - Standstills do not cost a transaction its place in a queue for ever. Of a member's that have lost it [`MOST_PLACES_LOST`]
+//!   times, the oldest takes the priority token, and no standstill can begin while it has that.
 
 use super::LocalMember;
 use super::hold::Hold;
@@ -20,12 +23,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const KINDS: [Hushing; 3] = [Hushing::Turns, Hushing::SlowBodies, Hushing::Writes];
+/// A writer that is getting on in its queue seldom loses its place so often.
+const MOST_PLACES_LOST: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct Hushes {
     kinds: [Kind; KINDS.len()],
     /// From when and until when.
     pub last_standstill: (Time, Time),
+    /// Those that have lost their places too often.
+    pub displaced: BTreeSet<TxnId>,
 }
 
 #[derive(Default)]
@@ -123,7 +130,29 @@ impl LocalMember {
         if !self.may_keep_values(cx, id) && self.txns[id].run.is_some() {
             self.drop_run(cx, id);
         }
-        self.hold(id, Hushing::Writes, Time::NEVER);
+        if !self.is_first_of_the_displaced(id) {
+            return self.hold(id, Hushing::Writes, Time::NEVER);
+        }
+        self.budget.give_up(id);
+        self.txns[id].take_token_early();
+        self.proceed(cx, id);
+    }
+
+    /// For one that has just lost its place. Only one at a time, or a whole backlog would queue for the token.
+    fn is_first_of_the_displaced(&mut self, id: TxnId) -> bool {
+        let txn = &mut self.txns[id];
+        // One that has a run has a retry if a writer overtakes it, and so comes to the token anyway.
+        if txn.run.is_some() || !txn.contention.runs_in_turn() {
+            return false;
+        }
+        txn.places_lost = txn.places_lost.saturating_add(1);
+        let is_displaced = |id| self.txns.get(id).is_some_and(|txn| txn.places_lost >= MOST_PLACES_LOST);
+        let displaced = &mut self.hushes.displaced;
+        displaced.extend(is_displaced(id).then_some(id));
+        while displaced.first().is_some_and(|&first| !is_displaced(first)) {
+            displaced.pop_first();
+        }
+        displaced.first() == Some(&id)
     }
 
     fn hold(&mut self, id: TxnId, what: Hushing, limit: Time) {

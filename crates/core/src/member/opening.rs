@@ -149,6 +149,9 @@ impl LocalMember {
         if self.txns[id].begins_at.is_some() {
             self.leave_crowd(cx, id, None);
         }
+        if self.txns[id].places_lost > 0 {
+            self.hushes.displaced.remove(&id);
+        }
         self.asking.release(id);
         self.budget.release(id);
         self.kept.release(id);

@@ -4,6 +4,8 @@ use crate::error::{Error, Result};
 use harbor_core::client::Failure;
 
 const LARGEST_BATCH: usize = 1000;
+/// Up to so many keys are swept one by one, so that none waits for a slow body that holds another.
+pub(super) const FEW_KEYS: usize = 256;
 
 /// `run` commits one batch, and returns a result for each of its items. Only trying tells how large their objects are,
 /// so a batch that is too large is halved.

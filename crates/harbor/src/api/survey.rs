@@ -5,7 +5,7 @@
 //! earlier than the call, or than any write in it. So it stands still while nothing is written but those deletions, and on
 //! a busy cache the writers are asked to wait for that long.
 
-use super::batches::in_batches;
+use super::batches::{FEW_KEYS, in_batches};
 use super::handle::Harbor;
 use super::hush::Hush;
 use super::scan::{Listing, SNAPSHOT_PAGE};
@@ -20,8 +20,6 @@ use std::time::{Duration, Instant};
 
 /// So many states are tried before any writer is held up.
 const TRIES_BEFORE_HUSH: u32 = 3;
-/// Up to so many keys are swept one by one, so that none waits for a slow body that holds another.
-const FEW_KEYS: usize = 256;
 /// A sweep has met a slow body if it takes this long, and so many times as long as it took to list its keys.
 const PATIENCE: Duration = Duration::from_millis(250);
 const PATIENCE_IN_PAGES: u32 = 6;

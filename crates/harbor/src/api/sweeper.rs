@@ -4,10 +4,11 @@
 //! keys, so nothing is lost with it. When expired keys take room that is needed, it asks the homes for just those.
 
 use super::ageing::{Ageing, Ruling, ages};
-use super::batches::in_batches;
+use super::batches::{FEW_KEYS, in_batches};
 use super::collector::MEMORY_LOOK;
 use super::handle::Harbor;
 use super::own_keys::TALLY;
+use super::pending::Pending;
 use super::receipts;
 use super::restore_check::{MARKER, read_marker};
 use super::scan::{Entry, Listing, Page};
@@ -174,16 +175,29 @@ impl Sweeper {
         self.has_met_work |= page.iter().any(|entry| entry.envelope.expires.is_some());
         let now = unix_millis();
         let expired = page.iter().filter(|entry| entry.envelope.has_expired(now));
-        let deleted = in_batches(&Vec::from_iter(expired.map(|it| (it.key.clone(), it.hidden))), |batch| {
+        let keys = Vec::from_iter(expired.map(|it| (it.key.clone(), it.hidden)));
+        let delete = |batch: Vec<(Vec<u8>, bool)>| {
             let mut transaction = self.harbor.transaction();
             batch
                 .iter()
                 .for_each(|(name, hidden)| transaction.declare(Key { name, hidden: *hidden }, Mode::Write));
-            transaction.run(move |tx| {
-                batch.iter().map(|(name, hidden)| tx.expire(Key { name, hidden: *hidden })).collect()
+            transaction.run_async(move |tx| {
+                batch
+                    .iter()
+                    .map(|(name, hidden)| tx.expire(Key { name, hidden: *hidden }))
+                    .collect::<Result<Vec<_>>>()
             })
-        });
-        Ok(deleted?.len())
+        };
+        if keys.len() > FEW_KEYS {
+            in_batches(&keys, |batch| delete(batch).wait())?;
+        } else {
+            let each = Vec::from_iter(keys.iter().map(|key| delete(vec![key.clone()])));
+            // All are waited for, even after one has failed.
+            Vec::from_iter(each.into_iter().map(Pending::wait))
+                .into_iter()
+                .try_for_each(|it| it.map(drop))?;
+        }
+        Ok(keys.len())
     }
 
     /// Returns how many of the keys were due for a change.

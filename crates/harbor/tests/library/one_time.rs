@@ -291,6 +291,36 @@ fn a_body_discovers_a_thousand_keys_of_a_busy_cache_within_its_retries() {
     assert!(alive.unwrap() > 0 && retries <= harbor::MAX_RETRIES, "{retries} retries");
 }
 
+/// It expires at once.
+fn write_page(node: &Harbor) -> harbor::Trace {
+    let (outcome, trace) =
+        node.transaction().run_async(|tx| store_until(tx, "page", now() + 1)).wait_traced();
+    outcome.map(|()| trace).unwrap()
+}
+
+/// All that a hush or a sweep can add to. Its body and its commit take as long as the machine does.
+fn wait_for_objects(trace: harbor::Trace) -> Duration {
+    trace.directory + trace.wait_queue + trace.travel
+}
+
+#[test]
+fn the_sweeper_keeps_no_expired_key_from_its_writer_while_a_slow_body_holds_another() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(120_000.0));
+    let (node, gate) = (&cluster.nodes[0], Gate::default());
+    let in_body = gate.clone();
+    let slow = node.transaction().writes(["job"]).run_async(move |tx| {
+        store_until(tx, "job", now() + 100).and_then(|()| tx.commit_retaining()).map(|()| in_body.pass())
+    });
+    gate.while_a_body_waits(|| {
+        write_page(node);
+        let has_queue = |key: &str| !node.internal().sighting(key).wait_queue.iter().all(|turn| turn.running);
+        eventually(|| has_queue("job") || !node.internal().sighting("job").parked.is_empty());
+        let write = node.transaction().writes(["page"]).deadline(Instant::now() + crate::TIMEOUT / 4);
+        write.run(|tx| tx.set_raw("page", "new")).expect("it has waited for the slow body");
+    });
+    slow.wait().unwrap();
+}
+
 #[test]
 fn one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most() {
     const MOST: Duration = Duration::from_secs(4);
@@ -312,13 +342,16 @@ fn one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most() {
         eventually(|| stores.load(SeqCst) >= 12);
         let (listing, began) = (scope.spawn(|| cluster.nodes[1].internal().count_keys().unwrap()), now());
         while !listing.is_finished() && held <= MOST && now() < began + 40_000 {
-            let asked = Instant::now();
-            cluster.nodes[0].atomically(|tx| store_until(tx, "page", now() + 1)).unwrap();
-            held += asked.elapsed().saturating_sub(Duration::from_millis(50));
+            let trace = write_page(&cluster.nodes[0]);
+            held += wait_for_objects(trace).saturating_sub(Duration::from_millis(50));
+            // The machine has made a slow body of it, and a listing may hold those up for longer.
+            if trace.body > Duration::from_millis(250) {
+                break;
+            }
         }
         is_over.store(true, SeqCst);
     });
-    harbor_known_bugs::expect_failure(1073, "held up for", || assert!(held <= MOST, "held up for {held:?}"));
+    assert!(held <= MOST, "held up for {held:?}");
 }
 
 /// Whether a listing ends while they go on. Each worker calls `work` again and again, with a new key.

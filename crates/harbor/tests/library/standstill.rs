@@ -5,7 +5,7 @@ use crate::one_time::{Gate, cluster, now, store_until, viewer};
 use crate::{Cluster, add, eventually, read};
 use harbor::{Harbor, MAX_RETRIES, Mode, Result, Tx};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 /// The token's holder waits out what expires within a second.
@@ -120,11 +120,31 @@ fn the_tokens_holder_is_not_refused_for_what_has_grown_too_large_after_its_time(
     reader.wait().unwrap();
 }
 
-/// The slow writers are at the hub, so after each standstill one of them has the berth before the guest has asked again.
+/// With no standstills it waits for three commits, and one more may be counted late.
 #[test]
 fn a_quick_writer_is_not_overtaken_again_and_again_between_standstills() {
-    const MOST: u32 = 4;
-    let cluster = Cluster::start(1, with_guest_ports);
+    let is_overtaken = waits_for_more_commits_than(4, 4, |_| std::thread::sleep(Duration::from_millis(2500)));
+    harbor_known_bugs::expect_failure(1764, "overtaken", || assert!(!is_overtaken, "it was overtaken"));
+}
+
+/// It may lose its place three times and then queue with the token, and each time wait for three slow writers.
+#[test]
+fn standstills_do_not_starve_a_quick_writer() {
+    // None can begin while the quick writer has the token.
+    let until_a_standstill = |begun: &AtomicU32| {
+        let (before, end) = (begun.load(SeqCst), now() + 4000);
+        eventually(|| begun.load(SeqCst) > before || now() > end);
+    };
+    assert!(!waits_for_more_commits_than(4 * 3 + 1, 2, until_a_standstill), "it has starved");
+}
+
+/// The slow writers are at the hub, so after each standstill one of them has the berth before the guest has asked again.
+/// They `dawdle`, with a count of the standstills that have begun.
+fn waits_for_more_commits_than(most: u32, tries: u32, dawdle: fn(&AtomicU32)) -> bool {
+    let cluster = Cluster::start(1, |config, dir| {
+        with_guest_ports(config, dir);
+        config.settings.body_limit_ms = Some(60_000.0);
+    });
     let distant = Balancer::with_delay(addresses(&cluster.config), Duration::from_millis(20));
     let (node, guest) =
         (&cluster.nodes[0], Harbor::connect(&format!("harbor://{}", distant.address)).unwrap());
@@ -135,34 +155,75 @@ fn a_quick_writer_is_not_overtaken_again_and_again_between_standstills() {
             count.fetch_add(1, SeqCst);
         }
     };
+    let begun = &Arc::new(AtomicU32::new(0));
     let outlive = |worker: u8| {
+        let begun = begun.clone();
         let lease = move |tx: &mut Tx, run, life| {
+            begun.fetch_add(u32::from(run > TOKEN_FROM), SeqCst);
             // So the standstill outlasts a slow body that began after the last.
             std::thread::sleep(Duration::from_millis(if run > TOKEN_FROM { 1500 } else { 0 }));
             let (key, expires) = (format!("lease {worker}"), now() + life);
             tx.prefetch([&key], Mode::Write).and_then(|()| store_until(tx, &key, expires))?;
-            Ok(tx.get_raw(&key)?.map(|_| expires))
+            let lease = tx.get_raw(&key)?.map(|_| expires);
+            // The pages are soon cached, and would then cost no run.
+            eventually(|| now() > expires + 20);
+            tx.get_raw(format!("{key} until {expires}")).map(|_| lease)
         };
         outlive_leases(node, lease);
     };
-    let slow = |tx: &mut Tx| add(tx, "berth", 1).inspect(|_| std::thread::sleep(Duration::from_millis(2500)));
-    let write_slowly = || _ = node.transaction().writes(["berth"]).run(slow).unwrap();
-    let is_overtaken = std::thread::scope(|scope| {
+    let write_slowly = || {
+        let begun = begun.clone();
+        let slow = move |tx: &mut Tx| add(tx, "berth", 1).inspect(|_| dawdle(&begun));
+        node.transaction().writes(["berth"]).run(slow).unwrap();
+    };
+    std::thread::scope(|scope| {
         scopeguard::defer!(is_over.store(true, SeqCst));
         (0..4).for_each(|worker| _ = scope.spawn(move || repeat(&|| outlive(worker), standstills)));
         (0..3).for_each(|_| _ = scope.spawn(move || repeat(&write_slowly, commits)));
         eventually(|| standstills.load(SeqCst) > 0);
-        (0..4).any(|_| {
+        (0..tries).any(|_| {
             let (before, (tell, told)) = (commits.load(SeqCst), mpsc::channel());
             let quick = |tx: &mut Tx| add(tx, "berth", 1);
-            guest.transaction().writes(["berth"]).submit(quick, move |_, _| _ = tell.send(()));
-            while told.recv_timeout(Duration::from_millis(100)).is_err() {
-                if commits.load(SeqCst) - before > MOST {
+            guest.transaction().writes(["berth"]).submit(quick, move |_, trace| _ = tell.send(trace.retries));
+            loop {
+                if let Ok(retries) = told.recv_timeout(Duration::from_millis(100)) {
+                    assert!(retries < 6, "it is said to have had the retries that it has skipped");
+                    return false;
+                } else if commits.load(SeqCst) - before > most {
                     return true;
                 }
             }
-            false
         })
+    })
+}
+
+/// The body begins before the standstill and ends in it, and the standstill's run writes its key.
+#[test]
+fn a_body_that_keeps_to_its_declared_keys_is_not_run_again_for_a_standstill() {
+    let cluster = Cluster::start(1, |config, _| config.settings.body_limit_ms = Some(60_000.0));
+    let (node, [lease_runs, runs]) = (&cluster.nodes[0], [(); 2].map(|()| Arc::new(AtomicU32::new(0))));
+    let (latest, begun) = (lease_runs.clone(), runs.clone());
+    let lease = move |tx: &mut Tx, run, life| {
+        latest.store(run, SeqCst);
+        eventually(|| run < TOKEN_FROM || begun.load(SeqCst) > 0);
+        if run > TOKEN_FROM {
+            add(tx, "berth", 1)?;
+        }
+        own_lease(tx, false, life)
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| outlive_leases(node, lease));
+        eventually(|| lease_runs.load(SeqCst) >= TOKEN_FROM);
+        let (latest, runs) = (lease_runs.clone(), runs.clone());
+        let declared = move |tx: &mut Tx| {
+            runs.fetch_add(1, SeqCst);
+            eventually(|| latest.load(SeqCst) > TOKEN_FROM);
+            add(tx, "berth", 1)
+        };
+        node.transaction().writes(["berth"]).run(declared).unwrap();
     });
-    harbor_known_bugs::expect_failure(1764, "overtaken", || assert!(!is_overtaken, "it was overtaken"));
+    assert_eq!(read(node, "berth"), Some(2));
+    harbor_known_bugs::expect_failure(1965, "run again", || {
+        assert!(runs.load(SeqCst) == 1, "it was run again")
+    });
 }

@@ -56,15 +56,15 @@ fn a_token_is_remembered_though_the_disk_comes_back_to_a_boot_that_sighted_it_lo
     once(&source, "restored", 1);
     source.admin().save_backup(&file).unwrap();
     let store = Harbor::open(dirs[2].path()).unwrap();
-    let uses: [(_, &dyn Fn(&Harbor)); 2] = [
-        ("used", &|away| _ = once(away, "used", 1)),
-        ("restored", &|away| _ = away.admin().restore_backup(&file, true).unwrap()),
-    ];
-    for (token, use_it) in uses {
+    for token in ["used", "restored"] {
         once(&start_in(THIS_BOOT, &store), &format!("before it is {token}"), 0);
         // It has started before the token's commit, so it may not forget that.
         let back = start_in(THIS_BOOT, &store);
-        use_it(&start_in(OTHER_BOOT, &store));
+        let away = start_in(OTHER_BOOT, &store);
+        match token {
+            "used" => _ = once(&away, token, 1),
+            _ => _ = away.admin().restore_backup(&file, true).unwrap(),
+        }
         assert_eq!([2, 3].map(|result| once(&back, token, result)), [1, 1], "the {token} token ran twice");
     }
 }
