@@ -556,7 +556,7 @@ At e4d223f it was busy during the first two.
 | [1070](1070-listing-keeps-keys-that-expired-together.md) | A listing shows most of the keys that expired together | fixed |
 | [1071](1071-reading-script-stops-a-caches-writers.md) | One reading script on a cache stops the writers of its keys | fixed |
 | [1072](1072-refused-script-deletes-live-keys.md) | A script that is refused deletes live keys | fixed |
-| [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | open |
+| [1073](1073-one-listing-hushes-again-and-again.md) | One listing takes tens of seconds, and holds all writers up again and again | fixed |
 | [1080](1080-word-outlasts-its-command.md) | The operator's word outlasts an interrupted command | fixed |
 | [1081](1081-upgraded-cluster-keeps-a-dead-member.md) | An upgraded cluster keeps a dead member that the bound would let go | limit |
 | [1082](1082-upgrade-steps-omit-old-copies.md) | The upgrade's steps omitted the condition on old copies | fixed |
@@ -707,7 +707,7 @@ At e4d223f it was busy during the first two.
 | [1760](1760-split-restore-loses-collections.md) | A restore over several handles finishes without its large collections | fixed |
 | [1761](1761-restored-token-outlasts-its-term.md) | A short-lived program gets the old result once for each restored token | fixed |
 | [1762](1762-token-outlasts-a-reboot.md) | The first run after a reboot finds an old token still used | limit |
-| [1763](1763-each-token-outlasts-a-reboot.md) | After a reboot, a short-lived program finds each of its tokens used once more | open |
+| [1763](1763-each-token-outlasts-a-reboot.md) | After a reboot, a short-lived program finds each of its tokens used once more | fixed |
 | [1764](1764-standstills-starve-a-writer.md) | A chain of standstills can starve a writer | open |
 | [1770](1770-idle-hub-keeps-a-break-to-itself.md) | An idle hub never tells a member that its stream is broken, so the member never catches up | fixed |
 | [1771](1771-handshake-goes-in-large-segments.md) | With a wrong MTU and long certificates, no link opens again | fixed |
@@ -723,3 +723,4 @@ At e4d223f it was busy during the first two.
 | [1976](1976-upgrade-in-containers-counts-the-same-space.md) | An upgrade of nodes in containers counts the same free space for each | open |
 | [1960](1960-salvaged-leaf-out-of-order.md) | A salvage may put a leaf of a damaged list back out of order | open |
 | [1941](1941-salvage-drops-a-map-in-silence.md) | A salvage drops a map in silence if the record that made it large is lost | fixed |
+| [1965](1965-standstill-costs-a-declared-body-its-run.md) | A standstill can cost a declared body its run | open |

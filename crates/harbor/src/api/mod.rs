@@ -22,7 +22,7 @@ pub(crate) mod receipts;
 pub(crate) mod restore_check;
 pub(crate) mod scan;
 pub(crate) mod shutting_out;
-mod sighting;
+pub(crate) mod sighting;
 pub(crate) mod stamp;
 mod survey;
 mod sweeper;

@@ -7,11 +7,12 @@ use super::ageing::{Ageing, Ruling, ages};
 use super::batches::{FEW_KEYS, in_batches};
 use super::collector::MEMORY_LOOK;
 use super::handle::Harbor;
-use super::own_keys::TALLY;
+use super::own_keys::{FIRST_SIGHTING, TALLY};
 use super::pending::Pending;
 use super::receipts;
 use super::restore_check::{MARKER, read_marker};
 use super::scan::{Entry, Listing, Page};
+use super::sighting::{first_sighting, stored_first};
 use super::tally::Meter;
 use crate::body::Tx;
 use crate::config::random_bytes;
@@ -55,6 +56,14 @@ struct Sweeper {
 }
 
 impl Harbor {
+    /// For a node that has started, and may use no token. It writes nothing unless another boot has left sightings.
+    pub(super) fn sight_earlier_boots(&self) {
+        let Some(stamper) = self.node().sighter() else { return };
+        let mut transaction = self.transaction().exempt();
+        transaction.declare(FIRST_SIGHTING, Mode::Write);
+        _ = transaction.run(move |tx| stored_first(tx)?.map(|_| first_sighting(tx, stamper)).transpose());
+    }
+
     /// Sweeps, on a thread of its own, in each view whose root this node is.
     pub(super) fn start_sweeper(&self) {
         let (node, last) = (Arc::downgrade(self.node()), AtomicU64::new(0));

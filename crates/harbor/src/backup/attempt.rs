@@ -18,6 +18,7 @@ use crate::api::receipts::{Restoring, holds_receipts, withhold};
 use crate::api::restore_check::{MARKER, read_marker};
 use crate::api::scan::Listing;
 use crate::api::shutting_out::announce;
+use crate::api::sighting::first_sighting;
 use crate::api::stamp::Stamp;
 use crate::api::{Entry, Harbor, in_batches};
 use crate::body::Tx;
@@ -204,6 +205,7 @@ impl Attempt {
             transaction.run(move |tx| {
                 let backup = Marker::loading(tx, salt)?.backup;
                 let is_of_this_cluster = has_receipts && taken::is_listed(tx, backup)?;
+                sighter.map(|stamper| first_sighting(tx, stamper)).transpose()?;
                 let restoring = Restoring { stamp: Stamp::of_restore(salt), is_of_this_cluster, sighter };
                 batch.iter().map(|entry| self.write_entry(tx, entry, restoring)).collect()
             })

@@ -5,7 +5,6 @@
 //! it is after all else.
 
 use super::{Receipt, ReceiptList, encode, is_of_one_token};
-use crate::api::sighting::first_sighting;
 use crate::api::stamp::{Stamp, Stamper};
 use crate::body::Tx;
 use crate::encoding::age::Age;
@@ -116,7 +115,6 @@ impl Restoring {
                     Verdict::Saved => *kept = saved,
                     Verdict::Neither(other) => *kept = other.listed(saved.0.digest),
                 }
-                sighter.map(|stamper| first_sighting(tx, stamper)).transpose()?;
                 (kept.0.expires, kept.0.sighting) = (Age::NEW, sighter.map(Stamper::both_clocks));
             }
             return list.write_or_spill(tx, &mut receipts);

@@ -11,7 +11,6 @@
 //! - Whatever stores a sighting leaves `FIRST_SIGHTING` with the same clock. So all sightings by other clocks are older than
 //!   that, wherever the disk has been.
 
-use super::handle::Harbor;
 use super::local_node::LocalNode;
 use super::own_keys::FIRST_SIGHTING;
 use super::receipts::ReceiptList;
@@ -34,17 +33,7 @@ impl LocalNode {
     }
 }
 
-impl Harbor {
-    /// For a node that has started, and may use no token. It writes nothing unless another boot has left sightings.
-    pub(super) fn sight_earlier_boots(&self) {
-        let Some(stamper) = self.node().sighter() else { return };
-        let mut transaction = self.transaction().exempt();
-        transaction.declare(FIRST_SIGHTING, Mode::Write);
-        _ = transaction.run(move |tx| stored_first(tx)?.map(|_| first_sighting(tx, stamper)).transpose());
-    }
-}
-
-fn stored_first(tx: &mut Tx) -> Result<Option<BothClocks>> {
+pub(super) fn stored_first(tx: &mut Tx) -> Result<Option<BothClocks>> {
     unless_spoiled(tx.read_record(FIRST_SIGHTING, Mode::Read))
 }
 

@@ -1,4 +1,5 @@
 use super::*;
+use crate::Harbor;
 use harbor_core::NodeId;
 use std::time::Duration;
 
