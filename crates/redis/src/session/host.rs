@@ -103,7 +103,17 @@ pub trait Output: Write {
 
     /// Whether the client has sent anything that the session has yet to be given.
     fn has_input(&self) -> bool {
-        false
+        self.unread_bytes() > 0
+    }
+
+    /// How much that is, with whatever TLS has added.
+    fn unread_bytes(&self) -> usize {
+        0
+    }
+
+    /// How much a close adds to that, at most. Any request is longer.
+    fn closing_bytes(&self) -> usize {
+        0
     }
 
     /// Finds out, before it sends the buffered replies, whether the client has sent all that it will without them.

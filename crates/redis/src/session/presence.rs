@@ -9,14 +9,15 @@
 //!   cluster's recent answer to something that was asked after the request had come, and after the close if there is one.
 //!   A write that has since waited for its keys asks again, unless the node has had any answer lately.
 //!   Reads need no disks, so the node first [asks for a sync](Service::test_disks), which that answer must wait for.
-//! - **A client that has waited for a write for as long as makes an outage, and then closes, has given up,** whatever held
-//!   that write up. One that only sends closes right behind its last request.
+//! - **A client that has waited for as long as makes an outage, and then closes, has given up its writes,** whatever held
+//!   them up. One that only sends closes right behind its last request.
 //!
 //! `journal/abandoned-requests.md` has the reasons.
 
 use super::host::{Clock, Output};
 use super::{Service, Session};
 use event_listener::Event;
+use futures_lite::future::or;
 use harbor::internal::Login;
 use harbor::{Cancel, Failure};
 use parking_lot::Mutex;
@@ -56,6 +57,8 @@ pub struct Presence {
     works_until: Arc<AtomicU64>,
     /// It closed while the node worked, so no later outage is its reason.
     only_sends: AtomicBool,
+    /// It has waited in vain after its last request, and then closed.
+    has_timed_out: AtomicBool,
     /// By the clock, in microseconds: until when there is proof for the requests that have come.
     proved_until: AtomicU64,
     /// Ends the session's own transactions, unless they have committed. It is cancelled once the client is gone.
@@ -78,6 +81,7 @@ impl Clients {
             is_out: self.is_out.clone(),
             works_until: self.works_until.clone(),
             only_sends: false.into(),
+            has_timed_out: false.into(),
             proved_until: 0.into(),
             gone: Cancel::new(),
             turn: None.into(),
@@ -140,22 +144,48 @@ impl Service {
 
     /// Goes on beside a write of this client, and withdraws it if the client waits for it in vain and then closes.
     pub(super) async fn heed_timeout(&self, client: &Presence, out: &mut impl Output) {
-        let began = self.clock.now();
-        // A timer for each write would cost a wake-up.
-        while self.clock.now() < began + OUTAGE {
-            self.clients.has_looked.listen().await;
+        self.note_timeout(client, out).await;
+        client.give_up_if_timed_out();
+    }
+
+    /// The same beside a read, which is still answered. Only the writes behind it are withdrawn. It ends at the close.
+    pub(super) async fn note_timeout(&self, client: &Presence, out: &mut impl Output) {
+        let (mut quiet_since, mut bytes) = (self.clock.now(), 0);
+        loop {
+            let has_waited = self.clock.now() >= quiet_since + OUTAGE;
+            // A timer for each write would cost a wake-up.
+            let look = self.clients.has_looked.listen();
+            let has_closed = async {
+                look.await;
+                (client.is_closed)()
+            };
+            let has_hung_up = async {
+                if has_waited {
+                    out.has_hung_up().await
+                } else {
+                    std::future::pending().await
+                }
+                true
+            };
+            let has_closed = or(has_hung_up, has_closed).await;
+            let unread = out.unread_bytes();
+            let has_sent = unread > bytes + out.closing_bytes();
+            if has_sent {
+                (quiet_since, bytes) = (self.clock.now(), unread);
+            }
+            if has_closed {
+                let has_timed_out = has_waited && !has_sent && !self.clients.is_stopping.load(SeqCst);
+                client.has_timed_out.fetch_or(has_timed_out, SeqCst);
+                return;
+            }
         }
-        if (client.is_closed)() {
-            return;
-        }
-        out.has_hung_up().await;
-        if out.has_input() {
-            // Under TLS that may be only the closing alert.
-            out.catch_up(0).await;
-        }
-        if !out.has_input() && !self.clients.is_stopping.load(SeqCst) {
-            client.give_up();
-        }
+    }
+
+    /// The same beside a flush, which `commits` in the end. That is an outage, but no reason for a close that came at once.
+    pub(super) async fn heed_flush(&self, client: &Presence, out: &mut impl Output, commits: impl Future) {
+        self.heed_timeout(client, out).await;
+        commits.await;
+        client.only_sends.fetch_or(client.check().is_ok(), SeqCst);
     }
 
     /// Waits until a write of this client may begin. It holds no key meanwhile, and a failure has changed nothing.
@@ -243,6 +273,13 @@ impl Presence {
     /// A turn may pass from one connection to another, so it has a `Cancel` of its own.
     pub(super) fn use_turn(&self, turn: Cancel) {
         *self.turn.lock() = Some(turn);
+    }
+
+    /// Whatever writes must ask this first.
+    pub(super) fn give_up_if_timed_out(&self) {
+        if self.has_timed_out.load(SeqCst) {
+            self.give_up();
+        }
     }
 
     fn give_up_if_closed(&self) {

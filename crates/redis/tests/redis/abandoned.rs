@@ -1,7 +1,7 @@
 //! Clients that hang up before their replies: those that give up on a node, and those that only send.
 
 use crate::client::{Client, encode};
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, eventually, private_host};
 use crate::faults::isolate;
 use harbor::internal::Fault;
 use harbor::tls::rustls::{ClientConnection, StreamOwned};
@@ -190,6 +190,75 @@ fn a_write_behind_a_long_turn_is_withdrawn_if_its_client_waits_and_then_closes()
     assert!(reply.starts_with("-TRYAGAIN "), "it got {reply}");
     slow.exec(&["INCRBY fees 0"]);
     assert_eq!([sender.reply(), sender.reply(), slow.ask("INCRBY fees 0")], [":1", ":2", ":2"]);
+}
+
+/// A stock client sends a long pipeline in pieces, so the rest lies unread while the first waits.
+#[test]
+fn a_pipeline_of_several_pieces_is_withdrawn_if_its_client_waits_and_then_closes() {
+    let cluster = Cluster::start(3);
+    let (mut slow, mut impatient) = (long_turn(cluster.client(0)), cluster.client(2));
+    send(&mut impatient, &["INCRBY fees 100"]);
+    sleep(NOTICE / 10);
+    send(&mut impatient, &["INCR dues"]);
+    sleep(NOTICE);
+    half_close(&impatient);
+    let replies = [impatient.reply(), impatient.reply()];
+    assert!(replies.iter().all(|reply| reply.starts_with("-TRYAGAIN ")), "it got {replies:?}");
+    slow.exec(&["INCRBY fees 0"]);
+    slow.converse("INCRBY fees 0 -> :0 \n EXISTS dues -> :0");
+}
+
+#[test]
+fn a_block_behind_a_watch_that_waits_is_withdrawn_if_its_client_waits_and_then_closes() {
+    let cluster = Cluster::start(3);
+    let (mut slow, mut impatient) = (long_turn(cluster.client(0)), cluster.client(0));
+    send(&mut impatient, &["WATCH fees", "MULTI", "INCR dues", "EXEC"]);
+    sleep(NOTICE);
+    half_close(&impatient);
+    let replies = [(); 4].map(|()| impatient.reply());
+    assert!(replies[3].starts_with('-'), "it got {replies:?}");
+    slow.converse("EXISTS dues -> :0");
+}
+
+/// The flush waits for the marker of restores, which a node's first transaction reads.
+#[test]
+fn a_flush_that_is_held_up_is_withdrawn_if_its_client_waits_and_then_closes() {
+    let cluster = Cluster::start_with(3, |config, _| {
+        config.nodes.iter_mut().for_each(|node| node.guest = Some(format!("{}:8379", private_host())));
+    });
+    let (mut impatient, mut other) = (cluster.client(0), cluster.client(1));
+    let address = cluster.nodes[2].config().nodes[2].guest.as_ref().unwrap();
+    let guest = Harbor::connect(&format!("harbor://{address}")).unwrap();
+    let ((began, has_begun), (end, has_ended)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+    let has_ended = parking_lot::Mutex::new(has_ended);
+    let holder = guest.transaction().writes(["own"]).run_async(move |_| {
+        _ = began.send(());
+        _ = has_ended.lock().recv();
+        Ok(())
+    });
+    other.converse("SET berth Aurora -> +OK");
+    has_begun.recv().unwrap();
+    send(&mut impatient, &["FLUSHALL"]);
+    sleep(NOTICE);
+    half_close(&impatient);
+    let reply = impatient.reply();
+    drop::<std::sync::mpsc::Sender<()>>(end);
+    _ = holder.wait();
+    assert!(reply.starts_with("-TRYAGAIN "), "it got {reply}");
+    other.converse("EXISTS berth -> :1");
+}
+
+#[test]
+fn what_is_sent_behind_a_long_flush_runs_though_its_client_closes_at_once() {
+    let cluster = Cluster::start(1);
+    let mut sender = cluster.client(0);
+    for piece in 0..60 {
+        let pairs = String::from_iter((0..2000).map(|number| format!(" {piece}:{number} 1")));
+        sender.converse(&format!("MSET{pairs} -> +OK"));
+    }
+    send(&mut sender, &["FLUSHALL", "INCR fees"]);
+    half_close(&sender);
+    assert_eq!([sender.reply(), sender.reply()], ["+OK", ":1"]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::room::{Buffers, Room, Side};
 use crate::host::{Ahead, Output};
 use crate::limits;
 use futures_lite::future::or;
-use harbor::tls::rustls::{ServerConfig, ServerConnection};
+use harbor::tls::rustls::{ProtocolVersion, ServerConfig, ServerConnection};
 use rustix::net::sockopt;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -354,8 +354,14 @@ impl Output for Socket<'_> {
         }
     }
 
-    fn has_input(&self) -> bool {
-        !self.ahead.is_empty() || self.arrived().is_ok_and(|bytes| bytes > 0)
+    fn unread_bytes(&self) -> usize {
+        self.ahead.len() + self.arrived().unwrap_or(0)
+    }
+
+    /// The record of a closing alert: a header, two bytes and a tag, with a nonce in TLS 1.2 and a type in 1.3.
+    fn closing_bytes(&self) -> usize {
+        let overhead = |version| if version == Some(ProtocolVersion::TLSv1_2) { 8 } else { 1 };
+        self.tls.as_ref().map_or(0, |tls| 5 + 2 + 16 + overhead(tls.protocol_version()))
     }
 
     async fn has_paused(&mut self, patience: limits::Patience) -> bool {
