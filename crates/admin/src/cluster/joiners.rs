@@ -44,7 +44,8 @@ impl Cluster {
         hosts: &[String],
         mut ids: impl Iterator<Item = NodeId>,
     ) -> Result<Vec<NodeConfig>> {
-        let data_dir = &self.config().nodes[0].data_dir;
+        // A relative path must stay so, or a copy of the folder would share the new nodes' disks with the original.
+        let data_dir = &self.file_as_written()?.nodes[0].data_dir;
         let nodes =
             hosts.iter().map(|host| addresses::node_on(host, ids.next().context("no id is left")?, data_dir));
         let mut nodes = nodes.collect::<Result<Vec<_>>>()?;

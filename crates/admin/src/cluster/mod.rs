@@ -125,12 +125,17 @@ impl Cluster {
     /// Changes the file as it is written, with its relative paths, and takes up the result.
     fn edit_file(&mut self, edit: impl FnOnce(&mut Config) -> Result<()>) -> Result<()> {
         let (_lock, file) = (self.lock()?, self.dir.join(CONFIG_FILE));
-        let mut config: Config = fs::read_to_string(&file)?.parse()?;
+        let mut config = self.file_as_written()?;
         edit(&mut config)?;
         config.validate()?;
         config.save(&file)?;
         *self = Cluster::open(&self.dir)?;
         Ok(())
+    }
+
+    /// Its relative paths are not resolved.
+    fn file_as_written(&self) -> Result<Config> {
+        Ok(fs::read_to_string(self.dir.join(CONFIG_FILE))?.parse()?)
     }
 }
 

@@ -83,6 +83,10 @@ fn an_add_of_two_hosts_can_be_repeated_once_the_first_has_joined() {
     cluster.run(&format!("cluster add --hosts {first}"));
     let (is_done, said) = attempt(&cluster, &format!("cluster add --hosts {first},{second}"));
     assert!(is_done, "{said}");
+    // Or a copy of the folder would run its new nodes on the original's disks.
+    let written = std::fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
+    let nodes = written.parse::<harbor::Config>().unwrap().nodes;
+    assert!(nodes.len() == 5 && nodes.iter().all(|node| node.data_dir.is_relative()), "{nodes:?}");
 }
 
 #[test]
