@@ -1,6 +1,6 @@
 # A disk of another branch
 
-**Decision.** A cold start is refused if the disks' [marks](marks.md) prove that its most advanced log has gone on without acknowledged writes. A node whose own marks prove that of a running cluster stops. The rules are in `crates/core/src/types/witness.rs`.
+**Decision.** A cold start is refused if the disks' [marks](marks.md) prove that its most advanced log has gone on without acknowledged writes. A node whose own marks or [progress](bugs/1902-old-copy-has-the-log-trimmed.md) prove that of a running cluster stops. The rules are in `crates/core/src/types/witness.rs`.
 
 ## The problem
 A copy of a disk that is started elsewhere has a cold start of its own, which raises its group's number. Put back, that one disk had the most advanced log, and [overruled the majority](bugs/1700-one-disk-of-another-branch-overrules-the-majority.md).
@@ -24,7 +24,7 @@ A copy of a disk that is started elsewhere has a cold start of its own, which ra
 ## What cannot be told
 Take five members with k = 2, so that the write quorum is four. A, B and C have marked an epoch, and D and E have a later view without it.
 Either the epoch was never durable, a recovery by C, D and E dropped it, and C was put back. Or D and E stored it too, and are now copies that were started. The disks are the same, and the first is within the promise.
-So a copy goes unnoticed if the original has had no view since it was made, and too few of its disks are left for a write quorum. So does one that has had over 32 views since, which a history no longer names.
+So a copy goes unnoticed if the original has had no view since it was made, and too few of its disks are left for a write quorum. A history names only 32 views that have no epochs left. A copy that has had more is [refused if a majority is that far behind it](bugs/1900-disk-of-an-abandoned-history-overrules.md), and otherwise goes unnoticed too.
 Disks of older formats have no marks. They [prove a branch](bugs/1731-rehearsed-upgrade-overrules-older-disks.md) only against a copy that has been upgraded.
 
 ## How we know

@@ -724,3 +724,11 @@ At e4d223f it was busy during the first two.
 | [1960](1960-salvaged-leaf-out-of-order.md) | A salvage may put a leaf of a damaged list back out of order | open |
 | [1941](1941-salvage-drops-a-map-in-silence.md) | A salvage drops a map in silence if the record that made it large is lost | fixed |
 | [1965](1965-standstill-costs-a-declared-body-its-run.md) | A standstill can cost a declared body its run | open |
+| [1900](1900-disk-of-an-abandoned-history-overrules.md) | After a rollback, one disk of the abandoned history overrules the majority | fixed |
+| [1901](1901-disk-from-a-later-view-is-admitted.md) | A disk from a later view of another history is admitted | fixed |
+| [1902](1902-old-copy-has-the-log-trimmed.md) | An old copy that was once started apart has every log trimmed | fixed |
+| [1920](1920-abandoned-flush-runs-later.md) | A flush whose client has given up runs later | fixed |
+| [1921](1921-timed-out-pipeline-counts-again.md) | A pipeline that has timed out counts again | fixed |
+| [1923](1923-own-flush-drops-the-rest.md) | A long flush drops what its client has sent behind it | fixed |
+| [1940](1940-salvage-without-marks-is-complete.md) | A salvage is called complete though the marks are gone | fixed |
+| [1942](1942-new-node-gets-an-absolute-path.md) | A new host gets the operator's own absolute path | fixed |

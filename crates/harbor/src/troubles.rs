@@ -71,6 +71,17 @@ pub(crate) fn explain(trouble: &Trouble, may_write_off: bool) -> Problem {
             "Stop the nodes that have that log, keep their directories, and give every node the newest cluster file."
                 .into(),
         ),
+        Trouble::FarApart { leading, behind } => (
+            format!(
+                "refusing to serve: the disks of {} are a majority, and over 32 views behind the log of {}. Either \
+                 they are old copies, or that log is of a history that was given up",
+                nodes(behind.clone()),
+                nodes(leading.clone())
+            ),
+            "Stop every node, and keep all directories. Give each node that runs on a copy its own directory back. \
+             Failing that: if the majority is right, give the other nodes new directories, and if not, salvage from theirs."
+                .into(),
+        ),
         Trouble::Branched { leading, witnesses } => (
             format!(
                 "refusing to serve: the disks have two histories, so some are copies that were started apart. The log \

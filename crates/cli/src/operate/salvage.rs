@@ -214,7 +214,7 @@ fn doubt(doubt: &Doubt) -> String {
             )
         }
         Doubt::OldDisks => {
-            "Half the disks or more are behind, so they may have lost the newest writes.".into()
+            "Half the disks or more are behind or damaged, so they may have lost the newest writes.".into()
         }
         Doubt::OtherBranch => {
             "The sources marked `apart` or `too old to place` may hold writes that this history lacks, as after old copies were started in \

@@ -201,6 +201,11 @@ impl RecoveryPoint {
         opening.unwrap_or(self.first_epoch)
     }
 
+    /// Whether a disk has `seen` an epoch become durable that the next recovery did not carry over. Each carries over all.
+    pub(crate) fn has_left_behind(&self, seen: Progress) -> bool {
+        seen.view < self.history.tag().view && seen.durable >= self.opening_after(seen.view)
+    }
+
     pub(crate) fn has_member(&self, node: NodeId) -> bool {
         Member::find(&self.members, node).is_some()
     }
@@ -291,6 +296,12 @@ impl History {
         let mut bygone = self.view_spans.windows(2).filter(|pair| pair[0].first == pair[1].first);
         let oldest = bygone.nth_back(BYGONE_VIEWS - 1).unwrap_or(&self.view_spans).first();
         self.format >= NAMES_ALL_VIEWS_FROM && oldest.is_some_and(|span| span.tag.view <= view)
+    }
+
+    /// Whether it has had too many views since that one to name them all.
+    pub(crate) fn has_forgotten(&self, view: ViewId) -> bool {
+        let bygone = self.view_spans.windows(2).filter(|pair| pair[0].first == pair[1].first);
+        bygone.count() >= BYGONE_VIEWS && !self.names_all_since(view)
     }
 
     /// Whether it has certainly come to that view's id, or beyond, without that view, which a disk has marked.

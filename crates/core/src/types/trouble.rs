@@ -43,6 +43,11 @@ pub enum Trouble {
         leading: Vec<NodeId>,
         witnesses: Vec<NodeId>,
     },
+    /// The `behind` are a majority, and too old to tell whether the log of the `leading` nodes has gone on without their writes.
+    FarApart {
+        leading: Vec<NodeId>,
+        behind: Vec<NodeId>,
+    },
     /// No disk here has the cluster's log, and not all were asked to found one.
     NoLog,
     /// Too many of the `members`' disks are empty, damaged or written off.
@@ -88,6 +93,7 @@ impl Trouble {
             self,
             Trouble::Waits { .. }
                 | Trouble::Branched { .. }
+                | Trouble::FarApart { .. }
                 | Trouble::NoLog
                 | Trouble::DisksLost { .. }
                 | Trouble::LaterWrites(_)

@@ -3,8 +3,8 @@
 //! That takes a copy of a disk that was started elsewhere, or disks that were put back together. With only a minority
 //! put back to their own past, neither proof can be given. See `journal/branches.md`.
 
-use super::ids::{Epoch, NodeId};
-use super::recovery_point::{RecoveryPoint, ViewTag};
+use super::ids::{Epoch, NodeId, ViewId};
+use super::recovery_point::{Progress, RecoveryPoint, ViewTag};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,8 @@ pub(crate) struct Witness {
     /// The disk has no marks, as in formats before 30, and its newest batch of a live view stands in for them.
     /// That may have come after the seal, so it says nothing against a history of such a format.
     pub is_unmarked: bool,
+    /// In a cold start: the last view that has opened in the Raft log of that disk.
+    pub last_view: Option<ViewId>,
 }
 
 impl Witness {
@@ -35,6 +37,14 @@ impl Witness {
     pub fn later_than(&self, point: &RecoveryPoint) -> impl Iterator<Item = NodeId> {
         let last = point.history.tag().view;
         self.held.iter().filter(move |(_, (tag, _))| tag.view > last).map(|&(member, _)| member)
+    }
+
+    /// Whether the disk that has these marks, and has `seen` so much, is of another history. It must not be believed,
+    /// or its progress would have the log trimmed of what is still needed.
+    pub fn is_apart(&self, seen: Progress, point: &RecoveryPoint, is_live: bool) -> bool {
+        // A process that is admitted to a view has been in no later one.
+        let is_ahead = is_live && self.later_than(point).next().is_some();
+        is_ahead || point.has_left_behind(seen) || self.strangers_to(point).next().is_some()
     }
 
     /// The members of each write quorum that has stored an epoch which this history did not carry over.

@@ -99,11 +99,19 @@ impl Best {
         let later_apart = all.later_than(point).filter(|node| !leads(node));
         let witnesses =
             BTreeSet::from_iter(all.strangers_to(point).chain(all.overrunning(point)).chain(later_apart));
-        if witnesses.is_empty() {
-            return all.later_than(point).next().map(Trouble::LaterWrites);
+        // Each view is in a majority's logs, so only copies can leave one that far behind.
+        let is_behind =
+            |it: &&Presence| it.witness.last_view.is_some_and(|view| point.history.has_forgotten(view));
+        let behind = here.values().filter(is_behind).map(|it| it.member.id);
+        let behind = Vec::from_iter(behind.filter(|&node| self.log.state.is_member(node)));
+        let leading = here.keys().copied().filter(|node| leads(node) && !behind.contains(node)).collect();
+        if !witnesses.is_empty() {
+            Some(Trouble::Branched { leading, witnesses: witnesses.into_iter().collect() })
+        } else if 2 * behind.len() > self.log.state.members().len() {
+            Some(Trouble::FarApart { leading, behind })
+        } else {
+            all.later_than(point).next().map(Trouble::LaterWrites)
         }
-        let leading = here.keys().copied().filter(leads).collect();
-        Some(Trouble::Branched { leading, witnesses: witnesses.into_iter().collect() })
     }
 
     /// The witness of the disk that has this log. Marks that a hub has made, and older formats, do not store the quorum.

@@ -311,6 +311,16 @@ fn a_damaged_last_write_is_missed_though_all_marks_are_deleted_too() {
 }
 
 #[test]
+fn a_salvage_is_not_complete_if_the_marks_went_with_the_last_write() {
+    for (nodes, damage) in (1..=3).flat_map(|nodes| [ruin_marks, delete_marks].map(|it| (nodes, it))) {
+        let mut story = without_its_last_write(nodes);
+        story.nodes().into_iter().for_each(|id| damage(&mut story, id));
+        let salvaged = story.salvage(&story.save_disks(&story.nodes()), Vec::new()).unwrap();
+        assert!(!salvaged.findings.is_complete(), "{nodes} nodes: {:?}", salvaged.findings);
+    }
+}
+
+#[test]
 fn a_power_cut_in_the_first_start_is_not_taken_for_lost_marks() {
     for (nodes, micros) in (1..=2).flat_map(|nodes| (0..40).map(move |step| (nodes, step * 250))) {
         let mut story = Story::new(nodes);

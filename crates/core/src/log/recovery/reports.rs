@@ -9,6 +9,7 @@
 
 use super::rewrite;
 use crate::context::Context;
+use crate::log::store::MARKED_FROM;
 use crate::types::Rare;
 use crate::types::membership::Member;
 use crate::types::messages::{Complaint, Plan, RecoveryReport};
@@ -17,10 +18,8 @@ use crate::types::quorum::{has_heard_enough, largest_minority, may_be_durable, m
 use crate::types::recovery_point::{Progress, RecoveryPoint, Span, before};
 use crate::types::trouble::{Trouble, Wait};
 use crate::types::view::View;
-use crate::types::{Epoch, Format, NodeId, Time};
+use crate::types::{Epoch, NodeId, Time};
 use std::collections::BTreeMap;
-
-const MARKED_FROM: Format = Format(30);
 
 #[derive(Default)]
 pub(super) struct Reports {
@@ -364,7 +363,7 @@ mod tests {
             (0..3).map(|id| Member { id: NodeId(id), site: 0, rack: 0, address: Default::default() });
         let history = History {
             log_id: tag,
-            format: Format::NEWEST,
+            format: crate::Format::NEWEST,
             shards: 1,
             log_start: first,
             view_spans: vec![ViewSpan { tag, first, k: 1, opening: None }],

@@ -52,7 +52,7 @@ pub enum Doubt {
     /// These nodes' disks were not given, or had been emptied. If they are a minority, a write can be missing only if
     /// one of the others is an older copy, or damaged.
     MissingDisks { nodes: Vec<NodeId>, is_minority: bool },
-    /// Half the disks or more lack an epoch that was acknowledged, so they may have lost later ones too.
+    /// Half the disks or more lack an epoch that was acknowledged, or their marks, so they may have lost later ones too.
     OldDisks,
     /// Some source is [apart](SourcePosition::is_apart): it has gone another way than the history that was salvaged, or
     /// further than the cluster's own record shows. Or it is [too old](SourcePosition::is_too_old) to tell.

@@ -61,20 +61,18 @@ impl Chosen {
     /// Whether a source may hold writes that this history does not descend from. It has `seen` so much, and holds
     /// something of the views with these `tags`.
     pub fn is_apart(&self, lineage: &Lineage, seen: Progress, tags: &BTreeSet<ViewTag>) -> bool {
-        let (history, Progress { view, log_id, durable, .. }) = (&self.point.history, seen);
+        let (history, Progress { view, log_id, .. }) = (&self.point.history, seen);
         let (last, spans) = (history.tag().view, history.view_spans.iter());
         let has_other_log =
             log_id != history.log_id && (view >= history.log_id.view || lineage.is_foreign_to(&self.lineage));
         let is_namesake = |ours: ViewTag| tags.iter().any(|tag| tag.view == ours.view && *tag != ours);
         let has_namesake = spans.clone().any(|span| span.tag.view == view && is_namesake(span.tag));
-        // The next recovery carries over all that was durable.
-        let has_run_on = view < last && durable >= self.point.opening_after(view);
         let is_unknown = history.names_all_since(view) && spans.clone().all(|span| span.tag.view != view);
         view > last
             || is_unknown
             || has_other_log
             || has_namesake
-            || has_run_on
+            || self.point.has_left_behind(seen)
             || view > ViewId(0) && era(view) != era(last)
     }
 

@@ -19,6 +19,7 @@ pub use findings::{Doubt, Findings, Gap, SourcePosition};
 pub use replay::Moment;
 
 use super::replica::SavedTable;
+use super::store::MARKED_FROM;
 use crate::types::disk::File;
 use crate::types::messages::Lineage;
 use crate::types::quorum::largest_minority;
@@ -70,6 +71,8 @@ pub enum SalvageError {
 /// What the sources hold of one history, and where in it each of them stands.
 struct Followed {
     replayed: Replayed,
+    /// The nodes whose disks have lost their marks, and so may have lost their last writes unnoticed.
+    unmarked: BTreeSet<NodeId>,
     /// The most that any disk knows of it.
     progress: Progress,
     disks: Vec<SourcePosition>,
@@ -100,7 +103,7 @@ impl Wreck {
         let (chosen, expected) = lines.choose(from_tables, &self.listed).ok_or(SalvageError::NoHistory)?;
 
         let views = BTreeSet::from_iter(histories.iter().map(|(_, it)| it.point.history.tag().view));
-        let Followed { mut replayed, progress, disks, tables } =
+        let Followed { mut replayed, progress, disks, unmarked, tables } =
             self.follow(&chosen, None, &lineages, &views, &mut read)?;
 
         histories.retain(|&(disk, _)| !disks[disk].is_apart);
@@ -126,7 +129,7 @@ impl Wreck {
         }
 
         let (gaps, last) = (replayed.gaps.clone(), replayed.last);
-        let mut doubts = self.doubts(&chosen.point, expected, &disks, &progress);
+        let mut doubts = self.doubts(&chosen.point, expected, &unmarked, &disks, &progress);
         doubts.extend(
             disks.iter().chain(&tables).any(|it| it.is_apart || it.is_too_old).then_some(Doubt::OtherBranch),
         );
@@ -151,15 +154,18 @@ impl Wreck {
         mut read: impl FnMut(usize, File) -> Result<Vec<u8>, String>,
     ) -> Result<Followed, SalvageError> {
         let (mut survey, mut disks) = (Survey::new(chosen, self.disk_salt), Vec::new());
+        let mut unmarked = BTreeSet::new();
         for (disk, (node, files)) in self.disks.iter().enumerate() {
+            let mut is_marked = chosen.point.history.format < MARKED_FROM;
             for &file in files.iter().filter(|file| matches!(file, File::Marks | File::OuterMarks)) {
-                survey.read_marks(*node, &read(disk, file).map_err(on(disk))?);
+                is_marked |= survey.read_marks(*node, &read(disk, file).map_err(on(disk))?);
             }
             let segments = files.iter().filter_map(|&file| match file {
                 File::Segment(segment) => Some((segment, read(disk, file))),
                 _ => None,
             });
             disks.push(survey.read_disk(*node, lineages[disk].clone(), segments).map_err(on(disk))?);
+            unmarked.extend((!is_marked && disks[disk].epochs.is_some()).then_some(*node));
         }
         survey.finish();
         let mut replay = Merger::new(chosen, survey.progress);
@@ -170,6 +176,7 @@ impl Wreck {
             replayed: replay.run(survey.epochs, extents.collect(), parting),
             progress: survey.progress,
             disks,
+            unmarked,
             tables,
         })
     }
@@ -179,6 +186,7 @@ impl Wreck {
         &self,
         point: &RecoveryPoint,
         mut missing: BTreeSet<NodeId>,
+        unmarked: &BTreeSet<NodeId>,
         disks: &[SourcePosition],
         progress: &Progress,
     ) -> Vec<Doubt> {
@@ -190,6 +198,7 @@ impl Wreck {
             let has_newest = disk.epochs.is_some_and(|(_, last)| last >= progress.durable.0);
             up_to_date.extend((has_newest || progress.durable < progress.log_start).then_some(*node));
         }
+        up_to_date.retain(|node| !unmarked.contains(node));
         let (members, mut doubts) = (point.members.len(), Vec::new());
         if !missing.is_empty() {
             let is_minority = missing.len() <= largest_minority(members) && up_to_date.len() > members / 2;

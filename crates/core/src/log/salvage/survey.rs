@@ -36,9 +36,11 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// What a majority has had whole may have been acknowledged, so it is missed if it is gone.
-    pub fn read_marks(&mut self, node: NodeId, file: &[u8]) {
-        let (marks, point) = (LogMarks::read(self.salt, node, file).unwrap_or_default(), &self.chosen.point);
+    /// What a majority has had whole may have been acknowledged, so it is missed if it is gone. Returns whether the
+    /// marks can tell how far their disk's log went.
+    pub fn read_marks(&mut self, node: NodeId, file: &[u8]) -> bool {
+        let Some(marks) = LogMarks::read(self.salt, node, file) else { return false };
+        let point = &self.chosen.point;
         for (holder, (_, epoch)) in marks.held_by_each(node).filter(|(_, key)| key.0 == point.history.tag()) {
             self.marked.entry(holder).and_modify(|known| *known = epoch.max(*known)).or_insert(epoch);
         }
@@ -47,6 +49,7 @@ impl<'a> Survey<'a> {
         let proven =
             marked.into_iter().nth_back(if marks_only_what_all_hold(members) { 0 } else { members / 2 });
         self.progress.durable = self.progress.durable.max(proven.unwrap_or_default());
+        !marks.are_lost()
     }
 
     /// It has no `lineage` if it has lost Raft's files.

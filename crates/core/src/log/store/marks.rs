@@ -11,12 +11,14 @@ use crate::context::Context;
 use crate::types::disk::{ALIGN, File, Op, OpId, SECTOR};
 use crate::types::recovery_point::{LogPosition, ViewTag};
 use crate::types::witness::Witness;
-use crate::types::{Epoch, NodeId};
+use crate::types::{Epoch, Format, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// The file is made longer than this once it has been written whole. That tells a ruined one from a torn first write.
 const WRITTEN_BYTES: usize = 2 * ALIGN;
+/// Earlier formats kept no marks.
+pub const MARKED_FROM: Format = Format(30);
 const LENDERS_IN_A_SLOT: usize = 30;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -66,6 +68,11 @@ impl LogMarks {
         file.chunks(SECTOR).filter_map(|slot| LogMarks::in_slot(salt, node, slot)).reduce(LogMarks::merged)
     }
 
+    /// Whether damage has taken all the marks, and the node has not caught up since.
+    pub fn are_lost(&self) -> bool {
+        self.were_lost && self.mended == 0
+    }
+
     /// Whether this file, as it is about to be written, names a batch. Its first write does not.
     pub fn name_a_batch(file: &[u8]) -> bool {
         let marks = file.get(size_of::<u32>()..).and_then(|body| postcard::from_bytes::<LogMarks>(body).ok());
@@ -99,7 +106,7 @@ impl LogMarks {
         Witness {
             held: self.held_by_each(owner).collect(),
             quorums: quorums.into_iter().collect(),
-            is_unmarked: false,
+            ..Witness::default()
         }
     }
 
@@ -237,9 +244,9 @@ impl MarkFile {
         Some(LogPosition { view: tag.view, epoch })
     }
 
-    /// Whether damage has taken all the marks, and the node has not caught up since.
+    /// See [`LogMarks::are_lost`].
     pub fn are_lost(&self) -> bool {
-        self.wanted.were_lost && self.wanted.mended == 0
+        self.wanted.are_lost()
     }
 
     /// Writes what is new, unless a write is under way.

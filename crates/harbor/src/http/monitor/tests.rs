@@ -151,6 +151,7 @@ fn what_one_node_says_of_itself_gives_up_no_disk() {
         Trouble::TwoClusters(nodes()),
         Trouble::Forked { members: nodes(), stranger: node },
         Trouble::Branched { leading: nodes(), witnesses: nodes() },
+        Trouble::FarApart { leading: nodes(), behind: nodes() },
         Trouble::NoLog,
         Trouble::UnfinishedForcedStart,
         Trouble::DisksLost { lost: nodes(), members: 2 },
