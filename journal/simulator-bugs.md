@@ -217,3 +217,6 @@ Each of the seven kinds of random run had an equal share. Of 31,575 seeds at 328
 | 27019923, `--hung-disks` | A home's hung disk held the log's start for 2.3 s. Another member stored 6 MB meanwhile, and its own hung disk then kept it from trimming. The judge weighed it 10 ms after that disk came back. The record that trims was staged, and the hub told of its flush 88 ms later, which left 4 kB. With that wait the run passes to its end | The judge's mistake, like 24005261. It still fails, as it does at 0f64300c |
 | 27043077, `--long-partitions` | Nothing committed for 8.08 s, and the check gave up after 8. Eleven cuts began in the first 4.6 s of that. The last parted two role holders of view 5. A probe showed it 0.4 s into that view, but the leader replaced the view only 2.5 s later, after their complaints. With a longer wait, the run passes to its end | Harbor's slowness, of a known kind: each partial partition [may pause commits for 3 s or more](partial-partitions.md), and the judge allows 8 s for all together. We did not trace why that probe did not end the view. It still fails, as it does at 0f64300c |
 | 27045358, `--hung-disks` | Nothing committed for 21 s, and the check gave up after 18. Large transactions that shared an object took turns through a window of 2,356 bytes, at about 14 kB a second, and some had to run again. With a longer wait, the run passes to its end | The judge's mistake, like 26019984: it allows time for one large record, but not for the objects of several turns. It still fails. It passes at 0f64300c, but that is another run: the two part at 55 s, where a collection's parts get other ids |
+
+## After the fixes since 370d2925
+The seeds, written down before the run: 2,250 of each of the nine kinds, from 52,000,000 in steps of 10,000. The order is the default, `--long-partitions`, `--stand-ins`, `--waiting`, `--collections`, `--hung-disks`, `--arrivals`, `--guests` and `--resizing`.

@@ -10,4 +10,4 @@
 
 **A fix.** Look for twins in Rust.
 
-**Test.** None: it depends on the machine's speed.
+**Test.** `test_an_extend_with_numbers_makes_few_requests` in `python/tests/test_collections.py` is expected to fail. It counts the requests of an `extend`, since any time depends on the machine, and does not show the range.

@@ -382,3 +382,12 @@ def test_an_extension_that_is_refused_adds_nothing(node: Harbor) -> None:
         return Map("map").is_empty(tx)
 
     assert node.atomically(body)
+
+
+@pytest.mark.xfail(reason="each number's twin is looked for in Python", raises=AssertionError, strict=False)
+def test_an_extend_with_numbers_makes_few_requests(node: Harbor, monkeypatch: pytest.MonkeyPatch) -> None:
+    requests, ask = [], Map._ask
+    monkeypatch.setattr(Map, "_ask", lambda *args: requests.append(args[2]) or ask(*args))
+    tides = Map("tides", int, int)
+    node.atomically(lambda tx: tides.extend(tx, [(hour, 0) for hour in range(1000)]))
+    assert len(requests) < 100
