@@ -732,3 +732,4 @@ At e4d223f it was busy during the first two.
 | [1923](1923-own-flush-drops-the-rest.md) | A long flush drops what its client has sent behind it | fixed |
 | [1940](1940-salvage-without-marks-is-complete.md) | A salvage is called complete though the marks are gone | fixed |
 | [1942](1942-new-node-gets-an-absolute-path.md) | A new host gets the operator's own absolute path | fixed |
+| [1985](1985-guests-bursts-take-every-place.md) | Guests' bursts that wait for a few busy keys can take every place at a hub | open |
