@@ -589,7 +589,7 @@ It still reaches `redis.call`: on a real node the same script passes without tha
 `a_read_only_user_cannot_hold_a_keys_writers_up_for_most_of_the_time` was expected to fail, and ran ten rounds of its attack. A round that holds nobody up lasts a second, so one sound turn's 11 s was over half of the whole, whatever followed.
 It now runs for three minutes, where the ten rounds took two without [the fix](bugs/1556-hostile-guest-still-delays-others.md). The attack and the limit of one half are the same. It also changes hubs, and must show some delay.
 A second reader accepts that, and ran the old form with the fix. Its ten rounds still fail, with 11.0 s of 21.1: only the first holds anybody up, and the other nine shorten the span by being shut out. So the new test does not demand one half of the first minute, where the credit counts, and the manual promises that only of the long run.
-With more rounds the old form, at one hub, is at 65% after 34 s, 52% after 65 s and 46% after 99 s, each just after a hold. Three minutes are thus no lucky moment.
+With more rounds the old form, at one hub, is at 65% after 34 s, 52% after 65 s and 46% after 99 s, each just after a hold. Three minutes are thus no lucky moment. With the ration switched off, the new test fails at 165 s of 180.
 
 ## A token of an earlier boot, for bug 1763
 `a_token_of_an_earlier_boot_is_forgotten_a_term_after_the_repeat_of_another` called `ReceiptList::once` itself, and [the fix](bugs/1763-each-token-outlasts-a-reboot.md) lies above that. It now sends the same tokens as a program does, with the same term. It also demands that the body runs only once.
