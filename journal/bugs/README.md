@@ -733,3 +733,7 @@ At e4d223f it was busy during the first two.
 | [1940](1940-salvage-without-marks-is-complete.md) | A salvage is called complete though the marks are gone | fixed |
 | [1942](1942-new-node-gets-an-absolute-path.md) | A new host gets the operator's own absolute path | fixed |
 | [1985](1985-guests-bursts-take-every-place.md) | Guests' bursts that wait for a few busy keys can take every place at a hub | open |
+| [1944](1944-restores-own-token-refuses-the-next.md) | A restore's own token makes the next backup need `--overwrite` | open |
+| [1945](1945-repeated-local-replace-adds-two.md) | A local `replace` that is repeated adds a second node | open |
+| [1946](1946-change-of-members-replaces-a-linked-file.md) | A change of members replaces a linked cluster file, and changes its owner | fixed |
+| [1990](1990-slow-body-keeps-the-ration.md) | What a slow body has committed early keeps others from the ration | fixed |

@@ -326,6 +326,12 @@ impl Txn {
         Txn { bytes, ..self }
     }
 
+    fn padded(&self, number: i64) -> Value {
+        let mut bytes = number.to_le_bytes().to_vec();
+        bytes.resize(self.bytes.max(bytes.len()), 0xa5);
+        Value::from(&bytes[..])
+    }
+
     /// What the last run found in an object, before any write of its own.
     pub fn saw(&self, name: &str) -> i64 {
         *self.seen.get(&named(name)).expect("the body read that object")
@@ -426,7 +432,7 @@ impl Body for Txn {
                 }
                 Action::Draw(object) => {
                     let next = self.look(tx, object, Mode::Write)? + 1;
-                    tx.commit_early(vec![(object, Value::from(&next.to_le_bytes()[..]))])?;
+                    tx.commit_early(vec![(object, self.padded(next))])?;
                 }
                 Action::Compare(one, other) => {
                     assert_eq!(self.seen[&one], self.seen[&other], "a body sees an inconsistent state")
@@ -434,9 +440,7 @@ impl Body for Txn {
             }
         }
         for (object, number) in writes {
-            let mut bytes = number.to_le_bytes().to_vec();
-            bytes.resize(self.bytes.max(bytes.len()), 0xa5);
-            tx.set(object, if number == 0 { Value::ABSENT } else { Value::from(&bytes[..]) });
+            tx.set(object, if number == 0 { Value::ABSENT } else { self.padded(number) });
         }
         Ok(())
     }

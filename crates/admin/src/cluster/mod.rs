@@ -17,9 +17,11 @@ use crate::monitor::{ClusterPoll, ClusterStatus, NodeReport};
 use crate::{Client, words};
 use anyhow::{Result, bail, ensure};
 use harbor::{Config, NodeConfig, NodeId};
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::de::DeserializeOwned;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
@@ -128,7 +130,7 @@ impl Cluster {
         let mut config = self.file_as_written()?;
         edit(&mut config)?;
         config.validate()?;
-        config.save(&file)?;
+        save_over(&config, &file)?;
         *self = Cluster::open(&self.dir)?;
         Ok(())
     }
@@ -154,6 +156,26 @@ pub fn lock(dir: &Path) -> Result<File> {
             Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(5)),
         }
     }
+}
+
+/// Follows a link, and keeps the file's owner and group: the nodes may run as another user than this command.
+fn save_over(config: &Config, file: &Path) -> Result<()> {
+    let file = fs::canonicalize(file)?;
+    let old = fs::metadata(&file)?;
+    config.save(&file)?;
+    let hand_back = || {
+        let new = File::from(rustix::fs::open(&file, OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?);
+        fchown(&new, Some(old.uid()), Some(old.gid()))?;
+        new.set_permissions(Permissions::from_mode(old.mode() & 0o660))?;
+        new.sync_all()
+    };
+    if let Err(error) = hand_back() {
+        eprintln!(
+            "Check that the nodes can read {}: it cannot keep its owner and group: {error}",
+            file.display()
+        );
+    }
+    Ok(())
 }
 
 /// A link counts even if it leads nowhere for now.

@@ -20,8 +20,10 @@ const WAITING_WINDOWS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Budget {
-    shares: Map<TxnId, usize>,
+    shares: Map<TxnId, BudgetShare>,
     spent: usize,
+    /// The part of that which counts against a ration.
+    rationed: usize,
     /// The two lines get as many bytes, so that a long one of sleepers keeps no objects held.
     holders: Line,
     sleepers: Line,
@@ -30,6 +32,12 @@ pub(crate) struct Budget {
     ration: Option<DiskRation>,
     /// Whether that is from an earlier session. A new hub may not have heard from the disks yet.
     ration_is_old: bool,
+}
+
+struct BudgetShare {
+    bytes: usize,
+    /// As many, until they are durable. From then on the disks' news includes them.
+    rationed: usize,
 }
 
 #[derive(Default)]
@@ -125,10 +133,20 @@ impl Budget {
         self.ration.is_some_and(|it| bytes > it.record_bytes as usize)
     }
 
+    /// Its early writes are durable, and its body goes on, perhaps for seconds.
+    pub fn note_durable(&mut self, txn: TxnId) {
+        if let Some(share) = self.shares.get_mut(&txn) {
+            self.rationed -= std::mem::take(&mut share.rationed);
+        }
+    }
+
     /// The transaction has ended.
     pub fn release(&mut self, txn: TxnId) {
-        if !self.shares.is_empty() {
-            self.spent -= self.shares.remove(&txn).unwrap_or(0);
+        if !self.shares.is_empty()
+            && let Some(share) = self.shares.remove(&txn)
+        {
+            self.spent -= share.bytes;
+            self.rationed -= share.rationed;
         }
     }
 
@@ -139,12 +157,17 @@ impl Budget {
     }
 
     fn take(&mut self, txn: TxnId, bytes: usize) {
-        self.spent = self.spent + bytes - self.shares.insert(txn, bytes).unwrap_or(0);
+        if let Some(old) = self.shares.insert(txn, BudgetShare { bytes, rationed: bytes }) {
+            self.spent -= old.bytes;
+            self.rationed -= old.rationed;
+        }
+        self.spent += bytes;
+        self.rationed += bytes;
     }
 
     /// Any room is room for one more, however large.
     fn has_room(&self, limits: &Limits) -> bool {
-        self.spent < self.window_bytes(limits)
+        self.spent < limits.window_bytes && self.rationed < self.window_bytes(limits)
     }
 
     fn window_bytes(&self, limits: &Limits) -> usize {

@@ -155,6 +155,7 @@ impl LocalMember {
             {
                 self.proceed(cx, id);
             } else {
+                self.budget.note_durable(id);
                 txn.resume_confirmed(cx);
             }
         }

@@ -313,6 +313,19 @@ fn large_writes_get_their_turn_among_smaller_ones_in_cells_with_short_disks() {
 }
 
 #[test]
+fn bug_1990_what_a_slow_body_has_committed_early_takes_none_of_the_ration() {
+    let mut story = Story::new(3);
+    STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(60 << 20)));
+    story.run_for(ms(2000));
+    story.commit(NodeId(0), txn().set("berth", 1));
+    let slow = story.submit(NodeId(1), txn().padded_to(900_000).draw("manifest").work(ms(3000)));
+    story.run_for(ms(500));
+    story.commit(NodeId(1), txn().padded_to(2000).discover().add("crane", 1));
+    assert_eq!(story.outcome(slow), None, "an unrelated write has waited for it");
+    story.expect_commit(slow);
+}
+
+#[test]
 fn bug_1741_a_write_that_is_larger_than_the_room_is_refused_until_a_majority_has_more() {
     let mut story = Story::with(Setup::new(3).with(|settings| settings.limits.segment_bytes = SEGMENT));
     STAYERS.into_iter().for_each(|node| story.set_disk_capacity(node, Some(COPY / 4)));

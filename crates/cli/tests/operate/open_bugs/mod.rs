@@ -3,6 +3,7 @@
 mod copies;
 mod members;
 mod ports;
+mod repeats;
 mod security;
 mod threads;
 
