@@ -343,8 +343,13 @@ mod tests {
                 let left = parts.parts.iter().filter(|(id, _)| **id != lost);
                 let left = left.map(|(&id, bytes)| (id, Moment { log: 1, epoch: 1 }, bytes.clone()));
                 let remains = OldParts::new(left).take(Kind::List, lost.collection());
-                let found = Vec::from_iter(entries_of(&remains.leaves).map(|(_, item)| item));
+                let mut found = Vec::from_iter(entries_of(&remains.leaves).map(|(_, item)| item));
                 let expected = Vec::from_iter(whole.iter().map(|item| &item[..]));
+                // What was pushed at the front has no sure place. Set aside, it is just what the hole lacks.
+                if end == End::Front {
+                    let hole = std::iter::zip(&found, &expected).take_while(|(a, b)| a == b).count();
+                    found.splice(hole..hole, entries_of(&remains.aside).map(|(_, item)| item));
+                }
                 assert!(remains.is_damaged);
                 assert!(found == expected, "intact items are missing: {end:?} without {lost:?}");
             }

@@ -45,7 +45,8 @@ enum Kin {
     /// The last leaf leaves its pieces before itself. This is the number of the name.
     Before(u32),
     Itself,
-    /// The first leaves them behind itself, so those of a later split come first.
+    /// The first leaves them behind itself, so those of a later split come first. Which split made a piece is only a
+    /// guess, since an insert may have raised its count. It sorts the leaves that are set aside, and puts none back.
     Behind(Reverse<u32>, u32),
 }
 
@@ -136,7 +137,8 @@ impl Outline {
         });
         let fits = |place: &Pedigree, moment| {
             let [before, behind] = neighbours;
-            before.map_or(self.is_unpopped(&self.front, moment), |it| it.is_some_and(|it| it < place))
+            !matches!(place, (_, Kin::Behind(..)))
+                && before.map_or(self.is_unpopped(&self.front, moment), |it| it.is_some_and(|it| it < place))
                 && behind.map_or(self.is_unpopped(&self.back, moment), |it| it.is_some_and(|it| place < it))
         };
         let placed = strays.iter().filter_map(|(&number, (moment, _))| {

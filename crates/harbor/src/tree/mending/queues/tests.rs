@@ -193,5 +193,30 @@ fn whichever_records_are_lost_no_item_is_doubled_or_thrown_away() {
 
 #[test]
 fn a_stray_is_put_back_in_its_own_place() {
-    harbor_known_bugs::expect_failure(1960, "out of order", || _ = run(1785));
+    run(1785);
+}
+
+#[test]
+fn a_queue_whose_values_repeat_gets_no_item_twice() {
+    let has_doubles = |repeats: bool| {
+        let mut history = History::new(1000);
+        let mut items = Vec::from_iter((0..100).map(|_| history.fresh()));
+        items.iter_mut().step_by(3).filter(|_| repeats).for_each(|item| item.fill(0));
+        history.queue.push(&mut history.parts, End::Back, &items).unwrap();
+        history.commit();
+        // One of these moves a leaf to the front.
+        (0..30).any(|_| {
+            history.queue.pop(&mut history.parts, End::Front, 1).unwrap();
+            history.commit();
+            (1..history.records.len()).any(|lost| {
+                let mut found = numbers(&history.salvage(&BTreeSet::from([lost])).leaves);
+                found.retain(|&number| number != 0);
+                BTreeSet::from_iter(&found).len() < found.len()
+            })
+        })
+    };
+    assert!(!has_doubles(false));
+    harbor_known_bugs::expect_failure(2010, "items twice", || {
+        assert!(!has_doubles(true), "it has items twice")
+    });
 }
