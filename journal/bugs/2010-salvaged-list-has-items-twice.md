@@ -13,4 +13,4 @@ It skips a leaf with a value that repeats anyway, and a list whose counts all ha
 **Options,** by reasoning. To search those too would take items out of sound lists that rightly have them twice. To set aside every leaf from before the gap would empty most lists.
 A sure fix needs more in the stored form, such as a version of each child in its parent.
 
-**Test.** `a_queue_whose_values_repeat_gets_no_item_twice` in `crates/harbor/src/tree/mending/queues/tests.rs` is expected to fail.
+**Test.** `a_queue_whose_values_repeat_gets_no_item_twice` and `a_queue_whose_counts_happen_to_agree_gets_no_item_twice` in `crates/harbor/src/tree/mending/queues/tests.rs` are expected to fail.

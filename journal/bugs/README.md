@@ -721,7 +721,7 @@ At e4d223f it was busy during the first two.
 | [1971](1971-member-waits-behind-a-burst-of-readers.md) | A member's write waits behind another member's burst that reads the same key | open |
 | [1975](1975-burst-of-new-values-overshoots.md) | A burst of new values from many guests fills disks that are nearly full | open |
 | [1976](1976-upgrade-in-containers-counts-the-same-space.md) | An upgrade of nodes in containers counts the same free space for each | open |
-| [1960](1960-salvaged-leaf-out-of-order.md) | A salvage may put a leaf of a damaged list back out of order | open |
+| [1960](1960-salvaged-leaf-out-of-order.md) | A salvage may put a leaf of a damaged list back out of order | fixed |
 | [1941](1941-salvage-drops-a-map-in-silence.md) | A salvage drops a map in silence if the record that made it large is lost | fixed |
 | [1965](1965-standstill-costs-a-declared-body-its-run.md) | A standstill can cost a declared body its run | open |
 | [1900](1900-disk-of-an-abandoned-history-overrules.md) | After a rollback, one disk of the abandoned history overrules the majority | fixed |
@@ -737,3 +737,5 @@ At e4d223f it was busy during the first two.
 | [1945](1945-repeated-local-replace-adds-two.md) | A local `replace` that is repeated adds a second node | open |
 | [1946](1946-change-of-members-replaces-a-linked-file.md) | A change of members replaces a linked cluster file, and changes its owner | fixed |
 | [1990](1990-slow-body-keeps-the-ration.md) | What a slow body has committed early keeps others from the ration | fixed |
+| [2010](2010-salvaged-list-has-items-twice.md) | A salvage with a gap may put a list's items in twice | open |
+| [2011](2011-old-leaf-puts-items-out-of-order.md) | A salvage with a gap may leave an old leaf's items out of order | open |

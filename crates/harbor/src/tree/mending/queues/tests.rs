@@ -220,3 +220,17 @@ fn a_queue_whose_values_repeat_gets_no_item_twice() {
         assert!(!has_doubles(true), "it has items twice")
     });
 }
+
+#[test]
+fn a_queue_whose_counts_happen_to_agree_gets_no_item_twice() {
+    harbor_known_bugs::expect_failure(2010, "items twice", || _ = run(14795));
+}
+
+#[test]
+fn an_old_leaf_puts_no_item_out_of_order() {
+    let history = random_history(&mut fastrand::Rng::with_seed(727));
+    let ranks = BTreeMap::from_iter(history.model.iter().copied().zip(0..));
+    let found = numbers(&history.salvage(&BTreeSet::from([12])).leaves);
+    let is_in_order = found.iter().filter_map(|it| ranks.get(it)).is_sorted();
+    harbor_known_bugs::expect_failure(2011, "out of order", || assert!(is_in_order, "it is out of order"));
+}
