@@ -593,10 +593,14 @@ With more rounds the old form, at one hub, is at 65% after 34 s, 52% after 65 s 
 
 ## A token of an earlier boot, for bug 1763
 `a_token_of_an_earlier_boot_is_forgotten_a_term_after_the_repeat_of_another` called `ReceiptList::once` itself, and [the fix](bugs/1763-each-token-outlasts-a-reboot.md) lies above that. It now sends the same tokens as a program does, with the same term. It also demands that the body runs only once.
+A second reader finds it stricter, by reading. The weekly token must still run after one repeat of another, and must now also return its new result.
 
 ## One listing beside slow bodies, for bug 1073
 `one_listing_beside_slow_bodies_holds_a_writer_up_for_four_seconds_at_most` added up each write's whole time beyond 50 ms. On a starved core that passed 4 s [with no hush at all](bugs/1073-one-listing-hushes-again-and-again.md).
 It now adds up each write's wait for its objects beyond 50 ms, which has all that a hush or a sweep causes, and no longer its body and commit. It stops counting if the machine has held a body for over 250 ms, which makes that a slow body. Its limit and workload are the same, and it is no longer expected to fail.
+A second reader accepts it, by reading, but it is looser than it was. A run that stops counting passes, whatever would have followed. And it would stop if a hush were again booked as a body's time, which only `a_hush_is_not_booked_as_the_time_of_a_body_that_then_runs_on_cached_objects` would then catch.
+The old form was expected to fail, so it guarded nothing that is now unguarded.
 
 ## A writer between standstills, for bug 1764
 In `a_quick_writer_is_not_overtaken_again_and_again_between_standstills` the workers now discover a new key in each run, since [the standstills could stop](bugs/1764-standstills-starve-a-writer.md). Bodies have 60 s, so that a busy machine ends none. Its limit is the same, and it is still expected to fail.
+A second reader finds it stricter, by reading. It has the same four tries and four commits, the standstills no longer stop, and it also checks the retries in the trace.

@@ -739,3 +739,4 @@ At e4d223f it was busy during the first two.
 | [1990](1990-slow-body-keeps-the-ration.md) | What a slow body has committed early keeps others from the ration | fixed |
 | [2010](2010-salvaged-list-has-items-twice.md) | A salvage with a gap may put a list's items in twice | open |
 | [2011](2011-old-leaf-puts-items-out-of-order.md) | A salvage with a gap may leave an old leaf's items out of order | open |
+| [2000](2000-stopping-member-makes-a-guest-forget-the-others.md) | A member that stops can make a guest forget the other members | fixed |

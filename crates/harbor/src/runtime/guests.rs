@@ -56,9 +56,10 @@ impl Driver {
         Some(Frame::addresses(members))
     }
 
-    /// Of the view's members, at random.
+    /// Of the view's members, at random. A guest forgets all others. So a node that has stopped, and has lost what the members
+    /// told it, names none: its port may still greet a guest.
     pub fn some_guest_addresses(&self) -> Vec<(NodeId, String)> {
-        let ids = self.node.view().map_or(Vec::new(), |view| {
+        let ids = self.node.view().filter(|_| self.resources.is_ok()).map_or(Vec::new(), |view| {
             fastrand::choose_multiple(view.members.iter().map(|member| member.id), MOST_NAMED)
         });
         ids.into_iter().filter_map(|id| Some((id, self.guest_address_of(id)?))).collect()
@@ -128,5 +129,24 @@ impl Driver {
         line.zip(self.resources.as_mut().ok())
             .map(|((line, _), resources)| resources.lines.cut(line))
             .is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Config, Harbor, NodeConfig, NodeId};
+    use std::time::Duration;
+
+    #[test]
+    fn a_node_that_has_stopped_names_no_members_to_a_guest() {
+        let dir = tempfile::tempdir().unwrap();
+        let guest = Some(format!("127.{}.{}.200:8100", fastrand::u8(1..), fastrand::u8(..)));
+        let config = Config::new(vec![NodeConfig { guest, ..NodeConfig::new(NodeId(0), dir.path()) }]);
+        let node = Harbor::start(config, NodeId(0)).unwrap();
+        node.wait_until_serving(Duration::from_secs(60)).unwrap();
+        let named = || node.runtime().driver.lock().some_guest_addresses().len();
+        assert_eq!(named(), 1);
+        node.halt();
+        assert_eq!(named(), 0);
     }
 }
