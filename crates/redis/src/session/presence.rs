@@ -144,12 +144,13 @@ impl Service {
 
     /// Goes on beside a write of this client, and withdraws it if the client waits for it in vain and then closes.
     pub(super) async fn heed_timeout(&self, client: &Presence, out: &mut impl Output) {
-        self.note_timeout(client, out).await;
+        self.note_timeout(client, out, false).await;
         client.give_up_if_timed_out();
     }
 
     /// The same beside a read, which is still answered. Only the writes behind it are withdrawn. It ends at the close.
-    pub(super) async fn note_timeout(&self, client: &Presence, out: &mut impl Output) {
+    /// If it `is_prompt`, it sends the earlier replies meanwhile, and ends at once even if the close is early.
+    pub(super) async fn note_timeout(&self, client: &Presence, out: &mut impl Output, is_prompt: bool) {
         let (mut quiet_since, mut bytes) = (self.clock.now(), 0);
         loop {
             let has_waited = self.clock.now() >= quiet_since + OUTAGE;
@@ -160,7 +161,7 @@ impl Service {
                 (client.is_closed)()
             };
             let has_hung_up = async {
-                if has_waited {
+                if has_waited || is_prompt {
                     out.has_hung_up().await
                 } else {
                     std::future::pending().await

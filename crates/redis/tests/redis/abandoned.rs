@@ -3,11 +3,15 @@
 use crate::client::{Client, encode};
 use crate::cluster::{Cluster, eventually, private_host};
 use crate::faults::isolate;
+use futures_lite::future::{block_on, or};
 use harbor::internal::Fault;
 use harbor::tls::rustls::{ClientConnection, StreamOwned};
 use harbor::{Harbor, NodeId};
+use harbor_redis::{Service, Session};
 use std::io::{BufReader, Read, Write};
 use std::net::Shutdown;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicIsize, Ordering::SeqCst};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -220,6 +224,121 @@ fn a_block_behind_a_watch_that_waits_is_withdrawn_if_its_client_waits_and_then_c
     slow.converse("EXISTS dues -> :0");
 }
 
+/// Has a body hold the key, until the result is called.
+fn hold(node: &Harbor, key: &str) -> impl FnOnce() + use<> {
+    let ((began, has_begun), (end, has_ended)) =
+        (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+    let has_ended = parking_lot::Mutex::new(has_ended);
+    let holder = node.transaction().writes([key]).run_async(move |_| {
+        _ = began.send(());
+        _ = has_ended.lock().recv();
+        Ok(())
+    });
+    has_begun.recv().unwrap();
+    move || {
+        drop(end);
+        _ = holder.wait();
+    }
+}
+
+/// The client closes early in the second wait. On a busy machine it may be too late for that, so there are several tries.
+#[test]
+fn a_pipeline_that_waits_twice_is_withdrawn_if_its_client_waits_and_then_closes() {
+    let cluster = Cluster::start(3);
+    let has_run = (0..5).any(|_| {
+        let [end_first, end_second] = ["fees", "dues"].map(|key| hold(&cluster.nodes[0], key));
+        let mut impatient = cluster.client(2);
+        send(&mut impatient, &["INCR fees", "CLIENT SETNAME late", "INCR dues"]);
+        sleep(NOTICE);
+        end_first();
+        sleep(NOTICE / 10);
+        half_close(&impatient);
+        sleep(NOTICE / 2);
+        end_second();
+        [(); 3].map(|()| impatient.reply())[2].starts_with(':')
+    });
+    harbor_known_bugs::expect_failure(2022, "it has run", || assert!(!has_run, "it has run"));
+}
+
+/// The node's sweeps look at both connections alike.
+#[test]
+fn a_pop_that_sleeps_does_not_keep_looking_for_a_close() {
+    let cluster = Cluster::start(1);
+    let (service, looks) = (Service::new(&cluster.nodes[0]), Arc::new(AtomicIsize::new(0)));
+    let [mut sleeper, _idler] = [1, -1].map(|weight| {
+        let looks = looks.clone();
+        Session::over(&service, move || {
+            looks.fetch_add(weight, SeqCst);
+            false
+        })
+    });
+    let pop = async { _ = sleeper.receive(b"BLPOP queue 5\r\n", &mut Vec::new()).await.unwrap() };
+    block_on(or(pop, service.watch_clients()));
+    assert!(looks.load(SeqCst) < 20, "it looked {looks:?} times");
+}
+
+/// A first `WATCH` has no turn, and so waits as any read would.
+#[test]
+fn a_block_behind_a_first_watch_is_withdrawn_if_its_client_waits_and_then_closes() {
+    let cluster = Cluster::start(3);
+    let end = hold(&cluster.nodes[0], "fees");
+    let mut clients = [(); 3].map(|()| cluster.client(2));
+    let [impatient, in_pieces, sender] = &mut clients;
+    send(impatient, &["WATCH fees", "MULTI", "INCR dues", "EXEC"]);
+    send(in_pieces, &["WATCH fees"]);
+    send(sender, &["WATCH fees"]);
+    sleep(NOTICE / 10);
+    send(in_pieces, &["MULTI", "INCR dues", "EXEC"]);
+    sleep(NOTICE);
+    send(sender, &["INCR sent"]);
+    clients.iter().for_each(half_close);
+    sleep(NOTICE / 4);
+    end();
+    let mut witness = cluster.client(2);
+    settle(&mut witness);
+    witness.converse("EXISTS dues -> :0 \n EXISTS sent -> :1");
+}
+
+/// Each script uses up its second of processor time. `CLIENT` keeps the write out of the reads' transaction.
+#[test]
+fn a_write_behind_a_slow_read_is_withdrawn_only_if_its_client_waits_and_then_closes() {
+    let cluster = Cluster::start(1);
+    let (mut impatient, mut sender) = (cluster.client(0), cluster.client(0));
+    let script = "EVAL_RO repeat\tuntil(false) 0";
+    let read = ["MULTI", script, script, script, script, "EXEC", "CLIENT SETNAME late"];
+    send(&mut sender, &[&read[..], &["INCR fees"]].concat());
+    half_close(&sender);
+    assert_eq!([(); 8].map(|()| sender.reply())[7], ":1");
+    send(&mut impatient, &[&read[..], &["INCR fees"]].concat());
+    sleep(NOTICE);
+    half_close(&impatient);
+    let replies = [(); 8].map(|()| impatient.reply());
+    assert!(replies[5].contains("time limit") && replies[7].starts_with("-TRYAGAIN "), "it got {replies:?}");
+    cluster.client(0).converse("INCRBY fees 0 -> :1");
+}
+
+/// The pattern is slow to match against such names. They grow in number until the listing outlasts the client.
+#[test]
+fn a_write_behind_a_slow_listing_is_withdrawn_if_its_client_waits_and_then_closes() {
+    let cluster = Cluster::start(1);
+    let (mut witness, name, pattern) = (cluster.client(0), "a".repeat(60_000), "a".repeat(250));
+    for doublings in 4.. {
+        (0..1 << doublings).for_each(|number| witness.converse(&format!("SET {name}{number} 1 -> +OK")));
+        let mut impatient = cluster.client(0);
+        send(&mut impatient, &[&format!("KEYS *{pattern}b"), "INCR fees"]);
+        sleep(NOTICE);
+        half_close(&impatient);
+        sleep(NOTICE / 4);
+        let was_slow = witness.ask("DEL fees") == ":0";
+        let replies = [impatient.reply(), impatient.reply()];
+        if replies[1].starts_with("-TRYAGAIN ") {
+            assert!(!replies[0].starts_with('-'), "it got {replies:?}");
+            return witness.converse("EXISTS fees -> :0");
+        }
+        assert!(!was_slow, "it got {replies:?}");
+    }
+}
+
 /// The flush waits for the marker of restores, which a node's first transaction reads.
 #[test]
 fn a_flush_that_is_held_up_is_withdrawn_if_its_client_waits_and_then_closes() {
@@ -252,11 +371,14 @@ fn a_flush_that_is_held_up_is_withdrawn_if_its_client_waits_and_then_closes() {
 fn what_is_sent_behind_a_long_flush_runs_though_its_client_closes_at_once() {
     let cluster = Cluster::start(1);
     let mut sender = cluster.client(0);
-    for piece in 0..60 {
+    for piece in 0..120 {
         let pairs = String::from_iter((0..2000).map(|number| format!(" {piece}:{number} 1")));
         sender.converse(&format!("MSET{pairs} -> +OK"));
     }
-    send(&mut sender, &["FLUSHALL", "INCR fees"]);
+    send(&mut sender, &["FLUSHALL"]);
+    // A close that came before the flush began would be spared anyway.
+    sleep(Duration::from_millis(20));
+    send(&mut sender, &["INCR fees"]);
     half_close(&sender);
     assert_eq!([sender.reply(), sender.reply()], ["+OK", ":1"]);
 }

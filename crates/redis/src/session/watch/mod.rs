@@ -130,7 +130,7 @@ impl Watch {
             self.began = self.service.clock.now();
             self.first_keys.extend(keys.iter().cloned());
             self.claim_turn(keys);
-            self.had_turn = self.turn.is_some() || self.deferred.is_some();
+            self.had_turn = self.uses_turn();
         }
         Ok(())
     }
@@ -418,6 +418,11 @@ impl Watch {
 
     pub fn has_turn(&self) -> bool {
         self.turn.is_some()
+    }
+
+    /// Whether it has a turn, or will take one for its next batch.
+    pub fn uses_turn(&self) -> bool {
+        self.turn.is_some() || self.deferred.is_some()
     }
 
     pub fn is_active(&self) -> bool {
