@@ -1,6 +1,6 @@
 # 2022. A pipeline that waits more than once may run after its client has given up
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the fix of [1921](1921-timed-out-pipeline-counts-again.md), by reading and then on real processes. It is a remainder of that bug.
 
@@ -8,6 +8,11 @@
 
 **Cause.** `Service::note_timeout` begins its half second anew for each transaction. So a close is taken for a sender's if the transaction at hand is younger than that.
 
-**Not tried.** `Presence` could keep the time of the last byte, and the last time at which it saw the connection open. But then every long bulk load whose sender lingers for a second before it closes would lose its end, though nothing held it up. That needs a test of its own with stock tools.
+**Fix.** The connection keeps how long its transactions have been held up since its last byte (`Quiet`), and the next one begins with that. Input that had already come does not end it.
 
-**Test.** `a_pipeline_that_waits_twice_is_withdrawn_if_its_client_waits_and_then_closes` in `crates/redis/tests/redis/abandoned.rs` is expected to fail.
+Only a transaction that lasts for over 100 ms counts. To count all the time since the last byte would drop the end of every long bulk load whose sender lingers before it closes.
+A client that gives up on such a load, which nothing holds up, sends the same bytes at the same times as that sender. So that is among [the retries that no node can tell](1553-retry-without-a-token.md).
+
+**Test.** `a_pipeline_that_waits_twice_is_withdrawn_if_its_client_waits_and_then_closes` in `crates/redis/tests/redis/abandoned.rs`, and the one after it.
+
+**Cost.** Under TLS, the records' overhead counts as input that had already come. So a short request that is added to a backlog, just before a close, may not count as new.

@@ -59,6 +59,7 @@ pub struct Presence {
     only_sends: AtomicBool,
     /// It has waited in vain after its last request, and then closed.
     has_timed_out: AtomicBool,
+    quiet: Mutex<Quiet>,
     /// By the clock, in microseconds: until when there is proof for the requests that have come.
     proved_until: AtomicU64,
     /// Ends the session's own transactions, unless they have committed. It is cancelled once the client is gone.
@@ -66,6 +67,15 @@ pub struct Presence {
     /// Ends the `WATCH` turn that it last used.
     turn: Mutex<Option<Cancel>>,
     pub(super) login: Mutex<Option<Login>>,
+}
+
+/// What one transaction of a pipeline passes on to the next.
+#[derive(Clone, Copy, Default)]
+struct Quiet {
+    /// For how long they have been held up since the client's last byte came, with its connection open.
+    held_up: Duration,
+    /// How much of its input up to that byte the session has yet to be given.
+    unread: usize,
 }
 
 impl Clients {
@@ -82,6 +92,7 @@ impl Clients {
             works_until: self.works_until.clone(),
             only_sends: false.into(),
             has_timed_out: false.into(),
+            quiet: Mutex::default(),
             proved_until: 0.into(),
             gone: Cancel::new(),
             turn: None.into(),
@@ -151,7 +162,8 @@ impl Service {
     /// The same beside a read, which is still answered. Only the writes behind it are withdrawn. It ends at the close.
     /// If it `is_prompt`, it sends the earlier replies meanwhile, and ends at once even if the close is early.
     pub(super) async fn note_timeout(&self, client: &Presence, out: &mut impl Output, is_prompt: bool) {
-        let (mut quiet_since, mut bytes) = (self.clock.now(), 0);
+        let (began, Quiet { held_up, unread: mut bytes }) = (self.clock.now(), *client.quiet.lock());
+        let mut quiet_since = began.saturating_sub(held_up);
         loop {
             let has_waited = self.clock.now() >= quiet_since + OUTAGE;
             // A timer for each write would cost a wake-up.
@@ -178,6 +190,10 @@ impl Service {
                 let has_timed_out = has_waited && !has_sent && !self.clients.is_stopping.load(SeqCst);
                 client.has_timed_out.fetch_or(has_timed_out, SeqCst);
                 return;
+            }
+            // Many quick transactions are no wait, or a long load would lose its end if its sender lingered.
+            if has_sent || self.clock.now() >= began + LOOK_EVERY {
+                *client.quiet.lock() = Quiet { held_up: self.clock.now() - quiet_since, unread: bytes };
             }
         }
     }
@@ -234,8 +250,19 @@ impl Session {
 
 impl Presence {
     /// An outage may have begun since the last answer.
-    pub(super) fn note_requests(&self) {
+    pub(super) fn note_requests(&self, bytes: usize) {
         self.proved_until.store(0, SeqCst);
+        let mut quiet = self.quiet.lock();
+        *quiet =
+            quiet.unread.checked_sub(bytes).map_or_else(Quiet::default, |unread| Quiet { unread, ..*quiet });
+    }
+
+    /// All that the session was given is answered. What TLS had added to that must not pass for more.
+    pub(super) fn note_replies(&self, out: &impl Output) {
+        let mut quiet = self.quiet.lock();
+        if quiet.unread > 0 {
+            quiet.unread = quiet.unread.min(out.unread_bytes());
+        }
     }
 
     /// The cluster has just answered what was asked for the latest requests, after a test of its disks.

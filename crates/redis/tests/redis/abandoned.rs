@@ -246,18 +246,33 @@ fn hold(node: &Harbor, key: &str) -> impl FnOnce() + use<> {
 fn a_pipeline_that_waits_twice_is_withdrawn_if_its_client_waits_and_then_closes() {
     let cluster = Cluster::start(3);
     let has_run = (0..5).any(|_| {
-        let [end_first, end_second] = ["fees", "dues"].map(|key| hold(&cluster.nodes[0], key));
-        let mut impatient = cluster.client(2);
-        send(&mut impatient, &["INCR fees", "CLIENT SETNAME late", "INCR dues"]);
-        sleep(NOTICE);
-        end_first();
-        sleep(NOTICE / 10);
-        half_close(&impatient);
-        sleep(NOTICE / 2);
-        end_second();
-        [(); 3].map(|()| impatient.reply())[2].starts_with(':')
+        runs_after_two_waits(&cluster, [&["INCR fees", "CLIENT SETNAME late", "INCR dues"], &[]], &[])
     });
-    harbor_known_bugs::expect_failure(2022, "it has run", || assert!(!has_run, "it has run"));
+    assert!(!has_run, "it has run");
+}
+
+#[test]
+fn a_second_wait_counts_with_the_first_unless_a_request_has_come_between_them() {
+    let (cluster, first, rest) = (Cluster::start(3), ["INCR fees"], ["CLIENT SETNAME late", "INCR dues"]);
+    assert!(!runs_after_two_waits(&cluster, [&first, &rest], &[]), "a pipeline of two pieces has run");
+    assert!(runs_after_two_waits(&cluster, [&first, &rest], &["PING"]), "a sender's was withdrawn");
+}
+
+/// Whether the third request runs. The client sends two pieces, and the `last` just before it closes.
+fn runs_after_two_waits(cluster: &Cluster, pieces: [&[&str]; 2], last: &[&str]) -> bool {
+    let [end_first, end_second] = ["fees", "dues"].map(|key| hold(&cluster.nodes[0], key));
+    let mut impatient = cluster.client(2);
+    send(&mut impatient, pieces[0]);
+    sleep(NOTICE / 10);
+    send(&mut impatient, pieces[1]);
+    sleep(NOTICE);
+    end_first();
+    sleep(NOTICE / 10);
+    send(&mut impatient, last);
+    half_close(&impatient);
+    sleep(NOTICE / 2);
+    end_second();
+    [(); 3].map(|()| impatient.reply())[2].starts_with(':')
 }
 
 /// The node's sweeps look at both connections alike.
