@@ -23,4 +23,4 @@ So are old leaves on the garbage list, if the list has a hole: the random test f
 **Test.** `a_queue_loses_no_item_with_an_inner_part` in `crates/harbor/src/tree/mending/mod.rs`, and the seeded `whichever_records_are_lost_no_item_is_doubled_or_thrown_away` in `queues/tests.rs` beside it.
 
 **Cost.** A salvaged backup may have keys that no client wrote. With several records lost, an old stray may bring back an item that was removed, as an old leaf may. An item that was rightly in a damaged list twice, from either side of a gap, may have its older copy set aside.
-Items are told apart only by their values, so a leaf with values that repeat anyway is not searched for doubles. Nor is a list whose counts all agree. That is [2010](2010-salvaged-list-has-items-twice.md).
+Items are told apart only by their values, so some doubles are missed. That is [2010](2010-salvaged-list-has-items-twice.md).

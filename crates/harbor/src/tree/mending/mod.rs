@@ -148,7 +148,7 @@ impl OldParts {
             leaves.sort_by_key(|&(moment, _)| moment);
         }
         let unscored = if lacks_scores { unscored(&leaves, &dropped) } else { BTreeSet::new() };
-        Remains { kind, leaves, aside, unscored, is_damaged }
+        Remains { kind, leaves, is_damaged: is_damaged || !aside.is_empty(), aside, unscored }
     }
 
     /// A ranked tree stores no fences, so each leaf would seem to cover all keys. This gives it those of its place in the

@@ -17,6 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const TOP_NAMES: u32 = 1 << 12;
 /// Only so many of a part's latest names are looked for.
 const MOST_NAMES: u32 = 1 << 22;
+/// And so many of those that an old leaf would give out next.
+const NEXT_NAMES: u32 = 64;
 
 /// What the tree of a queue says of the stretch between its ends.
 pub(super) struct Outline {
@@ -26,6 +28,8 @@ pub(super) struct Outline {
     top: Option<Dated>,
     /// Whether a part has another count than its parent says.
     pub is_miscounted: bool,
+    /// The names of all parts that the tree leads to, also of those that are missing.
+    names: BTreeSet<u64>,
 }
 
 enum Stretch {
@@ -55,11 +59,11 @@ impl Outline {
         let part = |number| parts.get(&PartId::new(id, number));
         let [front, back] = End::BOTH.map(|end| part(end as u64).filter(|it| it.1.is_leaf()).cloned());
         let (top, slots) = (part(TOP).cloned(), Vec::new());
-        let mut outline = Outline { front, slots, back, top, is_miscounted: false };
-        let mut seen = BTreeSet::from(End::BOTH.map(|end| end as u64));
+        let mut outline = Outline { front, slots, back, top, is_miscounted: false, names: BTreeSet::new() };
+        outline.names.extend(End::BOTH.map(|end| end as u64));
         let mut due = vec![(TOP, outline.tallied(), true)];
         while let Some((number, count, is_inner)) = due.pop() {
-            let Some(dated @ (_, node)) = part(number).filter(|_| seen.insert(number)) else {
+            let Some(dated @ (_, node)) = outline.names.insert(number).then(|| part(number)).flatten() else {
                 outline.add_hole(count.unwrap_or(usize::MAX), is_inner);
                 continue;
             };
@@ -98,9 +102,12 @@ impl Outline {
         is_damaged: bool,
     ) -> (Vec<Dated>, Vec<Dated>) {
         let places = if strays.is_empty() { BTreeMap::new() } else { self.places(&strays) };
-        let mut leaves = Vec::from_iter(self.front.clone());
+        let (mut leaves, mut aside) = (Vec::from_iter(self.front.clone()), Vec::new());
         for (at, slot) in self.slots.iter().enumerate() {
             match *slot {
+                Stretch::Leaf(number, ref leaf) if self.was_split(number, &leaf.1) => {
+                    aside.push(leaf.clone())
+                }
                 Stretch::Leaf(_, ref leaf) => leaves.push(leaf.clone()),
                 Stretch::Hole { room, is_deep: true } => {
                     let fitting = self.fitting(at, &strays, &places);
@@ -112,7 +119,9 @@ impl Outline {
             }
         }
         leaves.extend(self.back.clone());
-        let mut aside = if is_damaged { take_doubles(&mut leaves) } else { Vec::new() };
+        if is_damaged {
+            aside.extend(take_doubles(&mut leaves));
+        }
         let mut strays = Vec::from_iter(strays);
         strays.sort_by_key(|(number, (_, leaf))| (places.get(number), leaf.header.named));
         aside.extend(strays.into_iter().map(|(_, stray)| stray));
@@ -122,6 +131,13 @@ impl Outline {
             aside.extend(dropped.iter().filter(|(moment, _)| Some(moment) < newest).cloned());
         }
         (leaves, aside)
+    }
+
+    /// Whether the tree has a piece that this version of a leaf has yet to name. It may then hold the items of a lost
+    /// piece, which belong beyond another.
+    fn was_split(&self, number: u64, leaf: &Node) -> bool {
+        let mut next = (0..NEXT_NAMES).map(|more| fresh_number(number, leaf.header.named.wrapping_add(more)));
+        next.any(|name| self.names.contains(&name))
     }
 
     /// The strays that stood between the neighbours of the hole `at`, in order. No pop can have passed a neighbour.
@@ -191,8 +207,8 @@ impl Outline {
 
 /// A lost write may have moved items from a leaf to one that was written again later. This takes out the older copies.
 ///
-/// Leaves of one moment are of one state, so what repeats among them does so by right. A leaf with such an item is left
-/// alone: there, an equal item is no sign of a move.
+/// Leaves of one moment are of one state, so what repeats among them does so by right. Such a value is no sign of a move,
+/// and is taken out only from between others that are.
 fn take_doubles(leaves: &mut [Dated]) -> Vec<Dated> {
     let whole = leaves.to_vec();
     let (mut seen, mut common, mut newest) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
@@ -206,8 +222,16 @@ fn take_doubles(leaves: &mut [Dated]) -> Vec<Dated> {
     }
     let mut doubles = Vec::new();
     for ((moment, leaf), (_, left)) in whole.iter().zip(leaves) {
-        let (older, kept): (Vec<_>, Vec<_>) = leaf.iter().partition(|(_, item)| newest[item] > moment);
-        if !older.is_empty() && !leaf.iter().any(|(_, item)| common.contains(item)) {
+        let is_doubled = |item| newest[item] > moment;
+        let signs =
+            leaf.iter().enumerate().filter(|(_, (_, item))| is_doubled(*item) && !common.contains(item));
+        let signs = Vec::from_iter(signs.map(|(at, _)| at));
+        if let Some((&first, &last)) = signs.first().zip(signs.last()) {
+            let (mut older, mut kept) = (Vec::new(), Vec::new());
+            for (at, entry) in leaf.iter().enumerate() {
+                let has_moved = (first..=last).contains(&at) && is_doubled(entry.1);
+                if has_moved { &mut older } else { &mut kept }.push(entry);
+            }
             *left = Node::empty(0).splice(0..0, kept);
             doubles.push((*moment, Node::empty(0).splice(0..0, older)));
         }

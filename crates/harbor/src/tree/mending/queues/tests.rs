@@ -109,11 +109,8 @@ impl History {
         if lost.len() == 1 && put_back.iter().any(|it| self.removed.contains_key(it)) {
             return Err("a stray has undone a removal".into());
         }
-        let is_in_order = |also: &dyn Fn(&u64) -> bool| {
-            list.iter().filter(|it| also(it)).filter_map(|it| ranks.get(it)).is_sorted()
-        };
-        if is_in_order(&|it| led_to.contains(it)) && !is_in_order(&|_| true) {
-            return Err("a stray is out of order".into());
+        if !list.iter().filter_map(|it| ranks.get(it)).is_sorted() {
+            return Err("it is out of order".into());
         }
         Ok(put_back.len())
     }
@@ -162,6 +159,8 @@ fn run(seed: u64) -> usize {
     if history.queue.root().is_small() {
         return 0;
     }
+    let whole = history.salvage(&BTreeSet::new());
+    assert!(history.model == numbers(&whole.leaves) && whole.aside.is_empty(), "seed {seed} with no loss");
     let records = history.records.len();
     // Those that make an inner part are few, and matter most.
     let inner = |at: usize| {
@@ -216,14 +215,12 @@ fn a_queue_whose_values_repeat_gets_no_item_twice() {
         })
     };
     assert!(!has_doubles(false));
-    harbor_known_bugs::expect_failure(2010, "items twice", || {
-        assert!(!has_doubles(true), "it has items twice")
-    });
+    assert!(!has_doubles(true), "it has items twice");
 }
 
 #[test]
 fn a_queue_whose_counts_happen_to_agree_gets_no_item_twice() {
-    harbor_known_bugs::expect_failure(2010, "items twice", || _ = run(14795));
+    run(14795);
 }
 
 #[test]
@@ -232,5 +229,15 @@ fn an_old_leaf_puts_no_item_out_of_order() {
     let ranks = BTreeMap::from_iter(history.model.iter().copied().zip(0..));
     let found = numbers(&history.salvage(&BTreeSet::from([12])).leaves);
     let is_in_order = found.iter().filter_map(|it| ranks.get(it)).is_sorted();
-    harbor_known_bugs::expect_failure(2011, "out of order", || assert!(is_in_order, "it is out of order"));
+    assert!(is_in_order, "it is out of order");
+}
+
+#[test]
+fn an_old_leaf_that_no_name_gives_away_puts_no_item_in_twice() {
+    harbor_known_bugs::expect_failure(2010, "items twice", || _ = run(6609));
+}
+
+#[test]
+fn an_old_leaf_that_no_name_gives_away_puts_no_item_out_of_order() {
+    harbor_known_bugs::expect_failure(2011, "out of order", || _ = run(16224));
 }
