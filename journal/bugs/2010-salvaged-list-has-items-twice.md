@@ -11,9 +11,9 @@ In 4 of some 6,000 drawn histories items come twice though no value repeats.
 It skipped a leaf with a value that repeats anyway, and skips a list whose counts all happen to agree. Such a list is not named.
 
 **Tried, and kept.** In a leaf with repeated values, the others now show which run has moved, and that run is set aside. That mends the case above, but for a repeated value at the run's edge. [Old leaves that were split](2011-old-leaf-puts-items-out-of-order.md) are set aside too.
-Of the histories of seeds 600 to 19,999, each salvaged in 16 ways, 4 still have items twice. In 5 more a stray brought back a removed item, or an intact one was not kept.
+Of the histories of seeds 600 to 19,999, each salvaged in 16 ways, 4 still have items twice. In 5 more, each with dozens of records lost, a stray brought back an item whose removal was not lost.
 
 **Options,** by reasoning. To search those too would take items out of sound lists that rightly have them twice. To set aside every leaf from before the gap would empty most lists.
 A sure fix needs more in the stored form, such as a version of each child in its parent.
 
-**Test.** `an_old_leaf_that_no_name_gives_away_puts_no_item_in_twice` in `crates/harbor/src/tree/mending/queues/tests.rs` is expected to fail. `a_queue_whose_values_repeat_gets_no_item_twice` and `a_queue_whose_counts_happen_to_agree_gets_no_item_twice` failed before, and pass.
+**Test.** `an_old_leaf_that_no_name_gives_away_puts_no_item_in_twice` in `crates/harbor/src/tree/mending/queues/tests.rs` and `a_stray_undoes_no_removal_though_many_records_are_lost` are expected to fail. `a_queue_whose_values_repeat_gets_no_item_twice` and `a_queue_whose_counts_happen_to_agree_gets_no_item_twice` failed before, and pass.

@@ -241,3 +241,8 @@ fn an_old_leaf_that_no_name_gives_away_puts_no_item_in_twice() {
 fn an_old_leaf_that_no_name_gives_away_puts_no_item_out_of_order() {
     harbor_known_bugs::expect_failure(2011, "out of order", || _ = run(16224));
 }
+
+#[test]
+fn a_stray_undoes_no_removal_though_many_records_are_lost() {
+    harbor_known_bugs::expect_failure(2010, "undone a removal", || _ = run(9880));
+}
