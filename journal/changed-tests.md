@@ -604,3 +604,8 @@ The old form was expected to fail, so it guarded nothing that is now unguarded.
 ## A writer between standstills, for bug 1764
 In `a_quick_writer_is_not_overtaken_again_and_again_between_standstills` the workers now discover a new key in each run, since [the standstills could stop](bugs/1764-standstills-starve-a-writer.md). Bodies have 60 s, so that a busy machine ends none. Its limit is the same, and it is still expected to fail.
 A second reader finds it stricter, by reading. It has the same four tries and four commits, the standstills no longer stop, and it also checks the retries in the trace.
+
+## The order of a salvaged list, for bugs 2010 and 2011
+`whichever_records_are_lost_no_item_is_doubled_or_thrown_away` demanded the order of all items only if those that the tree led to were in order. It now [always does](bugs/2011-old-leaf-puts-items-out-of-order.md), and demands that a salvage with no loss is exact.
+A second reader finds it stricter, by reading. Whatever failed the old check fails the new, and the seeds, histories and other checks are the same. The three tests that lost their mark of an expected failure assert what they did.
+Neither form bounds how much is set aside, and no value repeats in its histories, so it missed [2040](bugs/2040-salvage-sets-aside-values-equal-by-chance.md).

@@ -10,7 +10,7 @@ In 4 of some 6,000 drawn histories items come twice though no value repeats.
 **Cause.** The lost write had moved items from one leaf to another, and only one of the two was written again. Items have no identity, so `take_doubles` goes by their values.
 It skipped a leaf with a value that repeats anyway, and skips a list whose counts all happen to agree. Such a list is not named.
 
-**Tried, and kept.** In a leaf with repeated values, the others now show which run has moved, and that run is set aside. That mends the case above, but for a repeated value at the run's edge. [Old leaves that were split](2011-old-leaf-puts-items-out-of-order.md) are set aside too.
+**Tried, and kept.** In a leaf with repeated values, the others now show which run has moved, and that run is set aside. That mends the case above, but for a repeated value at the run's edge. The run must [recur in its order](2040-salvage-sets-aside-values-equal-by-chance.md). [Old leaves that were split](2011-old-leaf-puts-items-out-of-order.md) are set aside too.
 Of the histories of seeds 600 to 19,999, each salvaged in 16 ways, 4 still have items twice. In 5 more, each with dozens of records lost, a stray brought back an item whose removal was not lost.
 
 **Options,** by reasoning. To search those too would take items out of sound lists that rightly have them twice. To set aside every leaf from before the gap would empty most lists.

@@ -208,7 +208,8 @@ impl Outline {
 /// A lost write may have moved items from a leaf to one that was written again later. This takes out the older copies.
 ///
 /// Leaves of one moment are of one state, so what repeats among them does so by right. Such a value is no sign of a move,
-/// and is taken out only from between others that are.
+/// and is taken out only from between others that are. In a leaf that has one, others may be equal by chance too, so the
+/// whole run must recur in its order.
 fn take_doubles(leaves: &mut [Dated]) -> Vec<Dated> {
     let whole = leaves.to_vec();
     let (mut seen, mut common, mut newest) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
@@ -220,13 +221,26 @@ fn take_doubles(leaves: &mut [Dated]) -> Vec<Dated> {
             newest.entry(item).and_modify(|it| *it = moment.max(*it)).or_insert(moment);
         }
     }
+    let newest_pairs = newest_pairs(&whole);
     let mut doubles = Vec::new();
     for ((moment, leaf), (_, left)) in whole.iter().zip(leaves) {
         let is_doubled = |item| newest[item] > moment;
         let signs =
             leaf.iter().enumerate().filter(|(_, (_, item))| is_doubled(*item) && !common.contains(item));
         let signs = Vec::from_iter(signs.map(|(at, _)| at));
-        if let Some((&first, &last)) = signs.first().zip(signs.last()) {
+        let items = Vec::from_iter(leaf.iter().map(|(_, item)| item));
+        // Whether an item follows the one before it in newer leaves too. A leaf's edges pass, as pops leave one item there.
+        let recurs =
+            |at: usize| at == 0 || at == items.len() || newest_pairs[&(items[at - 1], items[at])] > *moment;
+        let run = signs.first().zip(signs.last()).filter(|&(&first, &last)| {
+            !items.iter().any(|item| common.contains(item))
+                || if first == last {
+                    recurs(first) || recurs(last + 1)
+                } else {
+                    (first + 1..=last).all(recurs)
+                }
+        });
+        if let Some((&first, &last)) = run {
             let (mut older, mut kept) = (Vec::new(), Vec::new());
             for (at, entry) in leaf.iter().enumerate() {
                 let has_moved = (first..=last).contains(&at) && is_doubled(entry.1);
@@ -237,6 +251,17 @@ fn take_doubles(leaves: &mut [Dated]) -> Vec<Dated> {
         }
     }
     doubles
+}
+
+/// The latest moment at which each two items stand side by side.
+fn newest_pairs(leaves: &[Dated]) -> BTreeMap<(&[u8], &[u8]), Moment> {
+    let items = || leaves.iter().flat_map(|(moment, leaf)| leaf.iter().map(|(_, item)| (*moment, item)));
+    let mut newest = BTreeMap::new();
+    for ((of_first, first), (of_second, second)) in items().zip(items().skip(1)) {
+        let moment = of_first.min(of_second);
+        newest.entry((first, second)).and_modify(|it| *it = moment.max(*it)).or_insert(moment);
+    }
+    newest
 }
 
 #[cfg(test)]

@@ -219,6 +219,19 @@ fn a_queue_whose_values_repeat_gets_no_item_twice() {
 }
 
 #[test]
+fn values_that_are_equal_by_chance_stay_in_their_queue() {
+    let (mut history, mut random) = (History::new(0), fastrand::Rng::with_seed(1));
+    for _ in 0..50 {
+        let items = Vec::from_iter((0..800).map(|_| random.u64(..10_000).to_be_bytes()));
+        history.queue.push(&mut history.parts, End::Back, &items).unwrap();
+        history.commit();
+    }
+    let remains = history.salvage(&BTreeSet::from([30]));
+    assert!(remains.is_damaged && numbers(&remains.leaves).len() > 38_000);
+    assert_eq!(numbers(&remains.aside).len(), 0);
+}
+
+#[test]
 fn a_queue_whose_counts_happen_to_agree_gets_no_item_twice() {
     run(14795);
 }
