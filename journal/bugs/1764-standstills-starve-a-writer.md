@@ -32,5 +32,6 @@ With fewer, the slow writers take the token too, and all who waited for one hold
 - A writer could keep its turn until the standstill's run wants its objects. That run may want them each time, and the wait would come out of the writer's turn.
 
 **Cost.** The next standstill waits for such writers, and for those ahead of them in their queues. Such a writer may go before one whose run has finished, [which then runs again](1965-standstill-costs-a-declared-body-its-run.md).
+A tester ran chains of standstills beside three slow and three quick writers of one key, twice for 100 s. The quick ones committed 30 and 31 times, where they had 57 and 69, and missed 23 and 29 deadlines, for 13 and 14. That was not traced.
 
 **Test.** `standstills_do_not_starve_a_quick_writer` in `crates/harbor/tests/library/standstill.rs` shows the bound: without the token it starved in four runs of four. `a_quick_writer_is_not_overtaken_again_and_again_between_standstills` still allows 4 commits, and is expected to fail.

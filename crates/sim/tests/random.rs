@@ -22,6 +22,12 @@ fn every_promise_holds_under_random_faults() {
 }
 
 #[test]
+fn a_script_may_wait_for_its_time_though_bodies_have_a_short_limit() {
+    let failure = random::run(52_001_340, Skew::None, |_| {}).err().map(|failed| failed.to_string());
+    harbor_known_bugs::expect_failure(2050, "past the time limit", || assert_eq!(failure, None));
+}
+
+#[test]
 fn every_promise_holds_under_long_partial_partitions() {
     all_pass(400, Skew::Partitions);
 }
