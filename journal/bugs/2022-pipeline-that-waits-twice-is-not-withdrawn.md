@@ -15,4 +15,6 @@ A client that gives up on such a load, which nothing holds up, sends the same by
 
 **Test.** `a_pipeline_that_waits_twice_is_withdrawn_if_its_client_waits_and_then_closes` in `crates/redis/tests/redis/abandoned.rs`, and the one after it.
 
-**Cost.** Under TLS, the records' overhead counts as input that had already come. So a short request that is added to a backlog, just before a close, may not count as new.
+**A mistake in the fix.** Under TLS, the records' overhead counts as input that had already come. So a sender's short last request was overlooked by the next transaction, which then took its close for giving up. An earlier tester's script showed that once in 42 cases. The first verdict on a close now stands, and `a_closing_alert_is_not_taken_for_a_further_request` has such a record.
+
+**Cost.** Such a request may still be overlooked if it and the close both come between two transactions.

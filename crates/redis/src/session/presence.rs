@@ -189,6 +189,8 @@ impl Service {
             if has_closed {
                 let has_timed_out = has_waited && !has_sent && !self.clients.is_stopping.load(SeqCst);
                 client.has_timed_out.fetch_or(has_timed_out, SeqCst);
+                // This verdict stands. The next transaction must not make another from older waits.
+                *client.quiet.lock() = Quiet::default();
                 return;
             }
             // Many quick transactions are no wait, or a long load would lose its end if its sender lingered.

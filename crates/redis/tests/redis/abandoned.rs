@@ -410,6 +410,9 @@ fn a_closing_alert_is_not_taken_for_a_further_request() {
     let (mut slow, mut clients) = (long_turn(connect()), [connect(), connect()]);
     clients[0].send(b"INCRBY fees 100\r\n");
     clients[1].send(b"INCR fees\r\n");
+    // The overhead of this record is longer than the last request.
+    sleep(NOTICE / 10);
+    clients[1].send(b"\r\n");
     sleep(NOTICE);
     clients[1].send(b"INCR fees\r\n");
     for stream in clients.iter_mut().map(|client| client.0.get_mut()) {
