@@ -609,3 +609,13 @@ A second reader finds it stricter, by reading. It has the same four tries and fo
 `whichever_records_are_lost_no_item_is_doubled_or_thrown_away` demanded the order of all items only if those that the tree led to were in order. It now [always does](bugs/2011-old-leaf-puts-items-out-of-order.md), and demands that a salvage with no loss is exact.
 A second reader finds it stricter, by reading. Whatever failed the old check fails the new, and the seeds, histories and other checks are the same. The three tests that lost their mark of an expected failure assert what they did.
 Neither form bounds how much is set aside, and no value repeats in its histories, so it missed [2040](bugs/2040-salvage-sets-aside-values-equal-by-chance.md).
+
+## A long flush, and leaves that were pushed at the front
+A second reader judged these from the diffs alone.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `what_is_sent_behind_a_long_flush_runs_though_its_client_closes_at_once` | Twice the keys, and the close comes 20 ms later. It had passed without its fix | As strict, and better aimed. It no longer sends all in one piece |
+| `a_queue_loses_no_item_with_an_inner_part` | Items that were pushed at the front may be set aside, in order | Weaker for the front, as [the fix](bugs/1960-salvaged-leaf-out-of-order.md) is. It still catches a lost or doubled item |
+
+`a_closing_alert_is_not_taken_for_a_further_request` has gained one more record, for [2022](bugs/2022-pipeline-that-waits-twice-is-not-withdrawn.md). Its verdict is the same, and nobody else has read that change.

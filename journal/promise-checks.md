@@ -1409,3 +1409,34 @@ The testers' scripts for bugs 800 to 852, 856, 857, 859 to 862, 877, 884, 888, 8
 | 806, 807 | The unsafe removal is refused | Passes |
 | 850, 851 | They speak the protocol by hand, and a report has gained a field | Passes |
 | 860, by a removal | It waits for more growth than a rewrite now takes | Passed at the fix, and was not run again |
+
+## At e23fd59a
+Five recorded histories on 4 to 7 nodes had 77,039 commits and 65 faults. Seven more runs cut the power in first starts, upgrades, restores and changes of size, damaged disks, and tried single promises. No check failed.
+The checker was a tester's of the core. At 56840c1c it had shown the losses [1900](bugs/1900-disk-of-an-abandoned-history-overrules.md), [1901](bugs/1901-disk-from-a-later-view-is-admitted.md) and [1902](bugs/1902-old-copy-has-the-log-trimmed.md), by scripts that reading had led to.
+
+That tester's list has 280 promises. No record showed a breach of the 117 that it checks: durability, serializability, tokens, expiry, waiting, listings, `WATCH`, and the operator's commands under faults. The other 163 were not checked, among them all those of security and of limits. [Open bugs](../README.md#known-issues) break some of either kind.
+
+Of the testers' scripts for bugs 800 to 907, that of the open 886 shows. Those of 887 and 889 were not run. These others gave no plain pass:
+
+| Bug | Why | A copy with another set-up |
+|---|---|---|
+| 803, by a power cut | Its drive is now too small to take the writes | Passes |
+| 806, 807 | The unsafe removal is refused | Passed at 5f60ac33, and was not run again |
+| 834, by placeholders | It shows: it leaps a day, and then waits 30 s, but placeholders now age only while nodes run | It waits for 12 minutes, and was not run again |
+| 835, 838 | They go on with a connection that is now closed, or expect a refusal that now comes later | Not run again |
+| 850 to 853, 855 | They speak the protocol by hand, and it has changed | Pass |
+| 860, by a removal | It waits for more growth than a rewrite now takes | Not run again |
+| 863, 865, 875 to 877 | They send passwords in the clear, which now needs `insecure` | Pass |
+
+### Faults at full size
+One run of `harbor bench` each, at full rate on 600 processes, and `thousand` on 1,000 with `--duration 10`. All verified, and no object was lost.
+The machine was not quiet: compilers and other checks ran beside the first four. So the shares that were given up are not those of the faults alone, and we did not run 370d2925 beside them.
+
+| Workload | Transactions verified | Of the stream `plan`, not committed | Stolen, core-s |
+|---|--:|--:|--:|
+| `minority` | 76,646 | None | 13 |
+| `role-fails` | 5,885,955 | 51% | 88 |
+| `site-cut-off` | 5,018,999 | 30% | 66 |
+| `blackout` | 2,701,875 | 39% | 74 |
+| `holder-fails` | 6,102,040 | 40% | 25 |
+| `thousand` | 2,393,164 | 34% | 102 |

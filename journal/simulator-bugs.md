@@ -220,3 +220,11 @@ Each of the seven kinds of random run had an equal share. Of 31,575 seeds at 328
 
 ## After the fixes since 370d2925
 The seeds, written down before the run: 2,250 of each of the nine kinds, from 52,000,000 in steps of 10,000. The order is the default, `--long-partitions`, `--stand-ins`, `--waiting`, `--collections`, `--hung-disks`, `--arrivals`, `--guests` and `--resizing`.
+
+At e23fd59a, 7 of those 20,250 failed. None had a loss or a wrong answer. 3,600 other seeds had passed at ff8da48f.
+
+| Seeds | What happened | Verdict |
+|---|---|---|
+| 52001340, 52011531, 52031237 | A Redis script waited for its time for longer than a body's limit, of under a second | Harbor's fault: [bug 2050](bugs/2050-script-outwaits-a-short-time-limit.md) |
+| 52040436, 52042107, 52081300 | The same error, under limits as short | Probably the same. We did not read their traces |
+| 52051381 | Nothing committed for 23 s, while a home rebuilt through a tiny window | Not traced to its end: [bug 1218](bugs/1218-stalls-that-were-never-traced.md) |

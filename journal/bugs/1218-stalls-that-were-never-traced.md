@@ -22,4 +22,6 @@
 
 **Proposed fix.** None. Keep the nodes' logs when one returns.
 
-**Test.** None is expected to fail, since nothing here can be made to show.
+**One more, in the simulator.** On seed 52051381 of `--hung-disks`, nothing committed for 23 s after two disks had hung. A home was still rebuilding its shard, and reads were still moving, through a window of 2,256 bytes. It may be [the judge's mistake about tiny windows](../simulator-bugs.md#the-last-campaigns), but we did not run it on. 56840c1c fails it too.
+
+**Test.** `the_majority_commits_while_a_home_rebuilds_through_a_tiny_window` in `crates/sim/tests/random.rs` runs that seed, and is expected to fail. None of the others can be made to show.

@@ -744,3 +744,4 @@ At e4d223f it was busy during the first two.
 | [2021](2021-write-behind-a-slow-read-is-not-withdrawn.md) | A write behind a slow read runs after its client has given up | fixed |
 | [2022](2022-pipeline-that-waits-twice-is-not-withdrawn.md) | A pipeline that waits more than once may run after its client has given up | fixed |
 | [2040](2040-salvage-sets-aside-values-equal-by-chance.md) | A salvage sets aside a list's items that are equal by chance | fixed |
+| [2050](2050-script-outwaits-a-short-time-limit.md) | A script that waits for its time may pass a short time limit | open |

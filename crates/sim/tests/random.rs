@@ -28,6 +28,12 @@ fn a_script_may_wait_for_its_time_though_bodies_have_a_short_limit() {
 }
 
 #[test]
+fn the_majority_commits_while_a_home_rebuilds_through_a_tiny_window() {
+    let failure = random::run(52_051_381, Skew::Disks, |_| {}).err().map(|failed| failed.to_string());
+    harbor_known_bugs::expect_failure(1218, "stands still", || assert_eq!(failure, None));
+}
+
+#[test]
 fn every_promise_holds_under_long_partial_partitions() {
     all_pass(400, Skew::Partitions);
 }
