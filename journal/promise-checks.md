@@ -1430,7 +1430,7 @@ Of the testers' scripts for bugs 800 to 907, that of the open 886 shows. Those o
 
 ### Faults at full size
 One run of `harbor bench` each, at full rate on 600 processes, and `thousand` on 1,000 with `--duration 10`. All verified, and no object was lost.
-The machine was not quiet: compilers and other checks ran beside the first four. So the shares that were given up are not those of the faults alone, and we did not run 370d2925 beside them.
+The machine was not quiet: compilers and other checks ran beside the first four. So the shares that were given up are not those of the faults alone, and we did not run 370d2925 beside them. `thousand` ran alone, and still gave up a third, where f00aefef had given up none on another machine. That was not traced.
 
 | Workload | Transactions verified | Of the stream `plan`, not committed | Stolen, core-s |
 |---|--:|--:|--:|
