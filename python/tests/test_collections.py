@@ -7,6 +7,7 @@ import sys
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, NamedTuple
+from unittest import mock
 
 import pytest
 
@@ -385,9 +386,8 @@ def test_an_extension_that_is_refused_adds_nothing(node: Harbor) -> None:
 
 
 @pytest.mark.xfail(reason="each number's twin is looked for in Python", raises=AssertionError, strict=False)
-def test_an_extend_with_numbers_makes_few_requests(node: Harbor, monkeypatch: pytest.MonkeyPatch) -> None:
-    requests, ask = [], Map._ask
-    monkeypatch.setattr(Map, "_ask", lambda *args: requests.append(args[2]) or ask(*args))
+def test_an_extend_with_numbers_makes_few_requests(node: Harbor) -> None:
     tides = Map("tides", int, int)
-    node.atomically(lambda tx: tides.extend(tx, [(hour, 0) for hour in range(1000)]))
-    assert len(requests) < 100
+    with mock.patch.object(Map, "_ask", autospec=True, side_effect=Map._ask) as ask:
+        node.atomically(lambda tx: tides.extend(tx, [(hour, 0) for hour in range(1000)]))
+    assert ask.call_count < 100
