@@ -1,7 +1,6 @@
 //! A second run keeps its turn while it fetches an object that nobody else wants.
 
-mod cast;
-
+use crate::cast;
 use harbor_core::{Lane, Rare};
 use harbor_known_bugs::expect_failure;
 use harbor_sim::{Setup, Story, Ticket, Txn, ms, txn};

@@ -1,8 +1,6 @@
 //! Bodies that discover their objects, between distant sites: a conflict among neighbours stays among them.
 
-mod cast;
-
-use cast::{cell, port};
+use crate::cast::{cell, port};
 use harbor_core::client::MAX_RETRIES;
 use harbor_core::{NodeId, Rare};
 use harbor_sim::experiment::{setup_for, simulate};

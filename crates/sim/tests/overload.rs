@@ -1,9 +1,7 @@
 //! A hub's window and a member's places: what waits for them, and what must not. Only a deadline refuses
 //! anybody.
 
-mod cast;
-
-use cast::{cell, port};
+use crate::cast::{cell, port};
 use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_core::{NodeId, Settings};

@@ -1,8 +1,6 @@
 //! Calls of procedures: when the hub runs them, and that each takes effect once, whatever fails.
 
-mod cast;
-
-use cast::{cell, port};
+use crate::cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
 use harbor_core::{Lane, MessageKind, NodeId, Rare};

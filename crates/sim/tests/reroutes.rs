@@ -1,8 +1,6 @@
 //! A link between two role holders that stands still for a while, as TCP does after a loss.
 
-#[allow(dead_code, reason = "these stories need only the cluster")]
-mod cast;
-
+use crate::cast;
 use harbor_core::Rare;
 use harbor_core::{Lane, NodeId};
 use harbor_sim::{Story, ms, txn};

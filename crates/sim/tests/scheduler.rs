@@ -1,8 +1,6 @@
 //! Who gets each object next. Numbers are those of the traps in `journal/traps.md`.
 
-mod cast;
-
-use cast::{cell, port};
+use crate::cast::{cell, port};
 use harbor_core::Rare;
 use harbor_core::client::{Failure, MAX_RETRIES};
 use harbor_core::{NodeId, Time};

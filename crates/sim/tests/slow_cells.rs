@@ -1,8 +1,6 @@
 //! A member is slow if it stands out from the quick members of its cell.
 
-mod cast;
-
-use cast::{cell, port};
+use crate::cast::{cell, port};
 use harbor_core::Rare;
 use harbor_sim::{Story, ms, txn};
 

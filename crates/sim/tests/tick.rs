@@ -1,8 +1,6 @@
 //! A busy cell's tick.
 
-#[allow(dead_code, reason = "these stories need only the cluster")]
-mod cast;
-
+use crate::cast;
 use harbor_core::{NodeId, Rare, Time};
 use harbor_sim::{Setup, Story, ms, txn};
 use std::time::Duration;

@@ -1,8 +1,6 @@
 //! A member's failure is its hub's business alone. Numbers are those of the traps in `journal/traps.md`.
 
-mod cast;
-
-use cast::{cell, port};
+use crate::cast::{cell, port};
 use harbor_core::MessageKind;
 use harbor_core::Rare;
 use harbor_core::client::Failure;

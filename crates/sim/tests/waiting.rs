@@ -1,9 +1,7 @@
 //! Transactions that wait for a change.
 
 #[allow(dead_code)]
-mod cast;
-
-use cast::{cell, port};
+use crate::cast::{cell, port};
 use harbor_core::client::Failure;
 use harbor_core::planted::Bug;
 use harbor_core::{Lane, MessageKind, NodeId, Rare, Settings};

@@ -1,6 +1,6 @@
 //! Copies of disks that were started apart, and came back.
 
-use crate::{await_view_after, cut_all_power, power_cycle, start_all, three_cells};
+use super::{await_view_after, cut_all_power, power_cycle, start_all, three_cells};
 use harbor_core::NodeId;
 use harbor_core::trouble::{Halt, Trouble};
 use harbor_sim::{Files, Setup, Story, ms, txn};

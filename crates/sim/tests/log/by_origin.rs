@@ -1,7 +1,7 @@
 //! Each hub logs its own writes, and homes apply them afterwards. These are the ways in which that can go wrong.
 //! Those of checkpoints alone are beside the table, in the core's `log/replica/tests.rs`.
 
-use crate::*;
+use super::*;
 use harbor_core::scan::Scan;
 use harbor_core::settings::Timing;
 use harbor_core::{Lane, MessageKind, Rare};

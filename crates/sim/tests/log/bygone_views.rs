@@ -1,6 +1,6 @@
 //! A salvage places a disk by the views that the history still names.
 
-use crate::*;
+use super::*;
 use harbor_core::salvage::Doubt;
 
 #[test]

@@ -1,6 +1,6 @@
 //! A node gives up a fragment only on proof of damage, and never gives up an acknowledged write in silence.
 
-use crate::*;
+use super::*;
 use harbor_core::trouble::Trouble;
 use harbor_core::{MessageKind, Rare};
 use harbor_sim::{DiskTrouble, ms};

@@ -1,6 +1,6 @@
 //! A hub that writes its members' segments for them.
 
-use crate::*;
+use super::*;
 use harbor_core::planted::Bug;
 use harbor_core::trouble::Halt;
 use harbor_core::{Lane, MessageKind, Rare};

@@ -1,6 +1,6 @@
 //! The log in a live view.
 
-use crate::*;
+use super::*;
 use harbor_core::Rare;
 use harbor_core::client::Failure;
 use harbor_core::memory::Appraisal;

@@ -1,6 +1,6 @@
 //! A shard that has lost its home and its standby is rebuilt while the others serve.
 
-use crate::*;
+use super::*;
 use harbor_core::Rare;
 use harbor_core::scan::Scan;
 use harbor_core::trouble::Trouble;

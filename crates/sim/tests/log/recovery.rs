@@ -1,6 +1,6 @@
 //! Views that begin with something missing.
 
-use crate::*;
+use super::*;
 use harbor_core::Lane;
 use harbor_core::MessageKind;
 use harbor_core::Rare;

@@ -1,6 +1,6 @@
 //! A salvage gets out all that is left, and never claims more than it has.
 
-use crate::{
+use super::{
     await_members, cut_all_power, fill, grow, hub_and_others, power_cycle, small_log, start_all, three_cells,
 };
 use fastrand::Rng;

@@ -1,6 +1,6 @@
 //! Walking all objects while they change.
 
-use crate::*;
+use super::*;
 use harbor_core::scan::{Page, Scan, ScanFailure, ScanId};
 use harbor_core::{ObjectId, Value};
 use harbor_sim::{ms, named};

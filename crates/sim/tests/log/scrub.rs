@@ -1,6 +1,6 @@
 //! Corruption on running nodes, in data that nobody has any other reason to read.
 
-use crate::*;
+use super::*;
 use harbor_core::Rare;
 use harbor_core::trouble::Trouble;
 use harbor_sim::ms;

@@ -1,6 +1,6 @@
 //! Each of these broke a draft of the design. Numbers are those of the traps in `journal/traps.md`.
 
-use crate::*;
+use super::*;
 use harbor_core::Lane;
 use harbor_core::MessageKind;
 use harbor_core::Rare;

@@ -1,6 +1,6 @@
 //! Readers of many bytes or many keys.
 
-use crate::*;
+use super::*;
 use harbor_sim::Txn;
 
 /// Returns a hub, a home, the names of more there than it sends for one snapshot, and a reader of them all.

@@ -1,6 +1,6 @@
 //! Transactions that write objects of their own, and only read a popular one.
 
-use crate::*;
+use super::*;
 use harbor_sim::{Ticket, Txn};
 
 fn invoice(number: usize) -> Txn {

@@ -1,6 +1,6 @@
 //! Bodies that discover their objects within a snapshot.
 
-use crate::*;
+use super::*;
 use harbor_sim::random::{self, Campaign, Skew};
 use harbor_sim::{Ticket, Txn};
 use rayon::prelude::*;

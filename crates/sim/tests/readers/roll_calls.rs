@@ -1,6 +1,6 @@
 //! Reads that are acknowledged by a roll call, with no epoch.
 
-use crate::*;
+use super::*;
 use harbor_core::Epoch;
 use harbor_sim::DiskTrouble;
 

@@ -1,6 +1,6 @@
 //! Transactions that only read, on snapshots.
 
-use crate::*;
+use super::*;
 use harbor_core::inspect::Sighting;
 use harbor_sim::named;
 

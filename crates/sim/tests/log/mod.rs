@@ -5,6 +5,7 @@ mod by_origin;
 mod bygone_views;
 mod damage;
 mod lending;
+#[allow(clippy::module_inception, reason = "the log itself, as apart from its recovery")]
 mod log;
 mod rebuilding;
 mod recovery;
