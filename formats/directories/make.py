@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-COMMITS = {26: "4064d247", 27: "86b2857", 28: "7147bca1", 29: "370d2925"}
+COMMITS = {26: "4064d247", 27: "86b2857", 28: "7147bca1", 29: "370d2925", 30: "b3ee2c13"}
 # The disks remember their peers' addresses, and whoever opens them tries those too. So nothing else uses this one.
 HOST = f"127.29.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
 ACCOUNTS = 20
@@ -68,6 +68,8 @@ class Cluster:
         self.tellers: dict[str, int] = {}
         self.library_prefixes: list[str] = []
         self.restored = number
+        # The cluster file as the upgrade steps leave it, if they change it.
+        self.last_file: str | None = None
         text = f'cluster = "{secrets.token_hex(8)}"\nsecret = "{secrets.token_hex(16)}"\n'
         text += "\n[settings]\ntoken_retention_s = 1e9\n"
         for node in range(nodes):
@@ -203,7 +205,7 @@ class Cluster:
         }
         (self.folder / "manifest.json").write_text(json.dumps(manifest))
         file = self.folder / "cluster.toml"
-        file.write_text(file.read_text().replace(f"{self.folder}/", ""))
+        file.write_text((self.last_file or file.read_text()).replace(f"{self.folder}/", ""))
         disks = [f"node-{node}" for node in self.members()] + [path.name for path in self.folder.glob("apart-*")]
         command = ["tar", "-I", "xz -9", "-cf", str(archive), "cluster.toml", "manifest.json", *disks]
         subprocess.run(command, cwd=self.folder, check=True)
@@ -257,7 +259,7 @@ def force(cluster: Cluster) -> None:
 def changed(cluster: Cluster) -> None:
     """Four nodes become six, one is removed, and one is given an empty disk."""
     cluster.run(f"cluster add --dir . --hosts {HOST}:{port_of(4)},{HOST}:{port_of(5)}")
-    cluster.run("cluster remove --dir . --node 0")
+    cluster.run("cluster remove --dir . --node 0" + " --old-copies-destroyed" * (cluster.number >= 30))
     # That command has started the new nodes itself.
     cluster.kill(cluster.processes)
     cluster.run("cluster down --dir .")
@@ -292,6 +294,17 @@ def rehearsed(cluster: Cluster) -> None:
     cluster.start(nodes)
 
 
+def lent(cluster: Cluster) -> None:
+    """The hub writes its members' segments and marks, as it did where a hundred nodes shared an ext4 disk."""
+    file = cluster.folder / "cluster.toml"
+    usual = file.read_text()
+    cluster.kill(cluster.processes)
+    file.write_text(usual.replace("[settings]\n", "[settings]\nshared_flushes = true\n"))
+    cluster.start(cluster.members())
+    cluster.await_health()
+    cluster.last_file = usual
+
+
 def upgraded(cluster: Cluster) -> None:
     """Its disks hold what the programs of every format wrote."""
     for number in (27, 28):
@@ -317,6 +330,8 @@ CLUSTERS: dict[str, tuple[int, int, Callable[[Cluster], None] | None]] = {
     "28-upgraded": (26, 5, upgraded),
     "29-changed": (29, 4, changed),
     "29-rehearsed": (29, 3, rehearsed),
+    "30-changed": (30, 4, changed),
+    "30-lent": (30, 7, lent),
 }
 
 

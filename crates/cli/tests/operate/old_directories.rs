@@ -11,12 +11,12 @@ use std::time::Duration;
 
 #[test]
 fn a_lone_node_of_each_format_opens_whole() {
-    ["26-one", "27-one", "28-one", "29-one"].into_iter().for_each(opens_whole);
+    ["26-one", "27-one", "28-one", "29-one", "30-one"].into_iter().for_each(opens_whole);
 }
 
 #[test]
 fn an_erasure_coded_cluster_of_each_format_opens_whole() {
-    ["26-seven", "27-seven", "28-seven", "29-seven"].into_iter().for_each(opens_whole);
+    ["26-seven", "27-seven", "28-seven", "29-seven", "30-seven"].into_iter().for_each(opens_whole);
 }
 
 #[test]
@@ -26,7 +26,12 @@ fn a_cluster_that_was_once_forced_to_start_opens_whole() {
 
 #[test]
 fn a_cluster_whose_members_had_changed_opens_whole() {
-    ["28-changed", "29-changed"].into_iter().for_each(opens_whole);
+    ["28-changed", "29-changed", "30-changed"].into_iter().for_each(opens_whole);
+}
+
+#[test]
+fn a_cluster_whose_hub_wrote_its_members_files_opens_whole() {
+    opens_whole("30-lent");
 }
 
 #[test]
@@ -166,7 +171,7 @@ fn an_upgrade_does_not_fill_the_disk_of_an_emptied_node() {
 /// Each cut comes later than the last, and the next start finds what that one has left.
 #[test]
 fn power_cuts_all_through_the_first_start_lose_nothing() {
-    for name in ["26-one", "27-seven", "28-changed", "29-changed"] {
+    for name in ["26-one", "27-seven", "28-changed", "29-changed", "30-lent"] {
         let (cluster, manifest) = Cluster::old(name);
         let nodes = cluster.config().nodes;
         let Some(mut disks) = VolatileDisks::new(nodes.len()) else { return };
