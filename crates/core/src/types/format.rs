@@ -14,7 +14,7 @@ impl Format {
     /// What was stored in this format or any later one stays readable for ever. Lower numbers were never released.
     pub const FIRST: Format = Format(26);
     /// The only one that this build speaks.
-    pub const NEWEST: Format = Format(30);
+    pub const NEWEST: Format = Format(31);
 
     /// Whether this build reads what is stored in this format. The error says what to do.
     pub fn check_readable(self) -> Result<(), String> {
