@@ -2,7 +2,8 @@
 
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 #[test]
@@ -22,6 +23,32 @@ fn replies_that_are_owed_at_quit_wait_for_a_late_reader() {
         (0..*count).for_each(|number| assert!(client.reply().len() > item.len(), "item {number} is lost"));
         assert_eq!([client.reply(), client.reply()], ["+OK", "closed"]);
     }
+}
+
+/// Has the kernel keep so many bytes of each packet that comes to this socket. With none, the packet is lost.
+fn filter_packets(stream: &TcpStream, kept: u32) {
+    let mut rule = libc::sock_filter { code: (libc::BPF_RET | libc::BPF_K) as u16, jt: 0, jf: 0, k: kept };
+    let program = libc::sock_fprog { len: 1, filter: &raw mut rule };
+    let (value, size) = ((&raw const program).cast(), size_of_val(&program) as libc::socklen_t);
+    // SAFETY: the kernel copies the program and its one rule.
+    let result = unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, size)
+    };
+    assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
+}
+
+#[test]
+fn a_last_reply_whose_packet_is_lost_is_sent_again_though_the_client_sends_more() {
+    let cluster = Cluster::start(1);
+    let (mut witness, mut client) = (cluster.client(0), cluster.client(0));
+    client.converse("RPUSH jobs Aurora -> :1");
+    filter_packets(client.0.get_ref(), 0);
+    client.send(b"LPOP jobs\r\nQUIT\r\n");
+    eventually("it is popped", || witness.ask("LLEN jobs") == ":0");
+    eventually("its session has ended", || witness.ask("INFO clients").contains(r"connected_clients:1\r"));
+    client.send(b"PING\r\n");
+    filter_packets(client.0.get_ref(), u32::MAX);
+    assert_eq!([(); 3].map(|()| client.reply()), ["\"Aurora\"", "+OK", "closed"]);
 }
 
 #[test]

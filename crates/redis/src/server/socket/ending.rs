@@ -1,7 +1,8 @@
 //! Ending a connection without losing the replies that it owes, which may hold popped items.
 //!
 //! The client has as long to read them as at any other time. What it still sends is read and thrown away: it may read
-//! nothing until it has sent all, and input that meets a closed socket makes the kernel drop what it has yet to send.
+//! nothing until it has sent all, and input that meets a closed socket makes the kernel drop what it has yet to send,
+//! or to send again. So the socket stays open until the client's machine has acknowledged all.
 
 use super::{Socket, TICK};
 use crate::server::room::Side;
@@ -9,8 +10,12 @@ use rustix::net::{RecvFlags, recv, sockopt};
 use std::io;
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 use tokio::io::Interest;
 use tokio::time::sleep;
+
+/// As a rule the wait is one round trip, and the connection keeps its slot meanwhile.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
 
 impl Socket<'_> {
     pub async fn close(mut self) -> io::Result<()> {
@@ -25,8 +30,10 @@ impl Socket<'_> {
         let stream = self.stream;
         drop(self);
         stream.shutdown(Shutdown::Write)?;
+        let mut pause = FIRST_PAUSE;
         while is_sending(stream) {
-            sleep(TICK).await;
+            sleep(pause).await;
+            pause = TICK.min(2 * pause);
             discard_input(stream).await;
         }
         discard_input(stream).await;
@@ -55,10 +62,11 @@ async fn discard_input(stream: &TcpStream) -> bool {
     }
 }
 
-/// Whether the kernel still has bytes to send, and somebody to send them to.
+/// Whether the kernel still has bytes that are not acknowledged, and somebody to send them to.
 fn is_sending(stream: &TcpStream) -> bool {
     let mut bytes: libc::c_int = 0;
     // SAFETY: this request writes one integer.
-    unsafe { libc::ioctl(stream.as_raw_fd(), libc::SIOCOUTQNSD as _, &raw mut bytes) };
-    bytes > 0 && stream.peer_addr().is_ok()
+    unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ as _, &raw mut bytes) };
+    // The end of the stream counts as one.
+    bytes > 1 && stream.peer_addr().is_ok()
 }
