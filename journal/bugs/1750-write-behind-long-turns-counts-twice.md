@@ -19,7 +19,7 @@ Before [long turns](../watch.md#long-turns) those loops did no harm, but 20 that
 | Refuse a write that has waited for 2 s | Overload would become errors, against the fifth promise |
 | **Go by when the close comes** | Chosen, and the only one built |
 
-**Test.** `a_write_behind_a_long_turn_is_withdrawn_if_its_client_waits_and_then_closes` and `a_closing_alert_is_not_taken_for_a_further_request` in `crates/redis/tests/redis/abandoned.rs`.
+**Test.** `a_write_behind_a_long_turn_is_withdrawn_if_its_client_waits_and_then_closes` in `crates/redis/tests/redis/abandoned.rs`, and `a_closing_alert_is_not_taken_for_a_further_request` in `crates/redis/tests/redis/abandoned_tls.rs`.
 `a_turn_keeps_a_writer_out_for_no_longer_than_its_client_thinks_or_a_long_turn_lasts` in `crates/sim/src/random/redis/watch_bound.rs` pins the 4.5 s.
 
 **Cost.** A client that never reads, stays for over 500 ms and then closes, loses a write that has waited for all that time. It is the same bytes as one that has timed out, and not applying twice comes first. A loop that needs over 4.5 s gets an error.

@@ -36,6 +36,8 @@ pub const STALL_BYTES: usize = MIB;
 pub const AHEAD_BYTES: usize = 128 * MIB;
 /// ...and how much at most, if items come and others take them. Redis has the same limit.
 pub const MOST_AHEAD_BYTES: usize = 1024 * MIB;
+/// How much is decrypted while any other command waits, to tell a close from a request.
+pub const DECRYPTED_AHEAD_BYTES: usize = 8 * MIB;
 /// Far more than can be on its way from a client that has closed. Linux keeps up to 4 MiB.
 pub const IN_FLIGHT_BYTES: usize = 64 * MIB;
 /// What any connection may buffer each way, whatever the others do.

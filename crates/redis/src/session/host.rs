@@ -103,16 +103,11 @@ pub trait Output: Write {
 
     /// Whether the client has sent anything that the session has yet to be given.
     fn has_input(&self) -> bool {
-        self.unread_bytes() > 0
+        false
     }
 
-    /// How much that is, with whatever TLS has added.
-    fn unread_bytes(&self) -> usize {
-        0
-    }
-
-    /// How much a close adds to that, at most. Any request is longer.
-    fn closing_bytes(&self) -> usize {
+    /// How many bytes of requests that is. What there is no room to decrypt counts in full.
+    fn unread_bytes(&mut self) -> usize {
         0
     }
 

@@ -182,7 +182,7 @@ impl Service {
             };
             let has_closed = or(has_hung_up, has_closed).await;
             let unread = out.unread_bytes();
-            let has_sent = unread > bytes + out.closing_bytes();
+            let has_sent = unread > bytes;
             if has_sent {
                 (quiet_since, bytes) = (self.clock.now(), unread);
             }
@@ -259,8 +259,8 @@ impl Presence {
             quiet.unread.checked_sub(bytes).map_or_else(Quiet::default, |unread| Quiet { unread, ..*quiet });
     }
 
-    /// All that the session was given is answered. What TLS had added to that must not pass for more.
-    pub(super) fn note_replies(&self, out: &impl Output) {
+    /// All that the session was given is answered. If some was counted undecrypted, its overhead must not pass for more.
+    pub(super) fn note_replies(&self, out: &mut impl Output) {
         let mut quiet = self.quiet.lock();
         if quiet.unread > 0 {
             quiet.unread = quiet.unread.min(out.unread_bytes());

@@ -5,10 +5,9 @@ use crate::cluster::{Cluster, eventually, private_host};
 use crate::faults::isolate;
 use futures_lite::future::{block_on, or};
 use harbor::internal::Fault;
-use harbor::tls::rustls::{ClientConnection, StreamOwned};
 use harbor::{Harbor, NodeId};
 use harbor_redis::{Service, Session};
-use std::io::{BufReader, Read, Write};
+use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, Ordering::SeqCst};
@@ -16,7 +15,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 /// Ample for a node to find that it is out of service, and to look at its connections.
-const NOTICE: Duration = Duration::from_secs(2);
+pub const NOTICE: Duration = Duration::from_secs(2);
 
 fn send(client: &mut Client, lines: &[&str]) {
     client.send(&Vec::from_iter(lines.iter().flat_map(|line| encode(&Vec::from_iter(line.split(' '))))));
@@ -103,31 +102,6 @@ fn a_write_to_a_cached_key_whose_record_was_lost_in_the_cut_is_not_sent_again() 
 }
 
 #[test]
-fn a_close_is_seen_under_tls() {
-    let cluster = Cluster::start_with(3, |config, dir| {
-        config.settings.give_up_after_ms = Some(120_000.0);
-        config.tls = Some(harbor::tls::generate(config, dir).unwrap());
-    });
-    let connect = || {
-        let trust = harbor::tls::connector(cluster.nodes[2].config()).unwrap().unwrap();
-        let tls = ClientConnection::new(trust, harbor::tls::server_name(NodeId(2))).unwrap();
-        let mut client = Client(BufReader::new(StreamOwned::new(tls, cluster.client(2).0.into_inner())));
-        assert_eq!(client.ask("ECHO ahoy"), "\"ahoy\"");
-        client
-    };
-    let mut stayer = connect();
-    connect().send(&encode(&["INCR", "fees"]));
-    eventually("it is served", || stayer.ask("INCRBY fees 0") == ":1");
-    isolate(&cluster, 2);
-    sleep(NOTICE);
-    connect().send(&encode(&["INCR", "fees"]));
-    sleep(NOTICE);
-    cluster.nodes[2].internal().inject(Fault::Heal).unwrap();
-    eventually("the others have gone", || stayer.ask("INFO clients").contains(r"connected_clients:1\r"));
-    assert_eq!(stayer.ask("INCRBY fees 0"), ":1");
-}
-
-#[test]
 fn a_node_that_has_yet_to_start_runs_nothing_for_a_client_that_has_hung_up() {
     let (mut config, _dir) = Cluster::configure(3);
     config.settings.give_up_after_ms = Some(120_000.0);
@@ -170,7 +144,7 @@ fn a_node_that_serves_runs_all_that_a_client_sent_before_it_closed_however_long_
 }
 
 /// Holds the key `fees`, by a slow loop's long turn. The client's `EXEC` ends that.
-fn long_turn<S: Read + Write>(mut client: Client<S>) -> Client<S> {
+pub fn long_turn<S: Read + Write>(mut client: Client<S>) -> Client<S> {
     client.converse("WATCH fees -> +OK");
     sleep(Duration::from_millis(300));
     client.ask("SET fees 0");
@@ -225,7 +199,7 @@ fn a_block_behind_a_watch_that_waits_is_withdrawn_if_its_client_waits_and_then_c
 }
 
 /// Has a body hold the key, until the result is called.
-fn hold(node: &Harbor, key: &str) -> impl FnOnce() + use<> {
+pub fn hold(node: &Harbor, key: &str) -> impl FnOnce() + use<> {
     let ((began, has_begun), (end, has_ended)) =
         (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
     let has_ended = parking_lot::Mutex::new(has_ended);
@@ -396,34 +370,6 @@ fn what_is_sent_behind_a_long_flush_runs_though_its_client_closes_at_once() {
     send(&mut sender, &["INCR fees"]);
     half_close(&sender);
     assert_eq!([sender.reply(), sender.reply()], ["+OK", ":1"]);
-}
-
-#[test]
-fn a_closing_alert_is_not_taken_for_a_further_request() {
-    let cluster =
-        Cluster::start_with(1, |config, dir| config.tls = Some(harbor::tls::generate(config, dir).unwrap()));
-    let connect = || {
-        let trust = harbor::tls::connector(cluster.nodes[0].config()).unwrap().unwrap();
-        let tls = ClientConnection::new(trust, harbor::tls::server_name(NodeId(0))).unwrap();
-        Client(BufReader::new(StreamOwned::new(tls, cluster.client(0).0.into_inner())))
-    };
-    let (mut slow, mut clients) = (long_turn(connect()), [connect(), connect()]);
-    clients[0].send(b"INCRBY fees 100\r\n");
-    clients[1].send(b"INCR fees\r\n");
-    // The overhead of this record is longer than the last request.
-    sleep(NOTICE / 10);
-    clients[1].send(b"\r\n");
-    sleep(NOTICE);
-    clients[1].send(b"INCR fees\r\n");
-    for stream in clients.iter_mut().map(|client| client.0.get_mut()) {
-        stream.conn.send_close_notify();
-        stream.flush().unwrap();
-        stream.sock.shutdown(Shutdown::Write).unwrap();
-    }
-    let reply = clients[0].reply();
-    assert!(reply.starts_with("-TRYAGAIN "), "it got {reply}");
-    slow.exec(&["INCRBY fees 0"]);
-    assert_eq!([clients[1].reply(), clients[1].reply(), slow.ask("INCRBY fees 0")], [":1", ":2", ":2"]);
 }
 
 /// A server that stops shuts its sockets for reading, which looks like a close.

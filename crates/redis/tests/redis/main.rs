@@ -10,6 +10,7 @@ mod tampered;
 mod tools;
 
 mod abandoned;
+mod abandoned_tls;
 mod against_redis;
 mod blocking;
 mod clocks;

@@ -1,9 +1,11 @@
-//! Reading while a pop waits. A client's close arrives only behind all that it has sent.
+//! Reading while a command waits. A client's close arrives only behind all that it has sent.
 //!
 //! If there is no room for that, the client is held back, and the connection is *behind*: a client that has closed
 //! would look just the same. So it must catch up before its pop may take an item.
+//!
+//! Under TLS a close is bytes too, as many as the client likes. Only decrypting them tells it from a request.
 
-use super::{CHUNK, Socket, TICK};
+use super::{CHUNK, Socket, TICK, is_closed};
 use crate::host::Ahead;
 use crate::limits;
 use crate::server::room::Side;
@@ -79,9 +81,34 @@ impl Socket<'_> {
         Ok(true)
     }
 
-    /// False if the client has finished.
+    /// Decrypts the bytes that have `arrived`. Returns how many it has no room for.
+    pub(super) fn decrypt_ahead(&mut self, arrived: usize) -> usize {
+        let end = self.traffic + arrived;
+        while self.traffic < end {
+            // One that has closed can send no more, so it need not be held back.
+            let holds_back = self.ahead_bytes() >= limits::DECRYPTED_AHEAD_BYTES && !is_closed(self.stream);
+            if holds_back || !self.room.may_hold(Side::Input, self.room_for(self.given)) {
+                return end - self.traffic;
+            }
+            match self.keep_one_read() {
+                Ok(true) if self.may_have_input => {}
+                Ok(_) => break,
+                Err(error) => {
+                    (self.failure, self.may_have_input) = (Some(error), true);
+                    break;
+                }
+            }
+        }
+        0
+    }
+
     async fn read_piece(&mut self) -> io::Result<bool> {
         tokio::task::coop::consume_budget().await;
+        self.keep_one_read()
+    }
+
+    /// False if the client has finished.
+    fn keep_one_read(&mut self) -> io::Result<bool> {
         let mut read = Vec::new();
         let is_open = self.read_wire(&mut read)?;
         let mut rest = &read[..];

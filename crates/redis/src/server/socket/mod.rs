@@ -14,7 +14,8 @@ use super::room::{Buffers, Room, Side};
 use crate::host::{Ahead, Output};
 use crate::limits;
 use futures_lite::future::or;
-use harbor::tls::rustls::{ProtocolVersion, ServerConfig, ServerConnection};
+use harbor::tls::rustls::{ServerConfig, ServerConnection};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -47,8 +48,10 @@ pub struct Socket<'a> {
     is_deaf: bool,
     /// When a reply was last sent, while it had the pass.
     sent_at: Option<Instant>,
-    /// Read while a pop waited, in pieces of one `CHUNK`.
+    /// Read while a command waited, in pieces of one `CHUNK`.
     ahead: VecDeque<Vec<u8>>,
+    /// What ended that, to be told after it.
+    failure: Option<io::Error>,
     /// The bytes of input that the session holds, and those that were last handed out for it.
     held: usize,
     given: usize,
@@ -82,6 +85,7 @@ impl<'a> Socket<'a> {
             is_deaf: false,
             sent_at: None,
             ahead: VecDeque::new(),
+            failure: None,
             held: 0,
             given: 0,
             pause_wanted_at: None,
@@ -142,9 +146,13 @@ impl<'a> Socket<'a> {
         self.may_have_input || !self.ahead.is_empty()
     }
 
-    /// While its commands wait, a byte is held three times: in `input`, by the parser, and as part of a request.
     fn room_to_read(&self, input: &[u8]) -> usize {
-        self.held + self.ahead_bytes() + 3 * (input.len() + CHUNK)
+        self.room_for(input.len() + CHUNK)
+    }
+
+    /// While its commands wait, a byte is held three times: as it was `given`, by the parser, and as part of a request.
+    fn room_for(&self, given: usize) -> usize {
+        self.held + self.ahead_bytes() + 3 * given
     }
 
     /// Waits for a change, or less long. Fails if the client stalls with more than it may keep.
@@ -221,7 +229,7 @@ impl<'a> Socket<'a> {
 
     fn read_wire(&mut self, input: &mut Vec<u8>) -> io::Result<bool> {
         let before = input.len();
-        let read = self.read_once(input);
+        let read = self.failure.take().map_or_else(|| self.read_once(input), Err);
         self.note_read(read, input.len() > before)
     }
 
@@ -354,14 +362,14 @@ impl Output for Socket<'_> {
         }
     }
 
-    fn unread_bytes(&self) -> usize {
-        self.ahead.len() + self.arrived().unwrap_or(0)
+    fn has_input(&self) -> bool {
+        !self.ahead.is_empty() || self.arrived().is_ok_and(|bytes| bytes > 0)
     }
 
-    /// The record of a closing alert: a header, two bytes and a tag, with a nonce in TLS 1.2 and a type in 1.3.
-    fn closing_bytes(&self) -> usize {
-        let overhead = |version| if version == Some(ProtocolVersion::TLSv1_2) { 8 } else { 1 };
-        self.tls.as_ref().map_or(0, |tls| 5 + 2 + 16 + overhead(tls.protocol_version()))
+    fn unread_bytes(&mut self) -> usize {
+        let arrived = self.arrived().unwrap_or(0);
+        let left = if self.tls.is_some() { self.decrypt_ahead(arrived) } else { arrived };
+        self.ahead.iter().map(Vec::len).sum::<usize>() + left
     }
 
     async fn has_paused(&mut self, patience: limits::Patience) -> bool {
@@ -384,6 +392,11 @@ impl Write for Socket<'_> {
         self.send_some();
         Ok(())
     }
+}
+
+/// Whether the client has closed its end, or reset the connection. The kernel knows that before the input has been read.
+pub fn is_closed(stream: &TcpStream) -> bool {
+    poll(&mut [PollFd::new(stream, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
 }
 
 /// A buffer is charged for its capacity, so it gives that back as it drains.
