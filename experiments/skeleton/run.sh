@@ -15,10 +15,13 @@ if [ $# -gt 0 ]; then
     "$program" "$@"
     exit
 fi
+"$program"
+"$program" zipf=0.6
+plain="cell=25 disk=0 pin=cell"
 by_cell="disk=2 disk_wake=2"
 for job in zipf=0 zipf=0.6; do
     for variant in "" "$by_cell" "$by_cell cell=50 pin=trio" "disk=1 epoch=3 disk_wake=2" "disk=3 epoch=2 pin=trio" eager=1 urgent=all lanes=1 pin=none; do
-        "$program" $job $variant
+        "$program" $plain $job $variant
     done
 done
 for variant in load=1.5 load=2 "stall=all run_ms=2500"; do
