@@ -95,9 +95,10 @@ fn all_pass(most: u64, skew: Skew) {
     all_pass_from(0, most, skew);
 }
 
-/// Outside CI, a machine of under 16 cores runs its share of the seeds.
+/// Outside CI, a machine of under 16 cores runs its share of the seeds, and `scripts/test.sh --quick` that of two.
 fn all_pass_from(first: u64, most: u64, skew: Skew) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+    let cores = if std::env::var("HARBOR_QUICK").as_deref() == Ok("1") { cores.min(2) } else { cores };
     let seeds = if std::env::var_os("CI").is_some() { most } else { most * cores.min(16) / 16 };
     let campaign = Campaign::run(first..first + seeds, skew, |_| {}, |_| {});
     println!("{campaign}");
