@@ -158,8 +158,8 @@ fn verdict(salvage: &Salvage) -> Vec<String> {
     lines.extend(listed(salvage.damaged_collections.iter().map(lacks)));
     let unplaced = |Unplaced { list, key, items, .. }: &Unplaced| {
         format!(
-            "The new list {} has {} of {} for which there is no sure place. Some may have been removed from it, or be \
-             in it as well. Look through them, and then delete that list.",
+            "The new key {} has {} of {} for which there is no sure place. Some may have been removed from it, or be \
+             in it as well. Look through them, and then delete that key.",
             words::key(key),
             count(*items, "item"),
             words::key(list)

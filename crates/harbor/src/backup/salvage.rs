@@ -37,7 +37,7 @@ pub struct Salvage {
     /// The keys of the large collections whose parts did not fit together. Each is built anew, of the items that were left.
     /// One that cannot be is left out.
     pub damaged_collections: Vec<Vec<u8>>,
-    /// The items of those lists for which there is no sure place.
+    /// The items that are not proved to belong in those collections.
     pub unplaced: Vec<Unplaced>,
     /// For each large collection of which parts are left, but not the key: how many entries those hold. It is left out.
     /// It may have been deleted, by a write that is lost.
@@ -51,12 +51,12 @@ pub struct Salvage {
     entries: Vec<Entry>,
 }
 
-/// Items that were found of a damaged list, and are saved as a list of their own. Some may have been removed from the
-/// damaged one, or be in it as well.
+/// Items that were found of a damaged collection, and are saved as a new one of the same kind. Some may have been
+/// removed from the damaged one. A list's may also be in it, or be here twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Unplaced {
-    /// The key of the damaged list.
+    /// The key of the damaged collection, of whichever kind.
     pub list: Vec<u8>,
     /// Where they are: `lost+found/` and a number.
     pub key: Vec<u8>,
@@ -131,8 +131,11 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         && !was_restoring
         && !findings.doubts.contains(&Doubt::Forced)
         && are_collections_sound(&entries);
-    let (damaged_collections, keyless_collections, unplaced) =
-        if parts_fit { Default::default() } else { mend_collections(&mut entries) };
+    let (damaged_collections, keyless_collections, unplaced) = if parts_fit {
+        Default::default()
+    } else {
+        mend_collections(&mut entries, findings.gaps.last().map(|gap| gap.first))
+    };
     Ok(Salvage {
         findings,
         directories,
@@ -219,15 +222,15 @@ fn entries_of(
     Ok((entries, is_writing.then_some(marked_until)))
 }
 
-fn parts_of(entries: &[(Entry, Moment)]) -> OldParts {
+fn parts_of(entries: &[(Entry, Moment)], last_gap: Option<u64>) -> OldParts {
     let parts = entries
         .iter()
         .filter_map(|(part, moment)| Some((PartId::of(part.as_key())?, *moment, part.value[..].into())));
-    OldParts::new(parts)
+    OldParts::new(parts, last_gap)
 }
 
 fn are_collections_sound(entries: &[(Entry, Moment)]) -> bool {
-    let mut old = parts_of(entries);
+    let mut old = parts_of(entries, None);
     entries.iter().all(|(Entry { envelope, value, .. }, _)| {
         id_of(envelope.kind, value).is_none_or(|id| !old.take(envelope.kind, id).is_damaged)
     })
@@ -257,8 +260,11 @@ fn rebuild(remains: &Remains, new: &mut MemoryParts, key: &[u8]) -> Result<Optio
 
 /// Builds every large collection anew, and drops all other parts. Returns the keys of those that were damaged, the
 /// sizes of those that have no key, and what has been set aside.
-fn mend_collections(entries: &mut Vec<(Entry, Moment)>) -> (Vec<Vec<u8>>, Vec<usize>, Vec<Unplaced>) {
-    let mut old = parts_of(entries);
+fn mend_collections(
+    entries: &mut Vec<(Entry, Moment)>,
+    last_gap: Option<u64>,
+) -> (Vec<Vec<u8>>, Vec<usize>, Vec<Unplaced>) {
+    let mut old = parts_of(entries, last_gap);
     entries.retain(|(entry, _)| PartId::of(entry.as_key()).is_none());
     drop_moved_roots(entries);
     let keys = entries.iter().map(|(entry, _)| &entry.key);
@@ -321,7 +327,7 @@ mod tests {
         ];
         entries.extend(parts.parts.iter().map(|(id, part)| entry(id.as_ref(), Kind::String, part, true)));
         let mut entries = Vec::from_iter(entries.into_iter().map(|entry| (entry, Moment::default())));
-        assert_eq!(mend_collections(&mut entries).0, [b"forged"]);
+        assert_eq!(mend_collections(&mut entries, None).0, [b"forged"]);
 
         let ((root, _), rest) = entries.split_first().unwrap();
         parts.parts =
@@ -385,7 +391,7 @@ mod tests {
             hidden: true,
         });
         let (damaged, keyless, _) =
-            mend_collections(&mut entries.map(|part| (part, Moment::default())).collect());
+            mend_collections(&mut entries.map(|part| (part, Moment::default())).collect(), None);
         assert_eq!((damaged, keyless), (vec![], vec![1]), "it is dropped in silence");
     }
 }

@@ -171,8 +171,14 @@ impl Tree {
                 self.adopt(parts, &parent, at..at + 1, pieces, &numbers)?
             } else if let Some(changed) = self.merge(parts, (&parent, at), &old, &new)? {
                 changed
-            } else if self.is_counted() && new.count() != old.count() {
-                self.adopt(parts, &parent, at..at + 1, vec![(least, new)], &[number])?
+            } else if self.is_counted() {
+                // A full cluster refuses a removal that adds bytes, as a first checksum in an older format's link may.
+                let stays_bare =
+                    parts.is_full() && parent.links().nth(at).is_some_and(|link| link.1.is_none());
+                let checksum = (!stays_bare).then(|| self.shape.checksum(&new));
+                let link = Child { number, count: new.count() }.encode(checksum);
+                self.store(parts, number, new)?;
+                parent.splice(at..at + 1, [(least, &link[..])])
             } else {
                 return self.store(parts, number, new);
             };
@@ -228,7 +234,8 @@ impl Tree {
     }
 
     fn replace_top(&mut self, parts: &mut dyn Parts, mut top: Node) -> Result<()> {
-        let tally = top.header.tally;
+        // A queue's top has its ends' numbers for fences.
+        let (tally, former) = (top.header.tally, top.clone());
         while !top.is_leaf() && top.len() <= 1 {
             let mut child = Node::empty(0);
             if let Some((_, only)) = top.children().next() {
@@ -236,7 +243,9 @@ impl Tree {
                 parts.set_part(self.part(only.number), None)?;
             }
             let named = top.header.named;
-            top = child.with_fences((&[], &[])).with(|header| (header.named, header.tally) = (named, tally));
+            top = child
+                .with_fences(former.fences())
+                .with(|header| (header.named, header.tally) = (named, tally));
         }
         let is_small = !overfills_root(self.shape, &top) && self.root.can_hold(&top)
             || self.root.puts_off_split(parts, &top);
@@ -263,7 +272,9 @@ impl Tree {
             let numbers = self.name(parts, TOP, &mut named, pieces.len())?;
             top = self.adopt(
                 parts,
-                &Node::empty(height).with(|header| (header.named, header.tally) = (named, tally)),
+                &Node::empty(height)
+                    .with_fences(former.fences())
+                    .with(|header| (header.named, header.tally) = (named, tally)),
                 0..0,
                 pieces,
                 &numbers,
@@ -287,15 +298,16 @@ impl Tree {
     fn split<'a>(&self, node: &'a Node) -> Result<Vec<(&'a [u8], Node)>> {
         let (runs, keys) =
             (node.runs(self.usual_bytes(node)), Vec::from_iter(node.iter().map(|(key, _)| key)));
-        let mut bounds = vec![node.fences().0];
+        let is_fenced = self.shape == Shape::Plain && node.is_leaf();
+        let (low, high) = if is_fenced { node.fences() } else { Default::default() };
+        let mut bounds = vec![low];
         for run in &runs[1..] {
             let Some(&[before, least]) = keys.get(run.start - 1..=run.start) else { return Err(malformed()) };
             let common = std::iter::zip(before, least).take_while(|(a, b)| a == b).count();
             bounds
                 .push(least.get(..=common.min(SEPARATOR_BYTES)).filter(|_| node.is_leaf()).unwrap_or(least));
         }
-        bounds.push(node.fences().1);
-        let is_fenced = self.shape == Shape::Plain && node.is_leaf();
+        bounds.push(high);
         let fences =
             bounds.windows(2).map(|pair| if is_fenced { (pair[0], pair[1]) } else { Default::default() });
         Ok(bounds.iter().copied().zip(node.pieces(runs.iter().map(Range::len).zip(fences))).collect())
@@ -359,9 +371,13 @@ impl Tree {
         let moved = high.iter().enumerate();
         let moved =
             moved.map(|(at, (key, value))| (if at == 0 && !high.is_leaf() { between } else { key }, value));
-        let merged = low.splice(low.len()..low.len(), moved).with_fences((low.fences().0, high.fences().1));
+        let mut merged =
+            low.splice(low.len()..low.len(), moved).with_fences((low.fences().0, high.fences().1));
         if merged.is_overfull(self.usual_bytes(&merged)) {
             return Ok(None);
+        }
+        if self.shape == Shape::Plain {
+            merged = merged.with(|header| header.named = header.named.wrapping_add(1));
         }
         let child = self.child(left.number, &merged);
         self.store(parts, left.number, merged)?;
@@ -370,7 +386,8 @@ impl Tree {
     }
 
     fn child(&self, number: u64, node: &Node) -> Vec<u8> {
-        Child { number, count: if self.is_counted() { node.count() } else { 0 } }.encode()
+        Child { number, count: if self.is_counted() { node.count() } else { 0 } }
+            .encode(Some(self.shape.checksum(node)))
     }
 
     pub fn usual_bytes(&self, node: &Node) -> usize {

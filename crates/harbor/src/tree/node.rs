@@ -3,6 +3,7 @@
 //! ```text
 //! node  = header | low fence | high fence | entry ...
 //! entry = key | value
+//! link  = number | count | checksum      (the value in an inner node; formats before 31 have no checksum)
 //! ```
 //! Each fence, key and value follows its length, a varint. Nothing is decoded until it is needed, and a change copies
 //! the rest as it is. Malformed entries just end early.
@@ -40,7 +41,7 @@ pub(super) struct NodeHeader {
     /// 0 for a leaf.
     pub height: u8,
     len: u32,
-    /// How many names it has given out, to the pieces into which it has split.
+    /// How many names it has given out, to the pieces into which it has split. In a plain map, a merge skips one.
     pub named: u32,
     /// Its share of the collection's length, besides its own entries. It may be negative.
     /// The top of a sorted set counts its [stale names](super::sorted) here, and may add `NAMES_RISE`.
@@ -135,6 +136,14 @@ impl Node {
 
     pub fn children(&self) -> impl Iterator<Item = (&[u8], Child)> {
         self.iter().map_while(|(key, value)| Some((key, Child::parse(value)?)))
+    }
+
+    /// Each child, with its [checksum](super::path::Shape::checksum) if the link holds one.
+    pub fn links(&self) -> impl Iterator<Item = (Child, Option<u32>)> {
+        self.iter().map_while(|(_, value)| {
+            let (_, checksum) = postcard::take_from_bytes::<([u8; 8], u64)>(value).ok()?;
+            Some((Child::parse(value)?, checksum.first_chunk().copied().map(u32::from_be_bytes)))
+        })
     }
 
     /// The entries in all its leaves, if the tree keeps counts.
@@ -274,7 +283,7 @@ impl Child {
     fn parse(value: &[u8]) -> Option<Child> {
         let (&number, count) = value.split_first_chunk()?;
         let count = match *count {
-            [count @ ..128] => count.into(),
+            [count @ ..128, ..] => count.into(),
             _ => postcard::from_bytes::<u64>(count).ok()?,
         };
         // No sum of them can overflow.
@@ -284,8 +293,11 @@ impl Child {
         })
     }
 
-    pub fn encode(self) -> Vec<u8> {
-        postcard::to_stdvec(&(self.number.to_be_bytes(), self.count as u64)).expect("a vector grows")
+    pub fn encode(self, checksum: Option<u32>) -> Vec<u8> {
+        let link = (self.number.to_be_bytes(), self.count as u64);
+        let mut link = postcard::to_stdvec(&link).expect("a vector grows");
+        link.extend(checksum.into_iter().flat_map(u32::to_be_bytes));
+        link
     }
 }
 

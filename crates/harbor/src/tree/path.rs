@@ -25,6 +25,14 @@ impl Shape {
             _ => Shape::Plain,
         }
     }
+
+    /// What a parent holds of this child, by which a salvage tells that the two belong together.
+    ///
+    /// A plain map's leaves are written without their parents. So its checksum covers only what changes together with
+    /// the parent: how often the child has split or merged.
+    pub fn checksum(self, child: &Node) -> u32 {
+        if self == Shape::Plain { child.header.named } else { crc32fast::hash(&child.bytes) }
+    }
 }
 
 /// An end of a queue. Its number is that of its part.
@@ -46,6 +54,20 @@ impl End {
 
     pub(super) fn opposite(self) -> End {
         if self == End::Front { End::Back } else { End::Front }
+    }
+
+    /// The number of this end's last exchange of items with the tree, as that end or the top has it. A queue has no use
+    /// for fences, so the front's number is in place of the low one, and the back's in place of the high one.
+    /// Formats before 31 have none.
+    pub(super) fn exchange_in(self, node: &Node) -> Option<u64> {
+        let (low, high) = node.fences();
+        postcard::from_bytes(if self == End::Front { low } else { high }).ok()
+    }
+
+    /// A copy of `node` that has this number.
+    pub(super) fn with_exchange(self, node: &Node, number: u64) -> Node {
+        let (number, (low, high)) = (postcard::to_stdvec(&number).expect("a vector grows"), node.fences());
+        node.with_fences(if self == End::Front { (&number, high) } else { (low, &number) })
     }
 
     pub(super) fn place(self) -> Target<'static> {

@@ -1,0 +1,106 @@
+//! What is kept of a map, a hash or a set: for each key, what the newest leaf that covers it says.
+//!
+//! A leaf is written without its parent, so leaves of any age may be kept side by side. But a lost split or merge may
+//! have moved a key out of an old leaf, to one where it was then removed. So an old leaf must be proved not to have been
+//! reshaped, or else what no newer leaf speaks for is set aside.
+
+use super::{Dated, Remains, Wreckage, items_of};
+use crate::tree::parts::{TALLIES, TOP};
+use crate::tree::path::Shape;
+use harbor_core::salvage::Moment;
+use std::collections::BTreeMap;
+
+/// How the top leads to a part.
+#[derive(Clone, Copy)]
+enum Link {
+    /// It has not been reshaped until this moment.
+    Holds(Moment),
+    /// It has been, by a write that its parent is too old to know.
+    Ahead,
+    /// It may have been, since. Or so may a part above it.
+    Behind,
+}
+
+pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
+    let (kind, (links, lacks_parts)) = (wreckage.kind, follow(wreckage));
+    let in_tree = || links.keys().map(|number| &wreckage.parts[number]);
+    let leaves_in_tree = || in_tree().filter(|(_, node)| node.is_leaf());
+    let adds_up = !lacks_parts && wreckage.stored_len() == Some(leaves_in_tree().map(|it| it.1.len()).sum());
+    // A part that is older than all of such a tree has been freed.
+    let sound_since = in_tree().map(|&(moment, _)| moment).min().filter(|_| adds_up);
+    let nodes = wreckage.parts.iter().filter(|&(number, &(moment, _))| {
+        links.contains_key(number) || *number > TALLIES && Some(moment) >= sound_since
+    });
+    let nodes = Vec::from_iter(nodes.map(|(number, node)| (links.get(number).copied(), node)));
+    let is_damaged = !adds_up || nodes.iter().any(|(link, (_, node))| link.is_none() && node.is_leaf());
+    let leaves = nodes.iter().filter(|(_, (_, node))| node.is_leaf());
+
+    let Some(last_gap) = wreckage.last_gap else {
+        let mut leaves = Vec::from_iter(leaves.map(|&(_, leaf)| leaf));
+        leaves.sort_by_key(|(moment, _)| moment);
+        return Remains { kind, kept: items_of(leaves), aside: Vec::new(), is_damaged };
+    };
+    // A part that no link holds shows that a reshaping is lost, which may have taken keys from any older leaf.
+    let last_unlinked = |is_leaf| {
+        let unlinked = nodes.iter().filter(|(link, _)| !matches!(link, Some(Link::Holds(_))));
+        unlinked.filter(|(_, (_, node))| node.is_leaf() == is_leaf).map(|(_, dated)| dated.0).max()
+    };
+    let (unlinked_leaf, unlinked_inner) = (last_unlinked(true), last_unlinked(false));
+    let last_gap = Moment { epoch: last_gap, ..wreckage.newest };
+    let is_proved = |link, moment| {
+        let until = match link {
+            Some(Link::Holds(until)) => until,
+            Some(Link::Ahead) => moment,
+            Some(Link::Behind) | None => return moment == wreckage.newest,
+        };
+        // A leaf's fences tell which keys it has taken, unless a further gap hides that it has passed them on.
+        Some(until) >= unlinked_inner && (Some(until) >= unlinked_leaf || until >= last_gap)
+    };
+    let mut leaves = Vec::from_iter(leaves.map(|&(link, leaf)| (leaf, is_proved(link, leaf.0))));
+    leaves.sort_by_key(|((moment, _), _)| moment);
+    let mut remains = Remains { kind, kept: Vec::new(), aside: Vec::new(), is_damaged };
+    for (key, ((_, leaf), is_proved, value)) in newest_entries(&leaves) {
+        let items = if is_proved { &mut remains.kept } else { &mut remains.aside };
+        items.push((leaf.bytes.share(key), leaf.bytes.share(value)));
+    }
+    remains.is_damaged |= !remains.aside.is_empty();
+    remains
+}
+
+/// All parts that the top leads to, and whether it leads to one that is missing.
+fn follow(wreckage: &Wreckage) -> (BTreeMap<u64, Link>, bool) {
+    let (mut links, mut lacks_parts) = (BTreeMap::new(), !wreckage.parts.contains_key(&TOP));
+    let mut due = Vec::from_iter(wreckage.parts.get(&TOP).map(|top| (TOP, top, Link::Holds(top.0))));
+    while let Some((number, (of_parent, parent), above)) = due.pop() {
+        links.insert(number, above);
+        for (child, checksum) in parent.links().take_while(|_| !parent.is_leaf()) {
+            let found = wreckage.parts.get(&child.number).filter(|_| !links.contains_key(&child.number));
+            let Some(dated @ (moment, node)) = found else {
+                lacks_parts = true;
+                continue;
+            };
+            let matches = checksum.map_or(moment == of_parent, |it| it == Shape::Plain.checksum(node));
+            let link = match above {
+                Link::Behind if moment < &wreckage.newest => Link::Behind,
+                _ if matches => Link::Holds(*moment.max(of_parent)),
+                _ if moment > of_parent => Link::Ahead,
+                _ => Link::Behind,
+            };
+            due.push((child.number, dated, link));
+        }
+    }
+    (links, lacks_parts)
+}
+
+/// Each key that the last of these leaves to cover it has: with that leaf, whether that is proved, and the value.
+fn newest_entries<'a>(leaves: &[(&'a Dated, bool)]) -> BTreeMap<&'a [u8], (&'a Dated, bool, &'a [u8])> {
+    let mut entries = BTreeMap::<&[u8], (&Dated, _, _)>::new();
+    for &(dated @ (moment, leaf), is_proved) in leaves {
+        let (low, high) = leaf.fences();
+        let within = entries.range(low..).take_while(|(key, _)| high.is_empty() || **key < high);
+        let outdated = within.filter(|(key, (older, ..))| older.0 < *moment && leaf.covers(key));
+        Vec::from_iter(outdated.map(|(key, _)| *key)).iter().for_each(|key| _ = entries.remove(key));
+        entries.extend(leaf.iter().map(|(key, value)| (key, (dated, is_proved, value))));
+    }
+    entries
+}

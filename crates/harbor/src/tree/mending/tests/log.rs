@@ -1,0 +1,161 @@
+//! The log of one collection's parts, and what is left of them once some of its records are lost.
+
+use crate::encoding::bytes::Bytes;
+use crate::tree::PartId;
+use crate::tree::memory::MemoryParts;
+use crate::tree::mending::OldParts;
+use crate::tree::node::Node;
+use crate::tree::parts::{TALLIES, TOP};
+use crate::tree::path::Shape;
+use harbor_core::salvage::Moment;
+use std::collections::{BTreeMap, BTreeSet};
+
+pub type Lost = BTreeSet<usize>;
+
+/// What a history meets beside its own writes.
+#[derive(Clone, Copy, Debug)]
+pub enum Setting {
+    Quiet,
+    /// Each record carries a tenth of the parts as a checkpoint.
+    Checkpoints,
+    /// So many records are written as formats before 31 did.
+    UpgradeAfter(usize),
+}
+
+pub struct Log {
+    pub parts: MemoryParts,
+    pub records: Vec<Vec<(PartId, Option<Bytes>)>>,
+    committed: BTreeMap<PartId, Bytes>,
+    shape: Shape,
+    setting: Setting,
+}
+
+/// Salvages, the items that were alive at the end of their histories, and how many of those were kept in place.
+#[derive(Default, Debug)]
+pub struct Score {
+    pub salvages: usize,
+    pub alive: usize,
+    pub kept: usize,
+}
+
+impl Setting {
+    pub fn all(seed: u64) -> [Setting; 3] {
+        [Setting::Quiet, Setting::Checkpoints, Setting::UpgradeAfter([20, 60, usize::MAX][seed as usize % 3])]
+    }
+}
+
+impl Log {
+    pub fn new(shape: Shape, setting: Setting) -> Log {
+        let (parts, records, committed) = Default::default();
+        Log { parts, records, committed, shape, setting }
+    }
+
+    pub fn commit(&mut self) {
+        let mut written = std::mem::take(&mut self.parts.written);
+        match self.setting {
+            Setting::Checkpoints => {
+                written.extend(self.parts.parts.keys().skip(self.records.len() % 10).step_by(10));
+            }
+            Setting::UpgradeAfter(records) if self.records.len() < records => {
+                for id in written.iter().filter(|id| !id.lists_garbage()) {
+                    self.parts
+                        .parts
+                        .entry(*id)
+                        .and_modify(|bytes| *bytes = in_older_format(self.shape, bytes));
+                }
+                // An inner node was not written for its checksums alone.
+                let is_fixed = |id: &PartId| (TOP + 1..=TALLIES).contains(&id.number());
+                written.retain(|id| is_fixed(id) || self.parts.parts.get(id) != self.committed.get(id));
+                self.committed = self.parts.parts.clone();
+            }
+            Setting::Quiet | Setting::UpgradeAfter(_) => {}
+        }
+        self.records.push(written.into_iter().map(|id| (id, self.parts.parts.get(&id).cloned())).collect());
+        self.parts.begin();
+    }
+
+    /// Each part's last value that is left, which is known until the next record that is lost.
+    pub fn left_without(&self, lost: &Lost) -> Vec<(PartId, Moment, Bytes)> {
+        let mut left = BTreeMap::new();
+        for (at, record) in self.records.iter().enumerate().filter(|(at, _)| !lost.contains(at)) {
+            let epoch = *lost.range(at..).next().unwrap_or(&self.records.len()) as u64;
+            left.extend(record.iter().map(|(id, bytes)| (*id, (Moment { log: 1, epoch }, bytes.clone()))));
+        }
+        left.into_iter().filter_map(|(id, (moment, bytes))| Some((id, moment, bytes?))).collect()
+    }
+
+    /// The leaves among them that are of this collection.
+    pub fn leaves_without(&self, lost: &Lost, id: u64) -> Vec<(Moment, Node)> {
+        let parts = self.left_without(lost).into_iter().filter(|(part, ..)| part.collection() == id);
+        let nodes = parts.map(|(_, moment, bytes)| (moment, Node::parse(bytes).unwrap()));
+        nodes.filter(|(_, node)| node.is_leaf()).collect()
+    }
+
+    pub fn without(&self, lost: &Lost) -> OldParts {
+        let last_gap = lost.iter().rfind(|&&at| at == 0 || !lost.contains(&(at - 1)));
+        OldParts::new(self.left_without(lost).into_iter(), last_gap.map(|&at| at as u64))
+    }
+
+    /// Draws 16 ways to lose records.
+    pub fn losses(&self, random: &mut fastrand::Rng) -> Vec<Lost> {
+        // Those that make an inner part are few, and matter most.
+        let inner = |at: usize| {
+            let nodes = self.records[at].iter().filter_map(|(_, bytes)| Node::parse(bytes.clone()?).ok());
+            nodes.filter(|node| !node.is_leaf()).count()
+        };
+        let records = self.records.len();
+        let mut likeliest = Vec::from_iter(0..records);
+        likeliest.sort_by_cached_key(|&at| inner(at).saturating_sub(inner(at.max(1) - 1)));
+        let draw = |round: usize| {
+            let mut lost = BTreeSet::from([match round % 2 {
+                0 => likeliest[records - 1 - round / 4],
+                _ => records - 1 - random.usize(..records.min(4 * round)),
+            }]);
+            if round % 4 >= 2 {
+                for _ in 0..random.usize(1..4) {
+                    let start = random.usize(..records);
+                    lost.extend(start..start + [1, 1, 3, 40][random.usize(..4)]);
+                }
+            }
+            lost
+        };
+        (0..16).map(draw).collect()
+    }
+}
+
+/// With no checksums, and no numbers of exchanges.
+fn in_older_format(shape: Shape, bytes: &Bytes) -> Bytes {
+    let mut node = Node::parse(bytes.clone()).unwrap();
+    if !node.is_leaf() {
+        let links = Vec::from_iter(node.children().map(|(least, child)| (least, child.encode(None))));
+        node = node.splice(0..node.len(), links.iter().map(|(least, link)| (*least, &link[..])));
+    }
+    if shape == Shape::Plain { node.bytes } else { node.with_fences((&[], &[])).bytes }
+}
+
+impl Score {
+    /// Runs these seeds in each setting. `HARBOR_SALVAGE_SEEDS=FROM..TO` names others, and shows the scores.
+    pub fn of(seeds: std::ops::Range<u64>, run: impl Fn(u64, Setting, &mut Score)) -> [Score; 3] {
+        let named = std::env::var("HARBOR_SALVAGE_SEEDS").ok().map(|seeds| {
+            let (from, to) = seeds.split_once("..").expect("FROM..TO");
+            from.parse().unwrap()..to.parse().unwrap()
+        });
+        let mut scores = <[Score; 3]>::default();
+        for seed in named.unwrap_or(seeds) {
+            Setting::all(seed)
+                .into_iter()
+                .zip(&mut scores)
+                .for_each(|(setting, score)| run(seed, setting, score));
+        }
+        println!("{}: {scores:?}", std::thread::current().name().unwrap_or_default());
+        scores
+    }
+
+    pub fn add(&mut self, alive: usize, kept: usize) {
+        (self.salvages, self.alive, self.kept) = (self.salvages + 1, self.alive + alive, self.kept + kept);
+    }
+
+    pub fn percent_kept(&self) -> usize {
+        100 * self.kept / self.alive
+    }
+}
