@@ -619,3 +619,13 @@ A second reader judged these from the diffs alone.
 | `a_queue_loses_no_item_with_an_inner_part` | Items that were pushed at the front may be set aside, in order | Weaker for the front, as [the fix](bugs/1960-salvaged-leaf-out-of-order.md) is. It still catches a lost or doubled item |
 
 `a_closing_alert_is_not_taken_for_a_further_request` has gained one more record, for [2022](bugs/2022-pipeline-that-waits-twice-is-not-withdrawn.md). Its verdict is the same, and nobody else has read that change.
+
+## A salvage by checksums, for bugs 2010 and 2011
+[The rule](salvage-by-checksums.md) sets aside what the old code put back by a guess. The tests are now in `crates/harbor/src/tree/mending/tests`.
+
+| Test | Change | Stricter or weaker |
+|---|---|---|
+| `whichever_records_are_lost_no_item_is_doubled_or_thrown_away` | Same seeds, histories and losses. No item at all may be back though its removal is left, where only strays were checked. Each seed also runs with checkpoints, and in the older format. In place of "over 10,000 items of strays are put back", 80% of the live items must stay in their queue. "With one record lost, no stray undoes that record's removal" is gone, as no stray is put back | Stricter, but for the demand that strays be put back |
+| `a_stray_is_put_back_in_its_own_place`, `a_queue_whose_counts_happen_to_agree_gets_no_item_twice`, `an_old_leaf_puts_no_item_out_of_order`, and the three expected failures of 2010 and 2011 | Their six seeds are in `histories_in_which_old_leaves_look_current_are_salvaged_right`, under that check, and must pass | Stricter |
+| `a_queue_loses_no_item_with_an_inner_part` | At either end, what is set aside must be exactly what the queue's one hole lacks, in any order. It had demanded that leaves from the back be put back, and that those from the front be set aside in order | Weaker: both came of the guess. It still catches a lost or doubled item, and a kept one out of order |
+| `older_parts_cost_no_entry_and_no_newer_value` | An entry may be kept or set aside. It reads both from the rebuilt collections | Weaker by that: a set that has lost its top proves nothing |

@@ -51,7 +51,7 @@ An epoch is used whole or not at all, so each lost transaction is lost whole. Bu
 
 A large collection's parts are then of different ages: counts disagree, and a split could reuse a name. So after any gap, and in a cluster that was ever forced ([334](bugs/334-salvage-calls-a-broken-state-whole.md)), every large collection is built anew.
 **A wrong guess:** we first took only the leaves that the tree led to, unless a part was missing. One lost epoch that had split an inner node left a stale top with no part missing, and 2,462 fields of 4,000.
-A map now gets every leaf that is not on the garbage list. A queue's stray leaves are [put back where their names show their place](bugs/1722-lost-inner-part-costs-a-list-its-leaves.md), and otherwise set aside. Damaged collections are named.
+A collection now keeps what [its checksums prove](salvage-by-checksums.md), and every other leaf that is not surely freed is set aside. Damaged collections are named.
 
 **One more source never costs a key or a newer value.** Three places guessed which of two things was the newer, and old copies made each guess wrong
 ([1032](bugs/1032-old-copy-overwrites-newer-fields.md), [1033](bugs/1033-old-copy-takes-a-renamed-collection.md), [1034](bugs/1034-old-tables-hide-newer-copies.md)).
@@ -60,7 +60,7 @@ Now each fact has its `Moment`, a log and an epoch, all the way into the mending
 | A fact | Gives way to |
 |---|---|
 | An object's value | A later value, or a later whole state of its shard that lacks it |
-| An entry of a map | The same key in a later leaf, or a sound tree that is later in all its parts |
+| An entry of a map | A later leaf that has the key or covers it, or a sound tree that is later in all its parts |
 | A collection's key | A later root with the same id |
 
 ## Tables

@@ -12,6 +12,6 @@
 
 **Elsewhere.** A sorted set takes the later of a member's two entries. An old leaf that stood in for a lost one also hid the loss, so that newer names were dropped as stale. Now they stay if there are more such names than the top counts. A queue never took stray leaves, but was called damaged for them.
 
-**Test.** `an_old_copy_changes_nothing_in_a_map_that_a_newer_disk_has_whole` in `crates/harbor/tests/library/salvage.rs` failed before. `older_parts_cost_no_entry_and_no_newer_value` in `tree/mending/mod.rs` loses each part of a map and of a sorted set in turn.
+**Test.** `an_old_copy_changes_nothing_in_a_map_that_a_newer_disk_has_whole` in `crates/harbor/tests/library/salvage.rs` failed before. `older_parts_cost_no_entry_and_no_newer_value` in `tree/mending/tests/mod.rs` loses each part of a map and of a sorted set in turn.
 
 **Cost.** A salvage holds 16 more bytes for each key.

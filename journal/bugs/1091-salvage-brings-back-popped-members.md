@@ -12,8 +12,8 @@
 
 **Options.** A parent's count of an older leaf could vouch for it. But a lost write that moves one member in and another out keeps the count, and a member would be lost.
 
-**Test.** `one_stale_name_too_many_brings_back_no_other` in `crates/harbor/src/tree/mending/mod.rs` failed before. The test of 1032 beside it is unchanged. On real processes, with 1,000 pops and one damaged `ZADD`, 949 came back before, and none now.
+**Test.** `one_stale_name_too_many_brings_back_no_other` in `crates/harbor/src/tree/mending/tests/mod.rs` failed before. The test of 1032 beside it is unchanged. On real processes, with 1,000 pops and one damaged `ZADD`, 949 came back before, and none now.
 
 **Cost.** A popped member still comes back if the leaf for its score is lost, or was last written before a gap and that of its name after it. Those remains are also what a live member leaves. The set is then named as damaged.
 
-**What is left** is in [1557](1557-disks-that-look-sound.md).
+**Since then** [checksums](../salvage-by-checksums.md) have replaced this fix, and its cost.

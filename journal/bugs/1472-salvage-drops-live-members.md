@@ -10,6 +10,8 @@
 
 **Fix.** The mending first gives each leaf the bounds of its place in the tree, if all counts on the way agree. Any other leaf covers only what lies between its own entries.
 
-**Test.** `members_whose_leaf_by_score_is_lost_are_kept_by_their_names` in `crates/harbor/src/tree/mending/mod.rs`.
+**Test.** `members_whose_leaf_by_score_is_lost_are_kept_by_their_names` in `crates/harbor/src/tree/mending/tests/mod.rs`.
 
 **Cost.** Popped members near a lost write come back more often than with the bug, as 1091 describes.
+
+**Since then** [checksums](../salvage-by-checksums.md) have replaced this fix, and its cost.

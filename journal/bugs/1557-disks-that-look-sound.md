@@ -10,8 +10,9 @@
 |---|---|
 | A lone node serves an older copy, if all that it can write is put back together, or it can write only its own directory | It stopped when the copy was made |
 | An upgrade or a salvage takes a misplaced page for data, in an epoch of formats 26 to 29 that just k disks show | The block that those k fragments make was acknowledged, and its other holders have failed. Those formats have no seal |
-| A salvage with a gap brings back a popped member of a sorted set, and names the set as damaged | The member is alive, and the write of its score was lost |
 
 [The manual](../../docs/limits.md#disks-that-look-sound) states the limit. A copy that follows a lone node's orderly stop is served too, but by choice: that is how an operator goes back.
+
+**A wrong guess.** We had also listed here a salvage that brings back a popped member of a sorted set. Its remains do look like a live member's, but a salvage need not choose: it now [sets such a name aside](../salvage-by-checksums.md).
 
 **Test.** None.

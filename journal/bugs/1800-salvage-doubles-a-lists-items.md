@@ -10,4 +10,4 @@
 
 **Fix.** That change is undone.
 
-**Test.** `a_queue_gets_no_item_twice_from_a_leaf_whose_deletion_is_lost` in `crates/harbor/src/tree/mending/mod.rs`.
+**Test.** `a_queue_gets_no_item_twice_from_a_leaf_whose_deletion_is_lost` in `crates/harbor/src/tree/mending/tests/mod.rs`.

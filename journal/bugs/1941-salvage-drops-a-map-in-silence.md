@@ -10,6 +10,6 @@
 
 **Fix.** Any collection is reported that has entries left, and neither a root nor a leaf on the garbage list.
 
-**Test.** `a_map_whose_top_is_lost_with_its_key_is_counted` in `crates/harbor/src/tree/mending/mod.rs`.
+**Test.** `a_map_whose_top_is_lost_with_its_key_is_counted` in `crates/harbor/src/tree/mending/tests/mod.rs`.
 
 **Cost.** The remains of a deleted collection are reported more often. The entries of a keyless one are still left out.

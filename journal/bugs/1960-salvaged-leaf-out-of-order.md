@@ -16,6 +16,8 @@
 | Mark a leaf that an insert has split | Sure, but only for new data, and it changes every writer. Not built |
 | **Set them all aside** | Chosen |
 
-**Test.** `a_stray_is_put_back_in_its_own_place` in `crates/harbor/src/tree/mending/queues/tests.rs`. For pushes at the front, `a_queue_loses_no_item_with_an_inner_part` now asks that what is set aside is exactly what the list lacks, in order.
+**Test.** Seed 1785 of `histories_in_which_old_leaves_look_current_are_salvaged_right` in `crates/harbor/src/tree/mending/tests/queues.rs`. For pushes at the front, `a_queue_loses_no_item_with_an_inner_part` now asks that what is set aside is exactly what the list lacks, in order.
 
 **Cost.** If a list that grows at its front loses an inner part, the operator has to move the items below it back.
+
+**Since then** [checksums](../salvage-by-checksums.md) have replaced this fix, and its cost.

@@ -12,6 +12,8 @@
 
 **Options.** To skip such leaves again would bring back the first case of 2010.
 
-**Test.** `values_that_are_equal_by_chance_stay_in_their_queue` in `crates/harbor/src/tree/mending/queues/tests.rs`.
+**Test.** `values_that_are_equal_by_chance_stay_in_their_queue` in `crates/harbor/src/tree/mending/tests/queues.rs`.
 
 **Cost.** Such a leaf keeps its doubles if the run was edited later, which is part of 2010. A few items that are equal by chance are still set aside.
+
+**Since then** [checksums](../salvage-by-checksums.md) have replaced this fix, and its cost.

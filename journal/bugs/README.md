@@ -737,8 +737,8 @@ At e4d223f it was busy during the first two.
 | [1945](1945-repeated-local-replace-adds-two.md) | A local `replace` that is repeated adds a second node | open |
 | [1946](1946-change-of-members-replaces-a-linked-file.md) | A change of members replaces a linked cluster file, and changes its owner | fixed |
 | [1990](1990-slow-body-keeps-the-ration.md) | What a slow body has committed early keeps others from the ration | fixed |
-| [2010](2010-salvaged-list-has-items-twice.md) | A salvage with a gap may put a list's items in twice | open |
-| [2011](2011-old-leaf-puts-items-out-of-order.md) | A salvage with a gap may leave an old leaf's items out of order | open |
+| [2010](2010-salvaged-list-has-items-twice.md) | A salvage with a gap may put a list's items in twice | fixed |
+| [2011](2011-old-leaf-puts-items-out-of-order.md) | A salvage with a gap may leave an old leaf's items out of order | fixed |
 | [2000](2000-stopping-member-makes-a-guest-forget-the-others.md) | A member that stops can make a guest forget the other members | fixed |
 | [2020](2020-sleeping-pops-look-for-a-close.md) | Sleeping pops keep the processor busy | fixed |
 | [2021](2021-write-behind-a-slow-read-is-not-withdrawn.md) | A write behind a slow read runs after its client has given up | fixed |

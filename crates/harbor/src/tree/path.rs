@@ -56,16 +56,16 @@ impl End {
         if self == End::Front { End::Back } else { End::Front }
     }
 
-    /// The number of this end's last exchange of items with the tree, as that end or the top has it. A queue has no use
+    /// The number of this end's last visit to the tree, as that end or the top has it. A queue has no use
     /// for fences, so the front's number is in place of the low one, and the back's in place of the high one.
     /// Formats before 31 have none.
-    pub(super) fn exchange_in(self, node: &Node) -> Option<u64> {
+    pub(super) fn visit_in(self, node: &Node) -> Option<u64> {
         let (low, high) = node.fences();
         postcard::from_bytes(if self == End::Front { low } else { high }).ok()
     }
 
     /// A copy of `node` that has this number.
-    pub(super) fn with_exchange(self, node: &Node, number: u64) -> Node {
+    pub(super) fn with_visit(self, node: &Node, number: u64) -> Node {
         let (number, (low, high)) = (postcard::to_stdvec(&number).expect("a vector grows"), node.fences());
         node.with_fences(if self == End::Front { (&number, high) } else { (low, &number) })
     }

@@ -4,8 +4,8 @@
 //! overfull moves most of its items to the tree, and one that is empty takes a leaf from it. Each end's tally says how
 //! many it has moved there on balance, so the two ends tell the length.
 //!
-//! An end is written without the top, which therefore cannot hold its checksum. Both hold the number of their last
-//! [exchange](End::exchange_in) instead, and a salvage compares those.
+//! An end is written without the top, which therefore cannot hold its checksum. Both hold the number of its last
+//! [visit](End::visit_in) instead, and a salvage compares those.
 //!
 //! One end does stay empty if all that is left is in the other, and has no room in the root.
 
@@ -218,10 +218,10 @@ impl RawQueue {
         self.0.store(
             parts,
             TOP,
-            End::BOTH.iter().fold(Node::empty(0), |top, end| end.with_exchange(&top, 0)),
+            End::BOTH.iter().fold(Node::empty(0), |top, end| end.with_visit(&top, 0)),
         )?;
         let halves = [(End::Front, 0..all.len() / 2), (End::Back, all.len() / 2..all.len())];
-        self.set_ends(parts, halves.map(|(end, half)| end.with_exchange(&all.piece(half, (&[], &[])), 0)))
+        self.set_ends(parts, halves.map(|(end, half)| end.with_visit(&all.piece(half, (&[], &[])), 0)))
     }
 
     /// Keeps a few items, so that a push and a pop in turn do not visit the tree each time.
@@ -236,7 +236,7 @@ impl RawQueue {
         let new = leaf.splice(end.outermost(0, leaf.len()), node.iter().take(moved.end).skip(moved.start));
         self.0.replace(parts, path, leaf, new.with(|header| header.named = named))?;
         let rest = tallied(&node.splice(moved.clone(), []), moved.len() as i64);
-        self.end_exchange(parts, end, &rest.with(|header| header.named = named.wrapping_add(1)))
+        self.end_visit(parts, end, &rest.with(|header| header.named = named.wrapping_add(1)))
     }
 
     fn refill(&mut self, parts: &mut dyn Parts, end: End, node: &Node) -> Result<()> {
@@ -251,15 +251,15 @@ impl RawQueue {
         let refilled = tallied(&node.splice(0..0, leaf.iter()), -(leaf.len() as i64));
         let emptied = leaf.splice(0..leaf.len(), []);
         self.0.replace(parts, path, leaf, emptied)?;
-        self.end_exchange(parts, end, &refilled)
+        self.end_visit(parts, end, &refilled)
     }
 
-    /// Stores an end that has exchanged items with the tree, and gives that exchange its number.
-    fn end_exchange(&mut self, parts: &mut dyn Parts, end: End, node: &Node) -> Result<()> {
+    /// Stores an end that has moved items to or from the tree, and gives that visit its number.
+    fn end_visit(&mut self, parts: &mut dyn Parts, end: End, node: &Node) -> Result<()> {
         let top = self.0.load(parts, TOP, Mode::Write)?;
-        let number = end.exchange_in(&top).map_or(0, |last| last.wrapping_add(1));
-        self.0.store(parts, TOP, end.with_exchange(&top, number))?;
-        self.0.store(parts, end as u64, end.with_exchange(node, number))
+        let number = end.visit_in(&top).map_or(0, |last| last.wrapping_add(1));
+        self.0.store(parts, TOP, end.with_visit(&top, number))?;
+        self.0.store(parts, end as u64, end.with_visit(node, number))
     }
 }
 

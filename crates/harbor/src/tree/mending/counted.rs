@@ -1,7 +1,7 @@
 //! What is kept of a queue or a sorted set: a part of one state, that of its top.
 //!
 //! Every write to such a tree reaches the top, so no later removal from it is left. A queue's end is written without the
-//! top, and belongs with it if both have the same number for their last exchange.
+//! top, and belongs with it if both have the same number for its last visit.
 
 use super::{Dated, Items, Remains, Wreckage, items_of};
 use crate::encoding::bytes::Bytes;
@@ -109,10 +109,10 @@ impl<'a> Walk<'a> {
     }
 }
 
-/// Whether what is left of an end is from before the top's last exchange with it, or from after a later one.
+/// Whether what is left of an end is from before the last visit that the top knows of, or from after a later one.
 fn compare(end: End, part: Option<&Dated>, top: Option<&Dated>, is_one_state: bool) -> Ordering {
     let Some((part, top)) = part.zip(top) else { return part.is_some().cmp(&top.is_some()) };
-    match (end.exchange_in(&part.1), end.exchange_in(&top.1)) {
+    match (end.visit_in(&part.1), end.visit_in(&top.1)) {
         (None, None) if !is_one_state => part.0.cmp(&top.0),
         (own, tops) => own.cmp(&tops),
     }

@@ -26,13 +26,14 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     let in_tree = || links.keys().map(|number| &wreckage.parts[number]);
     let leaves_in_tree = || in_tree().filter(|(_, node)| node.is_leaf());
     let adds_up = !lacks_parts && wreckage.stored_len() == Some(leaves_in_tree().map(|it| it.1.len()).sum());
-    // A part that is older than all of such a tree has been freed.
     let sound_since = in_tree().map(|&(moment, _)| moment).min().filter(|_| adds_up);
-    let nodes = wreckage.parts.iter().filter(|&(number, &(moment, _))| {
-        links.contains_key(number) || *number > TALLIES && Some(moment) >= sound_since
-    });
-    let nodes = Vec::from_iter(nodes.map(|(number, node)| (links.get(number).copied(), node)));
-    let is_damaged = !adds_up || nodes.iter().any(|(link, (_, node))| link.is_none() && node.is_leaf());
+    let strays = wreckage.parts.range(TALLIES + 1..).filter(|(number, _)| !links.contains_key(number));
+    let is_damaged = !adds_up || strays.clone().any(|(_, it)| it.1.is_leaf() && Some(it.0) >= sound_since);
+    // A stray that is older than all of such a tree has been freed, unless it adds up by chance.
+    let holds = wreckage.last_gap.is_none() || links.values().all(|link| matches!(link, Link::Holds(_)));
+    let strays = strays.filter(|(_, (moment, _))| !holds || Some(*moment) >= sound_since);
+    let linked = links.values().copied().map(Some).zip(in_tree());
+    let nodes = Vec::from_iter(linked.chain(strays.map(|(_, stray)| (None, stray))));
     let leaves = nodes.iter().filter(|(_, (_, node))| node.is_leaf());
 
     let Some(last_gap) = wreckage.last_gap else {

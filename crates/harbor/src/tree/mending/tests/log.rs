@@ -123,7 +123,7 @@ impl Log {
     }
 }
 
-/// With no checksums, and no numbers of exchanges.
+/// With no checksums, and no numbers of visits.
 fn in_older_format(shape: Shape, bytes: &Bytes) -> Bytes {
     let mut node = Node::parse(bytes.clone()).unwrap();
     if !node.is_leaf() {

@@ -160,6 +160,11 @@ fn whichever_records_are_lost_no_member_of_a_map_outlives_its_removal() {
 }
 
 #[test]
+fn a_map_whose_count_adds_up_by_chance_loses_no_member() {
+    run(Kind::Map, 1866, Setting::Checkpoints, &mut Score::default());
+}
+
+#[test]
 fn whichever_records_are_lost_no_member_of_a_sorted_set_outlives_its_removal() {
     let [quiet, ..] = Score::of(0..100, |seed, setting, score| run(Kind::SortedSet, seed, setting, score));
     assert!(quiet.percent_kept() >= 70, "much is set aside");

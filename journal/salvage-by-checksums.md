@@ -1,0 +1,32 @@
+# A salvage follows only links that it can prove
+
+**Decision.** A parent holds each child's checksum. A salvage follows only links that match, and saves the rest as `lost+found/N`. The code is `crates/harbor/src/tree/mending`.
+
+## The problem
+After a gap, a large collection's parts are of different ages. The mending inferred a list's shape from names, counts and equal values, and each inference had its own bug:
+[1722](bugs/1722-lost-inner-part-costs-a-list-its-leaves.md), [1800](bugs/1800-salvage-doubles-a-lists-items.md), [1960](bugs/1960-salvaged-leaf-out-of-order.md), [2010](bugs/2010-salvaged-list-has-items-twice.md), [2011](bugs/2011-old-leaf-puts-items-out-of-order.md) and [2040](bugs/2040-salvage-sets-aside-values-equal-by-chance.md).
+Its test excused whatever the tree itself led to, and so noticed 13 of 735 wrong results. A sorted set could bring back popped members. A map took the union of its leaves, so a leaf from before a lost split brought back what had been removed from its pieces.
+
+*Wrong* means an item twice, out of order, or back though the write that removed it is left.
+
+## Options
+Emulated on the lists of seeds 0 to 19,999, which give 297,712 salvages, before anything was built:
+
+| Option | Wrong | Live items left in their list |
+|---|--:|--:|
+| The inferences, as in b3ee2c13 | 735 | 88% |
+| No new format: all parts must be of one moment | 0 | 8% |
+| **Checksums** | 0 | 85% |
+
+## The rule, by shape
+| | Its link holds | Kept |
+|---|---|---|
+| A sorted set | The CRC-32 of the child | What the top leads to by links that match. Every write reaches the top, so that is part of the last state that is left. A name without its entry by score counts only if the top counts no stale names |
+| A list | The same. An end is written without the top, so both hold the number of that end's last visit to the tree | The same, and each end whose number agrees. An end that is behind is set aside. One that is ahead may have taken any item and lost it to a pop, so all is set aside |
+| A map, hash or set | How often the child has split or merged. A checksum of its bytes would make all writers conflict at the top | For each key, what the newest leaf that covers it says. An older leaf counts only if it is proved not to have been reshaped, as `plain.rs` tells |
+
+**Formats before 31** have no checksums. Their link counts only if its parts are known as of one moment. With no gap, all parts are. A link gets its checksum when its child is next written, or in a map when it splits or merges. A full cluster adds none, since it refuses a removal that adds bytes.
+
+## Cost
+A link has 4 more bytes, and a queue's end 1 to 3. A push, a pop and a write to a map touch the parts that they did. `LSET`, and a change of score within one leaf, now write the path that they had already locked.
+We took CRC-32 since the library has it, and it keeps an inner node's fan-out: a stale child passes once in four billion. Its time was not measured.
