@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 /// How the top leads to a part.
 #[derive(Clone, Copy)]
-enum Link {
+enum Linkage {
     /// It has not been reshaped until this moment.
     Holds(Moment),
     /// It has been, by a write that its parent is too old to know.
@@ -30,7 +30,7 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     let strays = wreckage.parts.range(TALLIES + 1..).filter(|(number, _)| !links.contains_key(number));
     let is_damaged = !adds_up || strays.clone().any(|(_, it)| it.1.is_leaf() && Some(it.0) >= sound_since);
     // A stray that is older than all of such a tree has been freed, unless it adds up by chance.
-    let holds = wreckage.last_gap.is_none() || links.values().all(|link| matches!(link, Link::Holds(_)));
+    let holds = wreckage.last_gap.is_none() || links.values().all(|link| matches!(link, Linkage::Holds(_)));
     let strays = strays.filter(|(_, (moment, _))| !holds || Some(*moment) >= sound_since);
     let linked = links.values().copied().map(Some).zip(in_tree());
     let nodes = Vec::from_iter(linked.chain(strays.map(|(_, stray)| (None, stray))));
@@ -43,16 +43,16 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     };
     // A part that no link holds shows that a reshaping is lost, which may have taken keys from any older leaf.
     let last_unlinked = |is_leaf| {
-        let unlinked = nodes.iter().filter(|(link, _)| !matches!(link, Some(Link::Holds(_))));
+        let unlinked = nodes.iter().filter(|(link, _)| !matches!(link, Some(Linkage::Holds(_))));
         unlinked.filter(|(_, (_, node))| node.is_leaf() == is_leaf).map(|(_, dated)| dated.0).max()
     };
     let (unlinked_leaf, unlinked_inner) = (last_unlinked(true), last_unlinked(false));
     let last_gap = Moment { epoch: last_gap, ..wreckage.newest };
     let is_proved = |link, moment| {
         let until = match link {
-            Some(Link::Holds(until)) => until,
-            Some(Link::Ahead) => moment,
-            Some(Link::Behind) | None => return moment == wreckage.newest,
+            Some(Linkage::Holds(until)) => until,
+            Some(Linkage::Ahead) => moment,
+            Some(Linkage::Behind) | None => return moment == wreckage.newest,
         };
         // A leaf's fences tell which keys it has taken, unless a further gap hides that it has passed them on.
         Some(until) >= unlinked_inner && (Some(until) >= unlinked_leaf || until >= last_gap)
@@ -69,9 +69,9 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
 }
 
 /// All parts that the top leads to, and whether it leads to one that is missing.
-fn follow(wreckage: &Wreckage) -> (BTreeMap<u64, Link>, bool) {
+fn follow(wreckage: &Wreckage) -> (BTreeMap<u64, Linkage>, bool) {
     let (mut links, mut lacks_parts) = (BTreeMap::new(), !wreckage.parts.contains_key(&TOP));
-    let mut due = Vec::from_iter(wreckage.parts.get(&TOP).map(|top| (TOP, top, Link::Holds(top.0))));
+    let mut due = Vec::from_iter(wreckage.parts.get(&TOP).map(|top| (TOP, top, Linkage::Holds(top.0))));
     while let Some((number, (of_parent, parent), above)) = due.pop() {
         links.insert(number, above);
         for (child, checksum) in parent.links().take_while(|_| !parent.is_leaf()) {
@@ -82,10 +82,10 @@ fn follow(wreckage: &Wreckage) -> (BTreeMap<u64, Link>, bool) {
             };
             let matches = checksum.map_or(moment == of_parent, |it| it == Shape::Plain.checksum(node));
             let link = match above {
-                Link::Behind if moment < &wreckage.newest => Link::Behind,
-                _ if matches => Link::Holds(*moment.max(of_parent)),
-                _ if moment > of_parent => Link::Ahead,
-                _ => Link::Behind,
+                Linkage::Behind if moment < &wreckage.newest => Linkage::Behind,
+                _ if matches => Linkage::Holds(*moment.max(of_parent)),
+                _ if moment > of_parent => Linkage::Ahead,
+                _ => Linkage::Behind,
             };
             due.push((child.number, dated, link));
         }
