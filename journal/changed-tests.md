@@ -629,3 +629,5 @@ A second reader judged these from the diffs alone.
 | `a_stray_is_put_back_in_its_own_place`, `a_queue_whose_counts_happen_to_agree_gets_no_item_twice`, `an_old_leaf_puts_no_item_out_of_order`, and the three expected failures of 2010 and 2011 | Their six seeds are in `histories_in_which_old_leaves_look_current_are_salvaged_right`, under that check, and must pass | Stricter |
 | `a_queue_loses_no_item_with_an_inner_part` | At either end, what is set aside must be exactly what the queue's one hole lacks, in any order. It had demanded that leaves from the back be put back, and that those from the front be set aside in order | Weaker: both came of the guess. It still catches a lost or doubled item, and a kept one out of order |
 | `older_parts_cost_no_entry_and_no_newer_value` | An entry may be kept or set aside. It reads both from the rebuilt collections | Weaker by that: a set that has lost its top proves nothing |
+
+`nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_other` now gives each unseen node a boot id of its own, for [2112](bugs/2112-containers-with-own-boot-ids-count-the-same-space.md). Its limit is the same.

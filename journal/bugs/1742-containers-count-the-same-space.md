@@ -8,7 +8,7 @@
 
 **Cause.** A node counts those that share its space by looking at their directories (`disk/space.rs`).
 
-**Fix.** Each member names its file system to its hub, by the machine's boot, the device and its size. The hub tells its cell, and each divides its free space by those that share it. The count outlasts the view, so it also holds for a later rewrite.
+**Fix.** Each member names its file system to its hub, by [the kernel, the device and its size](2112-containers-with-own-boot-ids-count-the-same-space.md). The hub tells its cell, and each divides its free space by those that share it. The count outlasts the view, so it also holds for a later rewrite.
 
 | Elsewhere | Verdict |
 |---|---|

@@ -747,3 +747,5 @@ At e4d223f it was busy during the first two.
 | [2050](2050-script-outwaits-a-short-time-limit.md) | A script that waits for its time may pass a short time limit | open |
 | [2110](2110-java-close-passes-for-a-request.md) | Under TLS 1.3, a Java client's write counts twice | fixed |
 | [2111](2111-last-reply-is-lost-with-its-packet.md) | A popped item's reply is lost if its packet is | fixed |
+| [2112](2112-containers-with-own-boot-ids-count-the-same-space.md) | Containers with boot ids of their own each count the same free space | fixed |
+| [2113](2113-file-system-of-no-size-is-refused.md) | `cluster up` refuses a file system that states no size | fixed |

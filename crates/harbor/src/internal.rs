@@ -25,7 +25,7 @@ pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
 pub use crate::net::Strangers;
-pub use crate::os::{Mutex, PerProcess, ProcessMark, fill_standard_streams};
+pub use crate::os::{Mutex, PerProcess, ProcessMark, fill_standard_streams, free_disk_bytes};
 pub use crate::runtime::Pulse;
 pub use crate::users::{Login, Roster};
 pub use harbor_core::ObjectId;

@@ -102,7 +102,7 @@ pub const TURN_WAIT_ASIDE: Duration = Duration::from_secs(2);
 /// Both together, in a loop's first turn if that is pinned. The hub takes any other first turn back after as long.
 pub const FIRST_TURN_WAIT: Duration = Duration::from_millis(200);
 /// The same in the turn of a loop that has lost after taking longer than that. No read-only user gets it.
-/// It is short of a body's 5 s, for then stock clients time out, and a write that commits just as they do counts twice.
+/// It is no multiple of a stock client's timeout (2, 3 or 5 s), for a write that commits just as that ends counts twice.
 pub const LONG_TURN_WAIT: Duration = Duration::from_millis(4500);
 /// A loop whose block is larger gets a pinned turn. Each is half of what an overfull collection may hold.
 pub const BULKY_BLOCK_ARGS: usize = 1024;

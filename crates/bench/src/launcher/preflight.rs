@@ -29,7 +29,7 @@ pub(super) fn check(dir: &Path, local_nodes: usize, all_nodes: usize) -> Result<
     let disk = rustix::fs::statvfs(dir)?;
     for (what, each, free) in [
         ("memory", MEMORY_PER_NODE, available_memory().unwrap_or(u64::MAX)),
-        ("disk", DISK_PER_NODE, disk.f_bavail * disk.f_frsize),
+        ("disk", DISK_PER_NODE, harbor::internal::free_disk_bytes(&disk)),
     ] {
         let (needed_mb, free_mb) = ((local * each) >> 20, free >> 20);
         ensure!(
@@ -44,4 +44,15 @@ pub fn available_memory() -> Option<u64> {
     let text = std::fs::read_to_string("/proc/meminfo").ok()?;
     let kilobytes = text.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
     Some(kilobytes.trim().trim_end_matches(" kB").parse::<u64>().ok()? << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_system_that_states_no_size_has_room() {
+        assert_eq!(rustix::fs::statvfs("/proc").unwrap().f_blocks, 0);
+        check(Path::new("/proc"), 3, 3).unwrap();
+    }
 }

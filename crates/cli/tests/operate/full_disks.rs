@@ -48,7 +48,15 @@ fn a_restore_that_full_disks_refuse_can_be_given_up() {
     assert!(node.atomically(|tx| tx.get_raw("berth:1")).unwrap().is_some());
 }
 
-/// As in containers, each node sees only its own directory.
+/// As LXC does. Call it only in the mount namespace of [`VolatileDisks`].
+fn mount_boot_id(scratch: &Path, id: NodeId) {
+    let file = scratch.join(format!("boot-{id}"));
+    fs::write(&file, format!("{:036}\n", id.0)).unwrap();
+    let mount = Command::new("mount").arg("--bind").arg(file).arg("/proc/sys/kernel/random/boot_id").status();
+    assert!(mount.unwrap().success());
+}
+
+/// As in containers, each node sees only its own directory, and has a boot id of its own.
 #[test]
 fn nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_other() {
     let [seen, unseen] = [false, true].map(|is_unseen| {
@@ -61,7 +69,13 @@ fn nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_oth
             Harbor::found(&config, id).unwrap();
             (config, id)
         });
-        let nodes = nodes.map(|(config, id)| Harbor::start(config, id).unwrap());
+        let scratch = tempfile::tempdir().unwrap();
+        let nodes = nodes.map(|(config, id)| {
+            if is_unseen {
+                mount_boot_id(scratch.path(), id);
+            }
+            Harbor::start(config, id).unwrap()
+        });
         cluster.wait_until_healthy();
         let is_taken = |n: &u32| {
             let key = format!("berth:{n}");

@@ -3,7 +3,7 @@
 use super::Directory;
 use crate::config::Config;
 use crate::error::Result;
-use crate::os::boot_id;
+use crate::os::{Mounts, kernel_name};
 use harbor_core::Format;
 use harbor_core::disk::{File, FileSystemId, Gauge, room_for_copy};
 use siphasher::sip::SipHasher13;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-/// Counting the sharers takes a system call for each node of the cluster.
+/// Counting the sharers takes a few system calls for each node of the cluster.
 const RECOUNT_FOR_EACH_NODE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Space {
@@ -46,8 +46,7 @@ impl Space {
 
     /// What else an empty node needs, it hears from the cluster. But it must mark its disk before it can ask.
     fn check_first_segments(&self, segment_bytes: u64) -> Result<()> {
-        let (free, _) =
-            self.directory.free_bytes_and_device().map_err(|error| self.directory.problem(error))?;
+        let free = self.directory.free_bytes().map_err(|error| self.directory.problem(error))?;
         if free >= 2 * segment_bytes {
             return Ok(());
         }
@@ -58,8 +57,8 @@ impl Space {
     }
 
     pub fn file_system(&self) -> Option<FileSystemId> {
-        let numbers = self.directory.device_and_blocks().ok()?.map(u64::to_le_bytes);
-        Some(SipHasher13::new().hash(&[boot_id()?, numbers.concat()].concat()))
+        let store = Mounts::read().store_of(&self.directory.path).ok()?;
+        Some(SipHasher13::new().hash(&[&kernel_name()?, store.as_bytes()].concat()))
     }
 
     /// It does not keep the directory locked. Space that cannot be measured is not known to exist.
@@ -67,13 +66,12 @@ impl Space {
         let (directory, config) = (Arc::downgrade(&self.directory), self.config);
         let counted = Cell::new(None::<(Instant, u64)>);
         Box::new(move |known_sharers| {
-            let Some(Ok((free, device))) = directory.upgrade().map(|it| it.free_bytes_and_device()) else {
-                return 0;
-            };
+            let Some(directory) = directory.upgrade() else { return 0 };
+            let Ok(free) = directory.free_bytes() else { return 0 };
             let recent = counted
                 .get()
                 .filter(|(at, _)| at.elapsed() < RECOUNT_FOR_EACH_NODE * config.nodes.len() as u32);
-            let (at, sharers) = recent.unwrap_or_else(|| (Instant::now(), sharers(&config, device)));
+            let (at, sharers) = recent.unwrap_or_else(|| (Instant::now(), sharers(&config, &directory)));
             counted.set(Some((at, sharers)));
             free / sharers.max(known_sharers)
         })
@@ -81,12 +79,16 @@ impl Space {
 
     /// The file system's free bytes, divided among the cluster's nodes that are on it: they all write their copies at once.
     fn share(&self) -> io::Result<u64> {
-        let (free, device) = self.directory.free_bytes_and_device()?;
-        Ok(free / sharers(&self.config, device))
+        Ok(self.directory.free_bytes()? / sharers(&self.config, &self.directory))
     }
 }
 
-fn sharers(config: &Config, device: u64) -> u64 {
-    let directories = config.nodes.iter().filter_map(|node| fs::metadata(&node.data_dir).ok());
-    BTreeSet::from_iter(directories.filter(|it| it.dev() == device).map(|it| it.ino())).len().max(1) as u64
+/// Those whose directories this node can see.
+fn sharers(config: &Config, own: &Directory) -> u64 {
+    let mounts = Mounts::read();
+    let Ok(store) = mounts.store_of(&own.path) else { return 1 };
+    let paths = config.nodes.iter().map(|node| &node.data_dir);
+    let sharing = paths.filter(|path| mounts.store_of(path).is_ok_and(|it| it == store));
+    let directories = sharing.filter_map(|path| fs::metadata(path).ok());
+    BTreeSet::from_iter(directories.map(|it| (it.dev(), it.ino()))).len().max(1) as u64
 }

@@ -7,6 +7,7 @@ mod descriptor_table;
 mod epoll;
 mod forks;
 mod locks;
+mod mounts;
 mod own_user;
 mod pool;
 mod private_file;
@@ -19,7 +20,7 @@ mod thread;
 mod wakeup;
 mod withheld;
 
-pub(crate) use boot::{boot_id, boot_name, millis_since_boot};
+pub(crate) use boot::{boot_name, kernel_name, millis_since_boot};
 #[cfg(feature = "faults")]
 pub(crate) use clock::uptime;
 pub(crate) use clock::{Clock, sharpen_timers};
@@ -29,6 +30,8 @@ pub(crate) use epoll::{EACH_SIGNAL, Epoll, Events, READABLE, Readiness, WRITABLE
 pub use forks::{PerProcess, ProcessMark};
 pub use locks::Mutex;
 pub(crate) use locks::{Condvar, MutexGuard};
+pub(crate) use mounts::Mounts;
+pub use mounts::free_disk_bytes;
 pub(crate) use own_user::is_own_user;
 pub(crate) use pool::BlockingPool;
 pub(crate) use private_file::{is_file_or_draft, open_in, write_private, write_private_in};

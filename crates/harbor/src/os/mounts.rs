@@ -1,0 +1,92 @@
+//! Which directories draw on the same free space.
+
+use rustix::fs::{AtFlags, CWD, StatVfs, StatxFlags, statvfs, statx};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fs, io};
+
+/// Where a directory's space comes from. It is the same from all containers of one kernel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Store(String);
+
+/// This thread's, by their numbers.
+pub(crate) struct Mounts(BTreeMap<u64, Mount>);
+
+enum Mount {
+    /// The file system's own numbers. On btrfs a file has others, which are those of its subvolume.
+    Device(String),
+    /// Its datasets each have a device, and a size that changes as the others grow.
+    ZfsPool(String),
+}
+
+impl Store {
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_bytes()
+    }
+}
+
+impl Mounts {
+    pub fn read() -> Mounts {
+        Mounts::parse(&String::from_utf8_lossy(&fs::read("/proc/thread-self/mountinfo").unwrap_or_default()))
+    }
+
+    fn parse(table: &str) -> Mounts {
+        let parse_line = |line: &str| {
+            let (mount, file_system) = line.split_once(" - ")?;
+            let (mut mount, mut file_system) = (mount.split(' '), file_system.split([' ', '/']));
+            let (number, device) = (mount.next()?.parse().ok()?, mount.nth(1)?);
+            Some(match file_system.next()? {
+                "zfs" => (number, Mount::ZfsPool(file_system.next()?.into())),
+                _ => (number, Mount::Device(device.into())),
+            })
+        };
+        Mounts(table.lines().filter_map(parse_line).collect())
+    }
+
+    pub fn store_of(&self, directory: &Path) -> io::Result<Store> {
+        let found = statx(CWD, directory, AtFlags::empty(), StatxFlags::MNT_ID)?;
+        // Before Linux 5.8 a file does not name its mount.
+        let own = Mount::Device(format!("{}:{}", found.stx_dev_major, found.stx_dev_minor));
+        let is_named = found.stx_mask & StatxFlags::MNT_ID.bits() != 0;
+        let mount = self.0.get(&found.stx_mnt_id).filter(|_| is_named).unwrap_or(&own);
+        Ok(mount.store(statvfs(directory)?.f_blocks))
+    }
+}
+
+impl Mount {
+    fn store(&self, blocks: u64) -> Store {
+        Store(match self {
+            // A quota makes a part of a file system look like one of its own.
+            Mount::Device(numbers) => format!("{numbers} {blocks}"),
+            Mount::ZfsPool(name) => name.clone(),
+        })
+    }
+}
+
+/// A file system that states no size, as a tmpfs may, has no limit.
+pub fn free_disk_bytes(stats: &StatVfs) -> u64 {
+    if stats.f_blocks == 0 { u64::MAX } else { stats.f_bavail.saturating_mul(stats.f_frsize) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subvolumes_and_datasets_share_their_space_and_other_disks_and_quotas_do_not() {
+        let mounts = Mounts::parse(
+            "1 9 0:35 /one /a rw shared:1 - btrfs /dev/sda rw,subvol=/one\n\
+             2 9 0:35 /two /b rw - btrfs /dev/sda rw,subvol=/two\n\
+             3 9 0:41 / /c rw - zfs tank/one rw\n\
+             4 9 0:42 / /d rw - zfs tank/guests/two rw\n\
+             5 9 0:43 / /e rw - zfs barrel rw\n\
+             6 9 8:16 / /f rw - xfs /dev/sdb rw\n",
+        );
+        let store = |number, blocks| mounts.0[&number].store(blocks);
+        assert_eq!(store(1, 100), store(2, 100));
+        assert_eq!(store(3, 100), store(4, 120));
+        assert_ne!(store(3, 100), store(5, 100));
+        assert_ne!(store(1, 100), store(6, 100));
+        assert_ne!(store(6, 100), store(6, 50));
+    }
+}
