@@ -6,7 +6,7 @@
 
 **How it shows.** Nodes share a file system, and each sees only its own directory. There is room for one node's copy, but not for all. The upgrade goes ahead, so it may fill the disk. Nothing is lost.
 
-**Cause.** A node checks its room as it starts, and reports it as its first view begins. It hears who shares its disk only later. Its hub tells it only of its own cell, so nodes of one machine in different cells never count each other.
+**Cause.** A node checks its room as it starts, and reports it as its first view begins. It hears who shares its disk only later. Its hub tells it only of its own cell, so nodes of one machine in different cells never count each other. Before Linux 5.13, nor do those [with boot ids of their own](2112-containers-with-own-boot-ids-count-the-same-space.md).
 
 **Proposed fix,** not tried. Nodes name their file systems as they greet each other, before they mark their directories.
 
