@@ -52,6 +52,9 @@ pub struct SimArgs {
     /// Skew the random faults to changes of members, with disks lost and the power cut just after each
     #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins", "waiting", "collections", "hung_disks", "arrivals", "guests"])]
     resizing: bool,
+    /// Have mirrors follow the feed of changes, under the random faults of every kind
+    #[arg(long, conflicts_with_all = ["workloads", "long_partitions", "stand_ins", "waiting", "collections", "hung_disks", "arrivals", "guests", "resizing"])]
+    feed: bool,
     /// Only so many of the file's nodes, spread evenly over its racks, are members. The rest are guests
     #[arg(long, value_name = "S", requires = "file", value_parser = clap::value_parser!(u16).range(1..))]
     servers: Option<u16>,
@@ -155,6 +158,7 @@ fn run_random(args: &SimArgs) -> anyhow::Result<()> {
     let skew = match (args.long_partitions, args.stand_ins) {
         (true, _) => Skew::Partitions,
         (_, true) => Skew::StandIns,
+        _ if args.feed => Skew::Feed,
         _ if args.resizing => Skew::Resizing,
         _ if args.guests => Skew::Guests,
         _ if args.arrivals => Skew::Arrivals,

@@ -50,6 +50,7 @@ macro_rules! caught {
             | Bug::ServeWithoutMajority | Bug::HideLoad | Bug::HideHungDisk | Bug::CallAllSound
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart
             | Bug::ReadOnInThePresent | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub
+            | Bug::YieldBeforeEveryHome | Bug::KeepNotesOfVoidRecord | Bug::DropChangesWithoutFloor | Bug::LeaveUnstamped
             | Bug::TrustOldExpiry | Bug::RunOnBehindTheTime => {} };
     };
 }
@@ -95,6 +96,14 @@ fn letting_a_replaced_process_vouch_for_its_disk() {
 fn losing_a_wake_up() {
     for bug in [Bug::LoseWatchedCopy, Bug::WakeOnlyOne, Bug::SleepThroughLostSession] {
         is_caught(bug, Skew::Waiting, &["a wake-up is lost"]);
+    }
+}
+
+#[test]
+fn feeding_a_mirror_wrongly() {
+    use Bug::{DropChangesWithoutFloor, KeepNotesOfVoidRecord, LeaveUnstamped, YieldBeforeEveryHome};
+    for bug in [YieldBeforeEveryHome, KeepNotesOfVoidRecord, DropChangesWithoutFloor, LeaveUnstamped] {
+        is_caught(bug, Skew::Feed, &["a mirror is wrong"]);
     }
 }
 

@@ -87,6 +87,11 @@ fn a_sorted_set_with_stale_names_stays_whole_and_leaves_nothing_under_random_fau
 }
 
 #[test]
+fn a_mirror_of_the_feed_is_right_after_each_commit_under_every_kind_of_fault() {
+    all_pass(300, Skew::Feed);
+}
+
+#[test]
 fn nobody_starves_while_clients_keep_coming() {
     all_pass(500, Skew::Arrivals);
 }

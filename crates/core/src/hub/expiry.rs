@@ -28,12 +28,13 @@ impl Hub {
             Vec::from_iter(locks.filter_map(|lock| {
                 Some((lock.object, (appraiser.expire)(self.table[lock].value(), before)?))
             }));
-        if !self.epochs.make_room(&writes) {
+        let notes = self.describe(cx, number, &writes);
+        if !self.epochs.make_room(&writes, &notes) {
             self.postponed.push(PostponedStep::Turn(number));
             return false;
         }
         cx.send(member, ToMember::Expired { grant, before, writes: writes.clone().into() });
-        self.apply(cx, writes, &[]);
+        self.apply(cx, writes, &notes, &[]);
         true
     }
 }

@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::table::Map;
 use crate::types::Rare;
 use crate::types::messages::{Destination, ObjectTransfer, ToHub};
+use crate::types::planted::Bug;
 use crate::types::view::View;
 use crate::types::{NodeId, ObjectId};
 use std::collections::VecDeque;
@@ -23,6 +24,8 @@ pub(super) struct FlowControl {
     outbound: Map<NodeId, ByteWindow<Shipment>>,
     /// Bytes that have come from each hub since its last receipt.
     landed: Map<NodeId, usize>,
+    /// Orders the feed's commits: it passes that of any hub whose commits this one's may depend on. Zero while nothing is watched.
+    stamp: u64,
 }
 
 struct Shipment {
@@ -40,7 +43,12 @@ pub(super) struct ByteWindow<T> {
 
 impl FlowControl {
     pub fn new(view: Arc<View>) -> FlowControl {
-        FlowControl { view, outbound: Map::default(), landed: Map::default() }
+        FlowControl { view, outbound: Map::default(), landed: Map::default(), stamp: 0 }
+    }
+
+    pub fn next_stamp(&mut self) -> u64 {
+        self.stamp += 1;
+        self.stamp
     }
 
     pub fn send(
@@ -60,6 +68,9 @@ impl FlowControl {
         let Some(hub) = hub else {
             return cx.protocol_violation("an object is bound for a cell that does not exist");
         };
+        if !cx.planted(Bug::LeaveUnstamped) {
+            transfer.version = transfer.version.max(self.stamp);
+        }
         let window = self.outbound.entry(hub).or_default();
         if !window.has_room(cx) && hub != cx.me && matches!(to, Destination::Turn(_)) {
             transfer.make_hollow(cx, object);
@@ -80,6 +91,9 @@ impl FlowControl {
     }
 
     pub fn note_arrival(&mut self, cx: &mut Context, from: NodeId, transfer: &ObjectTransfer) {
+        if self.view.feed.is_on() {
+            self.stamp = self.stamp.max(transfer.version);
+        }
         let landed = self.landed.entry(from).or_default();
         *landed += transfer.value.len();
         // Receipts are batched, so small objects cost hardly any.

@@ -201,7 +201,7 @@ impl Hub {
         let Some(member_index) = self.sessions.member_index_of(from) else { return };
         if let ToHub::Attach { incarnation, attempt } = message {
             self.fence(cx, member_index);
-            self.sessions.attach(cx, member_index, incarnation, attempt);
+            self.sessions.attach(cx, member_index, incarnation, attempt, self.view.feed.prefixes());
             self.tell_if_overdrawn(cx, member_index);
             return self.head_count.note_attached(cx, member_index, &self.sessions);
         }
@@ -361,7 +361,8 @@ impl Hub {
         let supplies = self.turns.supply_late(cx, &self.table, &self.sessions);
         let eviction = self.eviction.tick(cx, &mut self.table, &self.turns, &self.sessions, self.parent);
         let head_count = self.head_count.tick(cx, &mut self.epochs, &self.sessions);
-        let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count);
+        let feed = self.epochs.trim_feed(cx, log);
+        let epochs = self.cut_off_if_due(cx, log, view_is_ending).min(head_count).min(feed);
         let admissions = self.admission_queue.next_expiry(cx).min(self.gate.next_look());
         self.next_check
             .min(self.tick.advance(cx, log.dealt(), &self.sessions))

@@ -153,9 +153,11 @@ impl Hub {
                 if result.len() <= MAX_MOVED_BYTES
                     && writes.iter().map(|(_, value)| value.len()).sum::<usize>()
                         <= cx.settings.limits.light_bytes()
-                    && self.turns.may_write(number, &writes) =>
+                    && self.turns.may_write(number, &writes)
+                    && !(self.view.feed.is_on() && self.turns.has_hollow_objects(number, &self.table)) =>
             {
-                self.turns.hold_result(number, writes, result)
+                let notes = self.describe(cx, number, &writes);
+                self.turns.hold_result(number, writes, notes, result)
             }
             HostedRun::Returned { .. } | HostedRun::Failed => self.send_home(cx, number, true),
             HostedRun::Refused => {
@@ -174,9 +176,9 @@ impl Hub {
             self.send_home(cx, number, true);
             return false;
         }
-        let (writes, result) = self.turns.take_result(cx.now, number);
+        let (writes, notes, result) = self.turns.take_result(cx.now, number);
         cx.counters.hosted_calls += 1;
-        self.apply(cx, writes, &[]);
+        self.apply(cx, writes, &notes, &[]);
         let accepted = self.sessions.accepted(member_index);
         self.epochs.note_result(member_index, accepted, result.clone());
         accepted.add_result(result);

@@ -9,6 +9,7 @@ use crate::link::LinkSpeed;
 use crate::table::Map;
 use crate::types::client::Hushing;
 use crate::types::client::TxnId;
+use crate::types::feed::Prefixes;
 use crate::types::line::Rights;
 use crate::types::memory::{DiskRation, Memory};
 use crate::types::messages::{AcceptedRecords, Ticket, ToMember};
@@ -211,6 +212,7 @@ impl SessionTable {
         member_index: MemberIndex,
         incarnation: Incarnation,
         attempt: u32,
+        watched: Prefixes,
     ) {
         let memory = self.memory;
         let member = self.at_mut(member_index);
@@ -223,7 +225,7 @@ impl SessionTable {
         }
         member.attached = true;
         let (accepted, durable) = (Box::new(member.accepted.clone()), Box::new(member.durable.clone()));
-        cx.send_now(member.id, ToMember::Attached { attempt, accepted, durable });
+        cx.send_now(member.id, ToMember::Attached { attempt, accepted, durable, watched: Box::new(watched) });
         if let Some(memory) = memory {
             cx.send_now(member.id, ToMember::Memory(memory));
         }

@@ -256,6 +256,10 @@ impl Outbox {
         self.peers.get(to).map_or(0, |peer| peer.outgoing.messages.backlog())
     }
 
+    pub fn backlog_bytes(&self, to: NodeId) -> usize {
+        self.peers.get(to).map_or(0, |peer| peer.outgoing.messages.backlog_bytes())
+    }
+
     /// Whether anything has been sent to that peer in this view.
     pub fn has_link(&self, to: NodeId) -> bool {
         let link = self.peers.get(to).map(|peer| &peer.outgoing);

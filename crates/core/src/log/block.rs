@@ -16,6 +16,8 @@ const SAME_EPOCH: u64 = 1;
 
 /// The blocks of a log of an earlier format have no seals.
 pub(super) const SEALED_FROM: Format = Format(30);
+/// In a log of an earlier format, users' objects may have the ids of the feed's pieces. So it must be written afresh.
+const PIECES_FROM: Format = Format(31);
 const SEAL_BYTES: usize = 4;
 
 /// About how many bytes an object with this value takes in a block.
@@ -75,13 +77,22 @@ fn seal_of(bytes: &[u8], epoch: Epoch) -> [u8; SEAL_BYTES] {
     hasher.finalize().wrapping_mul(0x9E37_79B1).to_le_bytes()
 }
 
+/// The id of an object that a log of that format has under `id`.
+pub(super) fn present_id(id: ObjectId, format: Format) -> ObjectId {
+    if format < PIECES_FROM { id.clear_of_pieces() } else { id }
+}
+
 /// Makes the updates of the wanted shards from all blocks of one epoch. `by_shard` has a place for every shard.
-pub(super) fn merge(blocks: Vec<Vec<u8>>, by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
-    blocks.into_iter().try_for_each(|block| split(&block, by_shard))
+pub(super) fn merge(
+    blocks: Vec<Vec<u8>>,
+    format: Format,
+    by_shard: &mut [Option<ShardUpdate>],
+) -> Option<()> {
+    blocks.into_iter().try_for_each(|block| split(&block, format, by_shard))
 }
 
 /// Adds the block's contents to those updates.
-fn split(mut block: &[u8], by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
+fn split(mut block: &[u8], format: Format, by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
     let mut epoch = Epoch(0);
     while !block.is_empty() {
         let (object, rest) = block.split_first_chunk()?;
@@ -90,7 +101,7 @@ fn split(mut block: &[u8], by_shard: &mut [Option<ShardUpdate>]) -> Option<()> {
         if tag & 1 == 1 && tag != SAME_EPOCH {
             epoch = Epoch(tag >> 1);
         }
-        let object = ObjectId(u64::from_le_bytes(*object));
+        let object = present_id(ObjectId(u64::from_le_bytes(*object)), format);
         let Some(update) = &mut by_shard[object.shard(by_shard.len())] else { continue };
         match (tag & 1, value.into()) {
             (0, value) => update.writes.push(Write { object, version: tag >> 1, value }),
@@ -131,6 +142,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_older_format_s_object_with_the_id_of_a_piece_gets_the_id_that_its_key_has_now() {
+        let (piece, mut block) = (ObjectId::of_piece(7), Vec::new());
+        add_writes(&mut block, &[Write { object: piece, version: 1, value: b"v"[..].into() }]);
+        for (format, expected) in [(Format(30), ObjectId::from_hash(piece.0)), (Format::NEWEST, piece)] {
+            let mut by_shard = [Some(ShardUpdate::default())];
+            split(&block, format, &mut by_shard).unwrap();
+            assert_eq!(by_shard[0].take().unwrap().writes.to_vec()[0].object, expected);
+            assert_eq!(expected.is_internal(), format == Format::NEWEST);
+        }
+    }
+
+    #[test]
     fn each_shard_gets_its_entries_epochs_whether_or_not_a_repeat_is_left_out() {
         let entries = [(1, 300), (u64::MAX, 300), (u64::MAX - 1, 301)].map(|(object, epoch)| {
             CheckpointEntry { object: ObjectId(object), epoch: Epoch(epoch), value: b"v"[..].into() }
@@ -150,7 +173,7 @@ mod tests {
             for entry in &entries {
                 let (mut by_shard, shard) = (vec![None; 64], entry.object.shard(64));
                 by_shard[shard] = Some(ShardUpdate::default());
-                split(&block, &mut by_shard).unwrap();
+                split(&block, Format::NEWEST, &mut by_shard).unwrap();
                 let found = by_shard[shard].take().unwrap().checkpoint;
                 assert!(found.iter().any(|it| (it.object, it.epoch) == (entry.object, entry.epoch)));
             }

@@ -1,8 +1,9 @@
-//! Running totals of one shard's objects, and an index of those that end, so that nobody need walk them all.
+//! Running totals of one shard's objects, and indexes of those that end and of the feed's pieces, so that nobody need walk them all.
 //!
 //! Invariant: it is a function of the table's values and of the last date that it was told, but for its notes on the latest writes.
 //! Nothing of it is stored.
 
+use super::chunks::{ChunkIndex, PieceHead};
 use crate::types::memory::{Appraisal, Appraiser, LONG_PAST};
 use crate::types::scan::Summary;
 use crate::types::{Epoch, ObjectId};
@@ -24,6 +25,7 @@ pub(super) struct Census {
     last_swept: Option<i64>,
     pub written: Epoch,
     pub writes: u64,
+    pub chunks: ChunkIndex,
 }
 
 impl Census {
@@ -41,18 +43,27 @@ impl Census {
             last_swept: None,
             written: Epoch(0),
             writes: 0,
+            chunks: ChunkIndex::default(),
         }
     }
 
+    /// A piece of the feed has its epoch for its end, and is in no index but its own.
     pub fn appraise(&self, object: ObjectId, value: &[u8]) -> Appraisal {
         let Appraiser { appraise, sift, id_keys, .. } = &self.appraiser;
         match object.is_internal() {
+            true if object.is_piece() => Appraisal {
+                ends: PieceHead::of(value).map(|head| head.epoch.0 as i64),
+                ..Appraisal::default()
+            },
             true => Appraisal::default(),
             false => appraise(sift(id_keys, object, value).as_deref().unwrap_or(value)),
         }
     }
 
     pub fn add(&mut self, object: ObjectId, appraisal: Appraisal, bytes: usize) {
+        if let Some(epoch) = appraisal.ends.filter(|_| object.is_piece()) {
+            return self.chunks.add(object, Epoch(epoch as u64), bytes);
+        }
         self.tally(appraisal, bytes, 1);
         if let Some(ends) = appraisal.ends {
             self.endings.insert((ends, object), (bytes as u32, appraisal.has_parts));
@@ -60,6 +71,9 @@ impl Census {
     }
 
     pub fn remove(&mut self, object: ObjectId, appraisal: Appraisal, bytes: usize) {
+        if let Some(epoch) = appraisal.ends.filter(|_| object.is_piece()) {
+            return self.chunks.remove(object, Epoch(epoch as u64), bytes);
+        }
         self.tally(appraisal, bytes, -1);
         if let Some(ends) = appraisal.ends {
             self.endings.remove(&(ends, object));

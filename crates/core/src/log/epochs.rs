@@ -12,6 +12,8 @@
 //! record may overstep that. Records that are larger than a whole share go only in their hub's *own* epochs,
 //! which the hubs have in rotation; and only once those of its earlier own epoch are durable.
 
+use super::chunks::OpenChunk;
+use super::feed::retention::Retention;
 use super::{Log, block, epoch_allowance};
 use crate::context::Context;
 use crate::types::messages::{AcceptedRecords, CallResult, Cutoff, LogMessage, Write, Writes};
@@ -46,6 +48,8 @@ pub(crate) struct Epochs {
     open: Epoch,
     /// Those of the open epoch.
     writes: Vec<Write>,
+    chunk: OpenChunk,
+    retention: Retention,
     bytes: usize,
     /// This hub's share of an epoch. An epoch this large closes early. If it cannot, records wait until it
     /// has.
@@ -90,6 +94,8 @@ impl Epochs {
             ids,
             homes: view.shards.iter().map(|shard| cell_of(shard.home)).collect(),
             writes: Vec::new(),
+            chunk: OpenChunk::default(),
+            retention: Retention::default(),
             full_bytes: epoch_allowance(&view).min(cx.settings.limits.window_bytes / 8),
             own_bytes: cx.settings.limits.window_bytes / 2,
             last_large: Epoch(0),
@@ -134,9 +140,9 @@ impl Epochs {
         self.bytes >= self.full_bytes
     }
 
-    /// Whether the open epoch has room for these writes. If not, it makes sure that a later one will.
-    pub fn make_room(&mut self, writes: &[(ObjectId, Value)]) -> bool {
-        let bytes = writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>();
+    /// Whether the open epoch has room for these writes and notes. If not, it makes sure that a later one will.
+    pub fn make_room(&mut self, writes: &[(ObjectId, Value)], notes: &[u8]) -> bool {
+        let bytes = notes.len() + writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>();
         let is_heavy = |brake: &Brake| bytes - writes.len() * WRITE_BYTES > brake.light_bytes;
         let Some(brake) = self.brake.filter(is_heavy) else { return self.make_room_for(bytes) };
         if self.watermark < self.last_braked && self.last_braked < self.open {
@@ -180,6 +186,26 @@ impl Epochs {
     pub fn append(&mut self, object: ObjectId, version: u64, value: Value) {
         self.bytes += value.len() + WRITE_BYTES;
         self.writes.push(Write { object, version, value });
+    }
+
+    pub fn add_notes(&mut self, stamp: u64, notes: &Value) {
+        self.bytes += notes.len();
+        self.chunk.add(stamp, notes);
+    }
+
+    /// As a home: drops what the feed is to keep no longer. Returns when it next needs a call.
+    #[inline]
+    pub fn trim_feed(&mut self, cx: &mut Context, log: &Log) -> Time {
+        if self.retention.is_due(cx.now, log.applied()) {
+            // Its close brings another call.
+            if self.is_full() {
+                return Time::NEVER;
+            }
+            let (epochs, most) = ((log.applied(), self.open), (self.full_bytes / 64).clamp(2, 1024));
+            let writes = self.retention.look(cx, &self.view, log.own_shards(), epochs, most);
+            writes.into_iter().for_each(|(object, value)| self.append(object, 0, value));
+        }
+        self.retention.next_look()
     }
 
     pub fn note_record(&mut self, member_index: MemberIndex, outcome: &AcceptedRecords) {
@@ -238,7 +264,7 @@ impl Epochs {
     }
 
     pub fn has_writes(&self) -> bool {
-        !self.writes.is_empty()
+        !self.writes.is_empty() || !self.chunk.is_empty()
     }
 
     /// Whether something waits for which no roll call will do.
@@ -285,6 +311,10 @@ impl Epochs {
             self.append(ObjectId::outcomes_of(self.ids[usize::from(member_index.0)]), 0, outcome.to_value());
             self.refusal_bytes[usize::from(member_index.0)] = outcome.refusal_bytes();
             self.undurable.push_back((Cutoff::closing(self.open), member_index, outcome));
+        }
+        if !self.chunk.is_empty() {
+            let pieces = self.chunk.close(self.open, self.cell, (cx.settings.appraiser.date)());
+            pieces.into_iter().for_each(|(object, piece)| self.append(object, 0, piece));
         }
         block::keep_last_writes(&mut self.writes);
         let mut block = Vec::new();

@@ -13,10 +13,12 @@
 
 mod block;
 mod census;
+mod chunks;
 mod code;
 mod coverage;
 mod epochs;
 mod fanout;
+mod feed;
 mod fragments;
 mod home;
 mod hub_link;
@@ -174,7 +176,7 @@ impl Log {
         let Some(roles) = self.roles.as_mut().filter(|roles| roles.could_have_made(recovery_point)) else {
             return false;
         };
-        roles.live = true;
+        (roles.live, roles.scans.opening) = (true, recovery_point.first_epoch);
         self.lack_of_room.take_if(|_| recovery::rewrite::is_possible(&roles.view));
         self.server.go_live(cx.me, recovery_point);
         let (me, shards) = (cx.me, &roles.view.shards);
@@ -204,8 +206,8 @@ impl Log {
                 }
             }
             (LogMessage::Scan(message), writer) => {
-                let closed = writer.as_ref().and_then(|writer| Some(writer.epochs()?.closed));
-                scans.receive(cx, view, replicas, closed, from, message);
+                let epochs = writer.as_ref().and_then(|writer| writer.epochs());
+                scans.receive(cx, view, replicas, epochs, from, message);
             }
             (LogMessage::Copy(request), _) => {
                 let copied = replicas.copy(cx, view.shards.len(), &request);
@@ -270,7 +272,7 @@ impl Log {
             wake = wake.min(standby.tick(cx, view));
         }
         if let Some(epochs) = writer.as_ref().and_then(|writer| writer.epochs()) {
-            wake = wake.min(scans.tick(cx, view, &self.replicas, epochs.closed));
+            wake = wake.min(scans.tick(cx, view, &self.replicas, epochs));
         }
         wake
     }
@@ -293,7 +295,7 @@ impl Log {
     /// On a hub: whether the log wants another epoch for its own upkeep, though no transaction does.
     pub fn wants_epoch(&self) -> bool {
         let Some((roles, writer)) = self.roles.as_ref().zip(self.writer()) else { return false };
-        writer.wants_epoch() || writer.epochs().is_some_and(|epochs| roles.scans.hub.wanted > epochs.closed)
+        writer.wants_epoch() || writer.epochs().is_some_and(|epochs| roles.scans.wants_epoch(epochs.closed))
     }
 
     /// On a hub: how many members answer, and have caught up.
@@ -365,7 +367,7 @@ impl Log {
         self.server.store().log_bytes()
     }
 
-    pub fn status(&self) -> LogStatus {
+    pub fn status(&self, now: Time) -> LogStatus {
         let store = self.server.store();
         let tables = self.roles.as_ref().zip(self.writer());
         let (objects, object_bytes) =
@@ -374,6 +376,9 @@ impl Log {
             caught_up: self.server.is_caught_up(),
             loading: self.is_loading(),
             watermark: self.watermark().max(store.progress().durable),
+            feed: tables
+                .map(|(roles, _)| roles.scans.feed_status(now, self.own_shards()))
+                .unwrap_or_default(),
             k: self.roles.as_ref().map_or(0, |roles| roles.view.k),
             earlier_members: self.server.earlier_members(),
             copying: self.roles.as_ref().is_some_and(|roles| roles.standby.is_copying()),
@@ -407,6 +412,12 @@ impl Log {
 
     pub fn holdings(&self, receipts: &[u8]) -> Holdings {
         self.server.holdings(receipts)
+    }
+
+    /// On a hub: the tables that it is home to.
+    fn own_shards(&self) -> impl Iterator<Item = &replica::Replica> {
+        let shards = self.roles.iter().zip(self.writer());
+        shards.flat_map(|(roles, writer)| writer.shards(&roles.view, &self.replicas))
     }
 
     fn round_under_way(&self) -> Option<(OpId, Time)> {

@@ -5,7 +5,7 @@ use super::fanout::Fanout;
 use super::home::{Home, checkpoint};
 use super::reads::Questions;
 use super::recovery::{Headway, Loader};
-use super::replica::Replicas;
+use super::replica::{Replica, Replicas};
 use super::store::FragmentStore;
 use super::{batch_bytes, standby};
 use crate::context::Context;
@@ -267,10 +267,14 @@ impl LogWriter {
         self.headway.reassure_cell(cx, view);
     }
 
+    pub fn shards<'a>(&'a self, view: &'a View, replicas: &'a Replicas) -> impl Iterator<Item = &'a Replica> {
+        self.home.shards().filter_map(|shard| replicas.get(shard, view.shards.len()))
+    }
+
     /// The objects that it is home to, and their bytes.
     pub fn size(&self, view: &View, replicas: &Replicas) -> (u64, u64) {
-        let tables = self.home.shards().filter_map(|shard| replicas.get(shard, view.shards.len()));
-        tables.fold((0, 0), |(len, bytes), table| (len + table.objects.len(), bytes + table.objects.bytes()))
+        self.shards(view, replicas)
+            .fold((0, 0), |(len, bytes), table| (len + table.objects.len(), bytes + table.objects.bytes()))
     }
 
     pub fn trouble(&self, view: &View) -> Option<Trouble> {
@@ -314,13 +318,16 @@ impl LogWriter {
     fn weigh(&mut self, cx: &Context, view: &View, replicas: &mut Replicas) {
         let Some(limit) = cx.settings.memory_limit else { return };
         let (date, mut ended, mut has_garbage) = ((cx.settings.appraiser.date)(), 0, false);
+        // The feed has a limit of its own, and makes no writer fail.
+        let mut bytes = self.bytes;
         for shard in self.home.shards() {
             let census = &mut replicas.own(shard, view.shards.len()).objects.census;
             census.set_date(date);
             ended += census.ended_bytes();
+            bytes = bytes.saturating_sub(census.chunks.bytes);
             has_garbage |= census.has_garbage();
         }
-        let level = Fullness::of(self.bytes, ended, limit, cx.settings.memory_reserve);
+        let level = Fullness::of(bytes, ended, limit, cx.settings.memory_reserve);
         self.fanout.set_memory(cx, Memory { level, has_ended: ended > 0, has_garbage });
     }
 }

@@ -192,7 +192,8 @@ impl LocalMember {
         if let ToMember::HeadCount(number) = message {
             return cx.send_now(from, ToHub::Present(number));
         }
-        if let ToMember::Attached { attempt, accepted, durable } = message {
+        if let ToMember::Attached { attempt, accepted, durable, watched } = message {
+            self.session.watched = *watched;
             return self.attached(cx, attempt, &accepted, &durable);
         }
         if self.session.stage() == SessionStage::Attaching {

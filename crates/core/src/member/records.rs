@@ -39,10 +39,11 @@ impl LocalMember {
             || self.budget.exceeds_ration(bytes) && excuse.only_logs(growth())
         {
             return match confirms {
-                true => self.confirm(cx, id, true),
+                true => self.confirm(cx, id, None),
                 false => self.refuse(cx, id, Failure::OutOfMemory),
             };
         }
+        let notes = self.session.watched.describe(cx.settings.appraiser.describe, objects, writes);
         let changes = !writes.is_empty() || txn.run.as_ref().and_then(Run::expire_before).is_some();
         if changes && self.hushes.stop_writes_of(txn, cx.now) {
             return self.hold_still(cx, id);
@@ -50,28 +51,34 @@ impl LocalMember {
         // Those who have a share may be waiting for the priority token, so its holder must not wait for them.
         if !txn.uses_token {
             let may_hold = txn.keeps_its_objects() && txn.contention.runs_in_turn();
-            match self.budget.ask(&cx.settings.limits, id, bytes, may_hold) {
+            match self.budget.ask(&cx.settings.limits, id, bytes + notes.len(), may_hold) {
                 BudgetVerdict::Go => {}
                 BudgetVerdict::Hold => return cx.reached(Rare::RecordWaitsForBudget),
                 BudgetVerdict::Sleep { keeps_run } => return self.wait_for_budget(cx, id, keeps_run),
             }
         }
         if confirms {
-            return self.confirm(cx, id, false);
+            return self.confirm(cx, id, Some(notes));
         }
         let writes = self.session.last_writes(cx, txn);
         // They would only spare it a run, if the record were lost.
         if !self.may_keep_values(cx, id) {
             self.txns[id].run.iter_mut().for_each(Run::forget_values);
         }
-        self.send_last_record(cx, id, writes);
+        self.send_last_record(cx, id, writes, notes);
     }
 
     /// Gives up whatever it holds, with the record that is to end it.
-    pub(super) fn send_last_record(&mut self, cx: &mut Context, id: TxnId, writes: Vec<(ObjectId, Value)>) {
+    pub(super) fn send_last_record(
+        &mut self,
+        cx: &mut Context,
+        id: TxnId,
+        writes: Vec<(ObjectId, Value)>,
+        notes: Value,
+    ) {
         self.end_standstill(cx, id);
         let txn = &mut self.txns[id];
-        let record = self.session.record(Some(id), writes, false);
+        let record = self.session.record(Some(id), writes, notes, false);
         txn.record = Some(record.number);
         let uses_token = txn.uses_token;
         txn.note_token_gone();
@@ -95,13 +102,13 @@ impl LocalMember {
         }
     }
 
-    /// Makes a record that keeps the turn. Writes that are refused stay with the run.
+    /// Makes a record that keeps the turn. Without `notes` its writes are refused, and stay with the run.
     #[inline(never)]
-    fn confirm(&mut self, cx: &mut Context, id: TxnId, is_refused: bool) {
-        let writes = if is_refused { Vec::new() } else { self.txns[id].take_early_writes() };
+    fn confirm(&mut self, cx: &mut Context, id: TxnId, notes: Option<Value>) {
+        let writes = if notes.is_none() { Vec::new() } else { self.txns[id].take_early_writes() };
         self.note_early_writes(id, writes.len());
         let txn = &mut self.txns[id];
-        let record = self.session.record(Some(id), writes, true);
+        let record = self.session.record(Some(id), writes, notes.unwrap_or_default(), true);
         if matches!(txn.hold(), Hold::Cached(_)) {
             self.cached.write(&record.writes);
         }

@@ -51,7 +51,7 @@ impl LocalMember {
         }
         txn.abandon_run(cx);
         txn.refusal = Some(failure);
-        self.send_last_record(cx, id, Vec::new());
+        self.send_last_record(cx, id, Vec::new(), Default::default());
     }
 
     /// Its record is acknowledged, and so it has had the hub's news of the memory, which may have been held up.

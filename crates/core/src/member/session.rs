@@ -11,6 +11,7 @@ use super::txn::Txn;
 use crate::context::Context;
 use crate::types::Rare;
 use crate::types::client::TxnId;
+use crate::types::feed::Prefixes;
 use crate::types::messages::{AcceptedRecords, Record, ToHub};
 use crate::types::seats::{Tenancy, Tenant};
 use crate::types::{Incarnation, NodeId, ObjectId, Time, Value, ViewId};
@@ -37,6 +38,8 @@ pub(super) struct Session {
     recorded_as: Tenancy,
     /// `None` for a member.
     pub tenant: Option<Tenant>,
+    /// What its records must have notes on, as the hub has said.
+    pub watched: Prefixes,
     shelf: Shelf,
 }
 
@@ -152,14 +155,27 @@ impl Session {
         self.recorded_as
     }
 
-    pub fn record(&mut self, txn: Option<TxnId>, writes: Vec<(ObjectId, Value)>, confirms: bool) -> Record {
+    pub fn record(
+        &mut self,
+        txn: Option<TxnId>,
+        writes: Vec<(ObjectId, Value)>,
+        notes: Value,
+        confirms: bool,
+    ) -> Record {
         assert!(self.stage == SessionStage::Serving, "earlier records are settled before another is made");
         self.last_record += 1;
         if let Some(txn) = txn {
             self.unsettled.push_back((self.last_record, txn));
         }
         let settled_below = self.oldest_unsettled().unwrap_or(self.last_record);
-        Record { number: self.last_record, settled_below, writes, confirms, charge: Default::default() }
+        Record {
+            number: self.last_record,
+            settled_below,
+            writes,
+            notes,
+            confirms,
+            charge: Default::default(),
+        }
     }
 
     fn oldest_unsettled(&self) -> Option<u64> {
@@ -210,7 +226,7 @@ impl Session {
     /// test is an empty record, which waits for nothing but the log.
     pub fn test_cluster(&mut self, cx: &mut Context) {
         if self.stage == SessionStage::Serving {
-            let record = self.record(None, Vec::new(), false);
+            let record = self.record(None, Vec::new(), Value::ABSENT, false);
             self.send(cx, true, ToHub::Test(Box::new(record)));
         }
     }

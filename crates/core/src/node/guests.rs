@@ -327,6 +327,7 @@ mod tests {
         assert!(is_sent(&node, node.client.cx.outbox.control(ControlMessage::LinkWorks)));
         assert!(!is_sent(&node, mark()));
         node.view = Some(Arc::new(View {
+            feed: Default::default(),
             id: ViewId(1),
             members: node.client.cx.settings.members.clone(),
             cells: Vec::new(),

@@ -45,9 +45,26 @@ impl ObjectId {
     /// Ids whose low bits are all zero are Harbor's own. High bits choose the shard.
     const USER_BITS: u64 = (1 << 48) - 1;
 
+    /// So are those that end with these 16 bits, from format 31 on. They are the pieces of the feed.
+    const PIECE: u16 = 0xfeed;
+
     /// `hash` must be uniform over all 64 bits: shards and tables take their bits from it.
     pub fn from_hash(hash: u64) -> ObjectId {
-        ObjectId(if hash & Self::USER_BITS == 0 { hash | 1 } else { hash })
+        ObjectId(if hash & Self::USER_BITS == 0 { hash | 1 } else { hash }).clear_of_pieces()
+    }
+
+    /// The id that a user's object has, if formats before 31 gave it this one. It is in the same shard.
+    pub(crate) fn clear_of_pieces(self) -> ObjectId {
+        ObjectId(self.0 ^ u64::from(self.is_piece()))
+    }
+
+    /// Each number below 2^48 has its own. They spread evenly over the shards.
+    pub(crate) fn of_piece(number: u64) -> ObjectId {
+        ObjectId((number ^ number >> 17).wrapping_mul(0x9e37_79b9_7f4b) << 16 | u64::from(Self::PIECE))
+    }
+
+    pub(crate) fn is_piece(self) -> bool {
+        self.0 as u16 == Self::PIECE
     }
 
     /// The object in which hubs log which of a member's records they accepted.
@@ -56,7 +73,7 @@ impl ObjectId {
     }
 
     pub fn is_internal(self) -> bool {
-        self.0 & Self::USER_BITS == 0
+        self.0 & Self::USER_BITS == 0 || self.is_piece()
     }
 
     /// Shards are equal ranges of ids, so those of two different counts overlap in a simple way.

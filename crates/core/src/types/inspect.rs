@@ -1,6 +1,7 @@
 //! What a node tells an observer about itself. Nothing here affects the protocol.
 
 use super::client::Mode;
+use super::feed::FeedStatus;
 use super::ids::{Epoch, NodeId, ObjectId, ViewId};
 use super::membership::{Growth, Membership};
 use super::rare::Rare;
@@ -155,6 +156,8 @@ pub struct LogStatus {
     #[serde(default)]
     pub loading: bool,
     pub watermark: Epoch,
+    #[serde(default)]
+    pub feed: FeedStatus,
     pub k: usize,
     /// The earlier memberships for which some of the log is still coded, as far as its disk knows.
     #[serde(default)]

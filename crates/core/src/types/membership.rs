@@ -1,5 +1,6 @@
 //! The members of a cluster, and the commands that change them.
 
+use super::feed::FeedPolicy;
 use super::ids::NodeId;
 use super::quorum::most_members;
 use super::veterans::Veterans;
@@ -37,6 +38,8 @@ pub enum Command {
     /// The word that every copy of a disk which exists now is destroyed, from one who has seen this [`Growth::stage`].
     /// It says nothing of later copies, so it stays true however late it comes. At any other stage it is dropped.
     Confirm(u64),
+    /// The feed's policy from the next view on. It is dropped unless the number is the next [revision](super::feed::Feed::revision).
+    Feed(u64, FeedPolicy),
 }
 
 /// How long the operator's word is to hold. The newest order about a node decides.

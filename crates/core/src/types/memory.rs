@@ -1,5 +1,6 @@
 //! What the homes know of their data, though they cannot read it, and how full they are. `journal/memory-limit.md` has the reasons.
 
+use super::feed::{Describer, NoteSubject};
 use super::ids::{ObjectId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,7 @@ pub struct Appraiser {
     pub date: fn() -> i64,
     /// A value without what ends before this date. `None` if nothing does.
     pub expire: fn(&[u8], i64) -> Option<Value>,
+    pub describe: Describer,
 }
 
 /// The secrets by which the driver gives objects their ids.
@@ -48,7 +50,7 @@ pub struct Appraisal {
 }
 
 impl Default for Appraiser {
-    /// Each object counts once, and none ends.
+    /// Each object counts once, and none ends. Its name is its id, and a note has its new value.
     fn default() -> Appraiser {
         Appraiser {
             appraise: |_| Appraisal { count: 1, ..Appraisal::default() },
@@ -56,6 +58,12 @@ impl Default for Appraiser {
             id_keys: IdKeys::NONE,
             date: || 0,
             expire: |_, _| None,
+            describe: |watched, _, writes, notes| {
+                let named = writes.iter().map(|(object, value)| (object.0.to_be_bytes(), value));
+                for (name, value) in named.filter(|(name, _)| watched.cover(name)) {
+                    notes.add(NoteSubject::Name(&name), value);
+                }
+            },
         }
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod charge;
 pub mod client;
 pub mod disk;
 pub(crate) mod effect;
+pub mod feed;
 mod format;
 pub mod ids;
 pub mod inspect;

@@ -76,6 +76,13 @@ pub enum Bug {
     AnswerFormerSession,
     AnswerRollCallAlone,
     AnswerRollCallDespiteWrites,
+    // The feed
+    YieldBeforeEveryHome,
+    /// A hub logs the notes of a record whose turn it has revoked.
+    KeepNotesOfVoidRecord,
+    DropChangesWithoutFloor,
+    /// Objects leave a hub without its stamp.
+    LeaveUnstamped,
     // Links
     NeverSplit,
     // Guests

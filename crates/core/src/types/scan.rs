@@ -1,5 +1,6 @@
 //! A scan, as its caller sees it.
 
+use super::feed::{FeedPage, FeedPosition};
 use super::ids::{Epoch, ObjectId, Value};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,9 @@ pub enum Scan {
     Count,
     /// Like `Count`, but that state is kept. The page's cursor is for `SnapshotFrom`.
     Survey,
+    /// No objects, but the next commits that concern a prefix. It waits a while for one. Without a position it only tells the
+    /// present one.
+    Changes { prefix: Value, after: Option<FeedPosition> },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +32,8 @@ pub struct Page {
     pub cursor: Option<u64>,
     /// The answer to [`Scan::Count`] and [`Scan::Survey`].
     pub summary: Summary,
+    /// The answer to [`Scan::Changes`]. Each page of a snapshot has its position here.
+    pub feed: Option<Box<FeedPage>>,
 }
 
 /// What the homes know of one state, without reading it.

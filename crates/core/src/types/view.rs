@@ -1,5 +1,6 @@
 //! A view: who the members are, and who plays which role.
 
+use super::feed::Feed;
 use super::ids::{Incarnation, NodeId, ObjectId, ViewId};
 use super::membership::Member;
 use super::quorum;
@@ -31,6 +32,7 @@ pub struct View {
     /// Members whose disks this view's recovery counts as lost, on the operator's word, unless they report.
     pub written_off: BTreeSet<NodeId>,
     pub reason: Reason,
+    pub feed: Feed,
 }
 
 /// Why a view was assigned.
@@ -55,6 +57,8 @@ pub enum Reason {
     DeadLinks,
     /// A restore has begun, and no node may serve until it knows.
     Restore,
+    /// The operator has changed what the feed watches or keeps.
+    Feed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,6 +166,7 @@ impl Reason {
             Reason::Complaints => Rare::AssignedOnComplaints,
             Reason::Membership => Rare::AssignedToChangeMembership,
             Reason::Restore => Rare::AssignedForRestore,
+            Reason::Feed => Rare::AssignedForFeed,
             Reason::WriteOff => Rare::AssignedForWriteOff,
             Reason::Improvement => Rare::AssignedToImprove,
             Reason::DeadLinks => Rare::AssignedAroundDeadLinks,

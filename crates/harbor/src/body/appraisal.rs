@@ -4,16 +4,22 @@ use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{self, Hasher, Key};
 use crate::error::Result;
 use crate::tree::{garbage, is_large};
+use harbor_core::client::Objects;
+use harbor_core::feed::{NoteSubject, Notes, Prefixes};
 use harbor_core::memory::{Appraisal, Appraiser, IdKeys, LONG_PAST};
 use harbor_core::{ObjectId, Value};
 
 /// For a cluster that can hold no bad objects.
 pub const APPRAISER: Appraiser =
-    Appraiser { appraise, sift: |_, _, _| None, id_keys: IdKeys::NONE, date: unix_millis, expire };
+    Appraiser { appraise, sift: |_, _, _| None, id_keys: IdKeys::NONE, date: unix_millis, expire, describe };
 
 /// It counts only what a read would find.
 pub(crate) fn appraiser(hasher: &Hasher) -> Appraiser {
     Appraiser { sift, id_keys: IdKeys(hasher.keys()), ..APPRAISER }
+}
+
+fn describe(_: &Prefixes, _: &Objects, _: &[(ObjectId, Value)], notes: &mut Notes) {
+    notes.add(NoteSubject::Unknown, &[]);
 }
 
 fn sift(keys: &IdKeys, object: ObjectId, bucket: &[u8]) -> Option<Value> {

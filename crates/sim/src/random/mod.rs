@@ -21,6 +21,7 @@
 //! | A call of a procedure takes effect once, wherever it runs | the history, in three runs of eleven |
 //! | No wake-up is lost, and each item is taken once; what a waiter reads is current and durable | `waiting.rs`, with [`Skew::Waiting`] |
 //! | The same promises for guests that come, freeze and vanish | `guests.rs`, with [`Skew::Guests`] |
+//! | The feed has every commit once, in an order that explains them, or refuses its reader | `mirrors.rs`, with [`Skew::Feed`] |
 //! | With too many disks lost, no wrong answer | [`Severity::Beyond`] |
 
 mod arrivals;
@@ -34,6 +35,7 @@ mod isolated;
 mod judge;
 mod membership;
 mod memory;
+mod mirrors;
 mod plan;
 mod redis;
 mod redundancy;
@@ -205,6 +207,7 @@ impl fmt::Display for Failed {
             Skew::Waiting => " --waiting",
             Skew::Arrivals => " --arrivals",
             Skew::Resizing => " --resizing",
+            Skew::Feed => " --feed",
             Skew::Guests => " --guests",
             Skew::Collections => " --collections",
         };

@@ -44,9 +44,18 @@ pub enum Skew {
     Guests,
     /// Changes of members, with disks lost and the power cut just after each.
     Resizing,
+    /// Mirrors that follow the feed of changes, under the faults of any of the other kinds.
+    Feed,
 }
 
 impl Skew {
+    /// What decides the faults and the traffic.
+    pub(super) fn of_faults(self, seed: u64) -> Skew {
+        use Skew::{Collections, Disks, Feed, Partitions, Resizing, StandIns, Waiting};
+        let others = [Resizing, Partitions, StandIns, Disks, Waiting, Collections];
+        if self == Feed { others.get(seed as usize % 19).copied().unwrap_or(Skew::None) } else { self }
+    }
+
     pub(super) fn has_waiters(self, seed: u64) -> bool {
         self == Skew::Waiting
             || has_more_waiters(seed) && matches!(self, Skew::Partitions | Skew::StandIns | Skew::Disks)

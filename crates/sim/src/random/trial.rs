@@ -7,6 +7,7 @@ use super::dice::Dice;
 use super::isolated::Isolated;
 use super::judge::Judge;
 use super::memory::Memory;
+use super::mirrors::Mirrors;
 use super::plan::{self, Severity, Skew};
 use super::redis::Redis;
 use super::redis::large::LARGEST_PART;
@@ -48,6 +49,7 @@ pub(super) struct Trial {
     memory: Option<Memory>,
     redis: Option<Redis>,
     waiting: Option<Waiting>,
+    mirrors: Option<Mirrors>,
     is_loaded: bool,
     watcher: Watcher,
     /// What is submitted from this moment on must commit, within the bound on retries.
@@ -63,6 +65,7 @@ enum Watcher {
 
 impl Trial {
     pub fn new(seed: u64, skew: Skew, adjust: impl FnOnce(&mut Setup)) -> Trial {
+        let (has_mirrors, skew) = (skew == Skew::Feed, skew.of_faults(seed));
         let mut rng = Rng::with_seed(crate::object_id(seed).0);
         let (mut setup, severity) = plan::draw(seed, skew, &mut rng);
         adjust(&mut setup);
@@ -97,6 +100,7 @@ impl Trial {
                 let value_bytes = if memory.is_some() { 0 } else { traffic.workload.value_bytes[1] };
                 Waiting::new(rng.fork(), value_bytes, plan::has_more_waiters(seed))
             }),
+            mirrors: has_mirrors.then(|| Mirrors::new(&mut setup)),
             world: World::new(setup),
             traffic,
             chaos,
@@ -146,6 +150,7 @@ impl Trial {
             }
             self.satisfy_waiters();
             self.count_everything();
+            self.finish_mirrors();
         }
         self.salvage();
         let rare_for_clients = self.redis.as_ref().map(Redis::check);
@@ -181,6 +186,7 @@ impl Trial {
             self.chaos.strike(&mut self.world, None);
         }
         self.settle("the start");
+        self.watch_changes();
         let batch = self.rng.scale(4..=64) as u32;
         self.clients.load(&mut self.world, &self.chaos.living(), batch, |_| {});
         self.world.forget_largest_record();
@@ -199,6 +205,7 @@ impl Trial {
         }
         let lead = span.mul_f64(self.rng.f64()) + self.rng.span(ms(0)..=4 * timing.widest_rtt);
         self.run_for(lead);
+        self.mirrors.iter_mut().for_each(|mirrors| mirrors.stir(&mut self.world, &self.chaos.living()));
         let victim = self.stir_redis();
         self.begin_scans();
         self.chaos.strike(&mut self.world, victim);
@@ -455,6 +462,32 @@ impl Trial {
         assert!(self.world.now() <= end + needed, "stuck: scans took {took:?}, and their bytes {needed:?}");
     }
 
+    fn watch_changes(&mut self) {
+        let (end, mirrors) = (self.deadline(), self.mirrors.take());
+        let Some(mut mirrors) = mirrors else { return };
+        while !mirrors.watch(&mut self.world, &self.chaos.living()) {
+            assert!(self.world.now() < end, "stuck: no view watches the prefix\n{}", self.world.describe());
+            self.run_for(self.settings.timing.suspect_after);
+        }
+        self.settle("a change to the feed");
+        mirrors.begin();
+        self.mirrors = Some(mirrors);
+    }
+
+    /// They may take long over a tiny window, but must get on.
+    fn finish_mirrors(&mut self) {
+        self.watch_changes();
+        self.mirrors.iter_mut().for_each(Mirrors::end);
+        let commits = |trial: &Trial| trial.mirrors.as_ref().map(Mirrors::commits);
+        let mut before = commits(self);
+        while !self
+            .run_until(self.deadline(), ms(2), |it| it.mirrors.as_ref().is_none_or(Mirrors::have_ended))
+        {
+            assert!(commits(self) > before, "stuck: a mirror gets no further\n{}", self.world.describe());
+            before = commits(self);
+        }
+    }
+
     fn take_census(&mut self) -> bool {
         let sizes = (self.rng.scale(8..=300) as u32, self.traffic.shadowed);
         let nodes = self.rng.some(&self.chaos.living(), 8);
@@ -542,6 +575,7 @@ impl Trial {
                 self.waiting.iter_mut().for_each(|waiting| waiting.note(ended));
             });
             self.snapshots.tend(&mut self.world, &mut self.clients, &judge);
+            self.mirrors.iter_mut().for_each(|mirrors| mirrors.tend(&mut self.world, &self.chaos.living()));
         }
         true
     }

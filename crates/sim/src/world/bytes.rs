@@ -78,10 +78,10 @@ impl Bytes {
         self.queued.retain(|&(from, _), _| from != id);
     }
 
-    pub fn note_step(&mut self, step: &Step) {
+    pub fn note_step(&mut self, step: &Step, notes_bytes: fn(usize) -> usize) {
         if let Step::Finished { writes, .. } = step {
-            let bytes = writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum();
-            self.largest_record = self.largest_record.max(bytes);
+            let bytes = writes.iter().map(|(_, value)| value.len() + WRITE_BYTES).sum::<usize>();
+            self.largest_record = self.largest_record.max(bytes + notes_bytes(writes.len()));
         }
     }
 

@@ -37,6 +37,8 @@ pub struct Setup {
     /// Sends every packet through its wire format, and checks after every step that no object is writable
     /// twice and no bound on bytes is broken. Too slow for millions of objects.
     pub thorough: bool,
+    /// The most that the feed's notes add to a record of so many writes.
+    pub notes_bytes: fn(usize) -> usize,
     /// Prints every step to standard error. `HARBOR_TRACE=1` turns it on too.
     ///
     /// It shows why a seed fails, and is off because it prints so much; its cost was not measured. Turn it on for one
@@ -58,6 +60,7 @@ impl Setup {
             network: NetworkModel::default(),
             disk: DiskModel::default(),
             shared_devices: false,
+            notes_bytes: |_| 0,
             key_of: None,
             machines: None,
             fixed_intervals: false,

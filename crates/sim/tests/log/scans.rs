@@ -60,7 +60,7 @@ fn a_count_is_of_one_state_though_objects_move_between_homes() {
         story.scan(member, Scan::Count, 1)
     }));
     for id in counts {
-        let Page { objects, cursor, summary } = answer(&mut story, member, id).unwrap();
+        let Page { objects, cursor, summary, .. } = answer(&mut story, member, id).unwrap();
         assert_eq!((objects.len(), cursor, summary.count), (0, None, 300));
     }
     story.commit(hub, txn().set("ship0", 0));

@@ -18,6 +18,7 @@ fn context() -> Context {
 fn root_of_three_cells() -> Vertex {
     let hubs = [1, 2, 3].map(NodeId);
     let view = View {
+        feed: Default::default(),
         id: ViewId(1),
         members: Vec::new(),
         cells: hubs.map(|hub| Cell { hub, site: 0, members: vec![hub] }).into(),

@@ -13,10 +13,12 @@ use crate::types::charge::Charge;
 use crate::types::client::{
     MAX_MOVED_BYTES, MAX_OBJECT_BYTES, MAX_RECORD_BYTES, MAX_RETRIES, MAX_WANTS, Mode, TxnId, Want,
 };
+use crate::types::feed::MAX_NOTES_BYTES;
 use crate::types::line::Rights;
 use crate::types::messages::{
     LogMessage, Message, MessagePart, OWN_BUSINESS, Record, Scanning, ToHub, TurnRequest, ValueSource,
 };
+use crate::types::scan::Scan;
 use crate::types::seats::Tenancy;
 use crate::types::{NodeId, ObjectId, wire};
 
@@ -26,7 +28,7 @@ const OBJECT_BYTES: usize = 64;
 /// The same for one that is answered with a list of accepted records.
 const LARGE_ANSWER_BYTES: usize = 512 << 10;
 /// No message is longer than the largest record.
-const MOST_MESSAGE_BYTES: usize = MAX_RECORD_BYTES + MAX_WANTS * 16;
+const MOST_MESSAGE_BYTES: usize = MAX_RECORD_BYTES + MAX_NOTES_BYTES + MAX_WANTS * 16;
 /// A request that claims to be older ranks as if it were this old.
 const MOST_AGE_US: u64 = 60_000_000;
 
@@ -144,7 +146,9 @@ impl Hub {
             }
             Message::Hub(ToHub::ExpireCalls { .. } | ToHub::Hush { .. }) => return Ok(LARGE_ANSWER_BYTES),
             Message::Log(LogMessage::Scan(Scanning::Ask(question))) => {
-                (question.user, question.charge) = (Some(seat.user), seat.account.charge(MESSAGE_BYTES))
+                let prefix = if let Scan::Changes { prefix, .. } = &question.scan { prefix.len() } else { 0 };
+                (question.user, question.charge) =
+                    (Some(seat.user), seat.account.charge(MESSAGE_BYTES + prefix))
             }
             Message::Hub(ToHub::Abandoned(_)) => self.abandoned.keep(seat.account.charge(OBJECT_BYTES)),
             Message::Hub(ToHub::ReleaseToken(txn)) => _ = seat.conduct.tokens.remove(txn),
@@ -212,8 +216,10 @@ impl Hub {
         require(writes.iter().all(|(object, _)| !object.is_internal()), "guest: writes an internal object")?;
         let are_sound = writes.iter().all(|(object, value)| cx.settings.guest_writes.allows(*object, value));
         require(are_sound, "guest: writes a bad object, or one of the cluster's own")?;
+        let most_notes = if writes.is_empty() || !self.view.feed.is_on() { 0 } else { MAX_NOTES_BYTES };
+        require(record.notes.len() <= most_notes, "guest: sends too many notes")?;
         (conduct.last_record, conduct.records) = (record.number, conduct.records + 1);
-        let cost = MESSAGE_BYTES + writes.len() * OBJECT_BYTES + bytes;
+        let cost = MESSAGE_BYTES + writes.len() * OBJECT_BYTES + bytes + record.notes.len();
         record.charge = seat.account.charge(cost);
         Ok(cost)
     }

@@ -6,6 +6,14 @@ use crate::types::messages::{Ask, CallOffer, CallResult};
 use crate::types::{MemberIndex, ObjectId, Time, Value};
 
 impl Turn {
+    /// Those of its record, or of the call that the hub has run.
+    pub fn notes(&self) -> &[u8] {
+        match &self.stage {
+            TurnStage::Returned { notes, .. } => notes,
+            _ => self.record().map_or(&[], |record| &record.notes),
+        }
+    }
+
     /// By the hub's clock, which only spares a run: the member decides.
     pub fn is_expired(&self, now: Time) -> bool {
         self.request.deadline_ms.is_some_and(|ms| self.age_us(now) >= u64::from(ms) * 1000)
@@ -42,15 +50,16 @@ impl Turns {
         turn.is_some_and(|turn| writes.iter().all(|&(object, _)| turn.mode_of(object) == Some(Mode::Write)))
     }
 
-    pub fn hold_result(&mut self, number: u64, writes: Vec<(ObjectId, Value)>, result: Value) {
-        self.get(number).stage = TurnStage::Returned { writes, result };
+    pub fn hold_result(&mut self, number: u64, writes: Vec<(ObjectId, Value)>, notes: Value, result: Value) {
+        self.get(number).stage = TurnStage::Returned { writes, notes, result };
         self.ready.push_back(number);
     }
 
     /// What is left of the turn runs empty.
-    pub fn take_result(&mut self, now: Time, number: u64) -> (Vec<(ObjectId, Value)>, CallResult) {
+    pub fn take_result(&mut self, now: Time, number: u64) -> (Vec<(ObjectId, Value)>, Value, CallResult) {
         let turn = self.get(number);
-        let TurnStage::Returned { writes, result } = std::mem::replace(&mut turn.stage, TurnStage::Dropped)
+        let TurnStage::Returned { writes, notes, result } =
+            std::mem::replace(&mut turn.stage, TurnStage::Dropped)
         else {
             unreachable!("a turn that ends with its offer has been hosted");
         };
@@ -62,7 +71,7 @@ impl Turns {
             travel_us,
             wait_queue_us,
         };
-        (writes, result)
+        (writes, notes, result)
     }
 
     /// The turn will be granted to its member after all. Returns whose it is, unless it has been dropped.

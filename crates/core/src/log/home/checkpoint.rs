@@ -279,6 +279,7 @@ mod tests {
         let members = vec![Member { id: node, site: 0, rack: 0, address: String::new() }];
         let mut cx = Context::new(Time(0), Settings::new(node, members.clone()), Incarnation(1), 0);
         let view = View {
+            feed: Default::default(),
             id: ViewId(1),
             members,
             cells: vec![Cell { hub: node, site: 0, members: vec![node] }],

@@ -104,7 +104,7 @@ fn split(view: &View, fetch: &Fetch, epochs: Vec<Blocks>) -> Option<BTreeMap<usi
     for blocks in epochs {
         let wanted = |shard| fetch.shards.contains(&shard).then(ShardUpdate::default);
         let mut by_shard: Vec<_> = (0..view.shards.len()).map(wanted).collect();
-        block::merge(blocks, &mut by_shard)?;
+        block::merge(blocks, view.previous.as_ref()?.history.format, &mut by_shard)?;
         for (shard, update) in by_shard.into_iter().enumerate() {
             let Some(update) = update else { continue };
             updates.entry(shard).or_default().push(update);

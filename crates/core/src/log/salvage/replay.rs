@@ -15,7 +15,7 @@ use crate::log::replica::SavedTable;
 use crate::table::Map;
 use crate::types::messages::{ShardUpdate, Write};
 use crate::types::recovery_point::{Progress, before};
-use crate::types::{Epoch, ObjectId, Value};
+use crate::types::{Epoch, Format, ObjectId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(super) struct Merger<'a> {
@@ -55,6 +55,7 @@ pub struct Moment {
 struct Latest {
     /// The one that is being replayed.
     log: u64,
+    format: Format,
     objects: Map<ObjectId, (Moment, Value)>,
 }
 
@@ -128,7 +129,11 @@ impl<'a> Merger<'a> {
             last = last.next();
         }
 
-        let mut latest = Latest { log: self.chosen.point.history.log_id.view.0, objects: Map::default() };
+        let mut latest = Latest {
+            log: self.chosen.point.history.log_id.view.0,
+            format: self.chosen.point.history.format,
+            objects: Map::default(),
+        };
         let (mut firsts, mut after_tables) = (Vec::new(), Vec::new());
         for sources in &mut self.shards {
             let table = sources.table.take().filter(|_| !log_is_whole);
@@ -188,7 +193,7 @@ impl Latest {
     fn replay(&mut self, epoch: Epoch, blocks: Vec<Vec<u8>>, firsts: &[Epoch]) -> Option<()> {
         let mut by_shard =
             Vec::from_iter(firsts.iter().map(|&first| (first <= epoch).then(ShardUpdate::default)));
-        block::merge(blocks, &mut by_shard)?;
+        block::merge(blocks, self.format, &mut by_shard)?;
         for (update, &first) in by_shard.into_iter().zip(firsts) {
             let ShardUpdate { writes, checkpoint } = update.unwrap_or_default();
             for entry in checkpoint.into_iter().filter(|entry| entry.epoch >= first) {
@@ -210,7 +215,7 @@ impl Latest {
     }
 
     fn note(&mut self, object: ObjectId, moment: Moment, value: Value) {
-        let known = self.objects.entry(object).or_default();
+        let known = self.objects.entry(block::present_id(object, self.format)).or_default();
         if known.0 < moment {
             *known = (moment, value);
         }
@@ -255,7 +260,7 @@ mod tests {
 
     #[test]
     fn a_value_is_known_up_to_the_next_gap_and_never_across_one() {
-        let mut latest = Latest { log: 1, objects: Map::default() };
+        let mut latest = Latest { log: 1, format: Format::NEWEST, objects: Map::default() };
         (1..=10).for_each(|epoch| latest.note(ObjectId(epoch), Moment { log: 1, epoch }, Value::default()));
         let gaps = vec![Gap { first: 5, last: 6, shards: (1, 2) }];
         let mut replayed =

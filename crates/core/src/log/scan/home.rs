@@ -56,7 +56,7 @@ fn fill(cx: &mut Context, view: &View, replica: &Replica, mut read: Read) {
         Sought::Summary { earlier, keeps_snapshot } => (earlier, keeps_snapshot.then_some(0)),
         _ => (Summary::default(), next.or(next_shard).map(|next| next.0)),
     };
-    let page = Page { objects: std::mem::take(&mut read.found), cursor, summary };
+    let page = Page { objects: std::mem::take(&mut read.found), cursor, summary, feed: None };
     cx.send_now(read.hub, Scanning::Found(Box::new(read), Some(Box::new(page))));
 }
 

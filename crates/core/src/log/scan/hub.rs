@@ -2,6 +2,7 @@
 //! here.
 
 use crate::context::Context;
+use crate::types::feed::FeedPage;
 use crate::types::line::UserId;
 use crate::types::messages::{Answer, Question, Read, Scanning, Sought};
 use crate::types::planted::Bug;
@@ -46,6 +47,7 @@ impl Walks {
             }
             Scan::Ended { from, before } => Sought::Ended { from, before },
             Scan::Live { .. } | Scan::SnapshotFrom { .. } => Sought::All,
+            Scan::Changes { .. } => unreachable!("the feed has readers of its own"),
         };
         self.pages.push_back((asker, question, closed.next(), sought));
     }
@@ -122,7 +124,7 @@ impl Walks {
                 .filter(|snapshot| cursor == snapshot_cursor(snapshot_of(cursor), snapshot.pages))
                 .map(|snapshot| (snapshot.next, snapshot.epoch, Some(snapshot_of(cursor)))),
             Scan::Ended { .. } => Some((ObjectId(0), open, None)),
-            Scan::Snapshot | Scan::Count | Scan::Survey => {
+            Scan::Snapshot | Scan::Count | Scan::Survey | Scan::Changes { .. } => {
                 unreachable!("a snapshot is begun before it is read")
             }
         };
@@ -155,6 +157,8 @@ impl Walks {
     fn turn_page(&mut self, cx: &mut Context, view: &View, read: &Read, mut page: Page) -> Option<Page> {
         let Some(snapshot_id) = read.snapshot_id else { return Some(page) };
         let snapshot = self.snapshots.get_mut(&snapshot_id).filter(|snapshot| snapshot.next == read.start)?;
+        let next = view.feed.end_of(snapshot.epoch);
+        page.feed = Some(Box::new(FeedPage::Commits { commits: Vec::new(), next }));
         match &mut page.cursor {
             Some(cursor) => {
                 (snapshot.next, snapshot.pages) = (ObjectId(*cursor), snapshot.pages.wrapping_add(1));

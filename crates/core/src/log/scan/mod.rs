@@ -10,13 +10,21 @@
 //!
 //! A snapshot is the state as of one such epoch. No home can be past it, and from then on each keeps the old
 //! values of what is overwritten.
+//!
+//! The readers of the [feed](super::feed) ask in the same way.
 
 mod home;
 mod hub;
 
-use super::replica::Replicas;
+use super::chunks::PieceHead;
+use super::feed::home::ChunkFetches;
+use super::feed::readers::{FeedReader, Horizon, Readers};
+use super::replica::{Replica, Replicas};
+use super::writer::EpochProgress;
 use crate::context::Context;
-use crate::types::messages::{Scanning, Sought};
+use crate::types::feed::FeedStatus;
+use crate::types::messages::{Question, Scanning, Sought};
+use crate::types::scan::Scan;
 use crate::types::view::View;
 use crate::types::{Epoch, NodeId, Time};
 use home::PageReads;
@@ -27,23 +35,43 @@ use hub::Walks;
 pub(super) struct Scans {
     pub hub: Walks,
     home: PageReads,
+    readers: Readers,
+    chunk_fetches: ChunkFetches,
+    /// The view's first epoch, once it is live.
+    pub opening: Epoch,
 }
 
 impl Scans {
-    /// `closed` is the last epoch that this node has closed, if it is a hub of a live view.
+    /// Only a hub of a live view has `epochs`.
     pub fn receive(
         &mut self,
         cx: &mut Context,
         view: &View,
         replicas: &mut Replicas,
-        closed: Option<Epoch>,
+        epochs: Option<EpochProgress>,
         from: NodeId,
         message: Scanning,
     ) {
         let (me, shards) = (cx.me, view.shards.len());
         let own_shards = (0..shards).filter(|&shard| view.shards[shard].home == me);
-        match (message, closed) {
-            (Scanning::Ask(question), Some(closed)) => self.hub.enqueue(from, question, closed),
+        match (message, epochs) {
+            (
+                Scanning::Ask(Question {
+                    id,
+                    scan: Scan::Changes { prefix, after },
+                    max_objects,
+                    charge,
+                    ..
+                }),
+                Some(epochs),
+            ) => {
+                let reader =
+                    FeedReader { asker: from, id, prefix, most_commits: max_objects, _charge: charge };
+                self.readers.ask(cx, view, self.horizon(epochs), reader, after)
+            }
+            (Scanning::Ask(question), Some(epochs)) => self.hub.enqueue(from, question, epochs.closed),
+            (Scanning::WantChunks(first), _) => self.chunk_fetches.enqueue(from, first),
+            (Scanning::Chunks(chunks), _) => self.readers.take_chunks(cx, view, *chunks),
             (Scanning::Read(read), _) if view.home_of(read.from) == me => {
                 if let Sought::Ended { before, .. } = read.sought
                     && let Some(replica) = replicas.get_mut(view.shard_of(read.from), shards)
@@ -73,8 +101,36 @@ impl Scans {
     }
 
     /// Only on a hub of a live view.
-    pub fn tick(&mut self, cx: &mut Context, view: &View, replicas: &Replicas, closed: Epoch) -> Time {
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        replicas: &Replicas,
+        epochs: EpochProgress,
+    ) -> Time {
         self.home.tick(cx, view, replicas);
-        self.hub.tick(cx, view, closed)
+        self.chunk_fetches.tick(cx, view, replicas);
+        self.hub.tick(cx, view, epochs.closed).min(self.readers.tick(cx, view, self.horizon(epochs)))
+    }
+
+    pub fn wants_epoch(&self, closed: Epoch) -> bool {
+        self.hub.wanted > closed || self.readers.wants_epoch(closed)
+    }
+
+    pub fn feed_status<'a>(&self, now: Time, shards: impl Iterator<Item = &'a Replica>) -> FeedStatus {
+        let (readers, lag_ms) = self.readers.status(now);
+        let mut status = FeedStatus { readers, lag_ms, ..FeedStatus::default() };
+        for shard in shards {
+            let index = &shard.objects.census.chunks;
+            let oldest =
+                index.pieces_from(Epoch(0)).next().and_then(|(_, id)| PieceHead::of(&shard.read(id)));
+            status.oldest = status.oldest.into_iter().chain(oldest.map(|head| head.date)).min();
+            status.kept_bytes += index.kept_bytes();
+        }
+        status
+    }
+
+    fn horizon(&self, EpochProgress { closed, durable, .. }: EpochProgress) -> Horizon {
+        Horizon { opening: self.opening, closed, durable }
     }
 }

@@ -1,5 +1,6 @@
 //! Raft's messages, and the log and state that they carry. Their rules are in `views::consensus`.
 
+use crate::types::feed::FeedOrders;
 use crate::types::ids::{Incarnation, NodeId, Value, ViewId};
 use crate::types::membership::{Generation, Growth, Member};
 use crate::types::recovery_point::{RecoveryPoint, ViewTag};
@@ -89,6 +90,7 @@ pub(crate) struct ClusterState {
     pub joining: Vec<Member>,
     pub leaving: BTreeSet<NodeId>,
     pub written_off: BTreeSet<NodeId>,
+    pub feed: FeedOrders,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -320,6 +320,19 @@ pub(crate) enum Scanning {
     /// From a hub to every home: keep the state as of this epoch, which the hub has not closed yet.
     BeginSnapshot(u32, Epoch),
     EndSnapshot(u32),
+    /// From a hub to every home: send the feed's pieces from this epoch on, once it is applied.
+    WantChunks(Epoch),
+    Chunks(Box<Chunks>),
+}
+
+/// All of a home's pieces of the epochs from `first` through `through`, and perhaps some later ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chunks {
+    pub first: Epoch,
+    pub through: Epoch,
+    /// It has dropped some, so the rest are of no use.
+    pub has_dropped: bool,
+    pub pieces: Vec<Value>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use super::directory::{Destination, Ticket};
 use super::snapshots::{Cutoff, HomeAnswer};
 use crate::types::charge::Charge;
 use crate::types::client::{Failure, Hushing, Mode, Objects, ProcedureCall, TxnId, Want};
+use crate::types::feed::Prefixes;
 use crate::types::ids::{CellId, Epoch, Incarnation, NodeId, ObjectId, Value};
 use crate::types::memory::{DiskRation, Memory};
 use serde::{Deserialize, Serialize};
@@ -128,6 +129,8 @@ pub(crate) enum ToMember {
         attempt: u32,
         accepted: Box<AcceptedRecords>,
         durable: Box<AcceptedRecords>,
+        /// What the session's records must have notes on.
+        watched: Box<Prefixes>,
     },
     /// The session is over. The member's cache and requests are void.
     Fenced,
@@ -357,6 +360,8 @@ pub(crate) struct Record {
     /// The member knows the fate of all its records below this one.
     pub settled_below: u64,
     pub writes: Vec<(ObjectId, Value)>,
+    /// For the feed. Mostly there are none.
+    pub notes: Value,
     /// The body keeps its turn, and goes on once what it has read and written so far is durable.
     pub confirms: bool,
     #[serde(skip)]
@@ -367,7 +372,7 @@ pub(crate) struct Record {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ObjectTransfer {
     pub value: Value,
-    /// Counts writes, so that a home can order those of one epoch.
+    /// Rises with each write, so that a home can order those of one epoch. It also carries the sender's stamp, for the feed.
     pub version: u64,
     /// For a shared copy, the cell that lent it. `None` for the exclusive copy.
     pub shared_by: Option<CellId>,

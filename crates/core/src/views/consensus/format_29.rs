@@ -67,6 +67,7 @@ pub fn parse(body: &[u8]) -> Option<RaftFile> {
         joining: old.joining,
         leaving: old.leaving,
         written_off: old.written_off,
+        feed: Default::default(),
     };
     state.reckon_veterans(fewest);
     let log = RaftLog { group_number, base_term, base_index, records, applied, state };

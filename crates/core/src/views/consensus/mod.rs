@@ -4,6 +4,7 @@
 //! heartbeats is decided outside, so its one random number, the election timeout, is never used.
 
 mod format_29;
+mod format_30;
 mod generations;
 mod growth;
 mod lineage;

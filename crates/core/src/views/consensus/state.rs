@@ -151,7 +151,11 @@ impl ClusterState {
             .recovery_point_before
             .as_ref()
             .map(|recovery_point| with_members(recovery_point, &self.members_before));
-        Some(self.placement()?.clone().into_view(self.view_members().to_vec(), previous))
+        Some(self.placement()?.clone().into_view(
+            self.view_members().to_vec(),
+            previous,
+            self.feed.in_view.clone(),
+        ))
     }
 
     pub fn has_recovery_point(&self) -> bool {
@@ -211,6 +215,7 @@ impl ClusterState {
                 self.is_live() || self.members_among(nodes).all(|node| self.written_off.contains(&node))
             }
             Command::Confirm(stage) => *stage != self.growth.stage || self.growth.is_confirmed,
+            Command::Feed(revision, policy) => !self.feed.is_next(*revision, policy),
             Command::StepDown => true,
         }
     }
@@ -259,6 +264,7 @@ impl ClusterState {
             }
             Command::WriteOff(nodes) => self.write_off(&nodes),
             Command::Confirm(stage) => self.confirm(stage),
+            Command::Feed(revision, policy) => self.feed.take(revision, policy),
             Command::StepDown => {}
         }
     }
@@ -267,7 +273,9 @@ impl ClusterState {
         if placement.id != self.next_view() || !placement.fits(members.as_deref().unwrap_or(self.members())) {
             return;
         }
+        let mut opened = None;
         if let Some(Newest { recovery_point: Some(recovery_point), members, .. }) = self.newest.take() {
+            opened = Some(recovery_point.first_epoch);
             self.recovery_point_before = Some(recovery_point);
             if let Some(members) = members {
                 let old = std::mem::replace(&mut self.members_before, members);
@@ -279,7 +287,7 @@ impl ClusterState {
                 self.former.dedup_by_key(|member| member.id);
             }
         }
-        self.lineage.cluster_id.get_or_insert(assigner);
+        self.feed.begin_view(*self.lineage.cluster_id.get_or_insert(assigner), opened);
         self.last_view = placement.id;
         self.newest = Some(Newest { placement, members, recovery_point: None, void: false });
     }

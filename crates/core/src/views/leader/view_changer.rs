@@ -297,6 +297,8 @@ impl ViewChanger {
             Some(Reason::Membership)
         } else if state.is_live() && self.complaints.values().any(|all| all.contains(&Complaint::Restore)) {
             Some(Reason::Restore)
+        } else if state.is_live() && state.feed.await_view() {
+            Some(Reason::Feed)
         } else {
             self.improvable_since
                 .filter(|&since| cx.now - since >= cx.timeouts.calm)
@@ -383,7 +385,7 @@ impl ViewChanger {
         let (wait, joined_too) = match reason {
             // After a cold start everybody is about to answer, and a view without them would be a poor one.
             Reason::ColdStart => (4 * timeout, true),
-            Reason::Improvement | Reason::Membership | Reason::Restore => (timeout, false),
+            Reason::Improvement | Reason::Membership | Reason::Restore | Reason::Feed => (timeout, false),
             _ => (self.backed_off(cx.timeouts.grace), false),
         };
         let settled = |peer: &Peer| known(peer) && !(joined_too && peer.standing == Standing::Joined);

@@ -9,6 +9,7 @@ mod layout;
 mod loads;
 mod preference;
 
+use crate::types::feed::Feed;
 use crate::types::membership::Member;
 use crate::types::recovery_point::RecoveryPoint;
 use crate::types::view::{Cell, Placement, Reason, Shard, View};
@@ -418,8 +419,8 @@ impl Placement {
             && (1..=members.len() / 2 + 1).contains(&self.k)
     }
 
-    pub fn into_view(self, members: Vec<Member>, previous: Option<RecoveryPoint>) -> View {
+    pub fn into_view(self, members: Vec<Member>, previous: Option<RecoveryPoint>, feed: Feed) -> View {
         let Placement { id, cells, sites, root, shards, holders, k, written_off, reason, lopsided: _ } = self;
-        View { id, members, cells, sites, root, shards, holders, k, previous, written_off, reason }
+        View { id, members, cells, sites, root, shards, holders, k, previous, written_off, reason, feed }
     }
 }

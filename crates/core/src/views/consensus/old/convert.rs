@@ -46,6 +46,7 @@ impl Convert<ClusterState> for OldClusterState {
             orders: self.orders.into_iter().map(|(node, number)| (NodeId(node), number)).collect(),
             joining: members(self.joining),
             leaving: nodes(self.leaving),
+            feed: Default::default(),
             growth: Growth::default(),
             written_off: nodes(self.written_off),
         };

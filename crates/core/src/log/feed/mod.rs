@@ -1,0 +1,23 @@
+//! The feed of changes. `journal/feed.md` has the reasons.
+//!
+//! ```text
+//! member ─record with notes─► hub ─chunk, in the record's epoch─► log, homes
+//! reader ─Ask─► its hub ─WantChunks─► every home ─Chunks─► hub ─Answer─► reader
+//! ```
+//!
+//! | part | owns |
+//! |---|---|
+//! | [`retention`] | which chunks a home drops, and when |
+//! | [`home`] | a home's answers to the hubs |
+//! | [`readers`] | a hub's readers, and the stretches of the feed that it has fetched for them |
+//!
+//! Invariant: a [chunk](super::chunks) is logged in the epoch of its records, as objects like any other. So it survives exactly if they do.
+//!
+//! Invariant: (epoch, stamp, cell) is a serial order. A hub stamps each record that has notes from a counter, and an
+//! object or a copy that comes from another hub first raises that counter to the sender's (`hub/flow_control.rs`).
+//!
+//! Invariant: a reader gets an epoch only once every home has applied it, and none has dropped any of it.
+
+pub(super) mod home;
+pub(super) mod readers;
+pub(super) mod retention;

@@ -1,0 +1,255 @@
+//! A hub's part: it fetches each stretch of the feed once for all its readers, and gives each what concerns it.
+//!
+//! A reader that has caught up waits here, and its fetch at the homes, for an epoch that others cause.
+
+use crate::context::Context;
+use crate::log::chunks::{commits_in, is_ancient};
+use crate::types::charge::Charge;
+use crate::types::feed::{FeedPage, FeedPosition, FeedRefusal, NotedCommit, Notes};
+use crate::types::messages::{Answer, Chunks, Scanning};
+use crate::types::planted::Bug;
+use crate::types::scan::{Page, ScanId};
+use crate::types::view::View;
+use crate::types::{Epoch, NodeId, Rare, Time, Value};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+const PAGE_BYTES: usize = 1 << 20;
+/// What a commit takes beside its notes, roughly.
+const COMMIT_BYTES: usize = 64;
+const MOST_STRETCHES: usize = 64;
+/// So many fetches of the past may be under way. Those of the last few epochs wait for none of them.
+const MOST_FETCHES: usize = 4;
+const RECENT_EPOCHS: u64 = 16;
+/// A reader is answered so often in the time after which its node would give up, even if nothing has changed.
+const ANSWERS_IN_PATIENCE: u32 = 16;
+/// How soon a reader whose link was full is looked at again.
+const FULL_LINK_PAUSE: Duration = Duration::from_millis(5);
+/// The lag is the greatest of this span and the one before.
+const LAG_SPAN: Duration = Duration::from_secs(5);
+
+/// One question of one reader.
+pub(in crate::log) struct FeedReader {
+    pub asker: NodeId,
+    pub id: ScanId,
+    pub prefix: Value,
+    pub most_commits: usize,
+    pub _charge: Charge,
+}
+
+/// How far the hub has come.
+#[derive(Clone, Copy)]
+pub(in crate::log) struct Horizon {
+    /// The view's first epoch.
+    pub opening: Epoch,
+    pub closed: Epoch,
+    pub durable: Epoch,
+}
+
+#[derive(Default)]
+pub(in crate::log) struct Readers {
+    /// By the epoch that they need next.
+    waiting: BTreeMap<Epoch, Vec<(FeedReader, FeedPosition)>>,
+    /// Those of these epochs for which no fetch has begun, oldest first.
+    unfetched: VecDeque<Epoch>,
+    /// By their first epochs.
+    fetches: BTreeMap<Epoch, ChunkFetch>,
+    /// Oldest first.
+    stretches: VecDeque<FeedStretch>,
+    /// Those whose links had no room.
+    put_off: Vec<(FeedReader, FeedPosition)>,
+    /// Answers that are true only if the view still stands. Each waits for an epoch that was open when it was made.
+    verdicts: VecDeque<(Epoch, FeedReader, FeedPage)>,
+    /// When all who wait are next answered.
+    next_round: Option<Time>,
+    lags: [(Time, u64); 2],
+}
+
+struct ChunkFetch {
+    unanswered: usize,
+    found: Option<Chunks>,
+}
+
+/// All the commits of some epochs.
+struct FeedStretch {
+    first: Epoch,
+    last: Epoch,
+    commits: Vec<NotedCommit>,
+    bytes: usize,
+}
+
+impl Readers {
+    /// Without a position, the answer is only the present one.
+    pub fn ask(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        at: Horizon,
+        reader: FeedReader,
+        after: Option<FeedPosition>,
+    ) {
+        let open = at.closed.next();
+        let verdict = match (view.feed.start_of(&reader.prefix, at.opening), after) {
+            (_, None) => FeedPage::Commits { commits: Vec::new(), next: view.feed.end_of(open) },
+            (_, Some(after)) if after.era != view.feed.era || after.epoch > open => {
+                FeedPage::Refused(FeedRefusal::Foreign)
+            }
+            (None, _) => FeedPage::Refused(FeedRefusal::NotWatched),
+            (Some(start), Some(after)) if after.epoch < start || is_ancient(after.epoch, open) => {
+                FeedPage::Refused(FeedRefusal::TooOld)
+            }
+            (Some(_), Some(after)) => return self.serve(cx, view, reader, after),
+        };
+        self.verdicts.push_back((open, reader, verdict));
+    }
+
+    pub fn wants_epoch(&self, closed: Epoch) -> bool {
+        self.verdicts.back().is_some_and(|&(epoch, ..)| epoch > closed)
+    }
+
+    pub fn take_chunks(&mut self, cx: &mut Context, view: &View, mut chunks: Chunks) {
+        let first = chunks.first;
+        let Some(fetch) = self.fetches.get_mut(&first).filter(|_| chunks.through >= first) else {
+            return cx.protocol_violation("a home has sent chunks that nobody asked for");
+        };
+        if let Some(earlier) = fetch.found.take() {
+            let agree = if cx.planted(Bug::YieldBeforeEveryHome) { Epoch::max } else { Epoch::min };
+            chunks.through = agree(chunks.through, earlier.through);
+            chunks.has_dropped |= earlier.has_dropped;
+            chunks.pieces.extend(earlier.pieces);
+        }
+        fetch.unanswered -= 1;
+        if fetch.unanswered > 0 {
+            fetch.found = Some(chunks);
+            return;
+        }
+        self.fetches.remove(&first);
+        let readers = self.waiting.remove(&first).unwrap_or_default();
+        if chunks.has_dropped {
+            cx.reached(Rare::ReaderOfChangesIsTooLate);
+            let refusal = FeedPage::Refused(FeedRefusal::TooOld);
+            return readers.into_iter().for_each(|(reader, _)| reader.answer(cx, refusal.clone()));
+        }
+        let commits = commits_in(&view.feed, &chunks.pieces, chunks.through);
+        let bytes = commits.iter().map(weight).sum();
+        self.keep(cx, FeedStretch { first, last: chunks.through, commits, bytes });
+        readers.into_iter().for_each(|(reader, next)| self.serve(cx, view, reader, next));
+    }
+
+    #[inline]
+    pub fn tick(&mut self, cx: &mut Context, view: &View, at: Horizon) -> Time {
+        if self.next_round.is_none() && self.verdicts.is_empty() {
+            Time::NEVER
+        } else {
+            self.tend(cx, view, at)
+        }
+    }
+
+    /// How many wait, and the age of the oldest commit that it has lately handed out.
+    pub fn status(&self, now: Time) -> (usize, u64) {
+        let lags = self.lags.iter().filter(|(since, _)| now - *since < 2 * LAG_SPAN).map(|&(_, lag)| lag);
+        (self.waiting.values().map(Vec::len).sum::<usize>() + self.put_off.len(), lags.max().unwrap_or(0))
+    }
+
+    fn tend(&mut self, cx: &mut Context, view: &View, at: Horizon) -> Time {
+        while let Some((_, reader, verdict)) = self.verdicts.pop_front_if(|(epoch, ..)| *epoch <= at.durable)
+        {
+            reader.answer(cx, verdict);
+        }
+        std::mem::take(&mut self.put_off)
+            .into_iter()
+            .for_each(|(reader, next)| self.serve(cx, view, reader, next));
+        if self.next_round.take_if(|round| *round <= cx.now).is_some() {
+            let all = std::mem::take(&mut self.waiting).into_values().flatten().chain(self.put_off.drain(..));
+            all.for_each(|(reader, next)| reader.answer(cx, FeedPage::Commits { commits: Vec::new(), next }));
+            self.unfetched.clear();
+        }
+        self.begin_fetches(cx, view, at.durable);
+        let again = if self.put_off.is_empty() { Time::NEVER } else { cx.now + FULL_LINK_PAUSE };
+        self.next_round.map_or(again, |round| round.min(again))
+    }
+
+    fn begin_fetches(&mut self, cx: &mut Context, view: &View, durable: Epoch) {
+        let is_past = |first: Epoch| first.0 + RECENT_EPOCHS < durable.0;
+        for first in std::mem::take(&mut self.unfetched) {
+            if is_past(first) && self.fetches.keys().filter(|&&other| is_past(other)).count() >= MOST_FETCHES
+            {
+                self.unfetched.push_back(first);
+                continue;
+            }
+            let homes = BTreeSet::from_iter(view.shards.iter().map(|shard| shard.home));
+            homes.iter().for_each(|&home| cx.send_now(home, Scanning::WantChunks(first)));
+            self.fetches.insert(first, ChunkFetch { unanswered: homes.len(), found: None });
+        }
+    }
+
+    /// Answers it from the stretches that are here, or has it wait for the first epoch that is not.
+    fn serve(&mut self, cx: &mut Context, view: &View, reader: FeedReader, mut next: FeedPosition) {
+        self.next_round.get_or_insert(cx.now + cx.settings.timing.give_up_after / ANSWERS_IN_PATIENCE);
+        if cx.outbox.backlog_bytes(reader.asker) > cx.settings.limits.window_bytes {
+            return self.put_off.push((reader, next));
+        }
+        let (mut commits, mut bytes) = (Vec::new(), 0);
+        'page: while let Some(stretch) =
+            self.stretches.iter().rfind(|it| (it.first..=it.last).contains(&next.epoch))
+        {
+            for commit in
+                &stretch.commits[stretch.commits.partition_point(|commit| commit.position <= next)..]
+            {
+                if commits.len() >= reader.most_commits.max(1) || bytes >= PAGE_BYTES {
+                    break 'page;
+                }
+                next = commit.position;
+                let notes = Notes::for_reader(&commit.notes, &reader.prefix);
+                if !notes.is_empty() {
+                    bytes += notes.len() + COMMIT_BYTES;
+                    commits.push(NotedCommit { notes, ..*commit });
+                }
+            }
+            next = view.feed.end_of(stretch.last);
+        }
+        if let Some(oldest) = commits.first() {
+            self.note_lag(cx.now, (cx.settings.appraiser.date)().saturating_sub(oldest.date).max(0) as u64);
+            return reader.answer(cx, FeedPage::Commits { commits, next });
+        }
+        if !self.waiting.contains_key(&next.epoch) && !self.fetches.contains_key(&next.epoch) {
+            self.unfetched.push_back(next.epoch);
+        }
+        self.waiting.entry(next.epoch).or_default().push((reader, next));
+    }
+
+    /// The newest is kept, however large it is.
+    fn keep(&mut self, cx: &Context, mut new: FeedStretch) {
+        if let Some(mut last) =
+            self.stretches.pop_back_if(|it| it.last.next() == new.first && it.bytes < PAGE_BYTES)
+        {
+            last.commits.append(&mut new.commits);
+            new = FeedStretch { last: new.last, bytes: last.bytes + new.bytes, ..last };
+        }
+        let mut bytes = new.bytes + self.stretches.iter().map(|stretch| stretch.bytes).sum::<usize>();
+        while (bytes > cx.settings.limits.window_bytes || self.stretches.len() >= MOST_STRETCHES)
+            && let Some(oldest) = self.stretches.pop_front()
+        {
+            bytes -= oldest.bytes;
+        }
+        self.stretches.push_back(new);
+    }
+
+    fn note_lag(&mut self, now: Time, lag: u64) {
+        if now - self.lags[1].0 >= LAG_SPAN {
+            self.lags = [self.lags[1], (now, 0)];
+        }
+        self.lags[1].1 = self.lags[1].1.max(lag);
+    }
+}
+
+impl FeedReader {
+    fn answer(self, cx: &mut Context, page: FeedPage) {
+        let page = Page { feed: Some(Box::new(page)), ..Page::default() };
+        cx.send_now(self.asker, Answer { id: self.id, snapshot_id: None, page: Some(page) });
+    }
+}
+
+fn weight(commit: &NotedCommit) -> usize {
+    commit.notes.len() + COMMIT_BYTES
+}

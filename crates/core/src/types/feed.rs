@@ -1,0 +1,320 @@
+//! The feed of changes: what is watched, what a record says of its changes, and where a reader stands.
+//!
+//! The core reads no value, so the driver [describes](Describer) a record's writes in *notes*. `log/feed/` keeps them.
+
+use super::client::{MAX_RECORD_BYTES, Objects};
+use super::ids::{Epoch, Incarnation, LARGEST_COUNT, ObjectId, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+/// The most prefixes that may be watched, and the longest of them. Every node stores them with each view.
+pub const MAX_PREFIXES: usize = 64;
+pub const MAX_PREFIX_BYTES: usize = 256;
+/// A record whose notes would be longer has only [`NoteSubject::Unknown`].
+pub const MAX_NOTES_BYTES: usize = MAX_RECORD_BYTES;
+
+/// What the operator has asked of the feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPolicy {
+    pub prefixes: BTreeSet<Vec<u8>>,
+    /// A change is dropped once it is older than this, or once the newer ones take so many bytes.
+    pub keep_ms: u64,
+    pub keep_bytes: u64,
+}
+
+/// The feed as one view has it. A change of the policy takes a view, so each prefix has an exact start.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Feed {
+    /// How many policies have been ordered, up to this one.
+    pub revision: u64,
+    pub policy: FeedPolicy,
+    /// The first epoch of each prefix. One that is missing begins with this view.
+    pub(crate) since: Vec<(Vec<u8>, Epoch)>,
+    /// The cluster's id. Whatever may lose a commit makes a new cluster.
+    pub(crate) era: Incarnation,
+}
+
+/// The feed in the state that the nodes agree on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FeedOrders {
+    /// For the next view.
+    pub revision: u64,
+    pub policy: FeedPolicy,
+    pub in_view: Feed,
+}
+
+/// A place in the feed, between two commits. Those of one cluster are in the order of the commits, and so are their texts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FeedPosition {
+    pub(crate) era: Incarnation,
+    /// All earlier epochs are behind it, and so many commits of this one.
+    pub(crate) epoch: Epoch,
+    pub(crate) commits: u32,
+}
+
+/// What a note is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NoteSubject<'a> {
+    /// For the readers of any prefix of this name.
+    Name(#[serde(serialize_with = "as_bytes")] &'a [u8]),
+    /// For every reader.
+    Everything,
+    /// For every reader too: anything may have changed, and nothing says how.
+    Unknown,
+}
+
+/// Notes, end to end: each a [`NoteSubject`], and bytes that only the driver reads.
+#[derive(Default)]
+pub struct Notes(Vec<u8>);
+
+/// Notes what the writes change under the prefixes, given all the objects that their transaction holds, as it found them.
+pub type Describer = fn(&Prefixes, &Objects, &[(ObjectId, Value)], &mut Notes);
+
+/// Those that are watched.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Prefixes(Vec<Vec<u8>>);
+
+/// One record's notes, as a reader gets them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NotedCommit {
+    /// Just after it.
+    pub position: FeedPosition,
+    /// When its hub logged it, by [`Appraiser::date`](super::memory::Appraiser::date).
+    pub date: i64,
+    pub notes: Value,
+}
+
+/// The feed's part of a [page](super::scan::Page).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FeedPage {
+    /// All the commits up to `next` that concern the reader. A snapshot has none, and is the state at `next`.
+    Commits {
+        commits: Vec<NotedCommit>,
+        next: FeedPosition,
+    },
+    Refused(FeedRefusal),
+}
+
+/// Why the changes after a position cannot be had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedRefusal {
+    NotWatched,
+    /// Some have been dropped, or the prefix was not yet watched.
+    TooOld,
+    /// This cluster has never been at that position.
+    Foreign,
+}
+
+/// One node's part in the feed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FeedStatus {
+    /// As a home: the bytes that it keeps, and the date of its oldest change.
+    pub kept_bytes: u64,
+    pub oldest: Option<i64>,
+    /// As a hub: the readers that wait for changes there, and the age of the oldest change that it has lately handed out.
+    pub readers: usize,
+    pub lag_ms: u64,
+}
+
+impl FeedPolicy {
+    pub fn is_valid(&self) -> bool {
+        self.prefixes.len() <= MAX_PREFIXES && self.prefixes.iter().all(|it| it.len() <= MAX_PREFIX_BYTES)
+    }
+}
+
+impl Default for FeedPolicy {
+    fn default() -> FeedPolicy {
+        let keep_ms = Duration::from_hours(24).as_millis() as u64;
+        FeedPolicy { prefixes: BTreeSet::new(), keep_ms, keep_bytes: 256 << 20 }
+    }
+}
+
+impl Feed {
+    pub(crate) fn is_on(&self) -> bool {
+        !self.policy.prefixes.is_empty()
+    }
+
+    pub(crate) fn prefixes(&self) -> Prefixes {
+        Prefixes::new(self.policy.prefixes.iter().cloned())
+    }
+
+    /// From which epoch on all names with this prefix have been watched. `opening` is the view's first.
+    pub(crate) fn start_of(&self, prefix: &[u8], opening: Epoch) -> Option<Epoch> {
+        let covering = self.policy.prefixes.iter().filter(|watched| prefix.starts_with(watched));
+        covering.map(|watched| self.since(watched).unwrap_or(opening)).min()
+    }
+
+    fn since(&self, watched: &[u8]) -> Option<Epoch> {
+        self.since.iter().find(|(prefix, _)| prefix == watched).map(|&(_, epoch)| epoch)
+    }
+
+    pub(crate) fn end_of(&self, epoch: Epoch) -> FeedPosition {
+        FeedPosition { era: self.era, epoch: epoch.next(), commits: 0 }
+    }
+}
+
+impl FeedOrders {
+    /// An order counts only if its author knew the one before, so a late copy undoes nothing.
+    pub fn take(&mut self, revision: u64, policy: FeedPolicy) {
+        if self.is_next(revision, &policy) {
+            (self.revision, self.policy) = (revision, policy);
+        }
+    }
+
+    pub fn is_next(&self, revision: u64, policy: &FeedPolicy) -> bool {
+        self.revision.checked_add(1) == Some(revision) && policy.is_valid()
+    }
+
+    pub fn await_view(&self) -> bool {
+        self.revision != self.in_view.revision
+    }
+
+    /// `opened` is the first epoch of the view that ends, if that has had a recovery point.
+    pub fn begin_view(&mut self, era: Incarnation, opened: Option<Epoch>) {
+        let kept = self.in_view.policy.prefixes.intersection(&self.policy.prefixes);
+        let since = kept.filter_map(|it| Some((it.clone(), self.in_view.since(it).or(opened)?))).collect();
+        self.in_view = Feed { revision: self.revision, policy: self.policy.clone(), since, era };
+    }
+}
+
+impl Prefixes {
+    pub fn new(prefixes: impl IntoIterator<Item = Vec<u8>>) -> Prefixes {
+        Prefixes(prefixes.into_iter().collect())
+    }
+
+    pub fn cover(&self, name: &[u8]) -> bool {
+        self.0.iter().any(|prefix| name.starts_with(prefix))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The notes of a record. While nothing is watched, this test is all that the feed costs a transaction.
+    #[inline]
+    pub(crate) fn describe(&self, with: Describer, held: &Objects, writes: &[(ObjectId, Value)]) -> Value {
+        if self.is_empty() || writes.is_empty() {
+            return Value::ABSENT;
+        }
+        let mut notes = Notes::default();
+        with(self, held, writes, &mut notes);
+        notes.into_value()
+    }
+}
+
+impl Notes {
+    pub fn add(&mut self, subject: NoteSubject, body: &[u8]) {
+        if self.0.len() <= MAX_NOTES_BYTES {
+            postcard::to_io(&(subject, body.len()), &mut self.0).expect("a vector takes any write");
+            self.0.extend_from_slice(body);
+        }
+    }
+
+    pub fn into_value(mut self) -> Value {
+        if self.0.len() > MAX_NOTES_BYTES {
+            self.0.clear();
+            self.add(NoteSubject::Unknown, &[]);
+        }
+        self.0[..].into()
+    }
+
+    /// Bytes that are no notes end them with [`NoteSubject::Unknown`]. Only a guest can have sent those.
+    pub fn read(mut bytes: &[u8]) -> impl Iterator<Item = (NoteSubject<'_>, &[u8])> + Clone {
+        std::iter::from_fn(move || {
+            let next = (!bytes.is_empty()).then(|| postcard::take_from_bytes(bytes))?;
+            let note;
+            (note, bytes) = next.unwrap_or(((NoteSubject::Unknown, &[][..]), &[]));
+            Some(note)
+        })
+    }
+
+    /// Those that concern the reader of a prefix.
+    pub(crate) fn for_reader(notes: &Value, prefix: &[u8]) -> Value {
+        let concerns = |(subject, _): &(NoteSubject, &[u8])| match subject {
+            NoteSubject::Name(name) => name.starts_with(prefix),
+            NoteSubject::Everything | NoteSubject::Unknown => true,
+        };
+        if Notes::read(notes).all(|note| concerns(&note)) {
+            return notes.clone();
+        }
+        let mut kept = Notes::default();
+        Notes::read(notes).filter(concerns).for_each(|(subject, body)| kept.add(subject, body));
+        kept.into_value()
+    }
+}
+
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl fmt::Display for FeedPosition {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}-{:012x}-{:06x}", self.era.0, self.epoch.0, self.commits)
+    }
+}
+
+impl std::str::FromStr for FeedPosition {
+    type Err = String;
+
+    /// Only the very text that it was shown as: one that was cut short would be another position.
+    fn from_str(text: &str) -> Result<FeedPosition, String> {
+        let parse = |text: &str| {
+            let mut numbers = text.split('-').map(|part| u64::from_str_radix(part, 16).ok());
+            let era = Incarnation(numbers.next()??);
+            let epoch = Epoch(numbers.next()?.filter(|&epoch| epoch <= LARGEST_COUNT)?);
+            let position = FeedPosition { era, epoch, commits: numbers.next()??.try_into().ok()? };
+            Some(position).filter(|position| position.to_string().eq_ignore_ascii_case(text))
+        };
+        parse(text.trim_start_matches('\u{feff}').trim()).ok_or_else(|| {
+            let (shown, example) =
+                (String::from_iter(text.chars().take(60)), "5f0c3a9e7b21d486-00000001a2b3-000000");
+            format!("{shown:?} is no position in the feed, which looks like {example}")
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_position_is_read_only_from_its_whole_text() {
+        let position = FeedPosition { era: Incarnation(u64::MAX - 5), epoch: Epoch(0x1230), commits: 0x70 };
+        let text = position.to_string();
+        assert_eq!(format!("\u{feff}{}\r\n", text.to_uppercase()).parse(), Ok(position));
+        for len in 0..text.len() {
+            assert!(text[..len].parse::<FeedPosition>().is_err());
+        }
+        assert!(format!("{text}-0").parse::<FeedPosition>().is_err());
+    }
+
+    #[test]
+    fn a_prefix_starts_with_the_first_view_that_opens_and_again_after_a_break() {
+        let mut orders = FeedOrders::default();
+        let mut order = |revision, prefixes: &[&str], opened: Option<u64>| {
+            let prefixes = prefixes.iter().map(|prefix| prefix.as_bytes().into()).collect();
+            orders.take(revision, FeedPolicy { prefixes, ..FeedPolicy::default() });
+            orders.begin_view(Incarnation(1), opened.map(Epoch));
+            orders.in_view.start_of(b"berth:7", Epoch(100)).map(|epoch| epoch.0)
+        };
+        assert_eq!(order(1, &["berth:"], Some(5)), Some(100));
+        assert_eq!(order(1, &[], None), Some(100), "a late copy has counted");
+        assert_eq!(order(2, &["berth:", "b"], Some(20)), Some(20));
+        assert_eq!(order(3, &["b"], Some(30)), Some(30));
+        assert_eq!(order(4, &["berth:77"], Some(40)), None);
+        assert_eq!(order(5, &["b"], Some(50)), Some(100));
+    }
+
+    #[test]
+    fn garbled_notes_say_that_anything_may_have_changed() {
+        let mut notes = Notes::default();
+        notes.add(NoteSubject::Name(b"crane"), b"up");
+        let whole = notes.into_value();
+        assert_eq!(Notes::for_reader(&whole, b"berth"), Value::ABSENT);
+        let cut = Notes::for_reader(&whole[..whole.len() - 1].into(), b"berth");
+        assert_eq!(Vec::from_iter(Notes::read(&cut)), [(NoteSubject::Unknown, &[][..])]);
+    }
+}
