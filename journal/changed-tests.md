@@ -631,3 +631,9 @@ A second reader judged these from the diffs alone.
 | `older_parts_cost_no_entry_and_no_newer_value` | An entry may be kept or set aside. It reads both from the rebuilt collections | Weaker by that: a set that has lost its top proves nothing |
 
 `nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_other` now gives each unseen node a boot id of its own, for [2112](bugs/2112-containers-with-own-boot-ids-count-the-same-space.md). Its limit is the same.
+
+## Numbered databases, for bug 2130
+| Test | Change | Stricter or weaker |
+|---|---|---|
+| `random_commands_pipelines_blocks_and_scripts` | Redis has its 16 databases, where it had one. Episodes run in databases 0, 1 and 5, `MOVE` is drawn too, and `KEYS` and `DBSIZE` are compared in each | Stricter, but a third as many episodes are in database 0 |
+| The simulator's random runs with Redis clients | In two seeds of five, the clients [select databases](databases.md#how-we-know). They draw the same numbers, and the check is the same | Stricter. Those seeds take other paths than before |

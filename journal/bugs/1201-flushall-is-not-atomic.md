@@ -10,7 +10,7 @@
 
 **Fix.** [Clients wait until it has ended](../flushing.md). One write decides it, and after a failure the root finishes it or calls it off.
 
-**Elsewhere.** `FLUSHDB` is the same command. A salvage leaves out the keys of a flush that was decided. `SCRIPT FLUSH` is [1571](1571-script-flush-is-not-atomic.md).
+**Elsewhere.** `FLUSHDB` uses the same code. A salvage leaves out the keys of a flush that was decided. `SCRIPT FLUSH` is [1571](1571-script-flush-is-not-atomic.md).
 
 **Test.** `no_reader_sees_half_of_a_flushall` in `crates/redis/tests/redis/weak_spots.rs`, and those of `crates/harbor/src/api/flush.rs`.
 

@@ -20,7 +20,8 @@ pub use crate::body::interpreter_lock::{
 };
 pub use crate::body::moment::Moment;
 pub use crate::encoding::age::Age;
-pub use crate::encoding::keys::{REDIS_RECEIPTS, REDIS_RESERVED};
+pub use crate::encoding::database::{Database, REDIS_RESERVED};
+pub use crate::encoding::keys::REDIS_RECEIPTS;
 pub use crate::encoding::typed::{AMBIGUOUS, Fit, MapKeys, TypeReading, keeps};
 #[cfg(feature = "faults")]
 pub use crate::net::Fault;
@@ -234,12 +235,22 @@ impl Internal<'_> {
         self.0.runtime().driver.lock().node.is_cut_off()
     }
 
-    /// How many keys there are in one consistent state, without the library's own or the Redis layer's.
+    /// How many keys database 0 has in one consistent state.
     pub fn count_keys(self) -> Result<u64> {
         self.0.count_keys()
     }
 
-    /// Deletes them all, atomically. `is_wanted` is asked last before that is decided.
+    /// Like [`Harbor::scan`], for any database. The keys have their stored names.
+    pub fn scan_of(self, database: Database, cursor: u64, count: usize) -> Result<crate::Page> {
+        self.0.scan_of(database, cursor, count)
+    }
+
+    /// The same for [`Harbor::snapshot`].
+    pub fn snapshot_of(self, database: Database) -> Snapshot {
+        Snapshot::new(self.0, Listing::Values(database))
+    }
+
+    /// Deletes keys or scripts, atomically. `is_wanted` is asked last before that is decided.
     pub fn flush(
         self,
         what: Flushed,

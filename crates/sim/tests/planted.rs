@@ -85,6 +85,7 @@ caught! {
     answering_a_watch_before_its_marks_are_durable: WatchWithoutConfirming => NO_ORDER,
     keeping_the_marks_of_a_turn_uncommitted: KeepMarksUncommitted => NO_ORDER,
     forgetting_a_watch_when_its_exec_is_refused: ForgetRefusedWatch => NO_ORDER,
+    selecting_a_database_only_after_its_block: SelectAfterTheBlock => NO_ORDER,
 }
 
 #[test]

@@ -50,6 +50,7 @@ fn the_backup_and_the_values_of_every_format_are_still_read() {
     };
     let (address, _server, fresh) = open("fresh");
     Samples::write(&address, "pinned").write_typed(&fresh);
+    Samples("pinned").write_in_databases(&address);
     for format in (Format::FIRST.0..=Format::NEWEST.0).map(Format) {
         let file = in_repository(&format!("formats/{format}.backup"));
         if format == Format::NEWEST && !file.exists() {
@@ -63,5 +64,8 @@ fn the_backup_and_the_values_of_every_format_are_still_read() {
         }
         Samples("pinned").check(&address);
         Samples("pinned").check_typed(&restored, format);
+        if format >= Format(31) {
+            Samples("pinned").check_in_databases(&address);
+        }
     }
 }

@@ -101,6 +101,8 @@ pub enum Bug {
     WatchWithoutConfirming,
     KeepMarksUncommitted,
     ForgetRefusedWatch,
+    /// The commands behind a `SELECT` in a block keep to the connection's database.
+    SelectAfterTheBlock,
 }
 
 impl Bug {

@@ -1,4 +1,4 @@
-//! Deletes all of the user's keys, or all Redis scripts, at what every client takes for one moment.
+//! Deletes all of the user's keys, those of one database, or all Redis scripts, at what every client takes for one moment.
 //!
 //! That is far too much for one transaction, so a flush [shuts clients out](crate::api::restore_check) as a restore does.
 //! But they wait, and are not refused, since a flush ends by itself.
@@ -12,6 +12,7 @@ use super::restore_check::{MARKER, read_any_marker, read_marker};
 use super::scan::Listing;
 use super::shutting_out::announce;
 use crate::body::Tx;
+use crate::encoding::database::Database;
 use crate::encoding::envelope::Kind;
 use crate::encoding::keys::{Key, unless_spoiled};
 use crate::encoding::marker::{Marker, Phase};
@@ -26,6 +27,7 @@ const PAGE: usize = 4000;
 #[derive(Clone, Copy)]
 pub enum Flushed {
     Keys,
+    Database(Database),
     Scripts,
 }
 
@@ -109,6 +111,7 @@ fn commit(
         }
         let phase = match what {
             Flushed::Keys => Phase::Flushing,
+            Flushed::Database(database) => Phase::FlushingDatabase(database),
             Flushed::Scripts => Phase::FlushingScripts,
         };
         let flushing = Marker { phase, ..closing }.write(tx)?;
@@ -185,6 +188,25 @@ mod tests {
         drop(harbor);
         let harbor = Harbor::open(dir.path()).unwrap();
         assert_eq!(harbor.atomically(|tx| tx.get_raw("south")).unwrap(), None);
+    }
+
+    #[test]
+    fn the_flush_of_a_database_is_finished_after_a_crash_and_spares_the_others() {
+        let ((harbor, dir), databases) = (with_keys(), [1, 2].map(|number| Database::new(number).unwrap()));
+        let store = move |tx: &mut Tx, database: Database| {
+            tx.set_stored(database.stored_name("south".into()), Some((Default::default(), b"Cygnus")))
+        };
+        harbor
+            .atomically(move |tx| databases.into_iter().try_for_each(|database| store(tx, database)))
+            .unwrap();
+        let closing = close(&harbor, &Cancel::new()).unwrap();
+        announce(&harbor).unwrap();
+        commit(&harbor, closing, Flushed::Database(databases[0]), &Cancel::new(), || Ok(())).unwrap();
+        harbor.halt();
+        drop(harbor);
+        let harbor = Harbor::open(dir.path()).unwrap();
+        let count = |database| harbor.internal().snapshot_of(database).flat_map(Result::unwrap).count();
+        assert_eq!([Database::SHARED, databases[0], databases[1]].map(count), [2, 0, 1]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use super::receipts::{holds_receipts, spoiled_list};
 use super::restore_check::{LAST_ORDER, MARKER};
 use crate::config::Secret;
+use crate::encoding::database::Database;
 use crate::encoding::keys::{self, Hasher, Key};
 use crate::tree::PartId;
 use harbor_core::line::WriteCheck;
@@ -20,9 +21,9 @@ pub(crate) const FIRST_SIGHTING: Key = Key { name: b"first sighting", hidden: tr
 /// No backup has these, and no guest may write them.
 pub(crate) const OWN_KEYS: [Key; 7] = [MARKER, HELD_BACK, RESTORED, TAKEN, LAST_ORDER, TALLY, FIRST_SIGHTING];
 
-/// The user's keys, the parts of their collections, and the library's receipts.
+/// The keys of database 0, the parts of their collections, and the library's receipts.
 fn is_for_guests(key: Key) -> bool {
-    key.is_users() || key.hidden && (PartId::of(key).is_some() || holds_receipts(key))
+    key.is_in(Database::SHARED) || key.hidden && (PartId::of(key).is_some() || holds_receipts(key))
 }
 
 pub(super) fn guest_writes(secret: &Secret) -> WriteCheck {

@@ -9,6 +9,7 @@ use super::restore_check::MARKER;
 use crate::body::appraisal::is_listed;
 use crate::body::nesting;
 use crate::body::stack::with_room;
+use crate::encoding::database::Database;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{Hasher, Key};
 use crate::encoding::marker::Marker;
@@ -56,10 +57,10 @@ pub struct Snapshot {
 /// Which entries a walk returns.
 #[derive(Clone, Copy)]
 pub(crate) enum Listing {
-    /// The user's keys that have a value, expired or not. An expired one may have been renewed by a transaction that has yet
+    /// A database's keys that have a value, expired or not. An expired one may have been renewed by a transaction that has yet
     /// to commit, so only another transaction can tell that it is gone.
-    Values,
-    /// Placeholders too.
+    Values(Database),
+    /// Placeholders too, and those of every database.
     Stored,
     /// Hidden keys too, but no placeholders. Expired keys go with their expiry, so that no clock has a say.
     /// Marks are left out: one that came back would tell a watcher that its key had not been written.
@@ -106,7 +107,7 @@ impl Listing {
     fn shows(self, key: Key, envelope: Envelope) -> bool {
         let is_value = envelope.kind != Kind::Placeholder;
         match self {
-            Listing::Values => is_listed(key, envelope),
+            Listing::Values(database) => is_listed(database, key, envelope),
             Listing::Stored => !key.hidden,
             Listing::Backup => is_value && !OWN_KEYS.contains(&key),
             Listing::Everything => true,
@@ -136,7 +137,11 @@ impl Harbor {
     /// Like a transaction, a page has all that any node acknowledged before the call, waits out a change of view,
     /// and fails on a node that is cut off.
     pub fn scan(&self, cursor: u64, count: usize) -> Result<Page> {
-        let page = self.live_page(cursor, count, Listing::Values)?;
+        self.scan_of(Database::SHARED, cursor, count)
+    }
+
+    pub(crate) fn scan_of(&self, database: Database, cursor: u64, count: usize) -> Result<Page> {
+        let page = self.live_page(cursor, count, Listing::Values(database))?;
         Ok(Page { entries: without_expired(self, page.entries, unix_millis())?, ..page })
     }
 
@@ -152,7 +157,7 @@ impl Harbor {
     /// # Ok::<(), harbor::Error>(())
     /// ```
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot::new(self, Listing::Values)
+        Snapshot::new(self, Listing::Values(Database::SHARED))
     }
 
     pub(crate) fn live_page(&self, cursor: u64, count: usize, listing: Listing) -> Result<Page> {
@@ -244,7 +249,7 @@ impl Snapshot {
     pub fn next_page(&mut self, count: usize) -> Option<Result<Vec<Entry>>> {
         let scan = self.next.take()?;
         let page = match (&scan, self.listing) {
-            (Scan::Snapshot, Listing::Values) => self.first_unexpired_page(count),
+            (Scan::Snapshot, Listing::Values(_)) => self.first_unexpired_page(count),
             _ => self.harbor.page(scan, count, self.listing),
         };
         Some(page.and_then(|page| {

@@ -10,6 +10,7 @@ use super::handle::Harbor;
 use super::hush::Hush;
 use super::scan::{Listing, SNAPSHOT_PAGE};
 use crate::body::Tx;
+use crate::encoding::database::Database;
 use crate::encoding::envelope::unix_millis;
 use crate::error::Result;
 use harbor_core::memory::LONG_PAST;
@@ -43,7 +44,7 @@ impl Harbor {
         if !meanwhile() {
             return Ok(None);
         }
-        let after = self.page(Scan::Count, 1, Listing::Values)?.summary;
+        let after = self.page(Scan::Count, 1, Listing::Values(Database::SHARED))?.summary;
         Ok(after
             .is_only_swept_since(&before.summary)
             .then(|| time_of(&after, Some((before.summary, time)), unix_millis())))
@@ -53,7 +54,7 @@ impl Harbor {
     fn unexpired_state(&self, scan: &Scan, hush: &mut Hush) -> Result<(Page, i64)> {
         let (mut last, mut tries) = (None::<(Summary, i64)>, 0);
         loop {
-            let page = self.page(scan.clone(), 1, Listing::Values)?;
+            let page = self.page(scan.clone(), 1, Listing::Values(Database::SHARED))?;
             let (state, time) = (page.summary, time_of(&page.summary, last, unix_millis()));
             // What a sweep has left is spoiled, and in no listing.
             let is_swept = last.is_some_and(|(earlier, swept)| {

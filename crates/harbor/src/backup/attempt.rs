@@ -169,7 +169,11 @@ impl Attempt {
             Phase::Closing if !overwrite => obstacle = stored_obstacle(harbor, backup)?,
             Phase::Closing | Phase::Loading => {}
             Phase::Replacing => delete_orphans(harbor, marker)?,
-            Phase::Aborting | Phase::ClosingToFlush | Phase::Flushing | Phase::FlushingScripts => {
+            Phase::Aborting
+            | Phase::ClosingToFlush
+            | Phase::Flushing
+            | Phase::FlushingScripts
+            | Phase::FlushingDatabase(_) => {
                 return Err(Error::RestoreEnded);
             }
         }

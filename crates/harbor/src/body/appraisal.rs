@@ -1,5 +1,6 @@
-//! What a home is told of each bucket that it holds: how many of the user's keys it has, and when it is mere waste.
+//! What a home is told of each bucket that it holds: how many keys of database 0 it has, and when it is mere waste.
 
+use crate::encoding::database::Database;
 use crate::encoding::envelope::{Envelope, Kind, unix_millis};
 use crate::encoding::keys::{self, Hasher, Key};
 use crate::error::Result;
@@ -30,7 +31,7 @@ fn sift(keys: &IdKeys, object: ObjectId, bucket: &[u8]) -> Option<Value> {
 /// A home and its standby each call this twice for every write.
 fn appraise(bucket: &[u8]) -> Appraisal {
     if let Some(key) = keys::lone_plain_key(bucket) {
-        return Appraisal { count: key.is_users().into(), ..Appraisal::default() };
+        return Appraisal { count: key.is_in(Database::SHARED).into(), ..Appraisal::default() };
     }
     let mut sum = Appraisal::default();
     for (key, envelope, place) in keys::entries(bucket).flatten() {
@@ -38,7 +39,7 @@ fn appraise(bucket: &[u8]) -> Appraisal {
             sum.lists_garbage |= key == garbage::LIST.key();
             continue;
         }
-        sum.count += u32::from(is_listed(key, envelope));
+        sum.count += u32::from(is_listed(Database::SHARED, key, envelope));
         if let Some(expires) = envelope.unix_expiry() {
             sum.ends = Some(sum.ends.map_or(expires, |other| other.min(expires)));
             sum.has_parts |= is_large(envelope.kind, &bucket[place]);
@@ -47,9 +48,9 @@ fn appraise(bucket: &[u8]) -> Appraisal {
     sum
 }
 
-/// Whether it is a key of the user's, with a value that nobody has found expired.
-pub(crate) fn is_listed(key: Key, envelope: Envelope) -> bool {
-    key.is_users() && envelope.kind != Kind::Placeholder && !envelope.has_expired(LONG_PAST + 1)
+/// Whether it is a key of this database, with a value that nobody has found expired.
+pub(crate) fn is_listed(database: Database, key: Key, envelope: Envelope) -> bool {
+    key.is_in(database) && envelope.kind != Kind::Placeholder && !envelope.has_expired(LONG_PAST + 1)
 }
 
 fn expire(bucket: &[u8], before: i64) -> Option<Value> {

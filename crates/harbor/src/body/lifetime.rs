@@ -30,7 +30,7 @@ impl Tx {
     /// # Ok::<(), harbor::Error>(())
     /// ```
     pub fn expire_after(&mut self, key: impl AsRef<[u8]>, lifetime: Duration) -> Result<bool> {
-        let key = Key::plain(&key);
+        let key = Key::named(&key)?;
         let Some((old, value)) = self.live(key, Mode::Write)? else { return Ok(false) };
         let expires = Some(self.grant(key, lifetime));
         self.write(key, Some((Envelope { expires, ..Envelope::of(old.kind) }, &value))).map(|()| true)
@@ -38,7 +38,7 @@ impl Tx {
 
     /// Ends a key's expiry. Returns whether it had one.
     pub fn persist(&mut self, key: impl AsRef<[u8]>) -> Result<bool> {
-        let key = Key::plain(&key);
+        let key = Key::named(&key)?;
         let expiring = self.live(key, Mode::Write)?.filter(|(old, _)| old.expires.is_some());
         let Some((old, value)) = expiring else { return Ok(false) };
         self.write(key, Some((Envelope::of(old.kind), &value))).map(|()| true)
@@ -48,7 +48,7 @@ impl Tx {
     ///
     /// In a body that discovers its keys in one snapshot, that is as of the snapshot.
     pub fn time_to_live(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Duration>> {
-        let key = Key::plain(&key);
+        let key = Key::named(&key)?;
         let Some(expires) = self.live(key, Mode::Read)?.and_then(|(envelope, _)| envelope.expires) else {
             return Ok(None);
         };
@@ -67,7 +67,7 @@ impl Tx {
 
     /// Like [`Tx::set`], but a key that has an expiry keeps it.
     pub fn set_keeping_expiry<T: Storable>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
-        let key = Key::plain(object);
+        let key = Key::named(object)?;
         let (kind, bytes) = object.upgrades.encode(value).map_err(|problem| key.encoding_error(problem))?;
         let expires = self.live(key, Mode::Write)?.and_then(|(old, _)| old.expires);
         self.write(key, Some((Envelope { expires, ..Envelope::of(kind) }, &bytes)))
@@ -81,7 +81,7 @@ impl Tx {
         value: &T,
         lifetime: Duration,
     ) -> Result<()> {
-        let key = Key::plain(object);
+        let key = Key::named(object)?;
         let (kind, bytes) = object.upgrades.encode(value).map_err(|problem| key.encoding_error(problem))?;
         // The lifetime does not pass while it waits for the key.
         self.prefetch([object], Mode::Write)?;

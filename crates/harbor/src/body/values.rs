@@ -44,7 +44,7 @@ impl Tx {
 
     /// Fails unless [`Tx::get`] would return an equal value. It ends the key's [expiry](Tx::expire_after), if it has one.
     pub fn set<T: Storable>(&mut self, object: &Object<T>, value: &T) -> Result<()> {
-        let key = Key::plain(object);
+        let key = Key::named(object)?;
         let (kind, bytes) = object.upgrades.encode(value).map_err(|problem| key.encoding_error(problem))?;
         self.write(key, Some((Envelope::of(kind), &bytes)))
     }
@@ -57,23 +57,23 @@ impl Tx {
     /// The bytes of a string, or the digits of an integer. A value of any other [`Kind`] is an error.
     #[track_caller]
     pub fn get_raw(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.string(Key::plain(&key), Intent::Guessed(Habit::of_caller(self.body_type)))
+        self.string(Key::named(&key)?, Intent::Guessed(Habit::of_caller(self.body_type)))
     }
 
     /// Like [`Tx::get_raw`], for a key that the body will go on to write.
     pub fn get_raw_for_update(&mut self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>> {
-        self.string(Key::plain(&key), Intent::Known(Mode::Write))
+        self.string(Key::named(&key)?, Intent::Known(Mode::Write))
     }
 
     /// An empty value is a value. Key and value, with up to 6 bytes of ours, must fit in
     /// [`MAX_OBJECT_BYTES`](crate::MAX_OBJECT_BYTES).
     pub fn set_raw(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<()> {
-        self.write(Key::plain(&key), Some((Envelope::default(), value.as_ref())))
+        self.write(Key::named(&key)?, Some((Envelope::default(), value.as_ref())))
     }
 
     /// Returns whether it existed.
     pub fn delete_raw(&mut self, key: impl AsRef<[u8]>) -> Result<bool> {
-        let key = Key::plain(&key);
+        let key = Key::named(&key)?;
         let existed = self.value(key, Intent::Known(Mode::Write))?.is_some();
         if existed {
             self.handle().note_removal();
@@ -108,7 +108,7 @@ impl Tx {
         object: &Object<T>,
         intent: Intent,
     ) -> Result<Option<T>> {
-        let key = Key::plain(object);
+        let key = Key::named(object)?;
         let Some((kind, bytes)) = self.value(key, intent)? else { return Ok(None) };
         object.upgrades.decode(kind, &bytes).map(Some).map_err(|problem| key.encoding_error(problem))
     }

@@ -29,7 +29,7 @@ impl CollectionHandle {
         if !wanted.is_empty() {
             tx.guess(wanted.iter().map(|(id, mode)| (id.key(), *mode)).chain([(self.as_key(), Mode::Read)]))?;
         }
-        match tx.live(self.as_key(), mode)? {
+        match tx.live(Key::named(&self.key)?, mode)? {
             Some((Envelope { kind, .. }, _)) if kind != self.kind => {
                 Err(self.error(format!("it is of the kind {kind:?}, and not {:?}", self.kind)))
             }

@@ -3,6 +3,7 @@
 //! The protocol knows only 64-bit ids. A key's id is its keyed hash, and the object's value is a *bucket*:
 //! all the keys that have this id, with their values. Nearly every bucket holds one.
 
+use super::database::Database;
 use super::envelope::Envelope;
 use crate::config::Secret;
 use crate::error::{Error, Result};
@@ -11,8 +12,6 @@ use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use std::ops::Range;
 
-/// How the Redis layer's own keys begin, such as those of scripts.
-pub const REDIS_RESERVED: &[u8] = b"\xffharbor:";
 /// How the key of a script begins. Its digest follows.
 pub(crate) const REDIS_SCRIPTS: &[u8] = b"\xffharbor:script:";
 /// How the key of a receipt of Redis begins. If it expires at a Unix time, it is from an older format, and has no stamp.
@@ -30,9 +29,23 @@ impl<'a> Key<'a> {
         Key { name: name.as_ref(), hidden: false }
     }
 
-    /// Whether it is neither the library's own, nor the Redis layer's.
+    /// As the library's user names it, who has database 0 alone.
+    #[inline]
+    pub fn named(name: &'a (impl AsRef<[u8]> + ?Sized)) -> Result<Key<'a>> {
+        match Database::locate(name.as_ref()) {
+            Some((database, _)) if database != Database::SHARED => Err(reserved()),
+            _ => Ok(Key::plain(name)),
+        }
+    }
+
+    /// Whether it is neither the library's own, nor the Redis layer's. It may be of any database.
     pub fn is_users(self) -> bool {
-        !self.hidden && !self.name.starts_with(REDIS_RESERVED)
+        !self.hidden && Database::locate(self.name).is_some()
+    }
+
+    #[inline]
+    pub fn is_in(self, database: Database) -> bool {
+        !self.hidden && Database::locate(self.name).is_some_and(|(own, _)| own == database)
     }
 
     pub fn encoding_error(self, problem: impl ToString) -> Error {
@@ -165,6 +178,11 @@ fn entry_at(bucket: &[u8], start: usize) -> Option<(Key<'_>, Envelope, Range<usi
     let (value, rest) = postcard::take_from_bytes::<&[u8]>(rest).ok()?;
     let end = bucket.len() - rest.len();
     Some((Key { name, hidden }, envelope, end - value.len()..end))
+}
+
+#[cold]
+pub(crate) fn reserved() -> Error {
+    Error::Config(r"keys that begin with \xffharbor: are reserved".into())
 }
 
 fn malformed() -> Error {

@@ -1,5 +1,6 @@
 //! What a cluster stores while a restore or a [flush](crate::api::flush) is unfinished.
 
+use super::database::Database;
 use super::keys::{Key, REDIS_SCRIPTS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,22 +15,24 @@ pub(crate) struct Marker {
 }
 
 /// An attempt never returns to a phase that it has left.
-// Stored as its number. A marker from before format 28 has none, and is `Loading`.
+// Stored as its place here. A marker from before format 28 has none, and is `Loading`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
     /// Clients may still be served, and nothing has been written.
-    Closing = 0,
+    Closing,
     /// It has taken the place of another attempt, whose orphans must be deleted.
-    Replacing = 1,
-    Loading = 2,
+    Replacing,
+    Loading,
     /// It writes no more, and its orphans must be deleted.
-    Aborting = 3,
+    Aborting,
     /// Clients may still be served, and the flush may yet be given up.
-    ClosingToFlush = 4,
+    ClosingToFlush,
     /// All of the user's keys count as deleted.
-    Flushing = 5,
+    Flushing,
     /// All Redis scripts do.
-    FlushingScripts = 6,
+    FlushingScripts,
+    /// The keys of this database do.
+    FlushingDatabase(Database),
 }
 
 impl Phase {
@@ -37,6 +40,7 @@ impl Phase {
     pub fn dooms(self, key: Key) -> bool {
         match self {
             Phase::Flushing => key.is_users(),
+            Phase::FlushingDatabase(database) => key.is_in(database),
             Phase::FlushingScripts => !key.hidden && key.name.starts_with(REDIS_SCRIPTS),
             _ => false,
         }
@@ -45,7 +49,7 @@ impl Phase {
 
 impl Marker {
     pub fn is_flush(&self) -> bool {
-        matches!(self.phase, Phase::ClosingToFlush | Phase::Flushing | Phase::FlushingScripts)
+        !matches!(self.phase, Phase::Closing | Phase::Replacing | Phase::Loading | Phase::Aborting)
     }
 
     /// `None` if no restore wrote these bytes.
@@ -62,6 +66,7 @@ impl Marker {
             [4] => Phase::ClosingToFlush,
             [5] => Phase::Flushing,
             [6] => Phase::FlushingScripts,
+            [7, number] => Phase::FlushingDatabase(Database::new(*number)?),
             _ => return None,
         };
         Some(Marker {
@@ -73,12 +78,16 @@ impl Marker {
     }
 
     pub fn encode(self) -> Vec<u8> {
-        [
-            &self.backup.to_le_bytes()[..],
-            &self.salt.to_le_bytes(),
-            &[self.phase as u8],
-            &self.time.to_le_bytes(),
-        ]
-        .concat()
+        let phase: &[u8] = match self.phase {
+            Phase::Closing => &[0],
+            Phase::Replacing => &[1],
+            Phase::Loading => &[2],
+            Phase::Aborting => &[3],
+            Phase::ClosingToFlush => &[4],
+            Phase::Flushing => &[5],
+            Phase::FlushingScripts => &[6],
+            Phase::FlushingDatabase(database) => &[7, database.number()],
+        };
+        [&self.backup.to_le_bytes()[..], &self.salt.to_le_bytes(), phase, &self.time.to_le_bytes()].concat()
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod age;
 pub(crate) mod bytes;
+pub(crate) mod database;
 pub(crate) mod envelope;
 pub(crate) mod keys;
 pub(crate) mod marker;

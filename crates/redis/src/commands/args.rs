@@ -1,6 +1,7 @@
 //! Reading numbers and options out of a request, with Redis's errors.
 
 use crate::error::{Outcome, SYNTAX};
+use crate::keyspace::Database;
 use crate::resp::{Arg, parse_integer};
 use std::ops::Range;
 
@@ -8,6 +9,10 @@ pub const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 
 pub fn integer(arg: &[u8]) -> Outcome<i64> {
     Ok(parse_integer(arg).ok_or(NOT_AN_INTEGER)?)
+}
+
+pub fn database(number: &[u8]) -> Outcome<Database> {
+    Ok(Database::new(integer(number)?).ok_or("ERR DB index is out of range")?)
 }
 
 /// An integer whose sign can be flipped.

@@ -5,7 +5,7 @@ use super::args::MultiPop;
 use super::lists::{self, End};
 use super::sorted_sets::{self, Extreme};
 use crate::error::Outcome;
-use crate::keyspace::Keyspace;
+use crate::keyspace::{Keyspace, client_name};
 use crate::resp::{Arg, Reply};
 use std::time::Duration;
 
@@ -26,7 +26,9 @@ pub fn bpop(keyspace: &mut Keyspace, args: &[Arg], end: End) -> Outcome {
     timeout(args)?;
     for key in &args[1..args.len() - 1] {
         if let Some(items) = lists::take(keyspace, key, end, 1)? {
-            return Ok(Reply::bulks([key].into_iter().chain(&items)));
+            return Ok(Reply::bulks(
+                [client_name(key)].into_iter().chain(items.iter().map(|item| &item[..])),
+            ));
         }
     }
     Ok(Reply::NilArray)

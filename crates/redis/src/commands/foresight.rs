@@ -55,7 +55,7 @@ pub fn foresee(
         (Kind::List, "rpush" | "rpushx") => &[(Back, mode), (Front, Mode::Read)],
         (Kind::List, "lpop" | "blpop") => &[(Front, mode)],
         (Kind::List, "rpop" | "brpop") => &[(Back, mode)],
-        (Kind::List, "del" | "unlink" | "rename" | "renamenx") => return false,
+        (Kind::List, "del" | "unlink" | "move" | "rename" | "renamenx") => return false,
         // Whatever else it is, a script perhaps, it may well use the key itself too.
         (Kind::List, _) => {
             [Front, Back].into_iter().for_each(|end| touch(Touch::End(end, mode)));

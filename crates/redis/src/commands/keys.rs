@@ -1,9 +1,11 @@
 //! Commands for keys of any type.
 
-use super::args::{Options, integer};
+use super::args::{Options, database};
 use crate::error::{NO_SUCH_KEY, Outcome, SYNTAX};
-use crate::keyspace::{Keyspace, type_name};
+use crate::keyspace::{Database, Keyspace, type_name};
 use crate::resp::{Arg, Reply};
+
+const SAME_OBJECT: &str = "ERR source and destination objects are the same";
 
 pub fn del(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     args[1..].iter().map(|key| keyspace.delete(key).map(usize::from)).sum::<Outcome<_>>().map(Reply::count)
@@ -36,17 +38,38 @@ pub fn renamenx(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     Ok(Reply::flag(vacant))
 }
 
-pub fn copy(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
-    let (mut options, mut replace) = (Options(&args[3..]), false);
+pub fn move_key(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    database(&args[2])?;
+    let (source, target) = (&args[1], &args[3]);
+    if source == target {
+        return Err(SAME_OBJECT.into());
+    }
+    match keyspace.get(source)? {
+        Some(entry) if keyspace.get(target)?.is_none() => {
+            keyspace.delete(source)?;
+            keyspace.put_moved(target, entry).map(|()| Reply::flag(true))
+        }
+        _ => Ok(Reply::flag(false)),
+    }
+}
+
+/// The database that it names, and whether it replaces.
+pub fn copy_options(args: &[Arg]) -> Outcome<(Option<Database>, bool)> {
+    let (mut options, mut target, mut replace) = (Options(&args[3..]), None, false);
     while let Some(word) = options.word() {
         match &word[..] {
             b"replace" => replace = true,
-            b"db" => check_database(options.value()?)?,
+            b"db" => target = Some(database(options.value()?)?),
             _ => return Err(SYNTAX.into()),
         }
     }
+    Ok((target, replace))
+}
+
+pub fn copy(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
+    let (_, replace) = copy_options(args)?;
     if args[1] == args[2] {
-        return Err("ERR source and destination objects are the same".into());
+        return Err(SAME_OBJECT.into());
     }
     match keyspace.get(&args[1])? {
         Some(entry) if replace || keyspace.get(&args[2])?.is_none() => {
@@ -61,9 +84,4 @@ pub fn copy(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         _ => return Ok(Reply::flag(false)),
     }
     Ok(Reply::flag(true))
-}
-
-/// There is only database 0.
-pub fn check_database(index: &[u8]) -> Outcome<()> {
-    Ok((integer(index)? == 0).then_some(()).ok_or("ERR DB index is out of range")?)
 }

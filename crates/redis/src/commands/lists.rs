@@ -2,7 +2,7 @@
 
 use super::args::{MultiPop, Options, at_least, integer, is, position, span, symmetric};
 use crate::error::{Error, NO_SUCH_KEY, Outcome, SYNTAX, quoted};
-use crate::keyspace::{Keyspace, Kind, check_item_size};
+use crate::keyspace::{Keyspace, Kind, check_item_size, client_name};
 use crate::resp::{Arg, Reply};
 use harbor::collections::Item;
 use harbor::collections::raw::{self, RawQueue};
@@ -114,7 +114,7 @@ pub fn lmpop(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
     let MultiPop { keys, end, count } = MultiPop::parse(&args[1..], End::parse)?;
     for key in keys {
         if let Some(items) = take(keyspace, key, end, count)? {
-            return Ok(Reply::Array(vec![Reply::bulk(key), Reply::bulks(items)]));
+            return Ok(Reply::Array(vec![Reply::bulk(client_name(key)), Reply::bulks(items)]));
         }
     }
     Ok(Reply::NilArray)

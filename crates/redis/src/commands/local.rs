@@ -11,7 +11,7 @@ const SETTINGS: [(&str, &str); 8] = [
     ("appendfsync", "always"),
     ("appendonly", "yes"),
     ("cluster-enabled", "no"),
-    ("databases", "1"),
+    ("databases", "16"),
     ("maxmemory-policy", "noeviction"),
     ("notify-keyspace-events", ""),
     ("save", ""),

@@ -157,6 +157,7 @@ pub static COMMANDS: &[Command] = &[
     command("copy",         -3, ReadWrite, TWO, Data(keys::copy)),
     command("del",          -2, ReadWrite, ALL, Data(keys::del)).removing(),
     command("exists",       -2, ReadOnly,  ALL, Data(keys::exists)),
+    command("move",          3, ReadWrite, Keys::Moved, Data(keys::move_key)),
     command("rename",        3, ReadWrite, TWO, Data(keys::rename)),
     command("renamenx",      3, ReadWrite, TWO, Data(keys::renamenx)),
     command("touch",        -2, ReadOnly,  ALL, Data(keys::exists)),
@@ -175,7 +176,7 @@ pub static COMMANDS: &[Command] = &[
     // All keys
     command("dbsize",        1, ReadOnly,  NONE, Walk(walks::dbsize)),
     command("flushall",     -1, Admin,     NONE, Walk(walks::flushall)),
-    command("flushdb",      -1, Admin,     NONE, Walk(walks::flushall)),
+    command("flushdb",      -1, Admin,     NONE, Walk(walks::flushdb)),
     command("keys",          2, ReadOnly,  NONE, Walk(walks::keys)),
     command("scan",         -2, ReadOnly,  NONE, Walk(walks::scan)),
     // Transactions
@@ -210,7 +211,7 @@ pub static COMMANDS: &[Command] = &[
     command("role",          1, ReadOnly,  NONE, Session(super::SessionCommand::Role)),
     command("quit",         -1, ReadOnly,  NONE, Handler::Control(Control::Quit)),
     command("reset",         1, ReadOnly,  NONE, Handler::Control(Control::Reset)),
-    command("select",        2, ReadOnly,  NONE, Local(|args| keys::check_database(&args[1]).map(|()| Reply::OK))),
+    command("select",        2, ReadOnly,  NONE, Local(|args| super::args::database(&args[1]).map(|_| Reply::OK))),
     command("time",          1, ReadOnly,  NONE, Local(local::time)),
     // Housekeeping that finds nothing to do
     command("client|no-evict", 3, ReadOnly, NONE, Local(|args| local::accept(&args[2..], ["on", "off"]))),
@@ -247,7 +248,7 @@ fn introspect(args: &[Arg]) -> Outcome {
         (Some(b"list"), []) => Ok(Reply::bulks(COMMANDS.iter().map(|command| command.name))),
         (Some(b"help"), _) => Ok(Reply::bulks(["COUNT", "DOCS", "GETKEYS", "INFO", "LIST"])),
         (Some(b"docs"), _) => Ok(Reply::Map(Vec::new())),
-        (Some(b"getkeys"), request @ [_, ..]) => Ok(Reply::bulks(Request::parse(request.to_vec())?.keys())),
+        (Some(b"getkeys"), request @ [_, ..]) => Ok(Reply::bulks(Request::as_sent(request.to_vec())?.keys())),
         _ => Err(format!("ERR unknown subcommand '{}'. Try COMMAND HELP.", quoted(&args[1])).into()),
     }
 }
@@ -257,6 +258,7 @@ fn describe(command: &Command) -> Reply {
     let (flags, places): (&[&'static str], _) = match command.keys {
         Keys::None => (&[], [0, 0, 0]),
         Keys::First(count) => (&[access], [1, count as i64, 1]),
+        Keys::Moved => (&[access], [1, 1, 1]),
         Keys::Every(step) => (&[access], [1, -1, step as i64]),
         Keys::AllButLast => (&[access], [1, -2, 1]),
         Keys::CountedAt(_) | Keys::FirstAndCounted => (&["movablekeys"], [0, 0, 0]),

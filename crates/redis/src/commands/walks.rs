@@ -3,7 +3,7 @@
 use super::args::is;
 use super::filter::{Filter, Glob, page, parse_cursor};
 use crate::error::{Error, GONE, Outcome, REPLY_TOO_LARGE, SYNTAX};
-use crate::keyspace::type_name;
+use crate::keyspace::{Database, client_name, type_name};
 use crate::limits;
 use crate::resp::{Arg, Reply};
 use harbor::internal::Flushed;
@@ -17,13 +17,14 @@ const PAGES_PER_SCAN: usize = 32;
 
 /// The client that a walk is for.
 pub struct Asker {
+    pub database: Database,
     /// It is cancelled once the client is known to be gone.
     pub gone: Cancel,
     /// Finds that out, and fails if so. Each run that writes must call it last.
     pub check: Arc<dyn Fn() -> harbor::Result<()> + Send + Sync>,
 }
 
-pub fn scan(harbor: &Harbor, _: &Asker, args: &[Arg]) -> Outcome {
+pub fn scan(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
     let (mut cursor, filter) = (Some(parse_cursor(&args[1])?), Filter::parse(&args[2..])?);
     let (mut keys, mut left) = (Vec::new(), filter.count.min(LARGEST_PAGE));
     for _ in 0..PAGES_PER_SCAN {
@@ -31,44 +32,53 @@ pub fn scan(harbor: &Harbor, _: &Asker, args: &[Arg]) -> Outcome {
         else {
             break;
         };
-        let page = harbor.scan(from, left)?;
+        let page = harbor.internal().scan_of(asker.database, from, left)?;
         (cursor, left) = (page.cursor, left.saturating_sub(page.entries.len()));
         let found = page.entries.into_iter().filter(|harbor::Entry { key, envelope, .. }| {
-            filter.pattern.matches(key)
+            filter.pattern.matches(client_name(key))
                 && filter.kind.is_none_or(|wanted| is(wanted, type_name(envelope.kind)))
         });
-        keys.extend(found.map(|entry| entry.key));
+        keys.extend(found.map(|entry| client_name(&entry.key).to_vec()));
     }
     Ok(page(cursor.unwrap_or(0), keys))
 }
 
-pub fn keys(harbor: &Harbor, _: &Asker, args: &[Arg]) -> Outcome {
+pub fn keys(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
     let pattern = Glob::new(&args[1])?;
-    let (keys, _) = fold_all_keys(harbor, (Vec::new(), limits::REPLY_BYTES), |(keys, room), key| {
-        if pattern.matches(&key) {
-            *room = room.checked_sub(key.len() + Reply::FRAMING).ok_or(REPLY_TOO_LARGE)?;
-            keys.push(key);
-        }
-        Ok(())
-    })?;
+    let (keys, _) =
+        fold_all_keys(harbor, asker.database, (Vec::new(), limits::REPLY_BYTES), |(keys, room), key| {
+            if pattern.matches(key) {
+                *room = room.checked_sub(key.len() + Reply::FRAMING).ok_or(REPLY_TOO_LARGE)?;
+                keys.push(key.to_vec());
+            }
+            Ok(())
+        })?;
     Ok(Reply::Array(keys.into_iter().map(Reply::Bulk).collect()))
 }
 
-pub fn dbsize(harbor: &Harbor, _: &Asker, _: &[Arg]) -> Outcome {
-    Ok(Reply::count(harbor.internal().count_keys()? as usize))
+/// The homes keep count of database 0 alone.
+pub fn dbsize(harbor: &Harbor, asker: &Asker, _: &[Arg]) -> Outcome {
+    Ok(Reply::count(match asker.database {
+        Database::SHARED => harbor.internal().count_keys()? as usize,
+        database => fold_all_keys(harbor, database, 0, |count, _| {
+            *count += 1;
+            Ok(())
+        })?,
+    }))
 }
 
 /// Goes over the keys of one snapshot. If a change of view ends that, it starts over with another.
 fn fold_all_keys<T: Clone>(
     harbor: &Harbor,
+    database: Database,
     start: T,
-    add: impl Fn(&mut T, Arg) -> Outcome<()>,
+    add: impl Fn(&mut T, &[u8]) -> Outcome<()>,
 ) -> Outcome<T> {
     loop {
         let mut sum = start.clone();
-        let walked = harbor
-            .snapshot()
-            .try_for_each(|page| page?.into_iter().try_for_each(|entry| add(&mut sum, entry.key)));
+        let walked = harbor.internal().snapshot_of(database).try_for_each(|page| {
+            page?.into_iter().try_for_each(|entry| add(&mut sum, client_name(&entry.key)))
+        });
         if !matches!(walked, Err(Error::Harbor(harbor::Error::SnapshotLost))) {
             return walked.map(|()| sum);
         }
@@ -78,6 +88,11 @@ fn fold_all_keys<T: Clone>(
 pub fn flushall(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
     has_only_a_flush_mode(&args[1..]).then_some(()).ok_or(SYNTAX)?;
     flush(harbor, asker, Flushed::Keys)
+}
+
+pub fn flushdb(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
+    has_only_a_flush_mode(&args[1..]).then_some(()).ok_or(SYNTAX)?;
+    flush(harbor, asker, Flushed::Database(asker.database))
 }
 
 pub fn flush_scripts(harbor: &Harbor, asker: &Asker, args: &[Arg]) -> Outcome {
@@ -134,7 +149,7 @@ mod tests {
         for lease in (0..).map(|doublings| 200 << doublings) {
             let (expires, dawdle) = (unix_millis() + lease, Once::new());
             store(&harbor, &leases, Some(expires), 1);
-            let walked = fold_all_keys(&harbor, (0, false), |(count, began_in_time), _| {
+            let walked = fold_all_keys(&harbor, Database::SHARED, (0, false), |(count, began_in_time), _| {
                 dawdle.call_once(|| {
                     *began_in_time = unix_millis() < expires;
                     std::thread::sleep(Duration::from_millis(lease as u64));
@@ -153,7 +168,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (harbor, keys) = (Harbor::open(dir.path()).unwrap(), names(70));
         keys.chunks(10).for_each(|keys| store(&harbor, keys, None, 1_000_000));
-        let asker = Asker { gone: Cancel::new(), check: Arc::new(|| Ok(())) };
+        let asker = Asker { database: Database::SHARED, gone: Cancel::new(), check: Arc::new(|| Ok(())) };
         assert_eq!(flush(&harbor, &asker, Flushed::Keys).map(drop).ok(), Some(()));
         assert_eq!(page_of_all(&harbor), []);
     }

@@ -110,7 +110,8 @@ fn a_block_guesses_at_only_so_many_parts() {
     let service = Service::new(&harbor);
     say(&mut Session::new(&service), "SCARD seen");
     for line in [format!("SREM seen {}", members(64)), "SCARD seen".into()] {
-        let requests = Vec::from_iter((0..200).map(|_| Request::parse(words(&line)).unwrap()));
+        let requests =
+            Vec::from_iter((0..200).map(|_| Request::parse(words(&line), Database::SHARED).unwrap()));
         let (block, mut keys) = (Job::Block { requests, watched: [].into(), token: None }, KeySet::default());
         block.declare(&mut keys, Mode::Write, Some(&service.hints));
         assert!((1..3000).contains(&keys.parts.len()), "{} parts", keys.parts.len());

@@ -68,7 +68,10 @@ fn random_commands_pipelines_blocks_and_scripts() {
     });
 
     let mut twins = Twins::connect(&redis, &cluster, 1, 2);
-    for pattern in ["*", "1?:[HL]*", "*[^0]"] {
+    for (database, pattern) in
+        [0, 1, 5].into_iter().flat_map(|it| ["*", "1?:[HL]*", "*[^0]"].map(|glob| (it, glob)))
+    {
+        twins.compare(&[words(&format!("select {database}")), words("dbsize")]);
         let [mut ours, mut theirs] =
             [&mut twins.harbor, &mut twins.redis].map(|client| strings(&client.call(&["KEYS", pattern])));
         ours.sort();
@@ -82,6 +85,9 @@ fn episode(redis: &RealRedis, cluster: &Cluster, number: usize) {
     let mut requests = Requests::new(setting("HARBOR_SEED", 1) << 32 | number as u64, number);
     let mut clients = [(0, 2), (1, 3), (2, 2)]
         .map(|(node, protocol)| Twins::connect(redis, cluster, number + node, protocol));
+    // A client that has drawn a `SELECT` comes back after that pipeline, so that all work on the same keys.
+    let home = [words(&format!("select {}", [0, 1, 5][number % 3]))];
+    clients.iter_mut().for_each(|twins| drop(twins.compare(&home)));
     clients[0].compare(&requests.filling());
     for _ in 0..30 {
         let pipeline = match requests.rng.u8(..4) {
@@ -90,7 +96,7 @@ fn episode(redis: &RealRedis, cluster: &Cluster, number: usize) {
             1 => requests.block(),
             _ => (0..requests.rng.usize(2..30)).map(|_| requests.command_or_script()).collect(),
         };
-        clients[requests.rng.usize(..3)].compare(&pipeline);
+        clients[requests.rng.usize(..3)].compare(&[pipeline, home.to_vec()].concat());
     }
     // A rival gets in the way of a `WATCH` loop's first attempt. The second may run inside a turn.
     let [watcher, rival, _] = &mut clients;
@@ -98,7 +104,7 @@ fn episode(redis: &RealRedis, cluster: &Cluster, number: usize) {
         watcher.compare(&[vec!["watch".into(), requests.word("K"), requests.word("K"), requests.word("K")]]);
         watcher.compare(&[vec!["type".into(), requests.word("K")]]);
         rival.compare(&(0..rival_commands).map(|_| requests.command()).collect::<Vec<_>>());
-        watcher.compare(&requests.block());
+        watcher.compare(&[requests.block(), home.to_vec()].concat());
     }
 }
 
@@ -196,6 +202,43 @@ fn connection_commands_and_misuse_are_answered_alike() {
     {
         twins.compare(&[change.iter().map(|&word| word.into()).collect()]);
         elsewhere.compare(&uses);
+    }
+}
+
+#[test]
+fn databases_are_selected_listed_and_flushed_alike() {
+    let Some(redis) = RealRedis::start() else { return };
+    let cluster = Cluster::start(3);
+    let [mut twins, mut rival] = [0, 1].map(|node| Twins::connect(&redis, &cluster, node, 2));
+    let lines = |text: &str| Vec::from_iter(text.split("; ").map(words));
+    twins.compare(&lines(
+        "set a zero; select 15; set a last; select 16; get a; select 1; get a; set a one pxat 4000000000000; \
+         dbsize; keys *; keys ?; scan 0 count 1000 match a; move a 1; move a 0; move a 16; move a x; move b 2; move a 2; \
+         select 2; pexpiretime a; copy a a; copy a a db 2; copy a a db 0; copy a a db 3 db 1; copy a b db 16; \
+         multi; select 0; get a; select 16; get a; select 15; exec; get a; multi; select 1; discard; get a; \
+         multi; select 1; nonsense; exec; get a; reset; get a; command getkeys move a 1; command getkeys copy a b db 1",
+    ));
+    twins.compare(&lines("select 1"));
+    let script = "local before = redis.call('get', KEYS[1]) redis.call('select', 0) redis.pcall('select', 16) \
+                  redis.call('set', 'b', KEYS[1]) return {KEYS[1], before, redis.call('get', KEYS[1])}";
+    let eval = ["eval", script, "1", "a"].map(Vec::from).to_vec();
+    twins.compare(&[eval.clone(), words("mget a b"), words("multi"), eval, words("mget a b"), words("exec")]);
+    // A `WATCH` stays with the database in which it was given, and a block that fails selects nothing.
+    for change in [
+        "select 0; set a changed",
+        "select 1; set a changed",
+        "select 0; flushdb",
+        "select 1; flushdb",
+        "select 2; move a 1",
+    ] {
+        twins.compare(&lines("select 1; watch a; select 15"));
+        rival.compare(&lines(change));
+        twins.compare(&lines("multi; select 3; incr wins; exec; mget a wins"));
+    }
+    for flush in ["flushdb now", "flushdb async", "flushall"] {
+        twins.compare(&lines(flush));
+        (0..16)
+            .for_each(|database| drop(rival.compare(&lines(&format!("select {database}; dbsize; get a")))));
     }
 }
 

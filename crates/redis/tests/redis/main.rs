@@ -14,6 +14,7 @@ mod abandoned_tls;
 mod against_redis;
 mod blocking;
 mod clocks;
+mod databases;
 mod faults;
 mod hostile;
 mod large;

@@ -18,7 +18,7 @@ const TEMPLATES: &[&str] = &[
     "hgetall H", "hkeys H", "hvals H", "hlen H", "hexists H F", "hstrlen H F", "hincrby H F I", "hincrbyfloat H F N",
     "hrandfield H 100 withvalues?", "hrandfield H 0", "hscan H 0", "hscan H 0 match G count I",
     "del K K?", "unlink K", "exists K K K?", "touch K K", "type K", "rename K K", "renamenx K K", "copy K K replace?",
-    "copy K K db J", "expireat K T C? C?", "pexpireat K M C?", "expire K X C?", "pexpire K X", "persist K",
+    "copy K K db J", "move K J", "expireat K T C? C?", "pexpireat K M C?", "expire K X C?", "pexpire K X", "persist K",
     "expiretime K", "pexpiretime K", "ping V?", "echo V", "select J", "nonsense V V?",
 ];
 

@@ -67,7 +67,7 @@ impl RealRedis {
         // Not a port that was just found free: a process that another test forks meanwhile would keep it bound.
         let address = SocketAddr::from((private_host(), 7379));
         command.args(["--bind", &address.ip().to_string(), "--port", &address.port().to_string()]);
-        command.args(["--save", "", "--databases", "1", "--protected-mode", "no"]);
+        command.args(["--save", "", "--protected-mode", "no"]);
         // Larger hashes would lose the order of their fields, which Redis does not promise anyway.
         command.args(["--hash-max-listpack-value", "100000", "--zset-max-listpack-value", "100000"]);
         // A blocking pop times out only at one of these ticks.

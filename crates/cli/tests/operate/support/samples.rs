@@ -12,6 +12,7 @@ pub struct Samples(pub &'static str);
 
 /// Large enough for a collection to be split.
 const SIZES: [usize; 2] = [3, 400];
+const DATABASES: [usize; 2] = [1, 15];
 const EXPIRES_MS: i64 = 99_000_000_000_000;
 
 type Ship = (String, Option<f64>, BTreeMap<u8, Vec<i64>>);
@@ -74,6 +75,26 @@ impl Samples {
         }
     }
 
+    /// From format 31 on. The keys are those of database 0, with other values.
+    pub fn write_in_databases(&self, address: &str) {
+        let mut all = redis::pipe();
+        for database in DATABASES {
+            all.cmd("SELECT").arg(database).set(self.key("text"), database);
+            all.rpush(self.key(format!("list {}", SIZES[1])), items(SIZES[1] + database));
+        }
+        all.exec(&mut connect(address).unwrap()).unwrap();
+    }
+
+    pub fn check_in_databases(&self, address: &str) {
+        for database in DATABASES {
+            let mut all = redis::pipe();
+            all.cmd("SELECT").arg(database).ignore().cmd("DBSIZE").get(self.key("text"));
+            all.lrange(self.key(format!("list {}", SIZES[1])), 0, -1);
+            let found: (usize, usize, Vec<String>) = all.query(&mut connect(address).unwrap()).unwrap();
+            assert_eq!(found, (2, database, items(SIZES[1] + database)));
+        }
+    }
+
     fn typed(&self, size: usize) -> (Object<Ship>, Queue<Ship>, Schedule) {
         let key = |kind| self.key(format!("{kind} {size}"));
         (Object::new(key("ship")), Queue::new(key("queue")), Map::new(key("map")))
@@ -113,7 +134,7 @@ impl Samples {
     pub fn bytes_in(harbor: &Harbor) -> BTreeMap<String, (Kind, Vec<u8>)> {
         let entries = harbor.admin().backup().flat_map(Result::unwrap).filter(|entry| !entry.hidden);
         let named =
-            entries.map(|entry| (String::from_utf8(entry.key).unwrap(), (entry.envelope.kind, entry.value)));
+            entries.map(|entry| (entry.key.escape_ascii().to_string(), (entry.envelope.kind, entry.value)));
         named.filter(|(key, _)| !key.ends_with(&SIZES[1].to_string())).collect()
     }
 }

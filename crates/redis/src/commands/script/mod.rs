@@ -20,7 +20,7 @@ mod sandbox;
 
 use crate::commands::{Request, args::integer};
 use crate::error::{Outcome, settle};
-use crate::keyspace::{Entry, KeySet, Keyspace, Kind, reserved_key};
+use crate::keyspace::{Entry, KeySet, Keyspace, Kind, client_name, reserved_key};
 use crate::resp::{Arg, Reply};
 use caller::Caller;
 use dry_run::DryRun;
@@ -50,9 +50,16 @@ pub fn eval(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         remember(keyspace, &source, Some(Age::NEW))?;
     }
     let read_only = keyspace.read_only || never_writes(&source) || command.ends_with(b"_ro");
+    let (database, keys) =
+        (keyspace.database, Vec::from_iter(keys.iter().map(|key| client_name(key).to_vec())));
     let outcome = DryRun::around(keyspace, |keyspace, dry_run| {
-        let caller = Caller { keyspace: keyspace.into(), dry_run: dry_run.into(), read_only };
-        Sandbox::with(|sandbox| sandbox.run(&source, keys, arguments, &caller))
+        let caller = Caller {
+            keyspace: keyspace.into(),
+            dry_run: dry_run.into(),
+            database: database.into(),
+            read_only,
+        };
+        Sandbox::with(|sandbox| sandbox.run(&source, &keys, arguments, &caller))
     });
     // A script that fails is remembered all the same.
     keyspace.script_has_failed = outcome.is_err();

@@ -12,7 +12,7 @@ use super::float::NOT_A_FLOAT;
 use super::sample::Sample;
 use super::sets::pop_count;
 use crate::error::{Outcome, SYNTAX};
-use crate::keyspace::{Entry, Keyspace, fields};
+use crate::keyspace::{Entry, Keyspace, client_name, fields};
 use crate::resp::{Arg, Reply, parse_integer};
 use harbor::Mode;
 use index::{BY_NAME, BY_SCORE, Scored, SortedSet, by_name, by_score, ranked, scored};
@@ -140,7 +140,9 @@ pub fn zpop(keyspace: &mut Keyspace, args: &[Arg], from: Extreme) -> Outcome {
 pub fn pop_first(keyspace: &mut Keyspace, keys: &[Arg], from: Extreme) -> Outcome {
     for key in keys {
         if let Some(member) = take(keyspace, key, from, 1)?.pop() {
-            return Ok(Reply::Array([Reply::bulk(key)].into_iter().chain(pair(member)).collect()));
+            return Ok(Reply::Array(
+                [Reply::bulk(client_name(key))].into_iter().chain(pair(member)).collect(),
+            ));
         }
     }
     Ok(Reply::NilArray)
@@ -152,7 +154,7 @@ pub fn zmpop(keyspace: &mut Keyspace, args: &[Arg]) -> Outcome {
         let members = take(keyspace, key, end, count)?;
         if !members.is_empty() {
             let pairs = members.into_iter().map(|member| Reply::Array(pair(member).into()));
-            return Ok(Reply::Array(vec![Reply::bulk(key), Reply::Array(pairs.collect())]));
+            return Ok(Reply::Array(vec![Reply::bulk(client_name(key)), Reply::Array(pairs.collect())]));
         }
     }
     Ok(Reply::NilArray)

@@ -121,9 +121,14 @@ impl Runtime {
             cancels: RefCell::default(),
             hasher: Hasher::seeded(setup.seed),
             config: Arc::new(config),
-            planted: [Bug::WatchWithoutConfirming, Bug::KeepMarksUncommitted, Bug::ForgetRefusedWatch]
-                .into_iter()
-                .find(|&bug| setup.settings.has_planted(bug)),
+            planted: [
+                Bug::WatchWithoutConfirming,
+                Bug::KeepMarksUncommitted,
+                Bug::ForgetRefusedWatch,
+                Bug::SelectAfterTheBlock,
+            ]
+            .into_iter()
+            .find(|&bug| setup.settings.has_planted(bug)),
         }
     }
 

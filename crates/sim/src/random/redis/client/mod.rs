@@ -1,6 +1,7 @@
 //! An application's use of Redis: pipelines and `WATCH` loops on a few keys, through any node.
 
 mod collections;
+mod databases;
 
 use super::connection::{RedisConnection, Reply};
 use super::history::{History, Moment, Operation};
@@ -8,6 +9,7 @@ use super::model::{Command, Key, KeyType, Number};
 use super::runtime::Handle;
 use crate::ms;
 use crate::random::dice::Dice;
+use databases::Layout;
 use fastrand::Rng;
 use futures_lite::future::or;
 use harbor_core::NodeId;
@@ -40,6 +42,7 @@ pub(super) struct Habits {
     /// From 0 they are strings. From further on they are lists, sets and sorted sets.
     first_key: Key,
     hot_keys: Key,
+    layout: Layout,
     /// Of ten actions, how many are `WATCH` loops. Of ten attempts, how many dawdle until their turn is lost.
     loops: u32,
     dawdling: u32,
@@ -77,6 +80,7 @@ impl Habits {
             spread: rng.pick(&[2, 4, 8]),
             first_key: if uses_collections { collections::FIRST_KEY + rng.u8(..3) } else { 0 },
             hot_keys: rng.pick(&[1, 1, 2, 4]),
+            layout: Layout::of(seed, uses_collections),
             loops: rng.pick(&[2, 5, 8]),
             dawdling: rng.pick(&[0, 2, 6]),
             expires: rng.one_in(3),
@@ -302,11 +306,13 @@ impl Client {
             let sent = &mut self.orders.borrow_mut().blocks_sent;
             *sent = (sent.0 + 1, Some(node));
         }
+        let selected = self.habits.layout.select(&lines);
+        let lines = &selected.lines;
         self.history.borrow().say(self.runtime.now(), format_args!("n{node} <- {lines:?}"));
-        let (connection, replies) = connection.ask(&self.runtime, &lines, self.timeout).await.unzip();
+        let (connection, replies) = connection.ask(&self.runtime, lines, self.timeout).await.unzip();
         self.history.borrow().say(self.runtime.now(), format_args!("n{node} {lines:?} -> {replies:?}"));
         self.connection = connection.filter(|connection| !connection.has_ended);
-        replies.unwrap_or_default()
+        replies.map_or_else(Vec::new, |replies| selected.own_replies(&replies))
     }
 
     fn enter_all(&mut self, jobs: &[RedisJob], replies: &[Reply]) {
