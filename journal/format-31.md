@@ -8,7 +8,7 @@ A change of format costs the operator a cold start and a copy of the log. Checks
 ## The places
 | Change | Its place | What an older format has there |
 |---|---|---|
-| A parent holds its children's checksums | Four bytes at the end of each link. A queue's top and ends have the numbers of their visits in place of fences | Shorter links and empty fences, which a salvage [trusts less](salvage-by-checksums.md) |
+| A parent holds its children's checksums | Four bytes at the end of each link. A queue's top and ends have the numbers of their visits in place of fences. Ends, tallies and a sorted set's top have a checksum of the key there | Shorter links and empty fences, which a salvage [trusts less](salvage-by-checksums.md) |
 | Redis's numbered databases | Keys under `\xffharbor:`, which no guest could store | Nothing. Database 0 is stored as before |
 | Stores | Files of their own, in a directory of their own. A member's part is a second struct in each slot of its `marks` | Zeros, which read as "no store" |
 | The feed | Objects of the protocol's own, under reserved ids; the watched prefixes in Raft's log | A user's key may have such an id, and is moved as the log is written afresh |

@@ -25,8 +25,11 @@ Emulated on the lists of seeds 0 to 19,999, which give 297,712 salvages, before 
 | A list | The same. An end is written without the top, so both hold the number of that end's last visit to the tree | The same, and each end whose number agrees. An end that is behind is set aside. One that is ahead may have taken any item and lost it to a pop, so all is set aside |
 | A map, hash or set | How often the child has split or merged. A checksum of its bytes would make all writers conflict at the top | For each key, what the newest leaf that covers it says. An older leaf counts only if it is proved not to have been reshaped, as `plain.rs` tells |
 
+**The key itself** may be older than the parts, if the write that made the collection large is lost. So the parts that every removal writes hold a checksum of the key, and [such a value is set aside](bugs/2101-old-root-outlives-its-items.md).
+We thought of putting that checksum into the collection's id, which costs no byte. But 16 bits of it would set aside innocent keys, and 32 would leave too few to keep ids apart.
+
 **Formats before 31** have no checksums. Their link counts only if its parts are known as of one moment. With no gap, all parts are. A link gets its checksum when its child is next written, or in a map when it splits or merges. A full cluster adds none, since it refuses a removal that adds bytes.
 
 ## Cost
-A link has 4 more bytes, and a queue's end 1 to 3. A push, a pop and a write to a map touch the parts that they did. `LSET`, and a change of score within one leaf, now write the path that they had already locked.
+A link has 4 more bytes, and so has a map's tally or a sorted set's top. A queue's end has about 6. A push, a pop and a write to a map touch the parts that they did. `LSET`, and a change of score within one leaf, now write the path that they had already locked.
 We took CRC-32 since the library has it, and it keeps an inner node's fan-out: a stale child passes once in four billion. Its time was not measured.

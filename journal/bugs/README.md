@@ -745,6 +745,8 @@ At e4d223f it was busy during the first two.
 | [2022](2022-pipeline-that-waits-twice-is-not-withdrawn.md) | A pipeline that waits more than once may run after its client has given up | fixed |
 | [2040](2040-salvage-sets-aside-values-equal-by-chance.md) | A salvage sets aside a list's items that are equal by chance | fixed |
 | [2050](2050-script-outwaits-a-short-time-limit.md) | A script that waits for its time may pass a short time limit | open |
+| [2100](2100-salvaged-map-has-removed-members.md) | A salvage with a gap may bring back a map's members whose removal is left | fixed |
+| [2101](2101-old-root-outlives-its-items.md) | A salvage leaves a collection's older value under its key, though later removals are left | fixed |
 | [2110](2110-java-close-passes-for-a-request.md) | Under TLS 1.3, a Java client's write counts twice | fixed |
 | [2111](2111-last-reply-is-lost-with-its-packet.md) | A popped item's reply is lost if its packet is | fixed |
 | [2112](2112-containers-with-own-boot-ids-count-the-same-space.md) | Containers with boot ids of their own each count the same free space | fixed |

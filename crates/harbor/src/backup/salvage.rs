@@ -267,14 +267,16 @@ fn mend_collections(
     let mut old = parts_of(entries, last_gap);
     entries.retain(|(entry, _)| PartId::of(entry.as_key()).is_none());
     drop_moved_roots(entries);
+    old.note_roots(
+        &entries.iter().filter_map(|(entry, _)| id_of(entry.envelope.kind, &entry.value)).collect(),
+    );
     let keys = entries.iter().map(|(entry, _)| &entry.key);
     let taken = BTreeSet::from_iter(keys.filter(|key| key.starts_with(LOST_AND_FOUND.as_bytes())).cloned());
     let mut free =
         (1..).map(|n| format!("{LOST_AND_FOUND}{n}").into_bytes()).filter(|it| !taken.contains(it));
     let (mut new, mut damaged, mut unplaced) = (MemoryParts::default(), Vec::new(), Vec::new());
     for (mut entry, moment) in std::mem::take(entries) {
-        if let Some(id) = id_of(entry.envelope.kind, &entry.value) {
-            let remains = old.take(entry.envelope.kind, id);
+        if let Some(remains) = old.take_key(&entry.key, entry.envelope.kind, &entry.value, moment) {
             if let Some((aside, items)) = remains.unplaced()
                 && let Some(key) = free.next()
                 && let Ok(Some(value)) = rebuild(&aside, &mut new, &key)
@@ -308,7 +310,7 @@ mod tests {
     use super::*;
     use crate::Kind;
     use crate::encoding::keys::Key;
-    use crate::tree::{RawMap, Root};
+    use crate::tree::{End, RawMap, RawQueue, Root};
     use harbor_core::client::MAX_OBJECT_BYTES;
 
     #[test]
@@ -378,6 +380,34 @@ mod tests {
         let parts = parts.parts.iter().map(|(id, part)| (id.key(), Kind::String, &part[..], 5));
         let entries = Vec::from_iter(parts.chain([(Key::plain(&"ships"), Kind::Map, &root[..], 5)]));
         assert!(entries.len() > 1 && left_by_a_flush(&entries, false).is_empty());
+    }
+
+    /// The write that made it large is lost, and a later pop is not.
+    #[test]
+    fn a_small_list_is_set_aside_if_its_key_has_since_held_a_large_one() {
+        let (mut parts, envelope) = (MemoryParts::default(), Envelope::of(Kind::List));
+        let mut queue = RawQueue::new(Root::open(b"jobs", Kind::List, None, None).unwrap());
+        queue.push(&mut parts, End::Back, &["first", "second"]).unwrap();
+        let small = queue.root().bytes().unwrap().to_vec();
+        queue.push(&mut parts, End::Back, &[[7; 1000]; 10]).unwrap();
+        parts.begin();
+        queue.pop(&mut parts, End::Front, 1).unwrap();
+
+        let mut entries = Vec::from_iter(["jobs", "others"].map(|key| {
+            (
+                Entry { key: key.into(), value: small.clone(), envelope, hidden: false },
+                Moment { log: 1, epoch: 2 },
+            )
+        }));
+        entries.extend(parts.written.iter().map(|id| {
+            let (key, value) = (id.as_ref().into(), parts.parts[id].to_vec());
+            (Entry { key, value, envelope: Envelope::default(), hidden: true }, Moment { log: 1, epoch: 4 })
+        }));
+        let (damaged, _, unplaced) = mend_collections(&mut entries, Some(2));
+        assert_eq!(damaged, [b"jobs"]);
+        assert_eq!(unplaced, [Unplaced { list: "jobs".into(), key: "lost+found/1".into(), items: 2 }]);
+        let left = Vec::from_iter(entries.iter().map(|(entry, _)| (&entry.key[..], &entry.value)));
+        assert_eq!(left, [(&b"lost+found/1"[..], &small), (b"others", &small)]);
     }
 
     #[test]

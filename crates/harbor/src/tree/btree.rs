@@ -37,7 +37,16 @@ impl Tree {
         Ok(node)
     }
 
-    pub fn store(&self, parts: &mut dyn Parts, number: u64, node: Node) -> Result<()> {
+    pub fn store(&self, parts: &mut dyn Parts, number: u64, mut node: Node) -> Result<()> {
+        let names_key = match self.shape {
+            Shape::Plain => (TOP + 1..=TALLIES).contains(&number),
+            Shape::Ranked => number == TOP,
+            // A pop may free fewer bytes than that would add, so an end gets it only at a visit.
+            Shape::Sequence => false,
+        };
+        if names_key && !parts.is_full() {
+            node = self.root.key_sum.put_in(number, node);
+        }
         self.root.hints.iter().for_each(|hints| hints.learn(self.part(number), &node));
         parts.set_part(self.part(number), Some(node.bytes))
     }
@@ -234,7 +243,7 @@ impl Tree {
     }
 
     fn replace_top(&mut self, parts: &mut dyn Parts, mut top: Node) -> Result<()> {
-        // A queue's top has its ends' numbers for fences.
+        // A counted tree's top has other things in place of fences.
         let (tally, former) = (top.header.tally, top.clone());
         while !top.is_leaf() && top.len() <= 1 {
             let mut child = Node::empty(0);
@@ -284,8 +293,9 @@ impl Tree {
     }
 
     /// Makes `node` the root. If the collection was large, deletes its top and so many parts after that.
-    pub fn make_small(&mut self, parts: &mut dyn Parts, node: Node, others: u64) -> Result<()> {
+    pub fn make_small(&mut self, parts: &mut dyn Parts, mut node: Node, others: u64) -> Result<()> {
         if !self.root.is_small() {
+            node = node.with_fences((&[], &[]));
             let doomed = Vec::from_iter((TOP..=others).map(|number| (self.part(number), Mode::Write)));
             parts.prefetch_parts(&doomed)?;
             doomed.into_iter().try_for_each(|(id, _)| parts.set_part(id, None))?;

@@ -18,6 +18,7 @@ mod btree;
 mod collect;
 pub(crate) mod garbage;
 mod hints;
+mod key_sum;
 mod map;
 pub mod memory;
 mod mending;

@@ -221,7 +221,7 @@ impl RawQueue {
             End::BOTH.iter().fold(Node::empty(0), |top, end| end.with_visit(&top, 0)),
         )?;
         let halves = [(End::Front, 0..all.len() / 2), (End::Back, all.len() / 2..all.len())];
-        self.set_ends(parts, halves.map(|(end, half)| end.with_visit(&all.piece(half, (&[], &[])), 0)))
+        self.set_ends(parts, halves.map(|(end, half)| self.visited(end, &all.piece(half, (&[], &[])), 0)))
     }
 
     /// Keeps a few items, so that a push and a pop in turn do not visit the tree each time.
@@ -259,7 +259,11 @@ impl RawQueue {
         let top = self.0.load(parts, TOP, Mode::Write)?;
         let number = end.visit_in(&top).map_or(0, |last| last.wrapping_add(1));
         self.0.store(parts, TOP, end.with_visit(&top, number))?;
-        self.0.store(parts, end as u64, end.with_visit(node, number))
+        self.0.store(parts, end as u64, self.visited(end, node, number))
+    }
+
+    fn visited(&self, end: End, node: &Node, number: u64) -> Node {
+        self.root().key_sum.put_in(end as u64, end.with_visit(node, number))
     }
 }
 

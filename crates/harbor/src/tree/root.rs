@@ -1,6 +1,7 @@
 //! What a collection's key holds.
 
 use super::hints::Hints;
+use super::key_sum::KeySum;
 use super::node::{MAP_LEAF_BYTES, Node, QUEUE_LEAF_BYTES};
 use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
 use super::path::Shape;
@@ -33,6 +34,7 @@ pub struct Root {
     pub(super) hints: Option<Arc<Hints>>,
     /// The length of the collection's key, which shares an object with a small collection.
     key_bytes: usize,
+    pub(super) key_sum: KeySum,
     /// The entries and the bytes that it had when it was opened, if it was small.
     at_first: (usize, usize),
     changed: bool,
@@ -58,7 +60,15 @@ impl Root {
             },
         };
         let at_first = if let Holding::Small(node) = &content { (node.len(), node.size()) } else { (0, 0) };
-        let root = Root { content, kind, hints, at_first, key_bytes: key.len(), changed: false };
+        let root = Root {
+            content,
+            kind,
+            hints,
+            at_first,
+            key_bytes: key.len(),
+            key_sum: KeySum::of(key),
+            changed: false,
+        };
         root.hints.iter().for_each(|hints| hints.learn_root(key, root.id().map(|id| (id, kind))));
         Ok(root)
     }

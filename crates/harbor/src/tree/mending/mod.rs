@@ -14,13 +14,14 @@ mod plain;
 mod tests;
 
 use super::garbage;
+use super::key_sum::KeySum;
 use super::map::RawMap;
 use super::memory::MemoryParts;
 use super::node::Node;
 use super::parts::{PartId, Parts, TALLIES, TOP};
 use super::path::End;
 use super::queue::RawQueue;
-use super::root::{Holding, Root};
+use super::root::{Holding, Root, id_of};
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::error::Result;
@@ -38,6 +39,8 @@ pub(crate) struct OldParts {
     collections: BTreeMap<u64, BTreeMap<u64, Dated>>,
     /// The collections of which the garbage list has a leaf.
     dropped: BTreeSet<u64>,
+    /// For each key that a collection with no root names, the last moment at which that is known.
+    outlived: BTreeMap<KeySum, Moment>,
     last_gap: Option<u64>,
 }
 
@@ -110,7 +113,8 @@ impl Remains {
 impl OldParts {
     /// `last_gap` is the first epoch of the log's last gap, if it has any.
     pub fn new(parts: impl Iterator<Item = (PartId, Moment, Bytes)>, last_gap: Option<u64>) -> OldParts {
-        let mut old = OldParts { collections: BTreeMap::new(), dropped: BTreeSet::new(), last_gap };
+        let (collections, dropped, outlived) = Default::default();
+        let mut old = OldParts { collections, dropped, outlived, last_gap };
         for (id, moment, bytes) in parts {
             let collection = old.collections.entry(id.collection()).or_default();
             collection.extend(Node::parse(bytes).ok().map(|node| (id.number(), (moment, node))));
@@ -152,6 +156,36 @@ impl OldParts {
             (parts.contains_key(&TOP) || count > 0 && !self.dropped.contains(id)).then_some(count)
         });
         counted.collect()
+    }
+
+    /// Tells it the ids that the keys hold. Any other collection has lost its root to a gap.
+    pub fn note_roots(&mut self, ids: &BTreeSet<u64>) {
+        for (_, parts) in
+            self.collections.iter().filter(|(id, _)| self.last_gap.is_some() && !ids.contains(id))
+        {
+            for (&number, (moment, node)) in parts.range(TOP..=TALLIES) {
+                if let Some(key) = KeySum::in_part(number, node) {
+                    let last = self.outlived.entry(key).or_default();
+                    *last = *moment.max(last);
+                }
+            }
+        }
+    }
+
+    /// What is left of the collection that `key` held at this moment, unless its value can stay as it is.
+    pub fn take_key(&mut self, key: &[u8], kind: Kind, value: &[u8], moment: Moment) -> Option<Remains> {
+        let is_outlived =
+            kind.is_collection() && self.outlived.get(&KeySum::of(key)).is_some_and(|&later| later > moment);
+        let large = id_of(kind, value).map(|id| self.take(kind, id));
+        if !is_outlived {
+            return large;
+        }
+        // A lost write gave the key another collection, from which any of these items may have been removed.
+        let aside = match large {
+            Some(remains) => [remains.kept, remains.aside].concat(),
+            None => items_of([&(moment, Node::parse(value.into()).ok()?)]),
+        };
+        Some(Remains { kind, kept: Vec::new(), aside, is_damaged: true })
     }
 
     /// Takes out the collection `id`.

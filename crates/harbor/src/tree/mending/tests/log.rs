@@ -1,14 +1,17 @@
 //! The log of one collection's parts, and what is left of them once some of its records are lost.
 
 use crate::encoding::bytes::Bytes;
-use crate::tree::PartId;
+use crate::encoding::envelope::Kind;
 use crate::tree::memory::MemoryParts;
-use crate::tree::mending::OldParts;
+use crate::tree::mending::{Items, OldParts, items_of};
 use crate::tree::node::Node;
-use crate::tree::parts::{TALLIES, TOP};
+use crate::tree::parts::TALLIES;
 use crate::tree::path::Shape;
+use crate::tree::{PartId, Root, id_of};
 use harbor_core::salvage::Moment;
 use std::collections::{BTreeMap, BTreeSet};
+
+pub const KEY: &[u8] = b"key";
 
 pub type Lost = BTreeSet<usize>;
 
@@ -25,6 +28,8 @@ pub enum Setting {
 pub struct Log {
     pub parts: MemoryParts,
     pub records: Vec<Vec<(PartId, Option<Bytes>)>>,
+    /// What the key held after each record.
+    roots: Vec<Option<Bytes>>,
     committed: BTreeMap<PartId, Bytes>,
     shape: Shape,
     setting: Setting,
@@ -46,11 +51,12 @@ impl Setting {
 
 impl Log {
     pub fn new(shape: Shape, setting: Setting) -> Log {
-        let (parts, records, committed) = Default::default();
-        Log { parts, records, committed, shape, setting }
+        let (parts, records, roots, committed) = Default::default();
+        Log { parts, records, roots, committed, shape, setting }
     }
 
-    pub fn commit(&mut self) {
+    pub fn commit(&mut self, root: &Root) {
+        self.roots.push(root.bytes());
         let mut written = std::mem::take(&mut self.parts.written);
         match self.setting {
             Setting::Checkpoints => {
@@ -61,11 +67,16 @@ impl Log {
                     self.parts
                         .parts
                         .entry(*id)
-                        .and_modify(|bytes| *bytes = in_older_format(self.shape, bytes));
+                        .and_modify(|bytes| *bytes = in_older_format(self.shape, *id, bytes));
                 }
                 // An inner node was not written for its checksums alone.
-                let is_fixed = |id: &PartId| (TOP + 1..=TALLIES).contains(&id.number());
-                written.retain(|id| is_fixed(id) || self.parts.parts.get(id) != self.committed.get(id));
+                let is_leaf = |bytes: &Bytes| Node::parse(bytes.clone()).unwrap().is_leaf();
+                written.retain(|id| {
+                    self.parts
+                        .parts
+                        .get(id)
+                        .is_none_or(|new| is_leaf(new) || self.committed.get(id) != Some(new))
+                });
                 self.committed = self.parts.parts.clone();
             }
             Setting::Quiet | Setting::UpgradeAfter(_) => {}
@@ -96,6 +107,20 @@ impl Log {
         OldParts::new(self.left_without(lost).into_iter(), last_gap.map(|&at| at as u64))
     }
 
+    /// What the key is left with, if the last write to the key itself is lost. An older format's parts do not name their key.
+    pub fn kept_by_an_old_root(&self, lost: &Lost, kind: Kind) -> Option<Items> {
+        let is_written = |&at: &usize| at == 0 || self.roots[at] != self.roots[at - 1];
+        let mut writes = (0..self.roots.len()).rev().filter(is_written).peekable();
+        writes.next_if(|at| lost.contains(at) && !matches!(self.setting, Setting::UpgradeAfter(_)))?;
+        let at = writes.find(|at| !lost.contains(at))?;
+        let (root, moment) =
+            (self.roots[at].clone()?, Moment { log: 1, epoch: *lost.range(at..).next()? as u64 });
+        let mut old = self.without(lost);
+        old.note_roots(&id_of(kind, &root).into_iter().collect());
+        let as_it_is = || items_of([&(moment, Node::parse(root.clone()).unwrap())]);
+        Some(old.take_key(KEY, kind, &root, moment).map_or_else(as_it_is, |remains| remains.kept))
+    }
+
     /// Draws 16 ways to lose records.
     pub fn losses(&self, random: &mut fastrand::Rng) -> Vec<Lost> {
         // Those that make an inner part are few, and matter most.
@@ -124,13 +149,17 @@ impl Log {
 }
 
 /// With no checksums, and no numbers of visits.
-fn in_older_format(shape: Shape, bytes: &Bytes) -> Bytes {
+fn in_older_format(shape: Shape, id: PartId, bytes: &Bytes) -> Bytes {
     let mut node = Node::parse(bytes.clone()).unwrap();
     if !node.is_leaf() {
         let links = Vec::from_iter(node.children().map(|(least, child)| (least, child.encode(None))));
         node = node.splice(0..node.len(), links.iter().map(|(least, link)| (*least, &link[..])));
     }
-    if shape == Shape::Plain { node.bytes } else { node.with_fences((&[], &[])).bytes }
+    if shape == Shape::Plain && id.number() > TALLIES {
+        node.bytes
+    } else {
+        node.with_fences((&[], &[])).bytes
+    }
 }
 
 impl Score {

@@ -1,6 +1,6 @@
 //! Maps and sorted sets that are salvaged from a log of which some records are lost.
 
-use super::log::{Log, Lost, Score, Setting};
+use super::log::{KEY, Log, Lost, Score, Setting};
 use crate::encoding::envelope::Kind;
 use crate::tree::mending::{Items, counted, items_of};
 use crate::tree::path::Shape;
@@ -74,6 +74,13 @@ impl History {
         let (kind, id) = (self.map.root().kind(), self.map.root().id().unwrap());
         let remains = self.log.without(lost).take(kind, id);
         let (kept, aside) = (self.members(&remains.kept), self.members(&remains.aside));
+        let by_old_root = self.log.kept_by_an_old_root(lost, kind).unwrap_or_default();
+        for (name, value) in &self.members(&by_old_root) {
+            let mut later = self.writes[*name].iter().rev().take_while(|(_, new)| *new != Some(*value));
+            if later.any(|(record, new)| new.is_none() && !lost.contains(record)) {
+                return Err("an old root has a member whose removal is left");
+            }
+        }
         for (name, value) in &kept {
             let later = self.writes[*name].iter().rev().take_while(|(_, new)| *new != Some(*value));
             match later.clone().find(|(record, _)| !lost.contains(record)) {
@@ -104,7 +111,7 @@ impl History {
 
 fn random_history(kind: Kind, setting: Setting, random: &mut fastrand::Rng) -> History {
     let (log, map) =
-        (Log::new(Shape::of(kind), setting), RawMap::new(Root::open(b"", kind, None, None).unwrap()));
+        (Log::new(Shape::of(kind), setting), RawMap::new(Root::open(KEY, kind, None, None).unwrap()));
     let (model, writes, width) = (Members::new(), BTreeMap::new(), [100, 400][random.usize(..2)]);
     let mut history = History { log, map, model, writes, next: 0, width };
     // Long names make a deep tree.
@@ -134,7 +141,7 @@ fn random_history(kind: Kind, setting: Setting, random: &mut fastrand::Rng) -> H
         if random.u8(..8) == 0 {
             history.log.parts.collect_garbage().unwrap();
         }
-        history.log.commit();
+        history.log.commit(history.map.root());
     }
     history
 }

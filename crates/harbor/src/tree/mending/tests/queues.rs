@@ -1,6 +1,6 @@
 //! Queues that are salvaged from a log of which some records are lost.
 
-use super::log::{Log, Lost, Score, Setting};
+use super::log::{KEY, Log, Lost, Score, Setting};
 use crate::encoding::envelope::Kind;
 use crate::tree::mending::{Items, Remains, items_of};
 use crate::tree::path::Shape;
@@ -20,7 +20,7 @@ struct History {
 
 impl History {
     fn new(width: usize, setting: Setting) -> History {
-        let queue = RawQueue::new(Root::open(b"", Kind::List, None, None).unwrap());
+        let queue = RawQueue::new(Root::open(KEY, Kind::List, None, None).unwrap());
         let (model, removed) = Default::default();
         History { log: Log::new(Shape::Sequence, setting), queue, model, width, next: 0, removed }
     }
@@ -75,7 +75,12 @@ impl History {
         if intact.iter().any(|it| ranks.contains_key(it) && !kept.contains(it) && !aside.contains(it)) {
             return Err("an intact item is gone");
         }
-        if list.iter().any(|it| self.removed.get(it).is_some_and(|record| !lost.contains(record))) {
+        let by_old_root = numbers(&self.log.kept_by_an_old_root(lost, Kind::List).unwrap_or_default());
+        if list
+            .iter()
+            .chain(&by_old_root)
+            .any(|it| self.removed.get(it).is_some_and(|record| !lost.contains(record)))
+        {
             return Err("an item is back, though its removal is left");
         }
         if !list.iter().filter_map(|it| ranks.get(it)).is_sorted() {
@@ -122,7 +127,7 @@ fn random_history(setting: Setting, random: &mut fastrand::Rng) -> History {
         if random.u8(..8) == 0 {
             history.log.parts.collect_garbage().unwrap();
         }
-        history.log.commit();
+        history.log.commit(history.queue.root());
     }
     history
 }
@@ -163,11 +168,11 @@ fn a_queue_whose_values_repeat_gets_no_item_twice() {
         let mut items = Vec::from_iter((0..100).map(|_| history.fresh()));
         items.iter_mut().step_by(3).filter(|_| repeats).for_each(|item| item.fill(0));
         history.queue.push(&mut history.log.parts, End::Back, &items).unwrap();
-        history.log.commit();
+        history.log.commit(history.queue.root());
         // One of these moves a leaf to the front.
         (0..30).any(|_| {
             history.queue.pop(&mut history.log.parts, End::Front, 1).unwrap();
-            history.log.commit();
+            history.log.commit(history.queue.root());
             (1..history.log.records.len()).any(|lost| {
                 let mut found = numbers(&history.salvage(&BTreeSet::from([lost])).kept);
                 found.retain(|&number| number != 0);
@@ -185,7 +190,7 @@ fn values_that_are_equal_by_chance_stay_in_their_queue() {
     for _ in 0..50 {
         let items = Vec::from_iter((0..800).map(|_| random.u64(..10_000).to_be_bytes()));
         history.queue.push(&mut history.log.parts, End::Back, &items).unwrap();
-        history.log.commit();
+        history.log.commit(history.queue.root());
     }
     let remains = history.salvage(&BTreeSet::from([30]));
     assert!(remains.is_damaged && numbers(&remains.kept).len() > 38_000);
