@@ -81,6 +81,22 @@ It shuts every client out, so one that could not finish left a dead cluster. The
 
 `restore --abort` removes the mark, and [the parts that have no root](bugs/21-aborted-restore-breaks-collections.md), but no key. Emptying the cluster would give a clean state, but would also delete what `--overwrite` had spared.
 
+## Exactly the backup's state
+
+`--overwrite` was tried as an undo, and [left newer records beside older indexes](bugs/2121-overwrite-hides-what-it-kept.md). We built only the last of these.
+
+| Option | |
+|---|---|
+| Make `--overwrite` delete the other keys | A script that relies on its documented meaning would lose data |
+| Have the command run `FLUSHALL` first | Clients are served an empty cluster in between, and may write. Tokens stay, and say "committed" of writes that are gone |
+| Load, and then delete what the file lacks | Some node must hold all of the file's keys, or every stored key needs a stamp. Both states are in memory at once |
+| **`--exact`: a phase of the marker, in which all is deleted before the loading** | Each step checks the marker, as a write does, so any node may repeat it. Memory is freed first |
+
+The order serves an abort: keys, then tokens, then the parts of collections. So no write outlives its token, and no root lacks a part.
+A marker that is loading does not say whether the cluster was cleared, so a new `--exact` always begins anew. A command without the flag never goes on with the deleting.
+
+The keys that were kept are the cluster's less the file's, both counted as of one time while clients are still shut out. A count of the keys that each write replaces would be wrong whenever a step is repeated.
+
 ## What is left
 
 The walk asks for one page at a time, so its speed is set by round trips; asking several homes at once would be the next

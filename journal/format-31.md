@@ -13,6 +13,7 @@ A change of format costs the operator a cold start and a copy of the log. Checks
 | Stores | Files of their own, in a directory of their own. A member's part is a second struct in each slot of its `marks` | Zeros, which read as "no store" |
 | The feed | Objects of the protocol's own, under reserved ids; the watched prefixes in Raft's log | A user's key may have such an id, and is moved as the log is written afresh |
 | Tables, and then streams | New `Kind`s of the tree's root, in that order | Nothing |
+| An exact restore | The phases 20 and 21 of the restore's marker | Nothing |
 | Repair of missed epochs | Only messages. It stores the batch that the member missed, under its first tag | |
 
 The directories and backups of format 30 were pinned first, in `formats/`. One of them was written by a hub for its members, since stores replace that.

@@ -3,7 +3,7 @@
 use crate::api::scan::Listing;
 use crate::api::{Harbor, Snapshot};
 use crate::backup::order::RestoreOrder;
-use crate::backup::{Contents, Restore, attempt, restore, save, tables};
+use crate::backup::{Contents, Restore, RestoreMode, Restored, attempt, restore, save, tables};
 use crate::config::NodeConfig;
 use crate::error::{Error, Result};
 use crate::http::monitor::{refusal_to_grow, refusal_to_remove};
@@ -125,8 +125,15 @@ impl<'a> Admin<'a> {
     /// Loads a backup into the cluster. Every node refuses clients meanwhile.
     ///
     /// The cluster must be empty, unless `overwrite` is set. Then keys that are not in the backup stay.
+    /// [`Admin::restore_backup_as`] says how many, and can delete them instead.
     pub fn restore_backup(self, file: impl AsRef<Path>, overwrite: bool) -> Result<Contents> {
-        restore::restore_file(self.0, file.as_ref(), overwrite)
+        Ok(self.restore_backup_as(file, RestoreMode::overwriting(overwrite))?.contents)
+    }
+
+    /// Loads a backup, and says how many other keys the cluster has kept. [`RestoreMode::Exact`] keeps none.
+    /// If it is interrupted, clients stay shut out until it is called again, or [aborted](Admin::abort_restore).
+    pub fn restore_backup_as(self, file: impl AsRef<Path>, mode: RestoreMode) -> Result<Restored> {
+        restore::restore_file(self.0, file.as_ref(), mode)
     }
 
     /// Hands the bytes of a backup file to `sink`, as fast as it takes them, and stops if it fails. If the cluster
@@ -152,7 +159,8 @@ impl<'a> Admin<'a> {
     }
 
     /// Gives up an unfinished restore, and returns whether there was one. Clients then see part of the backup: each key
-    /// is whole, and either as it was or as the backup has it. This walks over all keys.
+    /// is whole, and either as it was or as the backup has it. An exact restore may have deleted any.
+    /// This walks over all keys.
     pub fn abort_restore(self) -> Result<bool> {
         attempt::abort(self.0, RestoreOrder::new(None))
     }

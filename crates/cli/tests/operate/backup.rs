@@ -238,6 +238,28 @@ fn a_restore_overwrites_values_that_have_outgrown_a_transaction() {
 }
 
 #[test]
+fn bug_2121_a_restore_says_how_many_keys_it_kept_and_an_exact_one_keeps_none() {
+    let cluster = Cluster::up("--nodes 3");
+    let file = cluster.scratch("backup");
+    assert_eq!(fill(&cluster, "old:", 20, "saved"), 20);
+    cluster.run(&format!("backup {file}"));
+    assert!(cluster.run(&format!("restore {file} --overwrite")).contains("Kept no other key."));
+    assert_eq!(fill(&cluster, "old:", 10, "changed") + fill(&cluster, "new:", 100, "newer"), 110);
+    cluster.redis::<()>(1, "DEL old:19").unwrap();
+    let script: String = cluster.redis(1, "SCRIPT LOAD return(1)").unwrap();
+    cluster.refuses(&format!("restore {file}"), "--exact");
+    let said = cluster.run(&format!("restore {file} --overwrite"));
+    assert!(said.contains("Restored 20 keys") && said.contains("Kept 100 keys"), "{said}");
+
+    cluster.redis::<()>(1, "SET old:0 changed").unwrap();
+    let said = cluster.run(&format!("restore {file} --exact"));
+    assert!(said.contains("Restored 20 keys") && !said.contains("Kept"), "{said}");
+    assert_eq!(cluster.redis::<usize>(2, "DBSIZE").unwrap(), 20);
+    (0..20).for_each(|n| assert_eq!(cluster.redis::<String>(1, &format!("GET old:{n}")).unwrap(), "saved"));
+    assert_eq!(cluster.redis::<Vec<bool>>(1, &format!("SCRIPT EXISTS {script}")).unwrap(), [false]);
+}
+
+#[test]
 fn a_restore_is_refused_if_it_cannot_fit_and_otherwise_finishes_whatever_the_memory_limit() {
     let source = Cluster::up("--nodes 1");
     let target = Cluster::up_with("--nodes 1", |settings| settings.memory_limit_mb = Some(4));

@@ -7,6 +7,7 @@
 //! So a restore that has begun must be able to finish: its transactions are split to fit, and pass the memory limit.
 //! Full disks refuse its data, but not its end.
 
+use super::existing::{RestoreMode, clear, count_live, stored_pages};
 use super::file::Contents;
 use super::held_back;
 use super::order::RestoreOrder;
@@ -16,7 +17,6 @@ use crate::api::ageing::undated;
 use crate::api::own_keys::{FIRST_SIGHTING, OWN_KEYS, RESTORED, TAKEN};
 use crate::api::receipts::{Restoring, holds_receipts, withhold};
 use crate::api::restore_check::{MARKER, read_marker};
-use crate::api::scan::Listing;
 use crate::api::shutting_out::announce;
 use crate::api::sighting::first_sighting;
 use crate::api::stamp::Stamp;
@@ -31,9 +31,13 @@ use harbor_core::client::{Failure, Mode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Its number is its marker's salt.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Attempt(u64);
+pub(crate) struct Attempt {
+    /// That of its marker.
+    salt: u64,
+    /// Whether the cluster is known to have held no key when the loading began.
+    pub began_empty: bool,
+}
 
 /// Why a backup should not be restored into a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -64,8 +68,8 @@ fn refuse_in_guest(harbor: &Harbor) -> Result<()> {
     Ok(())
 }
 
-/// What stands in the way of a backup. With `overwrite`, data that the cluster already holds does not.
-pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, overwrite: bool) -> Result<Option<Obstacle>> {
+/// What stands in the way of a backup. Only in one `mode` does data that the cluster already holds.
+pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, mode: RestoreMode) -> Result<Option<Obstacle>> {
     refuse_in_guest(harbor)?;
     harbor.runtime().view().ok_or(Failure::Unavailable)?;
     let lack = match lack_of_memory(harbor, contents.bytes) {
@@ -74,7 +78,7 @@ pub(crate) fn obstacle(harbor: &Harbor, contents: Contents, overwrite: bool) -> 
         lack => lack,
     };
     match lack {
-        None if !overwrite => match unfinished(harbor)? {
+        None if mode == RestoreMode::IntoEmpty => match unfinished(harbor)? {
             Some(backup) => Ok((backup != contents.id).then_some(Obstacle::AnotherRestore)),
             None => stored_obstacle(harbor, contents.id),
         },
@@ -95,7 +99,7 @@ pub(crate) fn abort(harbor: &Harbor, order: RestoreOrder) -> Result<bool> {
         let Some(marker) = found else { return Ok((met_a_restore, None)) };
         marker.end_loading(tx)?;
         let aborting = match marker.phase {
-            Phase::Closing => tx.write(MARKER, None).map(|()| None),
+            Phase::Closing | Phase::ClosingToClear => tx.write(MARKER, None).map(|()| None),
             _ => Marker { phase: Phase::Aborting, ..marker }.write(tx).map(Some),
         };
         Ok((true, aborting?))
@@ -130,55 +134,41 @@ pub(crate) fn withheld(entry: &Entry) -> Entry {
 }
 
 impl Attempt {
-    /// Shuts all clients out. An unfinished attempt at the same backup goes on.
+    /// Shuts all clients out. An unfinished attempt at the same backup goes on, unless only one of the two deletes keys.
     pub fn begin(
         harbor: &Harbor,
         backup: u64,
-        overwrite: bool,
+        mode: RestoreMode,
         order: RestoreOrder,
     ) -> Result<Result<Attempt, Obstacle>> {
         refuse_in_guest(harbor)?;
-        let claim = move |tx: &mut Tx| {
-            let found = read_marker(tx)?;
-            if found.is_some_and(|other| other.backup != backup && !overwrite) {
-                return Ok(None);
-            }
-            let is_new = order.take(tx, found.is_some())?.is_new;
-            let phase = match found {
-                None if is_new => Phase::Closing,
-                None => return Err(Error::RestoreEnded),
-                Some(same) if same.backup == backup && same.phase != Phase::Aborting => {
-                    return Ok(Some(same.salt));
-                }
-                Some(other) if other.phase == Phase::Closing => Phase::Closing,
-                Some(other) => other.end_loading(tx).map(|()| Phase::Replacing)?,
-            };
-            Marker { backup, salt: tx.random().max(1), phase, time: 0 }
-                .write(tx)
-                .map(|marker| Some(marker.salt))
+        let claim = move |tx: &mut Tx| claim(tx, backup, mode, order);
+        let salt = match Marker::transaction(harbor, Mode::Write).bringing_data().run(claim)? {
+            Ok(salt) => salt,
+            Err(obstacle) => return Ok(Err(obstacle)),
         };
-        let salt = Marker::transaction(harbor, Mode::Write).bringing_data().run(claim);
-        let Some(salt) = salt? else { return Ok(Err(Obstacle::AnotherRestore)) };
         announce(harbor)?;
         // Once this has committed, the views before the announcement are over.
-        let marker = Marker::transaction(harbor, Mode::Write).run(read_marker)?;
+        let mut marker = Marker::transaction(harbor, Mode::Write).run(read_marker)?;
+        if let Some(closing) = marker.filter(|it| (it.salt, it.phase) == (salt, Phase::ClosingToClear)) {
+            marker = closing.advance(harbor, Some(Phase::Clearing))?;
+        }
         let marker = marker.filter(|marker| marker.salt == salt).ok_or(Error::RestoreEnded)?;
-        let mut obstacle = None;
+        let (mut obstacle, mut began_empty) = (None, mode == RestoreMode::Exact);
         match marker.phase {
             // A client, or a whole restore, may have written since `obstacle` looked.
-            Phase::Closing if !overwrite => obstacle = stored_obstacle(harbor, backup)?,
+            Phase::Closing if mode == RestoreMode::IntoEmpty => {
+                (obstacle, began_empty) = (stored_obstacle(harbor, backup)?, true)
+            }
             Phase::Closing | Phase::Loading => {}
             Phase::Replacing => delete_orphans(harbor, marker)?,
-            Phase::Aborting
-            | Phase::ClosingToFlush
-            | Phase::Flushing
-            | Phase::FlushingScripts
-            | Phase::FlushingDatabase(_) => {
-                return Err(Error::RestoreEnded);
-            }
+            Phase::Clearing => clear(harbor, marker)?,
+            _ => return Err(Error::RestoreEnded),
         }
         match marker.advance(harbor, obstacle.is_none().then_some(Phase::Loading))? {
-            Some(now) if (now.salt, now.phase) == (salt, Phase::Loading) => Ok(Ok(Attempt(salt))),
+            Some(now) if (now.salt, now.phase) == (salt, Phase::Loading) => {
+                Ok(Ok(Attempt { salt, began_empty }))
+            }
             None => obstacle.map(Err).ok_or(Error::RestoreEnded),
             _ => Err(Error::RestoreEnded),
         }
@@ -186,7 +176,7 @@ impl Attempt {
 
     /// It fails once the attempt is over, so that a late repeat cannot undo a client's write.
     pub fn write(self, harbor: &Harbor, mut entries: Vec<Entry>) -> Result<()> {
-        let Attempt(salt) = self;
+        let salt = self.salt;
         // A backup of format 26 or 27 may hold the last order.
         entries.retain(|entry| !OWN_KEYS.contains(&entry.as_key()));
         for entry in &mut entries {
@@ -241,7 +231,7 @@ impl Attempt {
     /// A large collection's parts become garbage. So the marker keeps the verdict, or a repeat of this step on a slower
     /// clock would write their root.
     fn drop_if_expired(self, tx: &mut Tx, Entry { envelope, value, .. }: &Entry) -> Result<bool> {
-        let marker = Marker::loading(tx, self.0)?;
+        let marker = Marker::loading(tx, self.salt)?;
         let time = marker.time.max(tx.unix_millis());
         if let Some(id) = id_of(envelope.kind, value).filter(|_| envelope.has_expired(time)) {
             garbage::add_collection(tx, id)?;
@@ -260,15 +250,21 @@ impl Attempt {
         written: BTreeSet<u64>,
     ) -> Result<BTreeSet<u64>> {
         Marker::transaction(harbor, Mode::Read).run(move |tx| {
-            Marker::loading(tx, self.0)?;
+            Marker::loading(tx, self.salt)?;
             let listed = &(&held_back::listed(tx)? | &add) - &written;
             held_back::list(tx, &listed).map(|()| listed)
         })
     }
 
+    /// How many of the user's keys the cluster holds, that have not expired at that Unix time.
+    pub fn count_live(self, harbor: &Harbor, time: i64) -> Result<u64> {
+        let count = count_live(stored_pages(harbor), time)?;
+        Marker::transaction(harbor, Mode::Read).run(move |tx| Marker::loading(tx, self.salt).map(|_| count))
+    }
+
     /// Lets clients in. For whoever has written all of the backup. If `may_repeat`, a repeat succeeds too.
     pub fn finish(self, harbor: &Harbor, may_repeat: bool) -> Result<()> {
-        let Attempt(salt) = self;
+        let salt = self.salt;
         let finish = move |tx: &mut Tx| {
             Marker::loading(tx, salt)?.end_loading(tx)?;
             tx.write(MARKER, None)
@@ -279,6 +275,33 @@ impl Attempt {
             false => transaction.run(finish),
         }
     }
+}
+
+/// Writes the marker of a new attempt, unless the unfinished one is to go on. Returns the salt of either.
+fn claim(tx: &mut Tx, backup: u64, mode: RestoreMode, order: RestoreOrder) -> Result<Result<u64, Obstacle>> {
+    let (found, is_exact) = (read_marker(tx)?, mode == RestoreMode::Exact);
+    let clears = |marker: Marker| matches!(marker.phase, Phase::ClosingToClear | Phase::Clearing);
+    match found.filter(|_| mode == RestoreMode::IntoEmpty) {
+        Some(other) if other.backup != backup => return Ok(Err(Obstacle::AnotherRestore)),
+        Some(same) if clears(same) => return Ok(Err(Obstacle::Keys)),
+        _ => {}
+    }
+    let is_new = order.take(tx, found.is_some())?.is_new;
+    // A marker that is loading does not say whether the cluster was cleared first. So an exact restore begins anew,
+    // unless its own order wrote that marker, and this is a copy of that order.
+    let goes_on = |it: Marker| {
+        it.backup == backup && it.phase != Phase::Aborting && (clears(it) == is_exact || !is_new)
+    };
+    let (closing, replacing) =
+        if is_exact { (Phase::ClosingToClear, Phase::Clearing) } else { (Phase::Closing, Phase::Replacing) };
+    let phase = match found {
+        None if is_new => closing,
+        None => return Err(Error::RestoreEnded),
+        Some(same) if goes_on(same) => return Ok(Ok(same.salt)),
+        Some(other) if matches!(other.phase, Phase::Closing | Phase::ClosingToClear) => closing,
+        Some(other) => other.end_loading(tx).map(|()| replacing)?,
+    };
+    Marker { backup, salt: tx.random().max(1), phase, time: 0 }.write(tx).map(|marker| Ok(marker.salt))
 }
 
 /// Only the backup counts. How much of the present data it would replace is not known until it has.
@@ -296,19 +319,16 @@ fn lack_of_memory(harbor: &Harbor, bytes: u64) -> Option<Obstacle> {
 /// A key counts until it is deleted, for this node's clock may be alone in taking it for expired.
 /// Tokens count only after a restore of another backup, which may have left some whose writes never happened here.
 fn stored_obstacle(harbor: &Harbor, backup: u64) -> Result<Option<Obstacle>> {
-    let (mut next, mut had_another, mut has_tokens) = (Some(0), false, false);
+    let (mut had_another, mut has_tokens) = (false, false);
     let is_key = |entry: &Entry| entry.is_users() && entry.envelope.kind != Kind::Placeholder;
-    while let Some(cursor) = next {
-        let page = harbor.live_page(cursor, 1000, Listing::Everything)?;
-        if page.entries.iter().any(is_key) {
+    for page in stored_pages(harbor) {
+        let page = page?;
+        if page.iter().any(is_key) {
             return Ok(Some(Obstacle::Keys));
         }
-        had_another |= page
-            .entries
-            .iter()
-            .any(|entry| entry.as_key() == RESTORED && entry.value != backup.to_le_bytes());
-        has_tokens |= page.entries.iter().any(|entry| holds_receipts(entry.as_key()));
-        next = page.cursor;
+        had_another |=
+            page.iter().any(|entry| entry.as_key() == RESTORED && entry.value != backup.to_le_bytes());
+        has_tokens |= page.iter().any(|entry| holds_receipts(entry.as_key()));
     }
     Ok((had_another && has_tokens).then_some(Obstacle::AnotherRestore))
 }
@@ -322,7 +342,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let node = Harbor::open(dir.path()).unwrap();
         // Nothing is swept during a restore.
-        let attempt = Attempt::begin(&node, 1, false, RestoreOrder::new(None)).unwrap().unwrap();
+        let attempt =
+            Attempt::begin(&node, 1, RestoreMode::IntoEmpty, RestoreOrder::new(None)).unwrap().unwrap();
         let envelope = Envelope { expires: Some(1), ..Envelope::default() };
         let lease = Entry { key: "lease".into(), value: Vec::new(), envelope, hidden: false };
         attempt.write(&node, vec![lease]).unwrap();
@@ -339,13 +360,14 @@ mod tests {
         let mut root = take_roots(&mut node.admin().backup().flat_map(Result::unwrap).collect()).remove(0);
         root.envelope.expires = Some(1 << 50);
         node.atomically(|tx| tx.set_raw("ships", "new")).unwrap();
-        let attempt = Attempt::begin(&node, 1, true, RestoreOrder::new(None)).unwrap().unwrap();
+        let attempt =
+            Attempt::begin(&node, 1, RestoreMode::Overwrite, RestoreOrder::new(None)).unwrap().unwrap();
         for now in [1 << 51, 1 << 49] {
             let root = root.clone();
             let written = Marker::transaction(&node, Mode::Read).run(move |tx| {
                 tx.simulate(move || now, fastrand::Rng::new());
                 let restoring = Restoring {
-                    stamp: Stamp::of_restore(attempt.0),
+                    stamp: Stamp::of_restore(attempt.salt),
                     is_of_this_cluster: false,
                     sighter: None,
                 };

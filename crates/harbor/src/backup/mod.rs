@@ -20,6 +20,7 @@
 
 pub(crate) mod attempt;
 mod draft;
+mod existing;
 mod file;
 mod format;
 mod held_back;
@@ -34,9 +35,10 @@ mod taken;
 
 pub use attempt::Obstacle;
 pub use draft::Draft;
+pub use existing::RestoreMode;
 pub(crate) use file::{CheckedFile, check_rereadable};
 pub use file::{Contents, Reader, verify};
 pub use harbor_core::salvage::{Doubt, Findings, Gap, SourcePosition};
-pub use restore::Restore;
+pub use restore::{Restore, Restored};
 pub use salvage::{Salvage, Unplaced};
 pub use save::MAX_ATTEMPTS;

@@ -1,10 +1,12 @@
 //! Loading a backup through one node.
 
 use super::attempt::{self, Attempt, Obstacle, take_receipts, take_roots, withheld};
+use super::existing::RestoreMode;
 use super::file::{CheckedFile, Contents, check_rereadable, verify};
 use super::held_back::{HeldBack, digest};
 use super::order::RestoreOrder;
 use crate::api::{Entry, Harbor};
+use crate::encoding::envelope::unix_millis;
 use crate::error::{Error, Result};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -42,15 +44,30 @@ pub struct Restore<'a> {
     awaited: Mutex<BTreeSet<u64>>,
 }
 
-pub(crate) fn restore_file(harbor: &Harbor, file: &Path, overwrite: bool) -> Result<Contents> {
+/// What a finished restore has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Restored {
+    /// What the file holds.
+    pub contents: Contents,
+    /// How many of the cluster's keys are not from the backup. Those that have expired are not counted.
+    pub kept_keys: u64,
+}
+
+pub(crate) fn restore_file(harbor: &Harbor, file: &Path, mode: RestoreMode) -> Result<Restored> {
     check_rereadable(file)?;
     // The whole file first: damage at its end must not leave half of it in the cluster.
     let contents = verify(file)?;
     let restore = Restore::new(harbor, contents.id);
-    restore.obstacle(contents, overwrite)?.map_or(Ok(()), |obstacle| Err(refusal(obstacle)))?;
-    restore.begin_attempt(overwrite)?;
-    restore.load(file)?;
-    restore.finish().map(|()| contents)
+    attempt::obstacle(harbor, contents, mode)?.map_or(Ok(()), |obstacle| Err(refusal(obstacle)))?;
+    restore.begin_as(mode)?;
+    let backup = CheckedFile::new(file, contents.id)?;
+    restore.write_file(&backup)?;
+    let (attempt, now) = (restore.write_rest()?, unix_millis());
+    let kept_keys = match attempt.began_empty {
+        true => 0,
+        false => attempt.count_live(harbor, now)?.saturating_sub(backup.count_live(now)?),
+    };
+    attempt.finish(harbor, false).map(|()| Restored { contents, kept_keys })
 }
 
 impl<'a> Restore<'a> {
@@ -68,28 +85,35 @@ impl<'a> Restore<'a> {
 
     /// What stands in the way of a backup. With `overwrite`, data that the cluster already holds does not.
     pub fn obstacle(&self, contents: Contents, overwrite: bool) -> Result<Option<Obstacle>> {
-        attempt::obstacle(self.harbor, Contents { id: self.id, ..contents }, overwrite)
+        attempt::obstacle(
+            self.harbor,
+            Contents { id: self.id, ..contents },
+            RestoreMode::overwriting(overwrite),
+        )
     }
 
     /// From now on every node refuses clients. An unfinished restore of the same backup goes on, and one of another
     /// is ended. Once this one has been ended, all its steps fail with [`Error::RestoreEnded`].
     pub fn begin(&self) -> Result<()> {
-        self.begin_attempt(true)
+        self.begin_as(RestoreMode::Overwrite)
     }
 
-    fn begin_attempt(&self, overwrite: bool) -> Result<()> {
+    /// As [`Restore::begin`], which [overwrites](RestoreMode::Overwrite), in any mode.
+    pub fn begin_as(&self, mode: RestoreMode) -> Result<()> {
         let mut attempt = self.attempt.lock();
         if attempt.is_none() {
-            *attempt = Some(
-                Attempt::begin(self.harbor, self.id, overwrite, RestoreOrder::new(None))?.map_err(refusal)?,
-            );
+            *attempt =
+                Some(Attempt::begin(self.harbor, self.id, mode, RestoreOrder::new(None))?.map_err(refusal)?);
         }
         Ok(())
     }
 
     /// [Writes](Restore::write) all of a file, whose [id](Contents::id) must be that of this restore.
     pub fn load(&self, file: impl AsRef<Path>) -> Result<()> {
-        let backup = CheckedFile::new(file.as_ref(), self.id)?;
+        self.write_file(&CheckedFile::new(file.as_ref(), self.id)?)
+    }
+
+    fn write_file(&self, backup: &CheckedFile) -> Result<()> {
         backup.receipts()?.try_for_each(|receipts| self.write(receipts?))?;
         self.end_tokens()?;
         backup.all_but_receipts()?.try_for_each(|entries| self.write(entries?))
@@ -153,6 +177,11 @@ impl<'a> Restore<'a> {
     /// Lets clients in, on every node. **All of the backup must have been given to this `Restore`.** To give up, call
     /// [`Admin::abort_restore`](crate::Admin::abort_restore).
     pub fn finish(&self) -> Result<()> {
+        self.write_rest()?.finish(self.harbor, false)
+    }
+
+    /// Writes all that has waited for the end.
+    fn write_rest(&self) -> Result<Attempt> {
         self.end_tokens()?;
         let attempt = self.attempt()?;
         let (roots, receipts) = (self.roots.lock().clone(), self.receipts.lock().clone());
@@ -166,8 +195,7 @@ impl<'a> Restore<'a> {
         }
         attempt.write(self.harbor, roots)?;
         attempt.write(self.harbor, receipts)?;
-        attempt.list_held_back(self.harbor, BTreeSet::new(), own)?;
-        attempt.finish(self.harbor, false)
+        attempt.list_held_back(self.harbor, BTreeSet::new(), own).map(|_| attempt)
     }
 
     fn attempt(&self) -> Result<Attempt> {

@@ -218,7 +218,8 @@ fn entries_of(
     entries.retain(|(entry, _)| {
         PartId::of(entry.as_key()).is_none_or(|part| !collections.contains(&part.collection()))
     });
-    let is_writing = matches!(phase, Some(Phase::Replacing | Phase::Loading | Phase::Aborting));
+    let is_writing =
+        matches!(phase, Some(Phase::Replacing | Phase::Clearing | Phase::Loading | Phase::Aborting));
     Ok((entries, is_writing.then_some(marked_until)))
 }
 

@@ -33,6 +33,10 @@ pub(crate) enum Phase {
     FlushingScripts,
     /// The keys of this database do.
     FlushingDatabase(Database),
+    /// As `Closing`, for an exact restore.
+    ClosingToClear,
+    /// An exact restore deletes what the cluster held, and any orphans.
+    Clearing,
 }
 
 impl Phase {
@@ -67,6 +71,8 @@ impl Marker {
             [5] => Phase::Flushing,
             [6] => Phase::FlushingScripts,
             [7, number] => Phase::FlushingDatabase(Database::new(*number)?),
+            [20] => Phase::ClosingToClear,
+            [21] => Phase::Clearing,
             _ => return None,
         };
         Some(Marker {
@@ -86,6 +92,8 @@ impl Marker {
             Phase::ClosingToFlush => &[4],
             Phase::Flushing => &[5],
             Phase::FlushingScripts => &[6],
+            Phase::ClosingToClear => &[20],
+            Phase::Clearing => &[21],
             Phase::FlushingDatabase(database) => &[7, database.number()],
         };
         [&self.backup.to_le_bytes()[..], &self.salt.to_le_bytes(), phase, &self.time.to_le_bytes()].concat()

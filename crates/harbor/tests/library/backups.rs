@@ -1,7 +1,7 @@
 //! Backup files, saved and restored by a program that embeds Harbor.
 
 use crate::{Cluster, add, eventually, one_node, read};
-use harbor::backup::{Contents, Draft, Obstacle, verify};
+use harbor::backup::{Contents, Draft, Obstacle, RestoreMode, verify};
 use harbor::{Entry, Envelope, Error, Harbor, Queue, Tx};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, RwLock, mpsc};
@@ -31,6 +31,34 @@ fn a_backup_of_three_nodes_is_restored_into_one_only_if_that_is_empty_or_may_be_
     old.nodes[2].atomically(|tx| add(tx, "0/1", 7)).unwrap();
     assert_eq!(old.nodes[0].admin().restore_backup(&file, true).unwrap(), saved);
     assert_eq!(read(&old.nodes[2], "0/1"), Some(1));
+}
+
+#[test]
+fn an_exact_restore_undoes_all_since_the_backup_with_its_tokens() {
+    let cluster = Cluster::start(3, |_, _| {});
+    let (file, node) = (cluster.dir.path().join("backup"), &cluster.nodes[0]);
+    let push = |queue: &'static str| {
+        node.atomically(move |tx| (0..5000).try_for_each(|n| Queue::<u32>::new(queue).push_back(tx, &n)))
+            .unwrap()
+    };
+    let once = |token: &'static str| node.transaction().token(token).run(|tx| add(tx, "paid", 1)).unwrap();
+    push("ships");
+    let first = once("monday");
+    node.admin().save_backup(&file).unwrap();
+    push("ships");
+    push("barges");
+    once("tuesday");
+    node.atomically(|tx| add(tx, "crane", 7)).unwrap();
+    assert_eq!(node.admin().restore_backup_as(&file, RestoreMode::Overwrite).unwrap().kept_keys, 2);
+
+    assert_eq!(cluster.nodes[1].admin().restore_backup_as(&file, RestoreMode::Exact).unwrap().kept_keys, 0);
+    assert_eq!(cluster.nodes[2].snapshot().flat_map(Result::unwrap).count(), 2);
+    let drain = |tx: &mut Tx| (0..5001).map(|_| Queue::<u32>::new("ships").pop_front(tx)).collect();
+    let ships: Vec<Option<u32>> = node.atomically(drain).unwrap();
+    assert_eq!(ships, Vec::from_iter((0..5000).map(Some).chain([None])));
+    assert_eq!((once("monday"), read(node, "paid")), (first, Some(1)));
+    once("tuesday");
+    assert_eq!(read(node, "paid"), Some(2), "the token has outlived its write");
 }
 
 #[test]

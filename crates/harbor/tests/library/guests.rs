@@ -150,6 +150,34 @@ fn a_restore_shuts_guests_out() {
     assert_eq!(read(&guest, "crane"), None);
 }
 
+/// The cluster starts twice from the same disks, so its view has the same id both times.
+#[test]
+fn bug_2120_a_guest_is_shut_out_of_a_restore_that_has_come_back_with_old_copies_of_all_disks() {
+    let mut cluster = Cluster::start(3, with_guest_ports);
+    let restore = cluster.nodes[0].admin().restore(1);
+    let half =
+        harbor::Entry { key: "half".into(), value: vec![], envelope: Envelope::default(), hidden: false };
+    restore.begin().and_then(|()| restore.end_tokens()).and_then(|()| restore.write(vec![half])).unwrap();
+    let (disks, copies) = (cluster.dir.path().to_owned(), tempfile::tempdir().unwrap());
+    let copy = |from: &std::path::Path, to: &std::path::Path| {
+        std::fs::remove_dir_all(to).unwrap();
+        assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    cluster.nodes.drain(..).for_each(|node| node.halt());
+    copy(&disks, copies.path());
+    cluster.restart_all();
+    assert!(cluster.nodes[0].admin().abort_restore().unwrap());
+    let guest = Harbor::connect(&url(&cluster.config)).unwrap();
+    guest.atomically(|tx| tx.get_raw("half")).unwrap();
+
+    cluster.nodes.drain(..).for_each(|node| node.halt());
+    copy(copies.path(), &disks);
+    cluster.restart_all();
+    eventually(|| !matches!(guest.scan(0, 1), Err(Error::Failed(Failure::Unavailable))));
+    let read = guest.atomically(|tx| tx.get_raw("half"));
+    assert!(matches!(read, Err(Error::Restoring)), "{read:?}");
+}
+
 fn secured(config: &mut Config, dir: &TempDir) {
     with_guest_ports(config, dir);
     config.users =

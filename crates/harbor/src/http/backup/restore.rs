@@ -4,7 +4,8 @@ use super::{RETRY_PAUSE, TIMEOUT};
 use crate::backup::attempt::{self, Attempt, take_roots, withheld};
 use crate::backup::order::RestoreOrder;
 use crate::backup::save::frames;
-use crate::backup::{CheckedFile, Contents, Obstacle, check_rereadable};
+use crate::backup::{CheckedFile, Contents, Obstacle, RestoreMode, Restored, check_rereadable};
+use crate::encoding::envelope::unix_millis;
 use crate::http::{Client, NoAuthority};
 use crate::{Entry, Error, Harbor, NodeId};
 use anyhow::{Context, Result, bail};
@@ -32,11 +33,17 @@ const MAY_HAVE_ENDED: &str = "all of the backup is written, but the last step go
 /// Each may be repeated, so any failure is met by trying again.
 #[derive(Serialize, Deserialize)]
 enum RestoreStep {
-    BeginAttempt { overwrite: bool, contents: Contents, order: RestoreOrder },
+    BeginAttempt {
+        mode: RestoreMode,
+        contents: Contents,
+        order: RestoreOrder,
+    },
     WriteIn(Attempt, Vec<Entry>),
     FinishAttempt(Attempt),
     AskLastOrder,
     AbortAttempt(RestoreOrder),
+    /// As of that Unix time.
+    CountLive(Attempt, i64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +55,7 @@ enum StepOutcome {
     /// By another command. No repeat can change that.
     Ended,
     LastOrder(u64),
+    Counted(u64),
 }
 
 /// Loads a file of which [`verify`](crate::backup::verify) returned `contents`. `progress` is told of bytes as those count them.
@@ -55,19 +63,29 @@ pub async fn restore(
     client: &Client,
     file: &Path,
     contents: Contents,
-    overwrite: bool,
+    mode: RestoreMode,
     progress: impl Fn(u64),
-) -> Result<()> {
+) -> Result<Restored> {
     check_rereadable(file).context("nothing was written")?;
     let order = new_order(client).await.context("nothing was written")?;
-    let begin = RestoreStep::BeginAttempt { overwrite, contents, order };
-    let doubt = "no key was written, but `harbor status` says whether the cluster now refuses clients";
+    let begin = RestoreStep::BeginAttempt { mode, contents, order };
+    let doubt = match mode {
+        RestoreMode::Exact => {
+            "keys may have been deleted, if `harbor status` says that the cluster now refuses clients"
+        }
+        _ => "no key was written, but `harbor status` says whether the cluster now refuses clients",
+    };
     match take_anywhere(client, contents.id, begin).await.context(doubt)? {
         StepOutcome::Refused(obstacle @ Obstacle::MemoryLimit { .. }) => {
             bail!("nothing was written: {obstacle}. Raise the limit")
         }
-        StepOutcome::Refused(obstacle) => bail!("{obstacle}. Restore into a new cluster, or add --overwrite"),
-        StepOutcome::Begun(attempt) => load(client, file, contents.id, attempt, progress).await,
+        StepOutcome::Refused(obstacle) => bail!(
+            "{obstacle}. Restore into a new cluster, or add --exact to delete all that this one holds, or --overwrite to \
+             keep the keys that the backup lacks"
+        ),
+        StepOutcome::Begun(attempt) => {
+            Ok(Restored { contents, kept_keys: load(client, file, contents.id, attempt, progress).await? })
+        }
         _ => Err(Error::RestoreEnded.into()),
     }
 }
@@ -90,7 +108,14 @@ async fn new_order(client: &Client) -> Result<RestoreOrder> {
     }
 }
 
-async fn load(client: &Client, file: &Path, id: u64, attempt: Attempt, progress: impl Fn(u64)) -> Result<()> {
+/// Returns how many other keys the cluster has kept.
+async fn load(
+    client: &Client,
+    file: &Path,
+    id: u64,
+    attempt: Attempt,
+    progress: impl Fn(u64),
+) -> Result<u64> {
     // Each has taken a write, and has none now. To look for another takes a quick answer, which a full link may not give.
     let idle_nodes = Mutex::new(Vec::new());
     let take = async |step| {
@@ -101,31 +126,46 @@ async fn load(client: &Client, file: &Path, id: u64, attempt: Attempt, progress:
         }
         Ok(())
     };
-    load_by(take, file, id, attempt, progress).await
+    let count_live =
+        async |time| match take_anywhere(client, id, RestoreStep::CountLive(attempt, time)).await? {
+            StepOutcome::Counted(count) => Ok(count),
+            _ => bail!(Error::RestoreEnded),
+        };
+    load_by(take, count_live, file, id, attempt, progress).await
 }
 
 /// Its error says what the operator is to do.
 async fn load_by(
     take: impl AsyncFn(RestoreStep) -> Result<()>,
+    count_live: impl AsyncFn(i64) -> Result<u64>,
     file: &Path,
     id: u64,
     attempt: Attempt,
     progress: impl Fn(u64),
-) -> Result<()> {
+) -> Result<u64> {
     let advise = |advice| {
         move |error: anyhow::Error| match error.downcast_ref() {
             Some(Error::RestoreEnded) => error,
             _ => error.context(advice),
         }
     };
-    write_all(&take, file, id, attempt, progress).await.map_err(advise(UNFINISHED))?;
-    take(RestoreStep::FinishAttempt(attempt)).await.map_err(advise(MAY_HAVE_ENDED))
+    let write_and_count = async {
+        let backup = CheckedFile::new(file, id)?;
+        write_all(&take, &backup, attempt, progress).await?;
+        let now = unix_millis();
+        match attempt.began_empty {
+            true => Ok(0),
+            false => Ok(count_live(now).await?.saturating_sub(backup.count_live(now)?)),
+        }
+    };
+    let kept_keys = write_and_count.await.map_err(advise(UNFINISHED))?;
+    take(RestoreStep::FinishAttempt(attempt)).await.map_err(advise(MAY_HAVE_ENDED))?;
+    Ok(kept_keys)
 }
 
 async fn write_all(
     take: &impl AsyncFn(RestoreStep) -> Result<()>,
-    file: &Path,
-    id: u64,
+    backup: &CheckedFile<'_>,
     attempt: Attempt,
     progress: impl Fn(u64),
 ) -> Result<()> {
@@ -133,7 +173,7 @@ async fn write_all(
         let (bytes, take, progress) = (entries.iter().map(Entry::size).sum(), &take, &progress);
         (bytes, async move { take(RestoreStep::WriteIn(attempt, entries)).await.map(|()| progress(bytes)) })
     };
-    let (backup, mut roots) = (CheckedFile::new(file, id)?, Vec::new());
+    let mut roots = Vec::new();
     run_paced(backup.receipts()?.map(|receipts| Ok(write(receipts?.iter().map(withheld).collect()))), PACE)
         .await?;
     let writes = backup.all_but_receipts()?.map(|entries| {
@@ -182,7 +222,10 @@ async fn take_preferably_at(
     id: u64,
     step: RestoreStep,
 ) -> Result<(StepOutcome, NodeId)> {
-    let may_walk = matches!(step, RestoreStep::BeginAttempt { .. } | RestoreStep::AbortAttempt(_));
+    let may_walk = matches!(
+        step,
+        RestoreStep::BeginAttempt { .. } | RestoreStep::AbortAttempt(_) | RestoreStep::CountLive(..)
+    );
     let (request, preferred) = (&encode(id, step), &Mutex::new(preferred));
     let ask = |patience| async move {
         let node = preferred.lock().take();
@@ -240,12 +283,15 @@ pub(crate) fn take_step(harbor: &Harbor, request: &[u8]) -> Result<Vec<u8>> {
 fn take_here(harbor: &Harbor, id: u64, step: RestoreStep) -> crate::Result<StepOutcome> {
     match step {
         RestoreStep::AskLastOrder => return RestoreOrder::last(harbor).map(StepOutcome::LastOrder),
-        RestoreStep::BeginAttempt { overwrite, contents, order } => {
-            let begun = match attempt::obstacle(harbor, contents, overwrite)? {
+        RestoreStep::BeginAttempt { mode, contents, order } => {
+            let begun = match attempt::obstacle(harbor, contents, mode)? {
                 Some(obstacle) => Err(obstacle),
-                None => Attempt::begin(harbor, id, overwrite, order)?,
+                None => Attempt::begin(harbor, id, mode, order)?,
             };
             return Ok(begun.map_or_else(StepOutcome::Refused, StepOutcome::Begun));
+        }
+        RestoreStep::CountLive(attempt, time) => {
+            return attempt.count_live(harbor, time).map(StepOutcome::Counted);
         }
         RestoreStep::WriteIn(attempt, entries) => attempt.write(harbor, entries)?,
         RestoreStep::FinishAttempt(attempt) => attempt.finish(harbor, true)?,
@@ -276,7 +322,7 @@ mod tests {
     }
 
     fn begin(order: RestoreOrder) -> RestoreStep {
-        RestoreStep::BeginAttempt { overwrite: true, contents: CONTENTS, order }
+        RestoreStep::BeginAttempt { mode: RestoreMode::Overwrite, contents: CONTENTS, order }
     }
 
     fn begun(node: &Harbor, request: &[u8]) -> Attempt {
@@ -302,7 +348,8 @@ mod tests {
                 anyhow::ensure!(is_last != loses_the_last_answer, "no answer");
                 Ok(())
             };
-            let loading = load_by(take_step, &file, id, begun(node, &request(node, begin)), drop);
+            let loading =
+                load_by(take_step, async |_| Ok(0), &file, id, begun(node, &request(node, begin)), drop);
             let advice = futures_util::FutureExt::now_or_never(loading).unwrap().unwrap_err().to_string();
             let is_unfinished = node.admin().unfinished_restore().unwrap().is_some();
             assert_eq!(advice, if is_unfinished { UNFINISHED } else { MAY_HAVE_ENDED });
@@ -336,7 +383,8 @@ mod tests {
                 take(node, &encode(id, step));
                 Ok(())
             };
-            let loading = load_by(take_step, &file, id, begun(node, &request(node, begin)), drop);
+            let loading =
+                load_by(take_step, async |_| Ok(0), &file, id, begun(node, &request(node, begin)), drop);
             if crate::http::runtime().unwrap().block_on(loading).is_ok() {
                 return assert_eq!(pay_all(node).len(), 700);
             }
