@@ -22,6 +22,8 @@ A seat's next tenant overwrites the list. So the question is which seats a view 
 The price: if one view fails between two live ones, they share the seats beyond the first 8,192 ranks. A guest there is in doubt only if the new tenant's
 commit is durable before it has read its old seat.
 
+A rollback of all disks uses view ids again, and so tenancies. The list therefore also has [a name that the guest drew](bugs/507-guest-outlives-a-rollback.md), and a guest compares views' ids [only along one line](bugs/2120-guest-serves-a-restore-that-came-back.md).
+
 A signed ticket was planned, and is not needed. Any user may read everything, so reading an old seat needs no leave. Resuming a tenancy needs the guest's own
 random key, which the hub keeps in memory for as long as the tenancy can be resumed at all.
 

@@ -751,4 +751,6 @@ At e4d223f it was busy during the first two.
 | [2111](2111-last-reply-is-lost-with-its-packet.md) | A popped item's reply is lost if its packet is | fixed |
 | [2112](2112-containers-with-own-boot-ids-count-the-same-space.md) | Containers with boot ids of their own each count the same free space | fixed |
 | [2113](2113-file-system-of-no-size-is-refused.md) | `cluster up` refuses a file system that states no size | fixed |
+| [2120](2120-guest-serves-a-restore-that-came-back.md) | After a rollback of all disks, a guest works in the middle of a restore | fixed |
+| [2121](2121-overwrite-hides-what-it-kept.md) | `restore --overwrite` says "Restored" of a state that never existed | fixed |
 | [2130](2130-clearing-a-cache-deletes-the-objects.md) | Clearing a cache deletes the application's objects | fixed |

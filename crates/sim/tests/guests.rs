@@ -139,9 +139,9 @@ fn a_guest_in_doubt_says_unknown_in_a_cluster_that_was_founded_again() {
     }
 }
 
-#[test]
-fn a_guest_that_outlives_a_rollback_of_all_disks_takes_no_outcome_of_anothers() {
-    let mut story = story(|_| {});
+/// Returns the sleeper's outcome, and what the berth then holds.
+fn sleep_through_a_rollback(planted: Option<Bug>) -> (Outcome, i64) {
+    let mut story = story(|settings| settings.planted = planted);
     let disks = Vec::from_iter((0..5).map(|id| (NodeId(id), story.save_disk(NodeId(id)))));
     let first_guest_after_rollback = |story: &mut Story| {
         story.roll_back(&disks);
@@ -159,8 +159,44 @@ fn a_guest_that_outlives_a_rollback_of_all_disks_takes_no_outcome_of_anothers() 
     story.commit(other, txn().add("crane", 1));
     end_view(&mut story);
     story.resume(sleeper);
-    assert_eq!(story.wait_for(booking).outcome, UNKNOWN);
-    assert_eq!(story.read_on(sleeper, "berth"), 0);
+    (story.wait_for(booking).outcome, story.read_on(sleeper, "berth"))
+}
+
+#[test]
+fn a_guest_that_outlives_a_rollback_of_all_disks_takes_no_outcome_of_anothers() {
+    assert_eq!(sleep_through_a_rollback(None), (UNKNOWN, 0));
+    assert_eq!(sleep_through_a_rollback(Some(Bug::TrustTenancyAlone)), (Outcome::Committed, 0));
+}
+
+/// Its name is in both lists. But it numbers its records on through all its tenancies.
+#[test]
+fn a_guest_that_gets_one_tenancy_twice_takes_no_outcome_of_the_first_time() {
+    let mut story = story(|_| {});
+    let save = |story: &mut Story| Vec::from_iter((0..5).map(|id| (NodeId(id), story.save_disk(NodeId(id)))));
+    let before = save(&mut story);
+    let (guest, _) = new_guest(&mut story);
+    let roll_back = |story: &mut Story, disks| {
+        story.pause(guest);
+        story.roll_back(disks);
+        story.heal();
+        story.settle();
+        story.resume(guest);
+    };
+    let place = |story: &mut Story| {
+        story.commit(guest, txn().add("crane", 1));
+        (story.view().id, story.guest(guest).unwrap().status().id)
+    };
+    roll_back(&mut story, &before);
+    let first_place = place(&mut story);
+    (0..3).for_each(|_| _ = place(&mut story));
+    let first_time = save(&mut story);
+    roll_back(&mut story, &before);
+    assert_eq!(place(&mut story), first_place);
+    let hub = story.guest(guest).unwrap().hub().unwrap();
+    let booking = unsent_booking(&mut story, guest, hub);
+    roll_back(&mut story, &first_time);
+    story.expect_commit(booking);
+    assert_eq!(["berth", "crane"].map(|key| story.read_on(guest, key)), [1, 4]);
 }
 
 /// The guest gives up on its line, while its record is still on the way.

@@ -49,7 +49,7 @@ macro_rules! caught {
             | Bug::LoseWatchedCopy | Bug::WakeOnlyOne | Bug::NeverYield | Bug::SleepThroughLostSession | Bug::NeverPingHub | Bug::AnswerWaiterEarly
             | Bug::ServeWithoutMajority | Bug::HideLoad | Bug::HideHungDisk | Bug::CallAllSound
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart
-            | Bug::ReadOnInThePresent | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub
+            | Bug::ReadOnInThePresent | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub | Bug::TrustTenancyAlone
             | Bug::YieldBeforeEveryHome | Bug::KeepNotesOfVoidRecord | Bug::DropChangesWithoutFloor | Bug::LeaveUnstamped
             | Bug::TrustOldExpiry | Bug::RunOnBehindTheTime => {} };
     };

@@ -37,8 +37,8 @@ pub struct Guest {
     /// The lines that it has dialled since it last served.
     tries: u32,
     watch: HubWatch,
-    /// The view of its last seat, and the cluster.
-    seated_in: Option<ViewId>,
+    /// The line and the view of its last seat, and the cluster.
+    seated_in: Option<(LineId, ViewId)>,
     cluster_id: Option<Incarnation>,
     may_have_missed_restore: bool,
     to_self: Vec<Message>,
@@ -214,18 +214,18 @@ impl Guest {
         self.on_line(Content::Knock(knock));
     }
 
-    /// A cluster that was founded again may be in the midst of a restore.
+    /// Its ticket means nothing in a cluster that was founded again.
     fn note_cluster(&mut self, cluster_id: Option<Incarnation>) {
         if std::mem::replace(&mut self.cluster_id, cluster_id) != cluster_id && self.seated_in.is_some() {
             self.client.member.forget_ticket();
-            self.may_have_missed_restore = true;
         }
     }
 
-    /// A view that it has missed may have had any reason.
+    /// A view that it has missed may have had any reason. And only one line shows that two views' ids are of one history:
+    /// between two lines all disks may have been put back, to the midst of a restore, and the ids be used again.
     fn note_view(&mut self, view: ViewId, may_be_restore: bool) {
-        if let Some(last) = self.seated_in.replace(view).filter(|&last| last != view) {
-            self.may_have_missed_restore |= may_be_restore || view.0 != last.0 + 1;
+        if let Some((line, last)) = self.seated_in.replace((self.line, view)) {
+            self.may_have_missed_restore |= may_be_restore || line != self.line || view.0 != last.0 + 1;
         }
     }
 

@@ -83,7 +83,9 @@ impl LocalMember {
         mut logged: AcceptedRecords,
     ) -> AcceptedRecords {
         let own = self.session.recorded_as().incarnation;
-        if (logged.incarnation, logged.tenant) == (own, self.session.tenant) {
+        if logged.incarnation == own
+            && (logged.tenant == self.session.tenant || cx.planted(Bug::TrustTenancyAlone))
+        {
             logged.incarnation = cx.incarnation;
             return logged;
         }

@@ -88,6 +88,8 @@ pub enum Bug {
     // Guests
     /// A guest takes a later tenant's list in its old seat to mean that its own records were not accepted.
     RerunAfterLaterTenancy,
+    /// A guest takes any list for its own that has its tenancy's number.
+    TrustTenancyAlone,
     /// A guest that is in doubt is seated by a second hub of the same view, and reads its old seat there.
     SettleAtSecondHub,
     // Directory
