@@ -637,3 +637,6 @@ A second reader judged these from the diffs alone.
 |---|---|---|
 | `random_commands_pipelines_blocks_and_scripts` | Redis has its 16 databases, where it had one. Episodes run in databases 0, 1 and 5, `MOVE` is drawn too, and `KEYS` and `DBSIZE` are compared in each | Stricter, but a third as many episodes are in database 0 |
 | The simulator's random runs with Redis clients | In two seeds of five, the clients [select databases](databases.md#how-we-know). They draw the same numbers, and the check is the same | Stricter. Those seeds take other paths than before |
+
+## The imitation of the older format, in the salvage's random tests
+`Log::commit` left out every part whose bytes a record had not changed, so [seed 107050](salvage-by-checksums.md#how-we-know) counted a removal as left that no record held. It now leaves out only inner nodes, as the older code did. The checks and the seeds are the same, and all 20,000 were run again. Nobody else has read this change.

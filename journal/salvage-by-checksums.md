@@ -33,3 +33,22 @@ We thought of putting that checksum into the collection's id, which costs no byt
 ## Cost
 A link has 4 more bytes, and so has a map's tally or a sorted set's top. A queue's end has about 6. A push, a pop and a write to a map touch the parts that they did. `LSET`, and a change of score within one leaf, now write the path that they had already locked.
 We took CRC-32 since the library has it, and it keeps an inner node's fan-out: a stale child passes once in four billion. Its time was not measured.
+
+## How we know
+`HARBOR_SALVAGE_SEEDS=100000..120000 cargo test -p harbor-stm --lib whichever_records -- --nocapture` salvages each history in 16 ways, and with nothing lost. It does so in three settings: as written, with checkpoints, and begun in the older format. A third of those never leave it.
+None of these 20,000 seeds had been used before. No result was wrong, no intact item was dropped, and each salvage with nothing lost was exact.
+
+| | Salvages in each setting | Live items kept in place | With checkpoints | Begun in the older format |
+|---|--:|--:|--:|--:|
+| Lists | 296,000 | 86% | 92% | 55% |
+| Sorted sets | 265,872 | 86% | 87% | 77% |
+| Maps | 248,864 | 84% | 87% | 69% |
+
+The rest were lost with their records, or set aside. If every link is trusted, each of the three tests fails at seed 3.
+
+**What failed on the way.**
+- We kept the old rule that a map whose count adds up has freed its older strays. At seed 1866 it added up by chance, and a live member was dropped. All its links must now hold too.
+- Seed 107050 failed for the test's imitation of the older format, which left out a leaf that one transaction had changed and changed back. A real transaction logs that leaf.
+
+**Not tested.** The older format is imitated by stripping what the new code writes. A forced start's hidden gaps leave no moments to go by, so such a map still gets the union of its leaves.
+A map's fences are cut at 64 bytes. Among keys that share so many, a newer leaf cannot show that it covers one. By reasoning, a member may then come back if its first removal was lost and a second, in another leaf, was not.
