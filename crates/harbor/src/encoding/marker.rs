@@ -53,7 +53,17 @@ impl Phase {
 
 impl Marker {
     pub fn is_flush(&self) -> bool {
-        !matches!(self.phase, Phase::Closing | Phase::Replacing | Phase::Loading | Phase::Aborting)
+        match self.phase {
+            Phase::ClosingToFlush | Phase::Flushing | Phase::FlushingScripts | Phase::FlushingDatabase(_) => {
+                true
+            }
+            Phase::Closing
+            | Phase::ClosingToClear
+            | Phase::Replacing
+            | Phase::Clearing
+            | Phase::Loading
+            | Phase::Aborting => false,
+        }
     }
 
     /// `None` if no restore wrote these bytes.
