@@ -31,6 +31,8 @@ class Measured:
     seconds: list[Figures]
     # Shares of one process's time, as means over the role. Its threads add up.
     roles: dict[str, Figures]
+    # Where in the kernel each role was found waiting for the disk, the commonest first.
+    disk_waits: dict[str, dict[str, int]]
     # Shares of each role's processor time, if it was profiled.
     work: dict[str, Figures] = field(default_factory=dict)
 
@@ -81,35 +83,59 @@ def threads(pid: int) -> list[str]:
         return []
 
 
+def stat_of(path: str) -> list[str]:
+    """From the third field on."""
+    return read(f"{path}/stat").rpartition(") ")[2].split()
+
+
 @dataclass
 class Schedule:
-    """Each thread's nanoseconds on a core, those in the queue for one, and its turns on one."""
-
     at: float
+    # Seconds on a core, with those of threads that have ended.
+    running: float
+    # Each living thread's nanoseconds on a core, those in the queue for one, and its turns on one.
     threads: dict[str, list[int]]
 
     @staticmethod
     def of(pid: int) -> "Schedule":
+        running = sum(map(int, stat_of(f"/proc/{pid}")[11:13])) / os.sysconf("SC_CLK_TCK")
         counts = {thread: list(map(int, read(f"{thread}/schedstat").split())) for thread in threads(pid)}
-        return Schedule(time.monotonic(), {thread: three for thread, three in counts.items() if three})
+        living = {thread: three for thread, three in counts.items() if three}
+        return Schedule(time.monotonic(), running, living)
 
     def since(self, before: "Schedule") -> Figures:
-        def rate(place: int) -> float:
-            spent = (
+        def of_living(place: int) -> int:
+            return sum(
                 now[place] - before.threads.get(thread, [0] * 3)[place]
                 for thread, now in self.threads.items()
             )
-            return sum(spent) / (self.at - before.at)
 
-        return {"running": rate(0) / 1e9, "queued": rate(1) / 1e9, "turns": rate(2)}
+        spent = {"running": max(self.running - before.running, 0), "seen": of_living(0) / 1e9}
+        spent |= {"queued": of_living(1) / 1e9, "turns": of_living(2)}
+        return {name: amount / (self.at - before.at) for name, amount in spent.items()}
 
 
-def waits_for_disk(pid: int) -> bool:
-    def waits(thread: str) -> bool:
-        state = read(f"{thread}/stat").rpartition(") ")[2][:1]
-        return state == "D" or state == "S" and read(f"{thread}/wchan") == "read_events"
+def shares_of(processes: list[Figures]) -> Figures:
+    """Harbor replaces its threads, and their counts end with them. They are taken to have fared as the living did."""
+    total = {name: sum(process[name] for process in processes) for name in processes[0]}
+    running = total["running"] / len(processes)
+    scale = running / total["seen"] if total["seen"] else 0
+    return {
+        "processes": len(processes),
+        "running": running,
+        "busiest": max(process["running"] for process in processes),
+        "queued": total["queued"] * scale,
+        "turns": total["turns"] * scale,
+    }
 
-    return any(map(waits, threads(pid)))
+
+def disk_wait(pid: int) -> str | None:
+    """The kernel's function in which some thread waits for a write, or cannot be interrupted."""
+    for thread in threads(pid):
+        state, place = stat_of(thread)[:1], read(f"{thread}/wchan")
+        if state == ["D"] or place == "read_events":
+            return "just woken" if place in ("", "0") else place
+    return None
 
 
 def measure(roles: Roles, folder: Path, seconds: int, profile: bool) -> Measured:
@@ -120,23 +146,24 @@ def measure(roles: Roles, folder: Path, seconds: int, profile: bool) -> Measured
     moments = [counters(folder)]
     before = {pid: Schedule.of(pid) for pids in roles.values() for pid in pids}
     watched = {role: pids[:: max(len(pids) // WATCHED, 1)] for role, pids in roles.items()}
-    on_disk: Counter[str] = Counter()
+    waits: dict[str, Counter[str]] = {role: Counter() for role in roles}
     for half in range(1, 2 * seconds + 1):
         time.sleep(max(moments[0]["at"] + half / 2 - time.monotonic(), 0))
         if half % 2 == 0:
             moments.append(counters(folder))
-        on_disk.update({role: sum(map(waits_for_disk, pids)) for role, pids in watched.items()})
+        for role, pids in watched.items():
+            waits[role].update(filter(None, map(disk_wait, pids)))
     spent = {pid: Schedule.of(pid).since(schedule) for pid, schedule in before.items()}
     if profiler:
         profiler.wait()
     shares = {
-        role: {name: sum(spent[pid][name] for pid in pids) / len(pids) for name in spent[pids[0]]}
-        | {"disk": on_disk[role] / (2 * seconds * len(watched[role])), "processes": len(pids)}
-        | {"busiest": max(spent[pid]["running"] for pid in pids)}
+        role: shares_of([spent[pid] for pid in pids])
+        | {"disk": waits[role].total() / (2 * seconds * len(watched[role]))}
         for role, pids in roles.items()
         if pids
     }
-    return Measured(rates(moments[0], moments[-1]), list(map(rates, moments, moments[1:])), shares)
+    places = {role: dict(counts.most_common()) for role, counts in waits.items()}
+    return Measured(rates(moments[0], moments[-1]), list(map(rates, moments, moments[1:])), shares, places)
 
 
 def read_profile(roles: Roles, folder: Path) -> dict[str, Figures]:

@@ -64,6 +64,7 @@ def details(result: Result) -> Iterator[str]:
         line = (
             f"{shares['processes']:.0f} {role} % {percents(shares, ['running', 'busiest', 'queued', 'disk'])}"
         )
+        line += "".join(f" ({place})" for place in list(measured.disk_waits[role])[:1])
         work = measured.work.get(role)
         yield f"{line} turns {shares['turns']:.0f}/s" + (f" | {percents(work, work)}" if work else "")
     yield from course(figures, measured)
