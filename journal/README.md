@@ -157,6 +157,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 |---|---|
 | [One machine](one-machine.md), [the baseline](baseline.md) | The main job on 32 cores |
 | [The floor](floor.md) | What the main job costs with no handling of faults, and what a commit costs Harbor |
+| [Where the time goes](where-the-time-goes.md) | The main job beside the hardware's limit: each stage, each role, and why the slowest are slowest |
 | [Early figures](early-figures.md) | The headline figures of 86b2857 and earlier |
 | [The manual](manual.md) | Keeping the documents, the names of tests and the files short and plain |
 | [Many machines](many-machines.md), [scaling](scaling.md) | The main job on 24, stage by stage; and what stops 48 |
