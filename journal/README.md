@@ -165,6 +165,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Peers](peers.md) | Nine nodes against PostgreSQL and Redis |
 | [Measuring](measuring.md), [injected delay](injected-delay.md) | A benchmark that neither disturbs nor flatters |
 | [Steady tests](steady-tests.md) | Tests that do not measure the host's disk |
+| [The tests, side by side](side-by-side.md) | Where the time of a full run goes, and what may overlap |
 
 | Using it | |
 |---|---|

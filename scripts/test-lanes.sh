@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The steps of test.sh, and which of them run side by side. It runs the function that its arguments name.
-# No step waits for another unless it needs its output.
+# journal/side-by-side.md has the reasons and the times.
 set -euo pipefail
 lanes=$(realpath "$0")
 target=${CARGO_TARGET_DIR:-$PWD/target}
@@ -130,12 +130,13 @@ programs() {
 
 # run LIST [NAME]: runs the listed programs of that name (a library and a binary may share one), or all.
 run() {
-    local name folder file minutes=40 status=0
+    local name folder file minutes=40 status=0 skip=()
     # The stories take hours of processor time.
     if [ "${2:-}" = harbor-sim.stories ] && (($(nproc) < 8)); then minutes=$((320 / $(nproc))); fi
+    if [ "${2:-}" = harbor-sim.stories ] && [ "$HARBOR_QUICK" ]; then skip=(--skip planted::); fi
     while IFS=$'\t' read -r name folder file; do
         [ "$name" = "${2:-$name}" ] || continue
-        (cd "$folder" && CARGO_MANIFEST_DIR=$folder limited $minutes "$file" </dev/null) || status=1
+        (cd "$folder" && CARGO_MANIFEST_DIR=$folder limited $minutes "$file" "${skip[@]}" </dev/null) || status=1
     done <"$LOGS/$1.programs"
     return $status
 }

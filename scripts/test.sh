@@ -7,6 +7,7 @@
 #
 #   --install-tools    also installs those programs (as root), and rustfmt and clippy
 #   --quick            only the lints, the unit tests, crates/tidy, and the simulator with an eighth of its random seeds
+#                      and without the hunts for planted bugs
 #
 # Each step's output is printed whole when it ends, and is kept in target/test-logs. test-lanes.sh has the steps.
 set -euo pipefail
