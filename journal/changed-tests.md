@@ -640,3 +640,8 @@ A second reader judged these from the diffs alone.
 
 ## The imitation of the older format, in the salvage's random tests
 `Log::commit` left out every part whose bytes a record had not changed, so [seed 107050](salvage-by-checksums.md#how-we-know) counted a removal as left that no record held. It now leaves out only inner nodes, as the older code did. The checks and the seeds are the same, and all 20,000 were run again. Nobody else has read this change.
+
+## Splits that are put off
+| Test | Change | Stricter or weaker |
+|---|---|---|
+| `a_dropped_collection_leaves_no_part_even_if_all_nodes_crash` | It counts the parts around its aborted `clear` before it fills the map, and not after. [A map's last splits](tables.md#splits-that-are-put-off) may now come after the write that asked for them, and changed the count | The same: the `clear` is of a queue |

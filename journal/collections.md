@@ -103,6 +103,10 @@ Small leaves are cheaper to log, but split more often, and a transaction then ha
 
 Here larger is better, and 16 KiB was no better than 8. When an end is full, *everyone* in its queue finds so, and gives the turn back to fetch the tree. An end also holds 512 items at most, so that a queue of a thousand numbers does have two.
 
+## Many writers of one map
+Distant keys did conflict, in two ways. A split [lost its writer's run](tables.md#splits-that-are-put-off). And a body that removed one key and added another had read a tally by the time that it fetched its second leaf. With 256 writers on 32 tallies, it lost that run five times in six.
+So a body of the library now only notes what it will add to a tally. Each of its trips brings the tally along unread, and it adds at its end, or before it asks for the length.
+
 ## Garbage
 Any write can drop a collection: `SET`, `RENAME` over it, an expiry that a reader meets, a restore. And `or_else` or a failed script can take that write back.
 

@@ -15,11 +15,13 @@ from ._errors import (
     Cancelled,
     ConfigError,
     DeadlineMissed,
+    Duplicate,
     EncodingError,
     Error,
     OutOfMemory,
     ReadOnly,
     Retry,
+    TableError,
     TimedOut,
     TimeLimit,
     TooLarge,
@@ -32,6 +34,7 @@ from ._native import log_to_stderr
 from ._node import Harbor
 from ._results import Follow, Pending
 from ._scan import Entry, Scan
+from ._table import Index, Select, Table
 from ._tx import Tx
 from ._values import Object
 
@@ -40,11 +43,13 @@ __all__ = [
     "Cancelled",
     "ConfigError",
     "DeadlineMissed",
+    "Duplicate",
     "EncodingError",
     "Entry",
     "Error",
     "Follow",
     "Harbor",
+    "Index",
     "Map",
     "Object",
     "OutOfMemory",
@@ -53,6 +58,9 @@ __all__ = [
     "ReadOnly",
     "Retry",
     "Scan",
+    "Select",
+    "Table",
+    "TableError",
     "TimeLimit",
     "TimedOut",
     "TooLarge",

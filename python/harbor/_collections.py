@@ -230,11 +230,14 @@ class Map(_Collection, Generic[K, T]):
         """The entries from `start`, or else from just `after` a key, up to and not including `end`.
 
         They come in order, or with `reverse` the greatest first, and at most `limit` of them.
+        A bound may be a shorter tuple, which is less than all keys that begin with it.
         """
         if start is not None and after is not None:
             raise TypeError("a range takes `start` or `after`, not both")
         given = (start, operator.ge), (after, operator.gt), (end, operator.lt)
-        bounds: list[Bound] = [(self._keys.encode(key), admits) for key, admits in given if key is not None]
+        bounds: list[Bound] = [
+            (self._keys.encode_bound(key), admits) for key, admits in given if key is not None
+        ]
         return self._entries(self._by_value(tx).range(bounds, limit, reverse))
 
     def first(self, tx: Tx) -> tuple[K, T] | None:

@@ -52,6 +52,14 @@ class EncodingError(Error, ValueError):
     """A value cannot be stored, or does not fit the type through which it was used."""
 
 
+class TableError(Error):
+    """A table cannot do what was asked: it lacks an index, say, or a row lacks an indexed field."""
+
+
+class Duplicate(TableError):
+    """Two rows would have had the same value in a unique index."""
+
+
 class ConfigError(Error):
     """The cluster file, URL or password is wrong, or the data directory is foreign, damaged or in use."""
 

@@ -3,7 +3,7 @@
 from contextlib import suppress
 from datetime import date, datetime, timezone
 from types import GenericAlias
-from typing import Any, TypeVar
+from typing import Any, TypeVar, get_args, get_origin
 from uuid import UUID
 
 from ._codec import Codec, Misfit, convert, fetch, store, to_plain, unchanged
@@ -27,6 +27,13 @@ class KeyCodec(Codec[T]):
         except Misfit as problem:
             raise self._error(problem) from None
         return plain
+
+    def encode_bound(self, value: Any) -> Any:
+        """Of a range. It may be the first few fields of a tuple, which sort before all keys that begin with them."""
+        fields = get_args(self._type) if get_origin(self._type) is tuple else ()
+        if isinstance(value, tuple) and len(value) < len(fields) and ... not in fields:
+            return KeyCodec[Any](self._what, GenericAlias(tuple, fields[: len(value)])).encode(value)
+        return self.encode(value)
 
     def decode(self, plain: Any) -> T:
         key: T = plain

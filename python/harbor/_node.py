@@ -13,6 +13,7 @@ from ._codec import Codec, Upgrades
 from ._errors import Unavailable
 from ._results import SIGNAL_CHECK_SECONDS, Follow, Pending
 from ._scan import Scan
+from ._table import Table
 from ._tx import Body, Tx
 from ._values import Key, Object, as_object, key_bytes, key_list
 
@@ -228,6 +229,19 @@ class Harbor:
         """
         start = partial(self._node.walk, key_bytes(prefix), is_snapshot=True)
         return Scan(start, lambda key: Codec(key, type, upgrade_from, or_unchecked))
+
+    def build_indexes(self, table: Table[Any, Any]) -> None:
+        """Adds the indexes that `table` declares and does not have yet, and blocks until they are ready.
+
+        Others may write meanwhile. If it has them all, this is quick, so a program can call it at each start.
+        If a row does not fit a new index, it raises `TableError`, and that index is dropped again. After any other
+        failure, writers keep the index but no query can use it, until this is called once more.
+        """
+        self._node.build_indexes(table._handle)
+
+    def drop_index(self, table: Table[Any, Any], index: str) -> None:
+        """Drops an index, if the table has one of that name, and blocks until its entries are gone."""
+        self._node.drop_index(table._handle, index)
 
     def close(self) -> None:
         """Refuses new transactions, finishes the open ones, gives this node's roles to others, and stops.

@@ -1,6 +1,7 @@
 //! [Requests](crate::requests) of a queue or a map: `("collection", handle, name, arguments...)`.
 
 use crate::requests::{Reply, Request, list, none, unknown, with};
+use crate::tables::{self, TableHandle};
 use crate::values::{from_python, to_key};
 use ciborium::Value;
 use harbor::collections::AnyKey;
@@ -34,6 +35,9 @@ impl MapHandle {
 pub fn parse(words: &Bound<PyTuple>) -> PyResult<Request> {
     let (handle, name) = (words.get_item(1)?, words.get_item(2)?);
     let (name, argument) = (name.cast::<PyString>()?.to_str()?, |index| words.get_item(3 + index));
+    if let Ok(table) = handle.cast::<TableHandle>() {
+        return tables::parse(table.get().0.clone(), name, argument);
+    }
     match handle.cast::<QueueHandle>() {
         Ok(queue) => of_queue(queue.get().0.clone(), name, argument),
         Err(_) => of_map(handle.cast::<MapHandle>()?.get().0.clone(), name, argument),
@@ -81,15 +85,7 @@ fn of_map<'py>(
         "insert" => with((key(0)?, from_python(&argument(1)?)?), move |tx, (key, value)| {
             map.insert(tx, &key, &value).map(Value::Bool)
         }),
-        "extend" => {
-            let entry = |(key, value): (Bound<PyAny>, Bound<PyAny>)| {
-                Ok((to_key(from_python(&key)?)?, from_python(&value)?))
-            };
-            let entries = argument(0)?.extract::<Vec<_>>()?.into_iter().map(entry);
-            with(entries.collect::<PyResult<Vec<_>>>()?, move |tx, entries| {
-                map.extend(tx, entries).map(count)
-            })
-        }
+        "extend" => with(pairs(&argument(0)?)?, move |tx, entries| map.extend(tx, entries).map(count)),
         "remove" => with(key(0)?, move |tx, key| map.remove(tx, &key).map(list)),
         "range" => with(range()?, move |tx, (bounds, limit)| map.range(tx, bounds, limit).map(entries)),
         "range_rev" => {
@@ -104,11 +100,18 @@ fn of_map<'py>(
     }
 }
 
-fn at_most(limit: Bound<PyAny>) -> PyResult<usize> {
+/// A list of keys, each with its value.
+pub fn pairs(pairs: &Bound<PyAny>) -> PyResult<Vec<(AnyKey, Value)>> {
+    let pair =
+        |(key, value): (Bound<PyAny>, Bound<PyAny>)| Ok((to_key(from_python(&key)?)?, from_python(&value)?));
+    pairs.extract::<Vec<_>>()?.into_iter().map(pair).collect()
+}
+
+pub fn at_most(limit: Bound<PyAny>) -> PyResult<usize> {
     Ok(limit.extract::<Option<usize>>()?.unwrap_or(usize::MAX))
 }
 
-fn count(count: usize) -> Value {
+pub fn count(count: usize) -> Value {
     Value::from(count as u64)
 }
 

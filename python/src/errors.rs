@@ -56,6 +56,8 @@ fn class_of(error: &Error) -> &'static str {
         | Error::NotServing(_)
         | Error::SnapshotLost => "Unavailable",
         Error::Encoding { .. } => "EncodingError",
+        Error::Table { .. } => "TableError",
+        Error::Duplicate { .. } => "Duplicate",
         Error::ReadOnly => "ReadOnly",
         Error::TimedOut => "TimedOut",
         Error::Cancelled => "Cancelled",

@@ -16,6 +16,7 @@ mod interpreter;
 mod node;
 mod requests;
 mod stored;
+mod tables;
 mod values;
 mod walks;
 
@@ -31,6 +32,8 @@ mod native {
     use crate::node::{Node, Walk, log_to_stderr};
     #[pymodule_export]
     use crate::stored::{Stored, may_have_stored};
+    #[pymodule_export]
+    use crate::tables::TableHandle;
     #[pymodule_export]
     use crate::walks::Listed;
 

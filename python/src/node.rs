@@ -6,6 +6,7 @@ use crate::errors::to_exception;
 use crate::fork::{ParentOnly, UsageError, refuse_in_child, watch_for_forks};
 use crate::held::{Held, free_dropped};
 use crate::interpreter::{is_in_body, refuse_at_exit};
+use crate::tables::TableHandle;
 use crate::values::{duration, from_python};
 use crate::walks::Walker;
 use harbor::internal::Mutex;
@@ -69,16 +70,18 @@ impl Node {
 
     /// A backlog may take long. So this waits on another thread, and Ctrl-C ends it: the caller then halts the node.
     fn shutdown(&self, py: Python) -> PyResult<()> {
-        let (harbor, (end, ended)) = (self.0.get()?.clone(), mpsc::channel());
-        std::thread::Builder::new().name("harbor-close".into()).spawn(move || end.send(harbor.shutdown()))?;
-        let ended = Mutex::new(ended);
-        loop {
-            match blocking(py, || Ok(ended.lock().recv_timeout(SIGNAL_CHECK)))? {
-                Ok(result) => return result.map_err(|error| to_exception(py, error)),
-                Err(RecvTimeoutError::Timeout) => py.check_signals().and_then(|()| self.0.get().map(drop))?,
-                Err(RecvTimeoutError::Disconnected) => return Err(to_exception(py, Failure::Unknown.into())),
-            }
-        }
+        self.on_thread(py, "harbor-close", Harbor::shutdown)
+    }
+
+    /// After Ctrl-C these two go on, for as long as the node runs.
+    fn build_indexes(&self, py: Python, table: &TableHandle) -> PyResult<()> {
+        let table = table.0.clone();
+        self.on_thread(py, "harbor-index", move |harbor| harbor.build_indexes(&table))
+    }
+
+    fn drop_index(&self, py: Python, table: &TableHandle, index: String) -> PyResult<()> {
+        let table = table.0.clone();
+        self.on_thread(py, "harbor-index", move |harbor| harbor.drop_index(&table, &index))
     }
 
     fn halt(&self, py: Python) -> PyResult<()> {
@@ -128,6 +131,30 @@ impl Node {
 
     fn walk(&self, prefix: &[u8], is_snapshot: bool) -> PyResult<Walk> {
         Ok(Walk(ParentOnly::new(Walker::start(self.0.get()?.clone(), prefix.into(), is_snapshot)?)))
+    }
+}
+
+impl Node {
+    /// Waits for work that may take long, and stays open to Ctrl-C.
+    fn on_thread(
+        &self,
+        py: Python,
+        name: &str,
+        work: impl FnOnce(&Harbor) -> Result<()> + Send + 'static,
+    ) -> PyResult<()> {
+        if is_in_body() {
+            return Err(to_exception(py, Error::Nested));
+        }
+        let (harbor, (end, ended)) = (self.0.get()?.clone(), mpsc::channel());
+        std::thread::Builder::new().name(name.into()).spawn(move || end.send(work(&harbor)))?;
+        let ended = Mutex::new(ended);
+        loop {
+            match blocking(py, || Ok(ended.lock().recv_timeout(SIGNAL_CHECK)))? {
+                Ok(result) => return result.map_err(|error| to_exception(py, error)),
+                Err(RecvTimeoutError::Timeout) => py.check_signals().and_then(|()| self.0.get().map(drop))?,
+                Err(RecvTimeoutError::Disconnected) => return Err(to_exception(py, Failure::Unknown.into())),
+            }
+        }
     }
 }
 

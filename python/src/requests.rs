@@ -15,8 +15,9 @@ pub type Request = Box<dyn FnOnce(&mut Tx, &mut RunState) -> Result<Reply> + Sen
 
 pub enum Reply {
     Plain(Value),
-    /// Of a map. They become the pairs that the caller gets, with tuples in their keys.
+    /// Of a map or a table. They become the pairs that the caller gets, with tuples in their keys.
     Entries(Vec<(AnyKey, Value)>),
+    Keys(Vec<AnyKey>),
 }
 
 impl From<Value> for Reply {
@@ -29,6 +30,11 @@ impl Reply {
     pub fn into_python(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
         match self {
             Reply::Plain(value) => to_python(py, &value),
+            Reply::Keys(keys) => keys
+                .into_iter()
+                .map(|key| key_to_python(py, key))
+                .collect::<PyResult<Vec<_>>>()?
+                .into_pyobject(py),
             Reply::Entries(entries) => {
                 let pair = |(key, value)| (key_to_python(py, key)?, to_python(py, &value)?).into_pyobject(py);
                 entries.into_iter().map(pair).collect::<PyResult<Vec<_>>>()?.into_pyobject(py)

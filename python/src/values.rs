@@ -99,15 +99,19 @@ fn convert<'py>(py: Python<'py>, value: &Value, is_key: bool) -> PyResult<Bound<
 }
 
 pub fn to_key(value: Value) -> PyResult<AnyKey> {
-    Ok(match value {
+    as_key(value).ok_or_else(|| {
+        EncodingError::new_err("a map's key is an int, float, bool, str or bytes, or a tuple of those")
+    })
+}
+
+pub fn as_key(value: Value) -> Option<AnyKey> {
+    Some(match value {
         Value::Bool(truth) => AnyKey::Bool(truth),
         Value::Float(float) => AnyKey::Float(float),
         Value::Bytes(bytes) => AnyKey::Bytes(bytes),
         Value::Text(text) => AnyKey::Text(text),
-        Value::Array(fields) => AnyKey::Tuple(fields.into_iter().map(to_key).collect::<PyResult<_>>()?),
-        other => AnyKey::Int(other.deserialized().map_err(|_| {
-            EncodingError::new_err("a map's key is an int, float, bool, str or bytes, or a tuple of those")
-        })?),
+        Value::Array(fields) => AnyKey::Tuple(fields.into_iter().map(as_key).collect::<Option<_>>()?),
+        other => AnyKey::Int(other.deserialized().ok()?),
     })
 }
 

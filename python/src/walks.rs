@@ -95,6 +95,7 @@ impl Listed {
         match self.0.envelope.kind {
             Kind::List => "queue",
             Kind::Map => "map",
+            Kind::Table => "table",
             Kind::Hash => "hash",
             Kind::Set => "set",
             Kind::SortedSet => "sorted set",

@@ -6,14 +6,16 @@
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use harbor::{Config, Error, Failure, Harbor, NodeId, Object, Procedure, Tx};
+use harbor::{Config, Error, Failure, Harbor, Index, NodeId, Object, Procedure, Table, Tx};
 use harbor_admin::server::Endpoint;
 use harbor_bench::launcher;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use std::{env, io, process, thread};
 
@@ -189,6 +191,9 @@ fn body(tx: &mut Tx, request: &Request) -> harbor::Result<Outcome> {
         assert!(tx.get(&copy_of(key))?.is_none_or(|copy| before.starts_with(&copy.list)), "{key} has shrunk");
         let list = before + &request.element;
         tx.set(&Object::new(key), &list)?;
+        if request.declares == Declares::Nothing {
+            add_row(tx, key, &request.element)?;
+        }
         tx.set(&copy_of(key), &LastSeen { list })?;
     }
     for (key, change) in &request.changes {
@@ -197,6 +202,51 @@ fn body(tx: &mut Tx, request: &Request) -> harbor::Result<Outcome> {
         tx.set(&account, &balance)?;
     }
     Ok(Outcome { lists, ran_in: process::id() })
+}
+
+/// One of the elements that bodies which declare nothing have added to a list.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Row {
+    element: String,
+    is_last: bool,
+}
+
+/// Each list has a table of those, and a plain key that counts them. No run may see the table, either index or the list
+/// disagree with that count.
+fn add_row(tx: &mut Tx, key: &str, element: &str) -> harbor::Result<()> {
+    static TABLES: Mutex<BTreeMap<String, Table<u64, Row>>> = Mutex::new(BTreeMap::new());
+    let table = TABLES
+        .lock()
+        .expect("nobody panics with it")
+        .entry(key.into())
+        .or_insert_with(|| {
+            Table::new(format!("{key}:table"))
+                .with_rising_keys()
+                .with_index(Index::new("is last", ["is_last"]))
+                .with_index(Index::new("element", ["element"]).unique().rising())
+        })
+        .clone();
+    let counter = Object::<u64>::new(format!("{key}:rows"));
+    let (count, mut rows) = (tx.get(&counter)?.unwrap_or(0), table.by("is last").equal(true).rows(tx)?);
+    let last = Vec::from_iter(count.checked_sub(1));
+    assert!(
+        rows.iter().map(|(number, _)| number).eq(&last),
+        "{key} has {count} rows, and these last: {rows:?}"
+    );
+    assert_eq!(table.range(..).rev().limit(1).keys(tx)?, last, "the keys of the table of {key}");
+    for (_, row) in &mut rows {
+        assert_eq!(
+            table.by("element").equal(&row.element).keys(tx)?,
+            last,
+            "the elements of the table of {key}"
+        );
+        let list = tx.get(&Object::<String>::new(key))?.unwrap_or_default();
+        assert!(list.contains(&row.element), "{key} lacks {row:?}");
+        row.is_last = false;
+    }
+    rows.push((count, Row { element: element.into(), is_last: true }));
+    table.extend(tx, &rows)?;
+    tx.set(&counter, &(count + 1))
 }
 
 fn copy_of(key: &str) -> Object<LastSeen> {

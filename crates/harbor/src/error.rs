@@ -24,6 +24,12 @@ pub enum Error {
     /// A value does not fit the type of the [`Object`](crate::Object) through which it was used.
     #[error("the object {key:?} does not fit its type: {problem}")]
     Encoding { key: String, problem: String },
+    /// A [`Table`](crate::Table) cannot do what was asked: it lacks an index, say, or a row lacks an indexed field.
+    #[error("the table {table:?}: {problem}")]
+    Table { table: String, problem: String },
+    /// Two rows would have had the same value in a [unique](crate::Index::unique) index. `rows` shows their keys.
+    #[error("the index {index:?} is unique, and the rows {rows} would have the same value in it")]
+    Duplicate { index: String, rows: String },
     /// A [`Procedure`](crate::Procedure) could not be registered or called.
     #[error("the procedure {name:?}: {problem}")]
     Procedure { name: &'static str, problem: String },

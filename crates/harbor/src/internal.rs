@@ -64,6 +64,11 @@ pub mod simulation {
         }
     }
 
+    /// Lets the run put off splits, which the caller must take from it.
+    pub fn begin_table_work(tx: &mut crate::Tx, planted: Option<super::planted::Bug>) {
+        (tx.later_splits, tx.expiry.planted) = (Some(Vec::new()), planted);
+    }
+
     /// One step of the garbage collector. Returns whether it found anything.
     pub fn collect_garbage(tx: &mut crate::Tx) -> crate::Result<bool> {
         crate::tree::collect_some(tx, crate::tree::garbage::FEW_AT_ONCE)

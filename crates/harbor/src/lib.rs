@@ -44,6 +44,7 @@
 //!
 //! # Where to look
 //! - [`Harbor`] is a running node. [`Transaction`] describes a transaction, and [`Tx`] is what its body sees.
+//! - A [`Table`] holds rows by key, and keeps indexes of their fields.
 //! - A [`Queue`] or a [`Map`] holds any number of items, and an operation moves only those near it.
 //! - A [`Procedure`] is a body that Harbor may run on another node, which helps with the very busiest objects.
 //! - [`Harbor::inspect`] watches a node, and [`Harbor::admin`] changes the cluster and takes [backups](backup).
@@ -60,7 +61,7 @@
 //   backup             saving, salvaging and restoring
 //   api                `Harbor`, and submitting transactions
 //   runtime            the event loop and the worker threads, which drive the protocol
-//   collections        typed queues and maps
+//   collections        typed tables, queues and maps
 //   lines              connections between guests and members
 //   body, net, disk    what the runtime drives: the user's closures, sockets and files
 //   tree               collections of bytes, and their parts
@@ -102,7 +103,7 @@ pub use api::inspect::{self, Inspect};
 pub use api::{Entry, Follow, Harbor, Idempotent, Page, Pending, Portable, Procedure, Snapshot, Transaction};
 pub use backup::salvage::salvage;
 pub use body::{Object, Savepoint, Tx};
-pub use collections::{Map, Queue};
+pub use collections::{Index, Map, Queue, Table};
 pub use config::{Config, NodeConfig};
 pub use encoding::bytes::Bytes;
 pub use encoding::envelope::{Envelope, Kind};

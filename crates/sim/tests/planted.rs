@@ -51,6 +51,7 @@ macro_rules! caught {
             | Bug::PaceByOwnShard | Bug::MeasureOwnDisk | Bug::NewSegmentAtEachStart
             | Bug::ReadOnInThePresent | Bug::RerunAfterLaterTenancy | Bug::SettleAtSecondHub | Bug::TrustTenancyAlone
             | Bug::YieldBeforeEveryHome | Bug::KeepNotesOfVoidRecord | Bug::DropChangesWithoutFloor | Bug::LeaveUnstamped
+            | Bug::SkipStripe | Bug::LeaveOldIndexEntry
             | Bug::TrustOldExpiry | Bug::RunOnBehindTheTime => {} };
     };
 }
@@ -144,5 +145,15 @@ fn letting_the_log_outgrow_its_budget() {
             (0..1000).par_bridge().find_any(is_over).unwrap_or_else(|| panic!("nothing caught {bug:?}"));
         println!("{bug:?}: seed {seed}");
         random::wear(seed, |_| {});
+    }
+}
+
+#[test]
+fn the_runs_with_a_table_catch_its_planted_bugs() {
+    for bug in [Bug::SkipStripe, Bug::LeaveOldIndexEntry] {
+        let run = |seed| random::run(seed, Skew::Collections, |setup| setup.settings.planted = Some(bug));
+        let failed =
+            (300..400).find_map(|seed| run(seed).err()).unwrap_or_else(|| panic!("{bug:?} was not caught"));
+        assert!(failed.message.contains("a table is wrong"), "{failed}");
     }
 }

@@ -92,6 +92,11 @@ fn a_mirror_of_the_feed_is_right_after_each_commit_under_every_kind_of_fault() {
 }
 
 #[test]
+fn a_table_agrees_with_its_indexes_and_leaves_nothing_under_random_faults() {
+    all_pass_from(300, 40, Skew::Collections);
+}
+
+#[test]
 fn nobody_starves_while_clients_keep_coming() {
     all_pass(500, Skew::Arrivals);
 }

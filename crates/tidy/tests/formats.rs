@@ -22,7 +22,7 @@ const STORED: [(&str, &[&str]); 3] = [
             "RaftLog30",
         ],
     ),
-    ("harbor", &["Frame", "Header", "NodeHeader", "Receipt", "Tally"]),
+    ("harbor", &["Frame", "Header", "NodeHeader", "Receipt", "Schema", "Tally"]),
     ("redis", &["Reply"]),
 ];
 

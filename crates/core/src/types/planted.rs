@@ -99,6 +99,11 @@ pub enum Bug {
     TrustOldExpiry,
     /// A body is shown objects that came after a key which it found alive had expired.
     RunOnBehindTheTime,
+    // Tables
+    /// A range of a rising index leaves out one stripe.
+    SkipStripe,
+    /// A row that changes keeps its old entries in the indexes.
+    LeaveOldIndexEntry,
     // Redis
     WatchWithoutConfirming,
     KeepMarksUncommitted,

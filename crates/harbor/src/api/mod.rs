@@ -12,6 +12,7 @@ pub(crate) mod flush;
 mod follow;
 mod handle;
 mod hush;
+mod indexes;
 pub mod inspect;
 mod local_node;
 mod lull;

@@ -12,13 +12,13 @@ use crate::encoding::keys::{Key, Names};
 use crate::error::{Error, Result};
 use crate::os::Mutex;
 use crate::runtime::{Cancel, Input, Outcome, Submission};
-use crate::tree::PartId;
+use crate::tree::{PartId, Split};
 use harbor_core::ObjectId;
 use harbor_core::client::{
     Failure, MAX_KEYS, MAX_OBJECTS, Mode, ProcedureCall, Reads, Trace, TxnId, Want, Wants,
 };
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 /// A transaction in the making, from [`Harbor::transaction`](crate::Harbor::transaction).
@@ -345,6 +345,7 @@ impl<'a> Transaction<'a> {
                     tx.most_keys = most_objects + late;
                     tx.body_type = std::any::Any::type_id(&body);
                     tx.restore_alert = if reads_marker || late > 0 { None } else { alert.clone() };
+                    tx.later_splits = Some(Vec::new());
                     let result = tx.with_patience(waits_until, hidden + late, &body);
                     tx.restore_alert = None;
                     tx.check_keys(tx.most_keys)?;
@@ -353,6 +354,9 @@ impl<'a> Transaction<'a> {
                     }
                     let value = result?;
                     tx.check_written_bytes()?;
+                    if let Some(splits) = tx.later_splits.take().filter(|splits| !splits.is_empty()) {
+                        split_soon(&node, splits);
+                    }
                     Ok(Box::new(value) as _)
                 })
             }),
@@ -369,6 +373,21 @@ impl<'a> Transaction<'a> {
             None => submission,
         });
     }
+}
+
+/// For a body that is about to end, and so may not submit. They queue behind it for its leaves, and may fail.
+#[cold]
+fn split_soon(node: &Weak<LocalNode>, splits: Vec<Split>) {
+    let (Some(strong), node) = (node.upgrade(), node.clone()) else { return };
+    let submit_all = move || {
+        let Some(node) = node.upgrade() else { return };
+        for split in splits {
+            let wanted = split.wanted().iter();
+            let transaction = wanted.fold(Transaction::new(&node), |it, &(part, mode)| it.part(part, mode));
+            transaction.submit(move |tx| split.run(tx), |_, _| {});
+        }
+    };
+    strong.runtime.inbox.post(Input::Timer(strong.runtime.clock.now(), Box::new(submit_all)));
 }
 
 /// What a transaction declares may have grown too large to fetch since its token was used, and then its body never runs. So a second

@@ -233,7 +233,7 @@ fn parts_of(entries: &[(Entry, Moment)], last_gap: Option<u64>) -> OldParts {
 fn are_collections_sound(entries: &[(Entry, Moment)]) -> bool {
     let mut old = parts_of(entries, None);
     entries.iter().all(|(Entry { envelope, value, .. }, _)| {
-        id_of(envelope.kind, value).is_none_or(|id| !old.take(envelope.kind, id).is_damaged)
+        old.take_by_root(envelope.kind, value).is_none_or(|remains| !remains.is_damaged)
     })
 }
 

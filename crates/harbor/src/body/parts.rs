@@ -8,8 +8,9 @@ use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Envelope;
 use crate::encoding::keys::{self, Key};
 use crate::error::Result;
-use crate::tree::{PartId, Parts, garbage, id_of};
+use crate::tree::{Growth, PartId, Parts, Split, garbage, id_of, settle_growth};
 use harbor_core::client::Mode;
+use harbor_core::planted::Bug;
 use std::collections::BTreeSet;
 
 impl Parts for Tx {
@@ -41,6 +42,18 @@ impl Parts for Tx {
         self.peek(id.key())
     }
 
+    fn later_splits(&mut self) -> Option<&mut Vec<Split>> {
+        self.later_splits.as_mut()
+    }
+
+    fn later_growth(&mut self) -> Option<&mut Vec<Growth>> {
+        Some(&mut self.later_growth)
+    }
+
+    fn has_planted(&self, bug: Bug) -> bool {
+        bug.is(self.expiry.planted)
+    }
+
     fn has_part_at_hand(&self, id: PartId) -> bool {
         self.holds(id.key())
     }
@@ -56,8 +69,12 @@ impl Tx {
         if self.value(key, Intent::Known(mode))?.is_some() { self.read(key, mode) } else { Ok(None) }
     }
 
-    /// Puts on the garbage list each large collection that this run leaves with no root.
-    pub(super) fn list_garbage(&mut self) -> Result<()> {
+    /// Before its writes are committed: adds to the maps' tallies, and puts on the garbage list each large collection that
+    /// this run leaves with no root.
+    pub(super) fn settle_collections(&mut self) -> Result<()> {
+        if !self.later_growth.is_empty() {
+            settle_growth(self)?;
+        }
         let mut orphans = BTreeSet::from_iter(std::mem::take(&mut self.founded));
         self.changes().flat_map(|(old, _)| roots(old)).for_each(|id| _ = orphans.insert(id));
         if !orphans.is_empty() {

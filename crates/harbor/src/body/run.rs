@@ -83,7 +83,7 @@ fn conclude<T>(mut tx: Tx, result: Result<T>) -> (Step, Result<T>) {
         Err(_) => tx.rollback(),
         Ok(_) => {}
     }
-    let listed = tx.list_garbage().inspect_err(|_| tx.rollback());
+    let listed = tx.settle_collections().inspect_err(|_| tx.rollback());
     tx.limit_standing();
     (tx.finish(), listed.and(result))
 }

@@ -1,12 +1,13 @@
-//! What queues and maps share: finding the root under its key, and storing it again.
+//! What all collections share: finding the root under its key, and storing it again.
 
 use super::item::{Element, Item};
 use crate::body::Tx;
 use crate::encoding::envelope::{Envelope, Kind};
 use crate::encoding::keys::Key;
+use crate::encoding::ordered::{AnyKey, OrderedKey};
 use crate::encoding::typed::Upgrades;
 use crate::error::{Error, Result};
-use crate::tree::{Hints, Root, Touch};
+use crate::tree::{Hints, PartId, Root, Touch};
 use harbor_core::client::Mode;
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use std::sync::Arc;
 pub(super) struct CollectionHandle {
     pub key: Arc<[u8]>,
     kind: Kind,
-    hints: Arc<Hints>,
+    pub hints: Arc<Hints>,
 }
 
 impl CollectionHandle {
@@ -24,8 +25,14 @@ impl CollectionHandle {
 
     /// Fetches the root together with the parts that are likely to be touched. `mode` is for a small collection.
     pub fn open(&self, tx: &mut Tx, mode: Mode, touches: &[Touch]) -> Result<Root> {
-        let mut wanted = Vec::new();
+        // One tally will do for a run.
+        let mut wanted = Vec::from_iter(tx.later_growth.iter().map(|growth| (growth.tally, Mode::Write)));
         touches.iter().for_each(|&touch| self.hints.foresee(&self.key, touch, &mut wanted));
+        self.open_with(tx, mode, &wanted)
+    }
+
+    /// The same, with these parts.
+    pub fn open_with(&self, tx: &mut Tx, mode: Mode, wanted: &[(PartId, Mode)]) -> Result<Root> {
         if !wanted.is_empty() {
             tx.guess(wanted.iter().map(|(id, mode)| (id.key(), *mode)).chain([(self.as_key(), Mode::Read)]))?;
         }
@@ -62,6 +69,33 @@ impl CollectionHandle {
     pub fn decode<T: Element>(&self, stored: &[u8], upgrades: &Upgrades<T>) -> Result<T> {
         let (kind, bytes) = Item::parse(stored).ok_or_else(|| self.error("an item has no kind"))?;
         T::from_item(kind, bytes, upgrades).map_err(|problem| self.error(problem))
+    }
+
+    pub fn encode_key(&self, key: &AnyKey) -> Result<Vec<u8>> {
+        key.to_stored().ok_or_else(|| self.error("a key holds a NaN, or is nested too deeply"))
+    }
+
+    /// Before a key is stored so.
+    pub fn check_key<K: OrderedKey>(&self, key: &K, stored: &[u8]) -> Result<()> {
+        let reads_back = self.decode_key(stored).ok().as_ref() == Some(key);
+        if reads_back {
+            Ok(())
+        } else {
+            Err(self.error("a key would read back as another: make `from_key` undo `to_key`"))
+        }
+    }
+
+    /// Refuses a key that would not name this entry again.
+    pub fn decode_key<K: OrderedKey>(&self, stored: &[u8]) -> Result<K> {
+        let key = AnyKey::parse(stored).and_then(K::from_key);
+        key.filter(|key| key.to_key().to_stored().as_deref() == Some(stored)).ok_or_else(|| {
+            let (name, key) =
+                (std::any::type_name::<K>(), AnyKey::parse(stored).map(|key| format!("{key:?}")));
+            let key = key.unwrap_or_default();
+            self.error(format!(
+                "`{name}` cannot keep the key {key:.200}. Read it as an `AnyKey`, and move it"
+            ))
+        })
     }
 
     pub fn error(&self, problem: impl ToString) -> Error {

@@ -2,10 +2,10 @@
 
 use super::handle::CollectionHandle;
 use super::item::Element;
-use super::key::{AnyKey, OrderedKey};
 use crate::body::Tx;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
+use crate::encoding::ordered::OrderedKey;
 use crate::encoding::typed::{Storable, Upgraded, Upgrades};
 use crate::error::Result;
 use crate::tree::{Changes, Direction, RawMap, Touch};
@@ -217,33 +217,16 @@ impl<K: OrderedKey, V: Element> Map<K, V> {
 
     fn encode(&self, key: &K, value: &V) -> Result<(Vec<u8>, Vec<u8>)> {
         let stored = self.encode_key(key)?;
-        if self.decode_key(&stored).ok().as_ref() != Some(key) {
-            return Err(self.handle.error("a key would read back as another: make `from_key` undo `to_key`"));
-        }
+        self.handle.check_key(key, &stored)?;
         Ok((stored, self.handle.encode(value, &self.upgrades)?))
     }
 
     fn encode_key(&self, key: &K) -> Result<Vec<u8>> {
-        key.to_key()
-            .to_stored()
-            .ok_or_else(|| self.handle.error("a key holds a NaN, or is nested too deeply"))
-    }
-
-    /// Refuses a key that would not name this entry again.
-    fn decode_key(&self, stored: &[u8]) -> Result<K> {
-        let key = AnyKey::parse(stored).and_then(K::from_key);
-        key.filter(|key| key.to_key().to_stored().as_deref() == Some(stored)).ok_or_else(|| {
-            let (name, key) =
-                (std::any::type_name::<K>(), AnyKey::parse(stored).map(|key| format!("{key:?}")));
-            let key = key.unwrap_or_default();
-            self.handle.error(format!(
-                "`{name}` cannot keep the key {key:.200}. Read it as an `AnyKey`, and move it"
-            ))
-        })
+        self.handle.encode_key(&key.to_key())
     }
 
     fn decode(&self, (key, value): &(Bytes, Bytes)) -> Result<(K, V)> {
-        Ok((self.decode_key(key)?, self.handle.decode(value, &self.upgrades)?))
+        Ok((self.handle.decode_key(key)?, self.handle.decode(value, &self.upgrades)?))
     }
 }
 

@@ -1,7 +1,8 @@
-//! A [`Queue`] and an ordered [`Map`], for any transaction.
+//! A [`Table`], a [`Queue`] and an ordered [`Map`], for any transaction.
 //!
 //! A small collection is one object, under its key, and an empty one is a missing key. A large one is split into hidden
-//! objects of a few kilobytes, and an operation moves and logs only those that it touches.
+//! objects of a few kilobytes, and an operation moves and logs only those that it touches. A table is
+//! always large: each row is one such object, and a write also moves a leaf for each index in which the row's place changes.
 //!
 //! - **Keep the handle, and clone it.** It remembers where things were, so that an operation usually fetches all its
 //!   objects in one trip. A new handle takes a trip for each level of the tree.
@@ -12,15 +13,22 @@
 //!   in pages. An item must fit in [an object](crate::MAX_OBJECT_BYTES), with the collection's key and 256 bytes of ours.
 
 mod handle;
+mod index_work;
 mod item;
-mod key;
 mod map;
 mod queue;
+mod select;
+mod table;
 
+pub use crate::encoding::ordered::{AnyKey, OrderedKey};
+pub use crate::tree::{Index, MAX_INDEXED_BYTES, MAX_INDEXES};
+#[doc(hidden)]
+pub use index_work::IndexWork;
 pub use item::{Element, Item};
-pub use key::{AnyKey, OrderedKey};
 pub use map::Map;
 pub use queue::Queue;
+pub use select::Select;
+pub use table::Table;
 
 /// Collections of byte strings, for a layer that keeps its own account of keys, as the Redis server does.
 pub mod raw {
@@ -28,7 +36,7 @@ pub mod raw {
     pub use crate::tree::memory::MemoryParts;
     pub use crate::tree::sorted;
     pub use crate::tree::{
-        Changes, Direction, End, Hints, PartId, Parts, RawMap, RawQueue, Root, Touch, copy, is_large,
-        needs_parts,
+        Changes, Direction, End, Growth, Hints, PartId, Parts, RawMap, RawQueue, Root, Split, Touch, copy,
+        is_large, needs_parts,
     };
 }

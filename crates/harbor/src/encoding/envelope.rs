@@ -44,6 +44,8 @@ pub enum Kind {
     SortedSet,
     /// A string that was written as a list of `u8`, and so may be read as a list of any numbers.
     Bytes,
+    /// A [`Table`](crate::Table).
+    Table,
 }
 
 impl Envelope {
@@ -65,7 +67,7 @@ impl Kind {
 
     /// Whether the value is the root of a [collection](crate::collections).
     pub fn is_collection(self) -> bool {
-        matches!(self, Kind::List | Kind::Hash | Kind::Map | Kind::Set | Kind::SortedSet)
+        matches!(self, Kind::List | Kind::Hash | Kind::Map | Kind::Set | Kind::SortedSet | Kind::Table)
     }
 }
 

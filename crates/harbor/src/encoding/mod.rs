@@ -4,6 +4,8 @@ pub(crate) mod age;
 pub(crate) mod bytes;
 pub(crate) mod database;
 pub(crate) mod envelope;
+pub(crate) mod fields;
 pub(crate) mod keys;
 pub(crate) mod marker;
+pub(crate) mod ordered;
 pub(crate) mod typed;

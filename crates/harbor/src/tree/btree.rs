@@ -39,7 +39,8 @@ impl Tree {
 
     pub fn store(&self, parts: &mut dyn Parts, number: u64, mut node: Node) -> Result<()> {
         let names_key = match self.shape {
-            Shape::Plain => (TOP + 1..=TALLIES).contains(&number),
+            // Its tallies do.
+            Shape::Plain => false,
             Shape::Ranked => number == TOP,
             // A pop may free fewer bytes than that would add, so an end gets it only at a visit.
             Shape::Sequence => false,
@@ -75,7 +76,7 @@ impl Tree {
     pub fn names_for(&self, number: u64, new: &Node) -> impl Iterator<Item = PartId> {
         let (usual, named) = (self.usual_bytes(new), new.header.named);
         let splits = new.is_overfull(usual) && !self.root.is_small();
-        let count = if splits { new.runs(usual).len() - usize::from(number != TOP) } else { 0 };
+        let count = if splits { self.runs(new).len() - usize::from(number != TOP) } else { 0 };
         (0..count as u32).map(move |nth| self.part(fresh_number(number, named.wrapping_add(nth))))
     }
 
@@ -298,6 +299,9 @@ impl Tree {
             node = node.with_fences((&[], &[]));
             let doomed = Vec::from_iter((TOP..=others).map(|number| (self.part(number), Mode::Write)));
             parts.prefetch_parts(&doomed)?;
+            if let Some(noted) = parts.later_growth() {
+                noted.retain(|growth| doomed.iter().all(|&(id, _)| id != growth.tally));
+            }
             doomed.into_iter().try_for_each(|(id, _)| parts.set_part(id, None))?;
         }
         self.root.set(Holding::Small(node));
@@ -306,8 +310,7 @@ impl Tree {
 
     /// Each piece, with the least key that belongs in it.
     fn split<'a>(&self, node: &'a Node) -> Result<Vec<(&'a [u8], Node)>> {
-        let (runs, keys) =
-            (node.runs(self.usual_bytes(node)), Vec::from_iter(node.iter().map(|(key, _)| key)));
+        let (runs, keys) = (self.runs(node), Vec::from_iter(node.iter().map(|(key, _)| key)));
         let is_fenced = self.shape == Shape::Plain && node.is_leaf();
         let (low, high) = if is_fenced { node.fences() } else { Default::default() };
         let mut bounds = vec![low];
@@ -398,6 +401,12 @@ impl Tree {
     fn child(&self, number: u64, node: &Node) -> Vec<u8> {
         Child { number, count: if self.is_counted() { node.count() } else { 0 } }
             .encode(Some(self.shape.checksum(node)))
+    }
+
+    /// How an overfull node is divided. A map's leaves are left with room, or after a bulk load each insert would split one.
+    pub fn runs(&self, node: &Node) -> Vec<Range<usize>> {
+        let usual = self.usual_bytes(node);
+        node.runs(if self.shape == Shape::Plain && node.is_leaf() { usual * 7 / 10 } else { usual })
     }
 
     pub fn usual_bytes(&self, node: &Node) -> usize {

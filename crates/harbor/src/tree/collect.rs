@@ -3,6 +3,7 @@
 use super::garbage::{decode, load, store};
 use super::node::Node;
 use super::parts::{PartId, Parts, TALLIES, TOP};
+use super::root::below;
 use super::sorted;
 use crate::encoding::keys::unless_spoiled;
 use crate::error::Result;
@@ -37,10 +38,8 @@ pub(crate) fn collect_some(parts: &mut dyn Parts, at_once: usize) -> Result<bool
         let sibling = |number| PartId::new(id.collection(), number);
         match node {
             Some(list) if id.collection() == 0 => doomed.extend(decode(&list)),
-            Some(node) if !node.is_leaf() => {
-                doomed.extend(node.children().map(|(_, child)| sibling(child.number)))
-            }
-            _ => {}
+            Some(node) => doomed.extend(below(id.number(), &node).into_iter().map(sibling)),
+            None => {}
         }
     }
     store(parts, doomed).map(|()| !now.is_empty())

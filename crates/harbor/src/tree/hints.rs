@@ -5,11 +5,13 @@
 use super::node::Node;
 use super::parts::{PartId, TALLIES, TOP, fresh_number};
 use super::path::{End, Path, Shape, Target};
+use super::schema::Schema;
+use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::os::PerProcess;
 use harbor_core::client::Mode;
 use std::collections::HashMap;
-use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 /// Beyond this, all is forgotten. Inner nodes are about a hundredth of a collection.
 const MOST_BYTES: usize = 32 << 20;
@@ -27,6 +29,8 @@ struct Known {
     nodes: HashMap<PartId, Node>,
     /// Of each sorted set, the leaf that last got its highest member, and how many names that has given out.
     growing: HashMap<u64, (u64, u32)>,
+    /// Of each table.
+    schemas: HashMap<u64, (Bytes, Arc<Schema>)>,
     bytes: usize,
 }
 
@@ -132,13 +136,33 @@ impl Hints {
     }
 
     pub(super) fn learn(&self, id: PartId, node: &Node) {
-        if node.is_leaf() || self.read().nodes.get(&id).is_some_and(|old| old.bytes == node.bytes) {
+        // Only a top can turn from an inner node into a leaf.
+        let inner = (!node.is_leaf()).then_some(&node.bytes);
+        if inner.is_none() && id.number() != TOP || self.read().nodes.get(&id).map(|old| &old.bytes) == inner
+        {
             return;
         }
         let mut known = self.write();
         let old = known.nodes.remove(&id).map_or(0, |old| old.bytes.len() + OVERHEAD);
         known.bytes -= old;
-        known.add(node.bytes.len()).nodes.insert(id, node.clone());
+        if inner.is_some() {
+            known.add(node.bytes.len()).nodes.insert(id, node.clone());
+        }
+    }
+
+    pub(super) fn node(&self, id: PartId) -> Option<Node> {
+        self.read().nodes.get(&id).cloned()
+    }
+
+    /// The id and the schema of the table that was last seen under `key`, as it is stored and as it reads.
+    pub(super) fn table(&self, key: &[u8]) -> Option<(u64, Bytes, Arc<Schema>)> {
+        let known = self.read();
+        let &(id, _) = known.ids.get(key)?;
+        known.schemas.get(&id).map(|(stored, schema)| (id, stored.clone(), schema.clone()))
+    }
+
+    pub(super) fn learn_schema(&self, id: u64, stored: &[u8], schema: Arc<Schema>) {
+        self.write().add(4 * stored.len()).schemas.insert(id, (stored.into(), schema));
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Known> {

@@ -10,7 +10,7 @@ use super::path::End;
 
 /// The checksum of a collection's key. That of the empty key, with which the collector opens a collection, is not stored.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct KeySum([u8; 4]);
+pub(super) struct KeySum(pub [u8; 4]);
 
 impl KeySum {
     pub fn of(key: &[u8]) -> KeySum {

@@ -1,12 +1,14 @@
 //! An ordered map from bytes to bytes.
 
 use super::btree::Tree;
+use super::key_sum::KeySum;
 use super::node::Node;
-use super::parts::{Parts, TALLIES, TOP};
+use super::parts::{Growth, PartId, Parts, TALLIES, TOP};
 use super::path::{Path, Shape, Target};
 use super::range::{Direction, Query};
 use super::root::{Holding, Root};
 use crate::encoding::bytes::Bytes;
+use crate::encoding::envelope::Kind;
 use crate::error::Result;
 use harbor_core::client::Mode;
 use std::ops::{Bound, Range};
@@ -53,10 +55,11 @@ impl RawMap {
         if self.is_small() || self.0.is_counted() {
             return Ok(self.0.load(parts, TOP, Mode::Read)?.count());
         }
+        settle_growth(parts)?;
         parts
             .prefetch_parts(&Vec::from_iter((1..=TALLIES).map(|number| (self.0.part(number), Mode::Read))))?;
         let sum = (1..=TALLIES).try_fold(0, |sum, number| {
-            self.tally(parts, number, Mode::Read).map(|tally| tally.wrapping_add(sum))
+            tally(parts, self.0.part(number), Mode::Read).map(|tally| tally.wrapping_add(sum))
         });
         Ok(sum?.max(0) as usize)
     }
@@ -209,7 +212,9 @@ impl RawMap {
             return Ok(old);
         }
         let new = leaf.splice(at..at + usize::from(old.is_some()), value.map(|value| (key, value)));
-        if is_guessed && !self.0.reshapes(&leaf, &new) {
+        if self.0.puts_off_split(parts, &path, key, (&leaf, &new))
+            || is_guessed && !self.0.reshapes(&leaf, &new)
+        {
             let growth = new.len() as i64 - leaf.len() as i64;
             self.0.store(parts, path.leaf, new)?;
             return self.add_to_length(parts, path.tally(), growth).map(|()| old);
@@ -238,17 +243,19 @@ impl RawMap {
 
     /// A transaction that has one tally at hand needs no other.
     fn add_to_length(&self, parts: &mut dyn Parts, own: u64, growth: i64) -> Result<()> {
-        if growth == 0 || self.is_small() || self.0.is_counted() {
+        if growth == 0 || self.is_small() || self.0.is_counted() || self.root().kind == Kind::Table {
             return Ok(());
         }
         let mut numbers = [own].into_iter().chain(1..=TALLIES);
-        let number = numbers.find(|&number| parts.has_part_at_hand(self.0.part(number))).unwrap_or(own);
-        let tally = self.tally(parts, number, Mode::Write)?.wrapping_add(growth);
-        self.0.store(parts, number, Node::empty(0).with(|header| header.tally = tally))
-    }
-
-    fn tally(&self, parts: &mut dyn Parts, number: u64, mode: Mode) -> Result<i64> {
-        parts.part(self.0.part(number), mode)?.map_or(Ok(0), |bytes| Ok(Node::parse(bytes)?.header.tally))
+        let id =
+            self.0.part(numbers.find(|&number| parts.has_part_at_hand(self.0.part(number))).unwrap_or(own));
+        let growth = Growth { tally: id, entries: growth, key_sum: self.root().key_sum.0 };
+        let Some(noted) = parts.later_growth() else { return add_to_tally(parts, growth) };
+        match noted.iter_mut().find(|it| it.tally.collection() == id.collection()) {
+            Some(earlier) => earlier.entries += growth.entries,
+            None => noted.push(growth),
+        }
+        Ok(())
     }
 
     /// The leaf of `key`, if the hints lead to it. The rest of the path is only a guess.
@@ -299,4 +306,25 @@ impl RawMap {
         }
         Ok(None)
     }
+}
+
+/// Adds to the tallies what has been [noted for later](Parts::later_growth).
+pub(crate) fn settle_growth(parts: &mut dyn Parts) -> Result<()> {
+    let noted = parts.later_growth().map(|noted| noted.clone()).unwrap_or_default();
+    parts.prefetch_parts(&Vec::from_iter(noted.iter().map(|it| (it.tally, Mode::Write))))?;
+    noted.into_iter().try_for_each(|growth| add_to_tally(parts, growth))?;
+    parts.later_growth().into_iter().for_each(Vec::clear);
+    Ok(())
+}
+
+/// It writes even if the sum stays the same, for a salvage counts on each removal to leave the key's checksum.
+fn add_to_tally(parts: &mut dyn Parts, Growth { tally: id, entries, key_sum }: Growth) -> Result<()> {
+    let sum = tally(parts, id, Mode::Write)?.wrapping_add(entries);
+    let node = Node::empty(0).with(|header| header.tally = sum);
+    let node = if parts.is_full() { node } else { KeySum(key_sum).put_in(id.number(), node) };
+    parts.set_part(id, Some(node.bytes))
+}
+
+fn tally(parts: &mut dyn Parts, id: PartId, mode: Mode) -> Result<i64> {
+    parts.part(id, mode)?.map_or(Ok(0), |bytes| Ok(Node::parse(bytes)?.header.tally))
 }

@@ -1,9 +1,10 @@
 //! Parts in a plain table, for a salvage, tests and fuzzers.
 
-use super::parts::{PartId, Parts};
+use super::parts::{PartId, Parts, Split};
 use crate::encoding::bytes::Bytes;
 use crate::error::Result;
 use harbor_core::client::{Failure, MAX_OBJECT_BYTES, Mode};
+use harbor_core::planted::Bug;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// It keeps account of what a transaction would have cost.
@@ -21,6 +22,10 @@ pub struct MemoryParts {
     pub puts_off_splits: bool,
     /// See [`Parts::is_full`].
     pub is_full: bool,
+    /// See [`Parts::later_splits`].
+    pub later_splits: Option<Vec<Split>>,
+    /// See [`Parts::has_planted`].
+    pub planted: Option<Bug>,
     drawn: u64,
 }
 
@@ -63,6 +68,14 @@ impl Parts for MemoryParts {
 
     fn puts_off_splits(&self) -> bool {
         self.puts_off_splits
+    }
+
+    fn later_splits(&mut self) -> Option<&mut Vec<Split>> {
+        self.later_splits.as_mut()
+    }
+
+    fn has_planted(&self, bug: Bug) -> bool {
+        self.planted == Some(bug)
     }
 
     fn is_full(&self) -> bool {

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | A map | A B+ tree. Each leaf knows its range of keys, so whoever [guesses](Hints) the right leaf reads no other node. Its length is the sum of 32 tallies, each for a stretch of the keys |
 //! | A ranked map | A B+ tree whose inner nodes count the entries below them. So every write reaches the top |
+//! | A table | A part for each row, and one such tree without tallies, which holds all its indexes |
 //! | A queue | Its two ends, and between them such a counted tree, which an end visits once in a few kilobytes |
 //!
 //! Invariant: every part is reachable from one root, or from the garbage list. An operation that is refused
@@ -17,6 +18,7 @@ mod batch;
 mod btree;
 mod collect;
 pub(crate) mod garbage;
+mod gather;
 mod hints;
 mod key_sum;
 mod map;
@@ -29,7 +31,11 @@ mod path;
 mod queue;
 mod range;
 mod root;
+mod schema;
 pub mod sorted;
+mod spans;
+mod split;
+pub(crate) mod table;
 #[cfg(test)]
 mod tests;
 
@@ -37,9 +43,10 @@ pub use batch::Changes;
 pub(crate) use collect::collect_some;
 pub use hints::{Hints, Touch};
 pub use map::RawMap;
+pub(crate) use map::settle_growth;
 pub(crate) use mending::{OldParts, Remains};
 pub(crate) use node::item_bytes;
-pub use parts::{PartId, Parts};
+pub use parts::{Growth, PartId, Parts, Split};
 pub use path::End;
 pub use queue::RawQueue;
 pub use range::Direction;
@@ -47,3 +54,4 @@ pub(crate) use root::id_of;
 #[cfg(test)]
 pub(crate) use root::large_root;
 pub use root::{Root, copy, is_large, needs_parts};
+pub use schema::{Index, MAX_INDEXED_BYTES, MAX_INDEXES};

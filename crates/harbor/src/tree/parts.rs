@@ -4,6 +4,8 @@ use crate::encoding::bytes::Bytes;
 use crate::encoding::keys::Key;
 use crate::error::{Error, Result};
 use harbor_core::client::Mode;
+use harbor_core::planted::Bug;
+use std::sync::Arc;
 
 /// The number of a tree's top node.
 pub(super) const TOP: u64 = 0;
@@ -13,6 +15,24 @@ pub(super) const TALLIES: u64 = 32;
 /// Names one part of one collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PartId([u8; 16]);
+
+/// A transaction that splits a leaf, if that is still overfull. No answer depends on it.
+#[derive(Clone)]
+pub struct Split {
+    pub(super) wanted: Vec<(PartId, Mode)>,
+    pub(super) body: Arc<SplitBody>,
+}
+
+/// What is to be added to a map's tally.
+#[derive(Clone, Copy, Debug)]
+pub struct Growth {
+    pub(crate) tally: PartId,
+    pub(super) entries: i64,
+    /// Of the map's key.
+    pub(super) key_sum: [u8; 4],
+}
+
+type SplitBody = dyn Fn(&mut dyn Parts) -> Result<()> + Send + Sync;
 
 /// One transaction's view of all parts.
 pub trait Parts {
@@ -46,6 +66,22 @@ pub trait Parts {
         false
     }
 
+    /// Where a run may list the overfull leaves that it leaves, for transactions of their own to split.
+    fn later_splits(&mut self) -> Option<&mut Vec<Split>> {
+        None
+    }
+
+    /// Where a run may note what it is to add to a tally at its end. It has then not read the tally, and so does not lose to
+    /// the tally's other writers while it fetches more.
+    fn later_growth(&mut self) -> Option<&mut Vec<Growth>> {
+        None
+    }
+
+    /// Whether the simulator has planted this bug.
+    fn has_planted(&self, _: Bug) -> bool {
+        false
+    }
+
     /// Whether the cluster has refused this work for lack of memory. A split adds data, so it is then put off for longer.
     fn is_full(&self) -> bool {
         false
@@ -60,6 +96,18 @@ pub trait Parts {
     /// Draws the id of a collection that is becoming large. It has no parts yet.
     fn fresh_id(&mut self) -> u64 {
         self.draw().max(1)
+    }
+}
+
+impl Split {
+    /// What it should declare.
+    pub fn wanted(&self) -> &[(PartId, Mode)] {
+        &self.wanted
+    }
+
+    /// Its body.
+    pub fn run(&self, parts: &mut dyn Parts) -> Result<()> {
+        (self.body)(parts)
     }
 }
 
@@ -106,6 +154,15 @@ impl AsRef<[u8]> for PartId {
 /// The `nth` name that a node gives out. It is never one of the fixed numbers, but it may be taken.
 pub(super) fn fresh_number(node: u64, nth: u32) -> u64 {
     siphasher::sip::SipHasher13::new_with_keys(node, nth.into()).hash(&[]) | 1 << 63
+}
+
+/// The number of the part that holds a table's row with this hash. No node of a tree has such a number.
+pub(super) fn row_number(hash: u64) -> u64 {
+    hash >> 2 | 1 << 62
+}
+
+pub(super) fn is_row_number(number: u64) -> bool {
+    number >> 62 == 1
 }
 
 pub(super) fn malformed() -> Error {

@@ -3,8 +3,9 @@
 use super::hints::Hints;
 use super::key_sum::KeySum;
 use super::node::{MAP_LEAF_BYTES, Node, QUEUE_LEAF_BYTES};
-use super::parts::{PartId, Parts, TALLIES, TOP, malformed};
+use super::parts::{Growth, PartId, Parts, TALLIES, TOP, is_row_number, malformed};
 use super::path::Shape;
+use super::schema::row_named_by;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::error::Result;
@@ -32,6 +33,8 @@ pub struct Root {
     pub(super) content: Holding,
     pub(super) kind: Kind,
     pub(super) hints: Option<Arc<Hints>>,
+    /// What follows the id in a table's root. A table is never small.
+    pub(super) schema: Bytes,
     /// The length of the collection's key, which shares an object with a small collection.
     key_bytes: usize,
     pub(super) key_sum: KeySum,
@@ -50,6 +53,7 @@ pub(super) enum Holding {
 impl Root {
     /// `stored` is the value of `key`. A missing key is an empty collection.
     pub fn open(key: &[u8], kind: Kind, stored: Option<Bytes>, hints: Option<Arc<Hints>>) -> Result<Root> {
+        let schema = stored.as_ref().map(|root| root.share(schema_in(root))).filter(|_| kind == Kind::Table);
         let content = match stored {
             None => Holding::Small(Node::empty(0)),
             Some(bytes) => match large(&bytes) {
@@ -64,6 +68,7 @@ impl Root {
             content,
             kind,
             hints,
+            schema: schema.unwrap_or_default(),
             at_first,
             key_bytes: key.len(),
             key_sum: KeySum::of(key),
@@ -87,7 +92,7 @@ impl Root {
     pub fn bytes(&self) -> Option<Bytes> {
         match &self.content {
             Holding::Small(node) => (node.len() > 0).then(|| node.bytes.clone()),
-            Holding::Large(id) => Some(large_root(*id)),
+            Holding::Large(id) => Some(with_schema(*id, &self.schema)),
         }
     }
 
@@ -111,7 +116,7 @@ impl Root {
 
     /// Whether it can become small again. It cannot if it was moved to a longer key, beside which `node` has no room.
     pub(super) fn can_hold(&self, node: &Node) -> bool {
-        self.is_small() || node.len() == 0 || self.has_room_for(node)
+        self.kind != Kind::Table && (self.is_small() || node.len() == 0 || self.has_room_for(node))
     }
 
     /// Whether it is to stay small, though `node` is overfull. Only growth splits it, for a full cluster refuses a split.
@@ -156,9 +161,17 @@ pub(crate) fn large_root(id: u64) -> Bytes {
     Bytes::from(&bytes[..])
 }
 
+fn with_schema(id: u64, schema: &[u8]) -> Bytes {
+    Bytes::from(&[&large_root(id), schema].concat()[..])
+}
+
+pub(super) fn schema_in(root: &[u8]) -> &[u8] {
+    root.get(LARGE_ROOT_BYTES..).unwrap_or_default()
+}
+
 /// That root of a large collection, with another id. It is no longer, so it still fits beside its key.
 pub(super) fn with_id(root: &[u8], id: u64) -> Bytes {
-    Bytes::from(&large_root(id)[..root.len().min(LARGE_ROOT_BYTES)])
+    Bytes::from(&with_schema(id, schema_in(root))[..root.len()])
 }
 
 fn large(root: &[u8]) -> Option<u64> {
@@ -185,6 +198,11 @@ pub fn needs_parts(kind: Kind, value: &Bytes) -> bool {
 /// Copies all the parts of a large collection, and returns the copy's root. So it must fit in a transaction twice over.
 pub fn copy(parts: &mut dyn Parts, root: &[u8]) -> Result<Bytes> {
     let (from, to) = (large(root).ok_or_else(malformed)?, parts.fresh_id());
+    if let Some(noted) = parts.later_growth()
+        && let Some(&growth) = noted.iter().find(|it| it.tally.collection() == from)
+    {
+        noted.push(Growth { tally: PartId::new(to, growth.tally.number()), ..growth });
+    }
     let (mut level, mut height) = (Vec::from_iter(TOP..=TALLIES), u8::MAX);
     while !level.is_empty() {
         let both =
@@ -197,10 +215,22 @@ pub fn copy(parts: &mut dyn Parts, root: &[u8]) -> Result<Bytes> {
                 Some(Node::parse(bytes)?).filter(|node| node.header.height < above).ok_or_else(malformed)?;
             if !node.is_leaf() {
                 height = node.header.height;
-                level.extend(node.children().map(|(_, child)| child.number));
             }
+            level.extend(below(number, &node));
             parts.set_part(PartId::new(to, number), Some(node.bytes))?;
         }
     }
-    Ok(large_root(to))
+    Ok(with_schema(to, schema_in(root)))
+}
+
+/// The parts that the part `number` leads to: an inner node's children, or the rows in a table's leaf.
+///
+/// A leaf does not say whose it is, so an entry of another kind of collection may look like a row's. But that
+/// collection has no part with such a number.
+pub(super) fn below(number: u64, node: &Node) -> Vec<u64> {
+    match node.is_leaf() {
+        true if is_row_number(number) => Vec::new(),
+        true => node.iter().filter_map(row_named_by).collect(),
+        false => node.children().map(|(_, child)| child.number).collect(),
+    }
 }

@@ -99,6 +99,33 @@ fn ends_and_distant_keys_do_not_conflict_but_a_range_sees_a_new_key() {
     assert_eq!(runs_of(&cluster, gap(), insert(1001)), 2);
 }
 
+/// The map has some ten leaves for each tally.
+#[test]
+fn writers_that_share_only_a_tally_do_not_conflict_and_the_length_is_right() {
+    let (cluster, map) = (Cluster::start(3, |_, _| {}), Map::<u64, u64>::new("slots"));
+    let filled = map.clone();
+    cluster.nodes[2].atomically(move |tx| filled.extend(tx, (0..60_000).map(|key| (2 * key, 0)))).unwrap();
+    let insert = |key: u64| {
+        let map = map.clone();
+        move |tx: &mut Tx| map.insert(tx, &key, &1).map(drop)
+    };
+    assert_eq!(runs_of(&cluster, insert(11), insert(801)), 1);
+
+    let changed = map.clone();
+    let lengths = cluster.nodes[0].atomically(move |tx| {
+        changed.insert(tx, &13, &1)?;
+        let undone = |tx: &mut Tx| changed.insert(tx, &15, &1).and(changed.len(tx)).and(tx.retry());
+        let before = tx.or_else(undone, |tx| changed.len(tx))?;
+        changed.remove(tx, &100_000)?;
+        tx.commit_retaining()?;
+        changed.remove(tx, &200).map(|_| before)
+    });
+    assert_eq!(
+        (lengths.unwrap(), cluster.nodes[1].atomically(move |tx| map.len(tx)).unwrap()),
+        (60_003, 60_001)
+    );
+}
+
 #[test]
 fn items_pass_from_a_queue_to_a_map_once_each_and_in_order() {
     const EACH: u64 = 300;
@@ -186,12 +213,14 @@ fn a_branch_that_is_taken_back_drops_nothing() {
 fn a_dropped_collection_leaves_no_part_even_if_all_nodes_crash() {
     let mut cluster = Cluster::start(3, |_, _| {});
     let (node, map) = (&cluster.nodes[1], Berths::new("cleared"));
-    fill(node, &map, 0..5000);
     queue_of(node, "overwritten", 1000);
     let spared = queue_of(node, "spared", 500);
     let (before, doomed) = (parts(node), spared.clone());
     let gives_up = node.atomically(move |tx| doomed.clear(tx).and(Err::<(), _>(Error::abort("no"))));
-    assert!(gives_up.is_err() && before > 1000 && parts(node) == before);
+    assert!(gives_up.is_err() && before > 0 && parts(node) == before);
+    // Its last splits may be made after this returns.
+    fill(node, &map, 0..5000);
+    assert!(parts(node) > 1000);
     node.atomically(move |tx| {
         let brief = Queue::new("brief");
         (0..100).try_for_each(|item| brief.push_front(tx, &bulky(item)))?;

@@ -20,6 +20,7 @@ mod processes;
 mod salvage;
 mod shutdown;
 mod standstill;
+mod tables;
 mod threads;
 mod transactions;
 mod values;

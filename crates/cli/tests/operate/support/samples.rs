@@ -3,7 +3,7 @@
 //! The backups in `formats/` hold these, so what is here must stay. A new kind is checked only from its format on.
 
 use super::{connect, eventually};
-use harbor::{Format, Harbor, Kind, Map, Object, Queue};
+use harbor::{Format, Harbor, Index, Kind, Map, Object, Queue, Table};
 use redis::cmd;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +24,22 @@ fn ship() -> Ship {
 
 fn items(count: usize) -> Vec<String> {
     (0..count).map(|number| format!("container {number:030}")).collect()
+}
+
+#[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+struct Call {
+    ship: String,
+    draught: f64,
+    due: String,
+}
+
+fn calls() -> Vec<((i64, String), Call)> {
+    let call = |n, ship: &str| Call {
+        ship: ship.into(),
+        draught: n as f64 / 4.0,
+        due: "2030-01-31T12:00:00Z".into(),
+    };
+    (-200..).zip(items(SIZES[1])).map(|(n, ship)| ((n, ship.clone()), call(n, &ship))).collect()
 }
 
 fn numbered(count: usize) -> BTreeMap<String, usize> {
@@ -100,7 +116,16 @@ impl Samples {
         (Object::new(key("ship")), Queue::new(key("queue")), Map::new(key("map")))
     }
 
+    /// Its name ends as those of the large ones do, since its root holds a random seed.
+    fn table(&self) -> Table<(i64, String), Call> {
+        Table::new(self.key(format!("table {}", SIZES[1])))
+            .with_index(Index::new("by ship", ["ship"]).unique())
+            .with_index(Index::new("by draught", ["draught", "due"]).time("due").rising())
+    }
+
     pub fn write_typed(&self, harbor: &Harbor) {
+        let table = self.table();
+        harbor.atomically(move |tx| table.extend(tx, calls())).unwrap();
         for size in SIZES {
             let (object, queue, map) = self.typed(size);
             let written = harbor.atomically(move |tx| {
@@ -117,6 +142,18 @@ impl Samples {
     }
 
     pub fn check_typed(&self, harbor: &Harbor, format: Format) {
+        if format >= Format(31) {
+            let table = self.table();
+            let found = harbor.atomically(move |tx| {
+                let (last, call) = calls().pop().unwrap();
+                // These find their entries only if they are still computed as they were.
+                let by_ship = table.by("by ship").equal(&call.ship).keys(tx)?;
+                let by_draught = table.by("by draught").equal(call.draught).equal(&call.due).keys(tx)?;
+                assert_eq!([by_ship, by_draught], [[last.clone()], [last]]);
+                Ok([table.range(..).rows(tx)?, table.by("by draught").rows(tx)?])
+            });
+            assert_eq!(found.unwrap(), [calls(), calls()]);
+        }
         if format >= Format(28) {
             let bytes = Object::new(self.key("bytes"));
             assert_eq!(harbor.atomically(move |tx| tx.get(&bytes)).unwrap(), Some(vec![0u16, 255]));

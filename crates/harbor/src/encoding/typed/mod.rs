@@ -7,7 +7,7 @@
 //!
 //! Any other change of type is [declared](upgrades). A type is never given data that is not stored, or about to be.
 
-mod cbor;
+pub(super) mod cbor;
 mod choice;
 mod equality;
 mod keeping;
@@ -53,6 +53,11 @@ pub(crate) fn encode<T: Storable>(value: &T) -> Checked<(Kind, Vec<u8>)> {
         Some((kind, bytes)) if is_equal(string::decode(kind, &bytes)).is_ok() => Ok((kind, bytes)),
         _ => is_equal(from_cbor(&written.cbor)).map(|()| (Kind::Typed, written.cbor)),
     }
+}
+
+/// As it would be stored within another value.
+pub(crate) fn to_cbor(value: &impl Serialize) -> Checked<Vec<u8>> {
+    writer::write(value).map(|written| written.cbor)
 }
 
 pub(crate) fn are_written_alike<T: Serialize>(one: &T, other: &T) -> bool {

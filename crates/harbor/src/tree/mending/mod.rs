@@ -22,6 +22,7 @@ use super::parts::{PartId, Parts, TALLIES, TOP};
 use super::path::End;
 use super::queue::RawQueue;
 use super::root::{Holding, Root, id_of};
+use super::table::OldTable;
 use crate::encoding::bytes::Bytes;
 use crate::encoding::envelope::Kind;
 use crate::error::Result;
@@ -61,6 +62,8 @@ pub(crate) struct Remains {
     kept: Items,
     /// What is not proved to belong in it.
     aside: Items,
+    /// For a table, whose items are its rows.
+    table: Option<OldTable>,
     /// Whether its parts do not fit together.
     pub is_damaged: bool,
 }
@@ -68,13 +71,16 @@ pub(crate) struct Remains {
 impl Remains {
     /// The items that are set aside, as a collection of the same kind, and their number.
     pub fn unplaced(&self) -> Option<(Remains, usize)> {
-        let (kind, kept) = (self.kind, self.aside.clone());
+        let (kind, kept, table) = (self.kind, self.aside.clone(), self.table.clone());
         let count = if kind == Kind::SortedSet { counted::members(&kept).len() } else { kept.len() };
-        (count > 0).then_some((Remains { kind, kept, aside: Vec::new(), is_damaged: false }, count))
+        (count > 0).then_some((Remains { kind, kept, aside: Vec::new(), table, is_damaged: false }, count))
     }
 
     /// Writes the collection to `new`, and returns its root, unless nothing is left of it.
     pub fn rebuild(&self, new: &mut dyn Parts, key: &[u8]) -> Result<Option<Bytes>> {
+        if let Some(table) = &self.table {
+            return table.rebuild(new, key, &self.kept).map(|root| root.bytes());
+        }
         // It may have been moved to a key beside which its largest entry has no room.
         let filled = self.fill(new, Root::open(b"", self.kind, None, None)?)?;
         let root = Root::open(key, self.kind, filled.bytes(), None)?;
@@ -176,20 +182,31 @@ impl OldParts {
     pub fn take_key(&mut self, key: &[u8], kind: Kind, value: &[u8], moment: Moment) -> Option<Remains> {
         let is_outlived =
             kind.is_collection() && self.outlived.get(&KeySum::of(key)).is_some_and(|&later| later > moment);
-        let large = id_of(kind, value).map(|id| self.take(kind, id));
+        let large = self.take_by_root(kind, value);
         if !is_outlived {
             return large;
         }
         // A lost write gave the key another collection, from which any of these items may have been removed.
+        let table = large.as_ref().and_then(|remains| remains.table.clone());
         let aside = match large {
             Some(remains) => [remains.kept, remains.aside].concat(),
             None => items_of([&(moment, Node::parse(value.into()).ok()?)]),
         };
-        Some(Remains { kind, kept: Vec::new(), aside, is_damaged: true })
+        Some(Remains { kind, kept: Vec::new(), aside, table, is_damaged: true })
     }
 
-    /// Takes out the collection `id`.
-    pub fn take(&mut self, kind: Kind, id: u64) -> Remains {
+    /// Takes out the large collection whose root this value is, if it is one.
+    pub fn take_by_root(&mut self, kind: Kind, root: &[u8]) -> Option<Remains> {
+        let id = id_of(kind, root)?;
+        if kind != Kind::Table {
+            return Some(self.take(kind, id));
+        }
+        let table = OldTable::of(root);
+        let (kept, aside, is_damaged) = table.sort_out(&self.collections.remove(&id).unwrap_or_default());
+        Some(Remains { kind, kept, aside, table: Some(table), is_damaged })
+    }
+
+    fn take(&mut self, kind: Kind, id: u64) -> Remains {
         let parts = self.collections.remove(&id).unwrap_or_default();
         let newest = parts.values().map(|&(moment, _)| moment).max().unwrap_or_default();
         let wreckage = Wreckage { kind, parts, newest, last_gap: self.last_gap };

@@ -39,7 +39,7 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     let Some(last_gap) = wreckage.last_gap else {
         let mut leaves = Vec::from_iter(leaves.map(|&(_, leaf)| leaf));
         leaves.sort_by_key(|(moment, _)| moment);
-        return Remains { kind, kept: items_of(leaves), aside: Vec::new(), is_damaged };
+        return Remains { kind, kept: items_of(leaves), aside: Vec::new(), table: None, is_damaged };
     };
     // A part that no link holds shows that a reshaping is lost, which may have taken keys from any older leaf.
     let last_unlinked = |is_leaf| {
@@ -59,7 +59,7 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     };
     let mut leaves = Vec::from_iter(leaves.map(|&(link, leaf)| (leaf, is_proved(link, leaf.0))));
     leaves.sort_by_key(|((moment, _), _)| moment);
-    let mut remains = Remains { kind, kept: Vec::new(), aside: Vec::new(), is_damaged };
+    let mut remains = Remains { kind, kept: Vec::new(), aside: Vec::new(), table: None, is_damaged };
     for (key, ((_, leaf), is_proved, value)) in newest_entries(&leaves) {
         let items = if is_proved { &mut remains.kept } else { &mut remains.aside };
         items.push((leaf.bytes.share(key), leaf.bytes.share(value)));

@@ -9,8 +9,9 @@ use fastrand::Rng;
 use futures_channel::oneshot;
 use futures_lite::FutureExt;
 use futures_lite::future::{or, poll_fn};
+use harbor::collections::raw::PartId;
 use harbor::internal::simulation::{Hasher, collect_garbage, with_expiry};
-use harbor::{Cancel, Config, Failure, Harbor, Mode, Trace};
+use harbor::{Cancel, Config, Failure, Harbor, Mode, Trace, Tx};
 use harbor_core::client::{Reads, Want};
 use harbor_core::planted::Bug;
 use harbor_core::{NodeId, Time};
@@ -43,6 +44,8 @@ pub(super) struct Handle {
     spawned: Rc<RefCell<Vec<ClientTask>>>,
     servers: Rc<RefCell<Vec<Rc<Server>>>>,
     watchers: Rc<RefCell<Vec<NodeWatcher>>>,
+    hasher: Hasher,
+    pub planted: Option<Bug>,
 }
 
 /// Waits for a node's hub to revoke a turn. Dropping it ends the wait.
@@ -115,6 +118,10 @@ impl Runtime {
                 spawned: Rc::default(),
                 servers: Rc::default(),
                 watchers: Rc::default(),
+                hasher: Hasher::seeded(setup.seed),
+                planted: [Bug::SkipStripe, Bug::LeaveOldIndexEntry]
+                    .into_iter()
+                    .find(|&bug| setup.settings.has_planted(bug)),
             },
             executor: LocalExecutor::new(),
             panic: Rc::default(),
@@ -264,14 +271,25 @@ impl Handle {
 
     /// Has some node delete parts of collections that are gone. Returns whether there were any, if that is known.
     pub async fn collect_garbage(&self, rng: &mut Rng) -> Option<bool> {
+        self.run(rng, &[], collect_garbage).await?.ok()
+    }
+
+    /// Has some node run a body of the library, which declares these parts. `None` if no answer comes.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        rng: &mut Rng,
+        parts: &[(PartId, Mode)],
+        body: impl Fn(&mut Tx) -> harbor::Result<T> + Send + Sync + 'static,
+    ) -> Option<harbor::Result<T>> {
         self.sleep(Duration::from_millis(1)).await;
         let server = self.any_server(rng)?;
         let (done, outcome) = oneshot::channel();
-        let body = self.shared.simulated(Box::new(move |tx| Ok(Box::new(collect_garbage(tx)?))));
+        let body = self.shared.simulated(Box::new(move |tx| Ok(Box::new(body(tx)?))));
         let done: Done = Box::new(move |returned, _| drop(done.send(returned)));
-        let job = Job::Real(Default::default(), Reads::Locked);
+        let wants = parts.iter().map(|&(part, mode)| Want { object: self.hasher.id_of_hidden(part), mode });
+        let job = Job::Real(wants.collect(), Reads::Locked);
         self.shared.0.lock().submitted.push((server.node, server.started_at, job, None, body, done));
-        outcome.await.ok()?.ok()?.downcast().ok().map(|found| *found)
+        Some(outcome.await.ok()?.map(|value| *value.downcast().expect("it came from this body")))
     }
 
     /// `None` if all are down.

@@ -5,8 +5,10 @@
 //! token, and is sent until it is answered. So the counts give the order, and [`replay`] checks each reply in it.
 //!
 //! The garbage collector's own body runs among them. At the end they delete the keys, and no part may be left.
+//! In some seeds the same clients also use a [`table`].
 
 mod replay;
+mod table;
 
 use super::connection::{RedisConnection, Reply};
 use super::runtime::Handle;
@@ -17,6 +19,7 @@ use replay::{Block, HASH_LANES, LIST_LANE, SORTED_LANE};
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
+use table::Yard;
 
 /// More than any object here holds.
 pub const LARGEST_PART: usize = 40 << 10;
@@ -34,6 +37,7 @@ pub(super) struct Large {
     clients: usize,
     /// The other seeds draw what they did before there was one.
     has_sorted_set: bool,
+    yard: Option<Yard>,
     actions: Cell<u32>,
     at_work: Cell<usize>,
     /// Numbers each item, token and moment.
@@ -50,6 +54,7 @@ impl Large {
             fields: rng.pick(&[40, 100]),
             clients: rng.pick(&[2, 4, 8]),
             has_sorted_set: seed % 500 >= 200,
+            yard: (seed % 500 >= 300).then(|| Yard::new(&mut rng)),
             rng: rng.into(),
             actions: 0.into(),
             at_work: 0.into(),
@@ -69,6 +74,9 @@ impl Large {
                     if large.has_sorted_set && rng.u32(..4) == 0 {
                         large.act_on_sorted_set(&mut rng).await;
                     }
+                    if let Some(yard) = &large.yard {
+                        large.act_on_table(yard, &mut rng).await;
+                    }
                 }
             });
         }
@@ -79,6 +87,9 @@ impl Large {
             let reads = ["LRANGE list 0 -1", "HGETALL hash", "HLEN hash", "ZRANGE sorted 0 -1"];
             let commands = reads.into_iter().chain(["DEL list", "DEL hash", "DEL sorted"]).map(String::from);
             large.commit(&mut rng, None, commands.collect(), 0..SORTED_LANE + 1, true).await;
+            if let Some(yard) = &large.yard {
+                large.take_census_of_table(yard, &mut rng).await;
+            }
             while large.collect_garbage(&mut rng).await != Some(false) {}
         });
     }
@@ -97,7 +108,7 @@ impl Large {
         self.rare.take()
     }
 
-    fn spawn(self: &Rc<Large>, work: impl AsyncFnOnce(&Large, Rng) + 'static) {
+    fn spawn(self: &Rc<Large>, work: impl AsyncFnOnce(&Rc<Large>, Rng) + 'static) {
         let (large, rng) = (self.clone(), self.rng.borrow_mut().fork());
         self.at_work.set(self.at_work.get() + 1);
         self.runtime.spawn(async move {

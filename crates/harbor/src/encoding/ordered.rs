@@ -1,20 +1,22 @@
-//! The keys of maps, as bytes that sort as the keys do.
+//! The keys of maps and tables, as bytes that sort as the keys do.
 //!
 //! Each value is a tag and then its bytes, much as in FoundationDB's tuples. The tag makes a key readable without its
 //! type, so every width of integer, and every language, has the same form.
 
-const END: u8 = 0;
+pub(super) const END: u8 = 0;
 const FALSE: u8 = 2;
 const TRUE: u8 = 3;
 /// An integer's tag is so much more or less as it has bytes.
 const ZERO: u8 = 0x20;
 const FLOAT: u8 = 0x40;
-const BYTES: u8 = 0x50;
-const TEXT: u8 = 0x51;
-const TUPLE: u8 = 0x60;
+pub(super) const BYTES: u8 = 0x50;
+pub(super) const TEXT: u8 = 0x51;
+pub(super) const TUPLE: u8 = 0x60;
 /// Follows a zero within a string, which would otherwise end it. It is more than any tag.
 const ESCAPE: u8 = 0xff;
-const DEEPEST: usize = 32;
+/// After some values, this sorts above whatever value may follow them, and below any that is greater than the last.
+pub(crate) const ABOVE_TAGS: u8 = 0xf0;
+pub(super) const DEEPEST: usize = 32;
 
 /// A type that can be the key of a [`Map`](crate::Map), which is sorted by its [`AnyKey`].
 ///
@@ -58,10 +60,16 @@ pub enum AnyKey {
 }
 
 impl AnyKey {
-    /// Its form in a [raw](super::raw) map. `None` if it holds a NaN, or is nested more than 32 deep.
+    /// Its form in a [raw](crate::collections::raw) map. `None` if it holds a NaN, or is nested more than 32 deep.
     pub fn to_stored(&self) -> Option<Vec<u8>> {
         let mut bytes = Vec::with_capacity(24);
         self.append(&mut bytes, DEEPEST).map(|()| bytes)
+    }
+
+    /// Whether it is a float, or has one within it.
+    pub(crate) fn has_float(&self) -> bool {
+        matches!(self, AnyKey::Float(_))
+            || matches!(self, AnyKey::Tuple(fields) if fields.iter().any(AnyKey::has_float))
     }
 
     /// The key that has this stored form.
@@ -69,7 +77,7 @@ impl AnyKey {
         AnyKey::take(&mut stored, DEEPEST).filter(|_| stored.is_empty())
     }
 
-    fn append(&self, bytes: &mut Vec<u8>, depth: usize) -> Option<()> {
+    pub(super) fn append(&self, bytes: &mut Vec<u8>, depth: usize) -> Option<()> {
         match self {
             AnyKey::Bool(flag) => bytes.push(if *flag { TRUE } else { FALSE }),
             &AnyKey::Int(number) => {
@@ -122,7 +130,7 @@ impl AnyKey {
     }
 }
 
-fn append_string(bytes: &mut Vec<u8>, tag: u8, string: &[u8]) {
+pub(super) fn append_string(bytes: &mut Vec<u8>, tag: u8, string: &[u8]) {
     bytes.push(tag);
     for &byte in string {
         bytes.push(byte);
@@ -140,6 +148,34 @@ fn take_string(bytes: &mut &[u8]) -> Option<Vec<u8>> {
             *bytes = rest;
         }
         string.push(byte);
+    }
+}
+
+/// The stored forms of all that begins with a stored string or tuple: from the first, and below the second.
+pub(crate) fn all_beginning_with(stored: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let open @ [tag @ (BYTES | TEXT | TUPLE), ..] = stored.strip_suffix(&[END])? else { return None };
+    if *tag == TUPLE {
+        return Some((open.to_vec(), [open, &[ABOVE_TAGS]].concat()));
+    }
+    let mut above = open.to_vec();
+    while above.pop_if(|last| *last == u8::MAX).is_some() {}
+    above.last_mut().into_iter().for_each(|last| *last += 1);
+    Some((open.to_vec(), above))
+}
+
+/// As a message shows it.
+impl std::fmt::Display for AnyKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            AnyKey::Bool(flag) => write!(f, "{flag}"),
+            AnyKey::Int(number) => write!(f, "{number}"),
+            AnyKey::Float(number) => write!(f, "{number:?}"),
+            AnyKey::Bytes(bytes) => write!(f, "b\"{}\"", bytes.escape_ascii()),
+            AnyKey::Text(text) => write!(f, "{text:?}"),
+            AnyKey::Tuple(fields) => {
+                write!(f, "({})", Vec::from_iter(fields.iter().map(AnyKey::to_string)).join(", "))
+            }
+        }
     }
 }
 

@@ -1,0 +1,153 @@
+//! Adding and dropping an index while others write. Each method is one transaction's step, and may be repeated.
+//!
+//! A new index is first listed as building. Every later writer keeps it, so a [`Backfill`] need only visit the rows that
+//! were there before. It may list their keys in one transaction, and add their entries in another. A dropped index is
+//! first marked so, and then its entries are purged.
+
+use super::RawTable;
+use super::write::Edits;
+use crate::error::Result;
+use crate::tree::parts::Parts;
+use crate::tree::range::Direction;
+use crate::tree::schema::{BY_KEY, IndexState, PREFIX_BYTES, Schema, StoredIndex};
+use crate::tree::spans::Spans;
+use harbor_core::client::Mode;
+
+/// One index of one table. A table that is cleared, restored or replaced has another id.
+#[derive(Clone, Copy, PartialEq)]
+struct IndexId {
+    table: Option<u64>,
+    number: u8,
+    serial: u64,
+}
+
+/// How far the building of an index has got.
+#[derive(Clone)]
+pub(crate) struct Backfill {
+    index: IndexId,
+    /// The entries of the rows that come next, in the order by key.
+    page: Vec<Vec<u8>>,
+    is_last_page: bool,
+}
+
+impl Backfill {
+    /// Whether no row comes after its page.
+    pub fn is_at_end(&self) -> bool {
+        self.is_last_page
+    }
+}
+
+impl RawTable<'_> {
+    /// Makes the table if need be, and lists the first declared index that it lacks. `None` if all are ready.
+    pub fn begin_backfill(&mut self, parts: &mut dyn Parts) -> Result<Option<Backfill>> {
+        let first = self.first_schema(parts)?;
+        if !self.exists() {
+            self.found(parts, first)?;
+        }
+        for index in &self.declared.indexes {
+            if self.schema.named(&index.name).is_none() {
+                let mut schema = Schema::clone(&self.schema);
+                schema
+                    .add(index, parts.draw(), IndexState::Building)
+                    .map_err(|problem| self.refusal(problem))?;
+                self.set_schema(schema)?;
+            }
+            let stored = self.index(&index.name)?;
+            if stored.state == IndexState::Building {
+                return Ok(Some(Backfill {
+                    index: self.identity(stored),
+                    page: Vec::new(),
+                    is_last_page: false,
+                }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Goes on to at most so many further rows. It only reads. `None` if that index is no longer being built.
+    pub fn next_page(
+        &self,
+        parts: &mut dyn Parts,
+        backfill: &Backfill,
+        rows: usize,
+    ) -> Result<Option<Backfill>> {
+        if self.in_state(backfill.index, IndexState::Building).is_none() {
+            return Ok(None);
+        }
+        let start = backfill.page.last().map_or(vec![BY_KEY], |last| [last, &[0][..]].concat());
+        let page = self.entries(parts, (&start, &[BY_KEY + 1]), rows)?;
+        Ok(Some(Backfill { index: backfill.index, is_last_page: page.len() < rows, page }))
+    }
+
+    /// Adds the entries of the rows on its page, as they are now.
+    pub fn fill(&mut self, parts: &mut dyn Parts, backfill: &Backfill) -> Result<()> {
+        let Some(index) = self.in_state(backfill.index, IndexState::Building) else { return Ok(()) };
+        let keys =
+            Vec::from_iter(backfill.page.iter().map(|entry| entry.get(PREFIX_BYTES..).unwrap_or_default()));
+        let mut edits = Edits::default();
+        for (key, row) in std::iter::zip(&keys, self.get(parts, &keys, Mode::Read)?) {
+            let Some(row) = row else { continue };
+            edits
+                .add(index, self.schema.entry(index, key, &row).map_err(|problem| self.refusal(problem))?)?;
+        }
+        self.apply(parts, edits)
+    }
+
+    /// Once its last page is filled, the index is ready. If it cannot be built, it is dropped.
+    pub fn end_backfill(&mut self, backfill: &Backfill, is_filled: bool) -> Result<()> {
+        match self.in_state(backfill.index, IndexState::Building) {
+            Some(_) => self.set_state(
+                backfill.index.number,
+                if is_filled { IndexState::Ready } else { IndexState::Dropped },
+            ),
+            None => Ok(()),
+        }
+    }
+
+    pub fn drop_index(&mut self, name: &str) -> Result<()> {
+        match self.schema.named(name).filter(|_| self.exists()) {
+            Some(stored) => self.set_state(stored.number, IndexState::Dropped),
+            None => Ok(()),
+        }
+    }
+
+    /// Removes at most so many entries of a dropped index, and with the last of them the index. Returns whether there was one.
+    pub fn purge(&mut self, parts: &mut dyn Parts, entries: usize) -> Result<bool> {
+        let mut indexes = self.schema.indexes.iter();
+        let Some(&StoredIndex { number, .. }) = indexes.find(|it| it.state == IndexState::Dropped) else {
+            return Ok(false);
+        };
+        let doomed = self.entries(parts, (&[number], &[number, u8::MAX]), entries)?;
+        if doomed.len() < entries {
+            let mut schema = Schema::clone(&self.schema);
+            schema.indexes.retain(|stored| stored.number != number);
+            self.set_schema(schema)?;
+        }
+        self.tree.change(parts, &doomed.into_iter().map(|entry| (entry, None)).collect()).map(|_| true)
+    }
+
+    /// The first entries within these bounds, stripe after stripe.
+    fn entries(&self, parts: &mut dyn Parts, bounds: (&[u8], &[u8]), limit: usize) -> Result<Vec<Vec<u8>>> {
+        let found =
+            Spans::new([[]].into_iter(), bounds, Direction::Forward, limit).read(&self.tree.0, parts)?;
+        Ok(found.iter().map(|(entry, _)| entry.to_vec()).collect())
+    }
+
+    fn identity(&self, stored: &StoredIndex) -> IndexId {
+        IndexId { table: self.root().id(), number: stored.number, serial: stored.serial }
+    }
+
+    fn in_state(&self, index: IndexId, state: IndexState) -> Option<&StoredIndex> {
+        self.schema.indexes.iter().find(|stored| self.identity(stored) == index && stored.state == state)
+    }
+
+    fn set_state(&mut self, number: u8, state: IndexState) -> Result<()> {
+        let mut schema = Schema::clone(&self.schema);
+        schema
+            .indexes
+            .iter_mut()
+            .filter(|stored| stored.number == number)
+            .for_each(|stored| stored.state = state);
+        self.set_schema(schema)
+    }
+}

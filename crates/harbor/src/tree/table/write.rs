@@ -1,0 +1,142 @@
+//! Changing rows, and their entries with them.
+
+use super::RawTable;
+use crate::error::{Error, Result};
+use crate::tree::batch::Changes;
+use crate::tree::parts::{PartId, Parts};
+use crate::tree::schema::{IndexEntry, MAX_INDEXED_BYTES, StoredIndex, key_in, shown};
+use harbor_core::client::Mode;
+use harbor_core::planted::Bug;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// What a write has done.
+#[derive(Default)]
+pub(crate) struct RowsWritten {
+    pub added: usize,
+    pub removed: usize,
+    /// Whether it has changed any entry of the tree.
+    pub used_tree: bool,
+}
+
+/// The entries that are to go, and those that are to come.
+#[derive(Default)]
+pub(super) struct Edits {
+    gone: Vec<IndexEntry>,
+    new: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl RawTable<'_> {
+    /// The leaves that these rows need if they are new.
+    pub fn foresee_new(&self, rows: &Changes) -> Vec<(PartId, Mode)> {
+        let mut wanted = Vec::new();
+        for (key, row) in rows.iter().filter_map(|(key, row)| Some((key, row.as_ref()?))) {
+            let entries = self.schema.kept().filter_map(|index| self.schema.entry(index, key, row).ok());
+            let entries = entries.chain([self.schema.entry_by_key(key)]);
+            wanted.extend(entries.map(|(entry, _)| (self.tree.0.hinted(&entry), Mode::Write)));
+        }
+        wanted
+    }
+
+    /// Stores each row, or with `None` removes it. If any is refused, it writes nothing.
+    pub fn write(&mut self, parts: &mut dyn Parts, rows: &Changes) -> Result<RowsWritten> {
+        // The program counts on these to refuse duplicates.
+        for index in self.declared.indexes.iter().filter(|index| index.is_unique) {
+            self.index(&index.name)?;
+        }
+        if !self.exists() {
+            self.schema = Arc::new(self.first_schema(parts)?);
+        }
+        let olds = self.get(parts, &Vec::from_iter(rows.keys()), Mode::Write)?;
+        let (mut edits, mut written) = (Edits::default(), RowsWritten::default());
+        let changed = std::iter::zip(rows, &olds).filter(|((_, new), old)| new.as_deref() != old.as_deref());
+        for ((key, new), old) in changed.clone() {
+            if key.len() > MAX_INDEXED_BYTES {
+                return Err(self.refusal(format!("a row's key cannot have over {MAX_INDEXED_BYTES} bytes")));
+            }
+            self.root().check_room(key.len() + new.as_ref().map_or(0, Vec::len))?;
+            if old.is_some() != new.is_some() {
+                let entry = self.schema.entry_by_key(key);
+                if new.is_some() {
+                    edits.new.extend([entry])
+                } else {
+                    edits.gone.push(entry)
+                }
+                written.added += usize::from(new.is_some());
+                written.removed += usize::from(old.is_some());
+            }
+            for index in self.schema.kept() {
+                // An index that is being built may have yet to meet an old row that it cannot hold.
+                let was = old.as_ref().and_then(|row| self.schema.entry(index, key, row).ok());
+                let is = new.as_ref().map(|row| self.schema.entry(index, key, row));
+                let is = is.transpose().map_err(|problem| self.refusal(problem))?;
+                if was != is {
+                    edits
+                        .gone
+                        .extend(was.filter(|_| is.is_none() || !parts.has_planted(Bug::LeaveOldIndexEntry)));
+                    is.map_or(Ok(()), |entry| edits.add(index, entry))?;
+                }
+            }
+        }
+        written.used_tree = edits.gone.len() + edits.new.len() > 0;
+        if !self.exists() && written.used_tree {
+            self.found(parts, (*self.schema).clone())?;
+            parts.prefetch_new_parts(&self.foresee_rows(rows.keys(), Mode::Write))?;
+        }
+        self.apply(parts, edits)?;
+        for ((key, new), _) in changed {
+            let leaf = self.rows_beside(parts, key, Mode::Write)?;
+            let (at, old) = leaf.search(key);
+            let leaf = leaf
+                .splice(at..at + usize::from(old.is_some()), new.as_ref().map(|row| (&key[..], &row[..])));
+            parts.set_part(self.row_part(key), (leaf.len() > 0).then_some(leaf.bytes))?;
+        }
+        Ok(written)
+    }
+
+    /// It fails before it writes, if another row has a value of a unique index.
+    pub(super) fn apply(&mut self, parts: &mut dyn Parts, Edits { gone, new }: Edits) -> Result<()> {
+        let mut keys =
+            Vec::from_iter(gone.iter().map(|(entry, _)| entry).chain(new.keys()).map(Vec::as_slice));
+        if keys.is_empty() {
+            return Ok(());
+        }
+        keys.sort_unstable();
+        self.tree.0.gather(parts, &keys)?;
+        let unique = |entry: &[u8]| self.schema.kept().find(|it| it.number == entry[0] && it.index.is_unique);
+        let mut changes = Changes::new();
+        for (entry, value) in gone {
+            // While a unique index is built, another row may have the entry that this one would have got.
+            if unique(&entry).is_none()
+                || self.tree.get_in_mode(parts, &entry, Mode::Write)?.as_deref() == Some(&value)
+            {
+                changes.insert(entry, None);
+            }
+        }
+        for (entry, value) in new {
+            if let Some(index) = unique(&entry).filter(|_| !changes.contains_key(&entry))
+                && let Some(other) =
+                    self.tree.get_in_mode(parts, &entry, Mode::Write)?.filter(|it| **it != value[..])
+            {
+                return Err(duplicate(index, &entry, [&other, &value]));
+            }
+            changes.insert(entry, Some(value));
+        }
+        self.tree.change(parts, &changes).map(drop)
+    }
+}
+
+impl Edits {
+    pub fn add(&mut self, index: &StoredIndex, (entry, value): IndexEntry) -> Result<()> {
+        if let Some(other) = self.new.get(&entry).filter(|&other| *other != value) {
+            return Err(duplicate(index, &entry, [other, &value]));
+        }
+        self.new.insert(entry, value);
+        Ok(())
+    }
+}
+
+fn duplicate(stored: &StoredIndex, entry: &[u8], values: [&[u8]; 2]) -> Error {
+    let rows = values.map(|value| shown(key_in((entry, value)).unwrap_or_default())).join(" and ");
+    Error::Duplicate { index: stored.index.name.clone(), rows }
+}
