@@ -171,6 +171,14 @@ fn verdict(salvage: &Salvage) -> Vec<String> {
         format!("A collection whose key is lost, or that was deleted, is left out, with {left}.")
     };
     lines.extend(listed(salvage.keyless_collections.iter().map(keyless)));
+    let doubtful = |key: &Vec<u8>| {
+        format!(
+            "The collection {} may be damaged: such a lost collection may have been its later state, so it may have \
+             items that were removed since.",
+            words::key(key)
+        )
+    };
+    lines.extend(listed(salvage.doubtful_collections.iter().map(doubtful)));
     lines.extend(findings.doubts.iter().map(|it| format!("- {}", doubt(it))));
     if salvage.bad_objects > 0 {
         let objects = count(salvage.bad_objects, "object");

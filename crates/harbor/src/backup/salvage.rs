@@ -42,6 +42,9 @@ pub struct Salvage {
     /// For each large collection of which parts are left, but not the key: how many entries those hold. It is left out.
     /// It may have been deleted, by a write that is lost.
     pub keyless_collections: Vec<usize>,
+    /// The keys that may have been those, if their parts do not tell, as an earlier release's do not. Each is saved with
+    /// its older value, which may have items that were removed after the gap.
+    pub doubtful_collections: Vec<Vec<u8>>,
     /// The cluster was in the middle of a restore, so this has only part of that backup.
     pub was_restoring: bool,
     /// That is known only of a time before a gap, in which the restore may have ended.
@@ -131,8 +134,8 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         && !was_restoring
         && !findings.doubts.contains(&Doubt::Forced)
         && are_collections_sound(&entries);
-    let (damaged_collections, keyless_collections, unplaced) = if parts_fit {
-        Default::default()
+    let Mended { damaged, keyless, doubtful, unplaced } = if parts_fit {
+        Mended::default()
     } else {
         mend_collections(&mut entries, findings.gaps.last().map(|gap| gap.first))
     };
@@ -141,9 +144,10 @@ pub fn salvage(config: &Config, sources: impl IntoIterator<Item = impl AsRef<Pat
         directories,
         table_files,
         empty,
-        damaged_collections,
+        damaged_collections: damaged,
         unplaced,
-        keyless_collections,
+        keyless_collections: keyless,
+        doubtful_collections: doubtful,
         was_restoring,
         restore_may_have_ended,
         bad_objects,
@@ -259,18 +263,25 @@ fn rebuild(remains: &Remains, new: &mut MemoryParts, key: &[u8]) -> Result<Optio
     Ok(rebuilt?.map(|root| root.to_vec()))
 }
 
-/// Builds every large collection anew, and drops all other parts. Returns the keys of those that were damaged, the
-/// sizes of those that have no key, and what has been set aside.
-fn mend_collections(
-    entries: &mut Vec<(Entry, Moment)>,
-    last_gap: Option<u64>,
-) -> (Vec<Vec<u8>>, Vec<usize>, Vec<Unplaced>) {
+/// What a [`Salvage`] says of its collections.
+#[derive(Default)]
+struct Mended {
+    damaged: Vec<Vec<u8>>,
+    keyless: Vec<usize>,
+    doubtful: Vec<Vec<u8>>,
+    unplaced: Vec<Unplaced>,
+}
+
+/// Builds every large collection anew, and drops all other parts.
+fn mend_collections(entries: &mut Vec<(Entry, Moment)>, last_gap: Option<u64>) -> Mended {
     let mut old = parts_of(entries, last_gap);
     entries.retain(|(entry, _)| PartId::of(entry.as_key()).is_none());
     drop_moved_roots(entries);
     old.note_roots(
         &entries.iter().filter_map(|(entry, _)| id_of(entry.envelope.kind, &entry.value)).collect(),
     );
+    let doubtful = entries.iter().filter(|(it, moment)| old.may_have_outlived(it.envelope.kind, *moment));
+    let doubtful = BTreeSet::from_iter(doubtful.map(|(entry, _)| entry.key.clone()));
     let keys = entries.iter().map(|(entry, _)| &entry.key);
     let taken = BTreeSet::from_iter(keys.filter(|key| key.starts_with(LOST_AND_FOUND.as_bytes())).cloned());
     let mut free =
@@ -303,7 +314,7 @@ fn mend_collections(
     });
     entries.extend(parts.map(|part| (part, Moment::default())));
     damaged.sort();
-    (damaged, old.untaken(), unplaced)
+    Mended { damaged, keyless: old.untaken(), doubtful: doubtful.into_iter().collect(), unplaced }
 }
 
 #[cfg(test)]
@@ -330,7 +341,7 @@ mod tests {
         ];
         entries.extend(parts.parts.iter().map(|(id, part)| entry(id.as_ref(), Kind::String, part, true)));
         let mut entries = Vec::from_iter(entries.into_iter().map(|entry| (entry, Moment::default())));
-        assert_eq!(mend_collections(&mut entries, None).0, [b"forged"]);
+        assert_eq!(mend_collections(&mut entries, None).damaged, [b"forged"]);
 
         let ((root, _), rest) = entries.split_first().unwrap();
         parts.parts =
@@ -404,11 +415,28 @@ mod tests {
             let (key, value) = (id.as_ref().into(), parts.parts[id].to_vec());
             (Entry { key, value, envelope: Envelope::default(), hidden: true }, Moment { log: 1, epoch: 4 })
         }));
-        let (damaged, _, unplaced) = mend_collections(&mut entries, Some(2));
+        let Mended { damaged, doubtful, unplaced, .. } = mend_collections(&mut entries, Some(2));
+        assert!(doubtful.is_empty(), "its parts name their key");
         assert_eq!(damaged, [b"jobs"]);
         assert_eq!(unplaced, [Unplaced { list: "jobs".into(), key: "lost+found/1".into(), items: 2 }]);
         let left = Vec::from_iter(entries.iter().map(|(entry, _)| (&entry.key[..], &entry.value)));
         assert_eq!(left, [(&b"lost+found/1"[..], &small), (b"others", &small)]);
+    }
+
+    /// The parts of the empty key do not name it, just as those of an older format do not.
+    #[test]
+    fn the_keys_that_nameless_parts_may_have_outlived_are_named() {
+        let mut parts = MemoryParts::default();
+        let mut queue = RawQueue::new(Root::open(b"", Kind::List, None, None).unwrap());
+        queue.push(&mut parts, End::Back, &[[7; 1000]; 10]).unwrap();
+        let dated = |key: &[u8], kind, value: &[u8], hidden, epoch| {
+            let entry = Entry { key: key.into(), value: value.into(), envelope: Envelope::of(kind), hidden };
+            (entry, Moment { log: 1, epoch })
+        };
+        let keys = [("jobs", Kind::List, 2), ("newer", Kind::List, 4), ("ships", Kind::Map, 2)];
+        let mut entries = Vec::from(keys.map(|(key, kind, at)| dated(key.as_bytes(), kind, b"", false, at)));
+        entries.extend(parts.parts.iter().map(|(id, part)| dated(id.as_ref(), Kind::String, part, true, 4)));
+        assert_eq!(mend_collections(&mut entries, Some(2)).doubtful, [b"jobs"]);
     }
 
     #[test]
@@ -421,7 +449,7 @@ mod tests {
             envelope,
             hidden: true,
         });
-        let (damaged, keyless, _) =
+        let Mended { damaged, keyless, .. } =
             mend_collections(&mut entries.map(|part| (part, Moment::default())).collect(), None);
         assert_eq!((damaged, keyless), (vec![], vec![1]), "it is dropped in silence");
     }

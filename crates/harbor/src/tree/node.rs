@@ -19,7 +19,7 @@ pub(super) const MAP_LEAF_BYTES: usize = 2 << 10;
 pub(super) const QUEUE_LEAF_BYTES: usize = 8 << 10;
 pub(super) const INNER_BYTES: usize = 2 << 10;
 /// Longer fences are cut to this.
-const FENCE_BYTES: usize = 64;
+pub(super) const FENCE_BYTES: usize = 64;
 /// A node may pass its usual size while it has this few entries, up to `LARGE_BYTES`. Otherwise each large item would
 /// be an object of its own, and a transaction could read only so many.
 const FEW: usize = 8;

@@ -7,7 +7,7 @@ use crate::error::Result;
 use harbor_core::client::Mode;
 use std::ops::Range;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Shape {
     /// Ordered by key, with fences in its leaves.
     Plain,

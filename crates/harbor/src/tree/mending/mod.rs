@@ -19,7 +19,7 @@ use super::map::RawMap;
 use super::memory::MemoryParts;
 use super::node::Node;
 use super::parts::{PartId, Parts, TALLIES, TOP};
-use super::path::End;
+use super::path::{End, Shape};
 use super::queue::RawQueue;
 use super::root::{Holding, Root, id_of};
 use super::table::OldTable;
@@ -28,6 +28,7 @@ use crate::encoding::envelope::Kind;
 use crate::error::Result;
 use harbor_core::salvage::Moment;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
 /// A part, and the last moment at which it is known to have been so.
 type Dated = (Moment, Node);
@@ -42,6 +43,8 @@ pub(crate) struct OldParts {
     dropped: BTreeSet<u64>,
     /// For each key that a collection with no root names, the last moment at which that is known.
     outlived: BTreeMap<KeySum, Moment>,
+    /// The same for each shape, of those that name no key. Parts of an older format do not.
+    nameless: BTreeMap<Shape, Moment>,
     last_gap: Option<u64>,
 }
 
@@ -119,8 +122,8 @@ impl Remains {
 impl OldParts {
     /// `last_gap` is the first epoch of the log's last gap, if it has any.
     pub fn new(parts: impl Iterator<Item = (PartId, Moment, Bytes)>, last_gap: Option<u64>) -> OldParts {
-        let (collections, dropped, outlived) = Default::default();
-        let mut old = OldParts { collections, dropped, outlived, last_gap };
+        let (collections, dropped, outlived, nameless) = Default::default();
+        let mut old = OldParts { collections, dropped, outlived, nameless, last_gap };
         for (id, moment, bytes) in parts {
             let collection = old.collections.entry(id.collection()).or_default();
             collection.extend(Node::parse(bytes).ok().map(|node| (id.number(), (moment, node))));
@@ -169,13 +172,30 @@ impl OldParts {
         for (_, parts) in
             self.collections.iter().filter(|(id, _)| self.last_gap.is_some() && !ids.contains(id))
         {
-            for (&number, (moment, node)) in parts.range(TOP..=TALLIES) {
+            // Every removal writes one of these.
+            let (fixed, mut is_named) = (parts.range(TOP..=TALLIES), false);
+            for (&number, (moment, node)) in fixed.clone() {
                 if let Some(key) = KeySum::in_part(number, node) {
                     let last = self.outlived.entry(key).or_default();
-                    *last = *moment.max(last);
+                    (*last, is_named) = (*moment.max(last), true);
                 }
             }
+            // A queue's ends hold items, a map's tallies hold none, and a sorted set has neither.
+            let shape = match parts.range(TOP + 1..=TALLIES).map(|(_, (_, node))| node.len()).max() {
+                Some(1..) => Shape::Sequence,
+                Some(0) => Shape::Plain,
+                None => Shape::Ranked,
+            };
+            for (_, (moment, _)) in fixed.filter(|_| !is_named) {
+                let last = self.nameless.entry(shape).or_default();
+                *last = *moment.max(last);
+            }
         }
+    }
+
+    /// Whether a collection whose root is lost may have been that of a key which had this kind at this moment.
+    pub fn may_have_outlived(&self, kind: Kind, moment: Moment) -> bool {
+        kind.is_collection() && self.nameless.get(&Shape::of(kind)).is_some_and(|&later| later > moment)
     }
 
     /// What is left of the collection that `key` held at this moment, unless its value can stay as it is.
@@ -218,12 +238,18 @@ impl OldParts {
 }
 
 impl Wreckage {
+    /// As a collection that has the parts of these numbers.
+    fn open(&self, numbers: impl RangeBounds<u64>) -> (Root, MemoryParts) {
+        let mut root = Root::open(b"", self.kind, None, None).expect("it has nothing to parse");
+        root.set(Holding::Large(1));
+        let (mut parts, wanted) = (MemoryParts::default(), self.parts.range(numbers));
+        parts.parts.extend(wanted.map(|(&number, (_, node))| (PartId::new(1, number), node.bytes.clone())));
+        (root, parts)
+    }
+
     /// How many entries it says that it has.
     fn stored_len(&self) -> Option<usize> {
-        let (mut root, mut counts) = (Root::open(b"", self.kind, None, None).ok()?, MemoryParts::default());
-        root.set(Holding::Large(1));
-        let fixed = self.parts.range(TOP..=TALLIES);
-        counts.parts.extend(fixed.map(|(&number, (_, node))| (PartId::new(1, number), node.bytes.clone())));
+        let (root, mut counts) = self.open(TOP..=TALLIES);
         match self.kind {
             Kind::List => RawQueue::new(root).len(&mut counts).ok(),
             _ => RawMap::new(root).len(&mut counts).ok(),

@@ -2,11 +2,15 @@
 //!
 //! A leaf is written without its parent, so leaves of any age may be kept side by side. But a lost split or merge may
 //! have moved a key out of an old leaf, to one where it was then removed. So an old leaf must be proved not to have been
-//! reshaped, or else what no newer leaf speaks for is set aside.
+//! reshaped, or else what no newer leaf speaks for is set aside. So is a key of which a newer leaf's cut fence cannot tell.
 
-use super::{Dated, Remains, Wreckage, items_of};
+use super::{Dated, Items, Remains, Wreckage};
+use crate::encoding::bytes::Bytes;
+use crate::tree::btree::Tree;
+use crate::tree::node::{FENCE_BYTES, Node};
 use crate::tree::parts::{TALLIES, TOP};
-use crate::tree::path::Shape;
+use crate::tree::path::{Shape, Target};
+use harbor_core::client::Mode;
 use harbor_core::salvage::Moment;
 use std::collections::BTreeMap;
 
@@ -20,6 +24,11 @@ enum Linkage {
     /// It may have been, since. Or so may a part above it.
     Behind,
 }
+
+/// Until when a leaf is proved to have kept its keys, if at all.
+type ProvedUntil = Option<Moment>;
+/// An entry, after its leaf's moment and proof.
+type Found = (Moment, ProvedUntil, (Bytes, Bytes));
 
 pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     let (kind, (links, lacks_parts)) = (wreckage.kind, follow(wreckage));
@@ -37,9 +46,8 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     let leaves = nodes.iter().filter(|(_, (_, node))| node.is_leaf());
 
     let Some(last_gap) = wreckage.last_gap else {
-        let mut leaves = Vec::from_iter(leaves.map(|&(_, leaf)| leaf));
-        leaves.sort_by_key(|(moment, _)| moment);
-        return Remains { kind, kept: items_of(leaves), aside: Vec::new(), table: None, is_damaged };
+        let (kept, aside) = by_lookups(wreckage, leaves.map(|&(_, leaf)| leaf).collect());
+        return Remains { kind, is_damaged: is_damaged || !aside.is_empty(), kept, aside, table: None };
     };
     // A part that no link holds shows that a reshaping is lost, which may have taken keys from any older leaf.
     let last_unlinked = |is_leaf| {
@@ -48,24 +56,55 @@ pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     };
     let (unlinked_leaf, unlinked_inner) = (last_unlinked(true), last_unlinked(false));
     let last_gap = Moment { epoch: last_gap, ..wreckage.newest };
-    let is_proved = |link, moment| {
+    let proved_until = |link, moment| {
         let until = match link {
             Some(Linkage::Holds(until)) => until,
             Some(Linkage::Ahead) => moment,
-            Some(Linkage::Behind) | None => return moment == wreckage.newest,
+            Some(Linkage::Behind) | None => return Some(moment).filter(|_| moment == wreckage.newest),
         };
         // A leaf's fences tell which keys it has taken, unless a further gap hides that it has passed them on.
-        Some(until) >= unlinked_inner && (Some(until) >= unlinked_leaf || until >= last_gap)
+        (Some(until) >= unlinked_inner && (Some(until) >= unlinked_leaf || until >= last_gap))
+            .then_some(until)
     };
-    let mut leaves = Vec::from_iter(leaves.map(|&(link, leaf)| (leaf, is_proved(link, leaf.0))));
+    let mut leaves = Vec::from_iter(leaves.map(|&(link, leaf)| (leaf, proved_until(link, leaf.0))));
     leaves.sort_by_key(|((moment, _), _)| moment);
+    // The newest leaf with each fence. One that was cut may or may not have taken any key that begins with it.
+    let mut last_with_fence = BTreeMap::new();
+    for &((moment, leaf), _) in &leaves {
+        last_with_fence.extend(<[_; 2]>::from(leaf.fences()).map(|fence| (fence, *moment)));
+    }
     let mut remains = Remains { kind, kept: Vec::new(), aside: Vec::new(), table: None, is_damaged };
-    for (key, ((_, leaf), is_proved, value)) in newest_entries(&leaves) {
-        let items = if is_proved { &mut remains.kept } else { &mut remains.aside };
-        items.push((leaf.bytes.share(key), leaf.bytes.share(value)));
+    for (key, (_, until, entry)) in newest_entries(&leaves) {
+        let in_doubt = key.get(..FENCE_BYTES).and_then(|cut| last_with_fence.get(cut).copied());
+        let is_proved = until.is_some() && until >= in_doubt;
+        if is_proved { &mut remains.kept } else { &mut remains.aside }.push(entry);
     }
     remains.is_damaged |= !remains.aside.is_empty();
     remains
+}
+
+/// With no gap the parts are as the cluster had them, and their moments prove nothing. But a forced start may have gone
+/// over one. So it keeps what that cluster would have found, and sets the rest aside.
+fn by_lookups(wreckage: &Wreckage, mut leaves: Vec<&Dated>) -> (Items, Items) {
+    let (root, mut parts) = wreckage.open(..);
+    let tree = Tree { root, shape: Shape::Plain };
+    let mut leaf_of = |key: &[u8]| tree.find(&mut parts, Target::Key(key), Mode::Read).ok().map(|it| it.1);
+    let (mut kept, mut aside) = (Vec::new(), BTreeMap::new());
+    leaves.sort_by_key(|(moment, _)| moment);
+    for (_, leaf) in leaves {
+        let mut outermost = leaf.iter().take(1).chain(leaf.iter().last());
+        let is_whole = outermost.all(|(key, _)| leaf_of(key).is_some_and(|it| it.bytes == leaf.bytes));
+        for (key, value) in leaf.iter() {
+            let has_it = |found: Node| found.search(key).1.as_deref() == Some(value);
+            let entry = (leaf.bytes.share(key), leaf.bytes.share(value));
+            if is_whole || leaf_of(key).is_some_and(has_it) {
+                kept.push(entry);
+            } else {
+                aside.insert(key, entry);
+            }
+        }
+    }
+    (kept, aside.into_values().collect())
 }
 
 /// All parts that the top leads to, and whether it leads to one that is missing.
@@ -93,15 +132,16 @@ fn follow(wreckage: &Wreckage) -> (BTreeMap<u64, Linkage>, bool) {
     (links, lacks_parts)
 }
 
-/// Each key that the last of these leaves to cover it has: with that leaf, whether that is proved, and the value.
-fn newest_entries<'a>(leaves: &[(&'a Dated, bool)]) -> BTreeMap<&'a [u8], (&'a Dated, bool, &'a [u8])> {
-    let mut entries = BTreeMap::<&[u8], (&Dated, _, _)>::new();
-    for &(dated @ (moment, leaf), is_proved) in leaves {
+/// Each key that the last of these leaves to cover it has.
+fn newest_entries<'a>(leaves: &[(&'a Dated, ProvedUntil)]) -> BTreeMap<&'a [u8], Found> {
+    let mut entries = BTreeMap::<&[u8], Found>::new();
+    for &((moment, leaf), proof) in leaves {
         let (low, high) = leaf.fences();
         let within = entries.range(low..).take_while(|(key, _)| high.is_empty() || **key < high);
-        let outdated = within.filter(|(key, (older, ..))| older.0 < *moment && leaf.covers(key));
+        let outdated = within.filter(|(key, (older, ..))| older < moment && leaf.covers(key));
         Vec::from_iter(outdated.map(|(key, _)| *key)).iter().for_each(|key| _ = entries.remove(key));
-        entries.extend(leaf.iter().map(|(key, value)| (key, (dated, is_proved, value))));
+        let own = leaf.iter().zip(leaf.shared(0..leaf.len()));
+        entries.extend(own.map(|((key, _), entry)| (key, (*moment, proof, entry))));
     }
     entries
 }

@@ -23,6 +23,8 @@ pub enum Setting {
     Checkpoints,
     /// So many records are written as formats before 31 did.
     UpgradeAfter(usize),
+    /// One of two shards has lost nothing. The seed decides which parts it has.
+    OneShardLeft(u64),
 }
 
 pub struct Log {
@@ -44,8 +46,9 @@ pub struct Score {
 }
 
 impl Setting {
-    pub fn all(seed: u64) -> [Setting; 3] {
-        [Setting::Quiet, Setting::Checkpoints, Setting::UpgradeAfter([20, 60, usize::MAX][seed as usize % 3])]
+    pub fn all(seed: u64) -> [Setting; 4] {
+        let upgrade = Setting::UpgradeAfter([20, 60, usize::MAX][seed as usize % 3]);
+        [Setting::Quiet, Setting::Checkpoints, upgrade, Setting::OneShardLeft(seed)]
     }
 }
 
@@ -79,7 +82,7 @@ impl Log {
                 });
                 self.committed = self.parts.parts.clone();
             }
-            Setting::Quiet | Setting::UpgradeAfter(_) => {}
+            Setting::Quiet | Setting::UpgradeAfter(_) | Setting::OneShardLeft(_) => {}
         }
         self.records.push(written.into_iter().map(|id| (id, self.parts.parts.get(&id).cloned())).collect());
         self.parts.begin();
@@ -88,9 +91,11 @@ impl Log {
     /// Each part's last value that is left, which is known until the next record that is lost.
     pub fn left_without(&self, lost: &Lost) -> Vec<(PartId, Moment, Bytes)> {
         let mut left = BTreeMap::new();
-        for (at, record) in self.records.iter().enumerate().filter(|(at, _)| !lost.contains(at)) {
-            let epoch = *lost.range(at..).next().unwrap_or(&self.records.len()) as u64;
-            left.extend(record.iter().map(|(id, bytes)| (*id, (Moment { log: 1, epoch }, bytes.clone()))));
+        let is_spared = |id: &PartId| matches!(self.setting, Setting::OneShardLeft(seed) if fastrand::Rng::with_seed(seed ^ id.number()).bool());
+        for (at, record) in self.records.iter().enumerate() {
+            let epoch = *lost.range(at + 1..).next().unwrap_or(&self.records.len()) as u64;
+            let record = record.iter().filter(|(id, _)| !lost.contains(&at) || is_spared(id));
+            left.extend(record.map(|(id, bytes)| (*id, (Moment { log: 1, epoch }, bytes.clone()))));
         }
         left.into_iter().filter_map(|(id, (moment, bytes))| Some((id, moment, bytes?))).collect()
     }
@@ -107,16 +112,20 @@ impl Log {
         OldParts::new(self.left_without(lost).into_iter(), last_gap.map(|&at| at as u64))
     }
 
-    /// What the key is left with, if the last write to the key itself is lost. An older format's parts do not name their key.
+    /// What the key is left with, if the last write to the key itself is lost, and the salvage does not call it doubtful.
     pub fn kept_by_an_old_root(&self, lost: &Lost, kind: Kind) -> Option<Items> {
         let is_written = |&at: &usize| at == 0 || self.roots[at] != self.roots[at - 1];
         let mut writes = (0..self.roots.len()).rev().filter(is_written).peekable();
-        writes.next_if(|at| lost.contains(at) && !matches!(self.setting, Setting::UpgradeAfter(_)))?;
+        writes.next_if(|at| lost.contains(at))?;
         let at = writes.find(|at| !lost.contains(at))?;
         let (root, moment) =
             (self.roots[at].clone()?, Moment { log: 1, epoch: *lost.range(at..).next()? as u64 });
         let mut old = self.without(lost);
         old.note_roots(&id_of(kind, &root).into_iter().collect());
+        // Only the parts of an older format have that excuse.
+        if matches!(self.setting, Setting::UpgradeAfter(_)) && old.may_have_outlived(kind, moment) {
+            return None;
+        }
         let as_it_is = || items_of([&(moment, Node::parse(root.clone()).unwrap())]);
         Some(old.take_key(KEY, kind, &root, moment).map_or_else(as_it_is, |remains| remains.kept))
     }
@@ -164,12 +173,12 @@ fn in_older_format(shape: Shape, id: PartId, bytes: &Bytes) -> Bytes {
 
 impl Score {
     /// Runs these seeds in each setting. `HARBOR_SALVAGE_SEEDS=FROM..TO` names others, and shows the scores.
-    pub fn of(seeds: std::ops::Range<u64>, run: impl Fn(u64, Setting, &mut Score)) -> [Score; 3] {
+    pub fn of(seeds: std::ops::Range<u64>, run: impl Fn(u64, Setting, &mut Score)) -> [Score; 4] {
         let named = std::env::var("HARBOR_SALVAGE_SEEDS").ok().map(|seeds| {
             let (from, to) = seeds.split_once("..").expect("FROM..TO");
             from.parse().unwrap()..to.parse().unwrap()
         });
-        let mut scores = <[Score; 3]>::default();
+        let mut scores = <[Score; 4]>::default();
         for seed in named.unwrap_or(seeds) {
             Setting::all(seed)
                 .into_iter()

@@ -2,10 +2,11 @@
 
 use super::log::{KEY, Log, Lost, Score, Setting};
 use crate::encoding::envelope::Kind;
-use crate::tree::mending::{Items, counted, items_of};
+use crate::tree::memory::MemoryParts;
+use crate::tree::mending::{Items, OldParts, counted, items_of};
 use crate::tree::path::Shape;
 use crate::tree::{RawMap, Root};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 type Members = BTreeMap<Vec<u8>, u64>;
 
@@ -109,13 +110,14 @@ impl History {
     }
 }
 
-fn random_history(kind: Kind, setting: Setting, random: &mut fastrand::Rng) -> History {
+/// All names begin with `shared` bytes that are the same, or with 50 more.
+fn random_history(kind: Kind, shared: usize, setting: Setting, random: &mut fastrand::Rng) -> History {
     let (log, map) =
         (Log::new(Shape::of(kind), setting), RawMap::new(Root::open(KEY, kind, None, None).unwrap()));
     let (model, writes, width) = (Members::new(), BTreeMap::new(), [100, 400][random.usize(..2)]);
     let mut history = History { log, map, model, writes, next: 0, width };
     // Long names make a deep tree.
-    let (prefix, names) = ([0, 50][random.usize(..2)], [300, 3000][random.usize(..2)]);
+    let (prefix, names) = (shared + [0, 50][random.usize(..2)], [300, 3000][random.usize(..2)]);
     let padding = if kind == Kind::SortedSet { width / 2 } else { 0 };
     let name =
         |number: u16| [vec![1; prefix], (number % names).to_be_bytes().into(), vec![0; padding]].concat();
@@ -147,9 +149,9 @@ fn random_history(kind: Kind, setting: Setting, random: &mut fastrand::Rng) -> H
 }
 
 /// Salvages one history in many ways.
-fn run(kind: Kind, seed: u64, setting: Setting, score: &mut Score) {
+fn run(kind: Kind, shared: usize, seed: u64, setting: Setting, score: &mut Score) {
     let mut random = fastrand::Rng::with_seed(seed);
-    let history = random_history(kind, setting, &mut random);
+    let history = random_history(kind, shared, setting, &mut random);
     if history.map.is_small() {
         return;
     }
@@ -162,17 +164,49 @@ fn run(kind: Kind, seed: u64, setting: Setting, score: &mut Score) {
 
 #[test]
 fn whichever_records_are_lost_no_member_of_a_map_outlives_its_removal() {
-    let [quiet, ..] = Score::of(0..100, |seed, setting, score| run(Kind::Map, seed, setting, score));
+    let [quiet, ..] = Score::of(0..100, |seed, setting, score| run(Kind::Map, 0, seed, setting, score));
     assert!(quiet.percent_kept() >= 70, "much is set aside");
+}
+
+/// With 62 or 63 bytes in common, only some of them are.
+#[test]
+fn no_member_outlives_its_removal_though_the_fences_are_cut() {
+    for shared in [13, 62, 70] {
+        Score::of(0..30, |seed, setting, score| run(Kind::Map, shared, seed, setting, score));
+    }
+}
+
+/// A forced start has gone over the lost records, so nothing tells which parts are the older.
+#[test]
+fn with_no_gap_a_map_keeps_just_what_its_cluster_could_find() {
+    let mut damaged = 0;
+    for (seed, setting) in (0..30).flat_map(|seed| Setting::all(seed).map(|setting| (seed, setting))) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let History { log, map, .. } = random_history(Kind::Map, 0, setting, &mut random);
+        let Some(id) = map.root().id() else { continue };
+        for lost in log.losses(&mut random) {
+            let (left, mut parts) = (log.left_without(&lost), MemoryParts::default());
+            parts.parts.extend(left.iter().map(|(id, _, bytes)| (*id, bytes.clone())));
+            let remains = OldParts::new(left.into_iter(), None).take(Kind::Map, id);
+            let mut found = items_of(&log.leaves_without(&lost, id));
+            found.retain(|(key, value)| map.get(&mut parts, key).is_ok_and(|it| it.as_ref() == Some(value)));
+            let [kept, found] = [&remains.kept, &found]
+                .map(|items| BTreeSet::from_iter(items.iter().map(|(key, value)| (&key[..], &value[..]))));
+            assert!(kept == found, "seed {seed} without {lost:?}");
+            assert!(remains.aside.is_empty() || remains.is_damaged);
+            damaged += usize::from(!remains.aside.is_empty());
+        }
+    }
+    assert!(damaged > 100, "only {damaged} had anything to set aside");
 }
 
 #[test]
 fn a_map_whose_count_adds_up_by_chance_loses_no_member() {
-    run(Kind::Map, 1866, Setting::Checkpoints, &mut Score::default());
+    run(Kind::Map, 0, 1866, Setting::Checkpoints, &mut Score::default());
 }
 
 #[test]
 fn whichever_records_are_lost_no_member_of_a_sorted_set_outlives_its_removal() {
-    let [quiet, ..] = Score::of(0..100, |seed, setting, score| run(Kind::SortedSet, seed, setting, score));
+    let [quiet, ..] = Score::of(0..100, |seed, setting, score| run(Kind::SortedSet, 0, seed, setting, score));
     assert!(quiet.percent_kept() >= 70, "much is set aside");
 }

@@ -78,7 +78,16 @@ fn a_queue_loses_no_item_with_an_inner_part() {
             // What is set aside is just what the one hole lacks.
             let hole = std::iter::zip(&found, &expected).take_while(|(a, b)| a == b).count();
             let mut aside = Vec::from_iter(remains.aside.iter().map(|(_, item)| &item[..]));
-            aside.sort_by(|a, b| if end == End::Front { b.cmp(a) } else { a.cmp(b) });
+            // The leaves may come in any order, but each is whole. Pushes at the back leave them in theirs.
+            let leaves = parts.parts.values().map(|bytes| Node::parse(bytes.clone()).unwrap());
+            let firsts =
+                leaves.filter(|it| it.is_leaf() && it.len() > 0).map(|it| it.entry(0).unwrap().1.to_vec());
+            let firsts = BTreeSet::from_iter(firsts);
+            if end == End::Front {
+                let mut leaves = Vec::from_iter(aside.chunk_by(|_, next| !firsts.contains(*next)));
+                leaves.sort_by(|a, b| b.cmp(a));
+                aside = leaves.concat();
+            }
             found.splice(hole..hole, aside);
             assert!(remains.is_damaged);
             assert!(found == expected, "intact items are missing: {end:?} without {lost:?}");
@@ -107,7 +116,7 @@ fn a_queue_gets_no_item_twice_from_a_leaf_whose_deletion_is_lost() {
 }
 
 /// Each part in turn is lost from the newer of two states, so that the older one's stands in for it, if it has one.
-/// An entry may be kept or set aside.
+/// Unless that is the top, all but a leaf or two must be kept. The rest may be kept or set aside.
 #[test]
 fn older_parts_cost_no_entry_and_no_newer_value() {
     for kind in [Kind::Map, Kind::SortedSet] {
@@ -134,6 +143,12 @@ fn older_parts_cost_no_entry_and_no_newer_value() {
             let [alone, with_older] = [BTreeMap::new(), older.clone()].map(|older| {
                 let left = dated(older, 1).chain(dated(newer.clone(), 2).filter(|part| part.0 != *lost));
                 let (remains, mut found) = (OldParts::new(left, GAP).take(kind, id), BTreeSet::new());
+                let kept = if kind == Kind::Map {
+                    remains.kept.len()
+                } else {
+                    counted::members(&remains.kept).len()
+                };
+                assert!(kept > 400 || lost.number() == TOP, "{kind:?} keeps {kept} without {lost:?}");
                 for remains in remains.unplaced().map(|(aside, _)| aside).into_iter().chain([remains]) {
                     let mut new = MemoryParts::default();
                     let root = remains.rebuild(&mut new, b"").unwrap();

@@ -4,7 +4,7 @@ use super::log::{KEY, Log, Lost, Score, Setting};
 use crate::encoding::envelope::Kind;
 use crate::tree::mending::{Items, Remains, items_of};
 use crate::tree::path::Shape;
-use crate::tree::{End, RawQueue, Root};
+use crate::tree::{End, RawQueue, Root, garbage};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A queue of numbers, each of which is put in once, and its log.
@@ -159,6 +159,25 @@ fn histories_in_which_old_leaves_look_current_are_salvaged_right() {
         .into_iter()
         .for_each(|seed| run(seed, Setting::Quiet, &mut Score::default()));
     random_history(Setting::Quiet, &mut fastrand::Rng::with_seed(727)).check(&Lost::from([12])).unwrap();
+}
+
+/// The writes that made it large and that deleted it are lost. A pop between them is left, and so is the collector's work.
+#[test]
+fn a_popped_item_is_not_back_though_its_queue_was_then_deleted() {
+    let mut history = History::new(1000, Setting::Quiet);
+    let steps: [fn(&mut History); 5] = [
+        |it| it.push(End::Back, 2),
+        |it| it.push(End::Back, 20),
+        |it| it.pop(End::Front, 1),
+        |it| garbage::add_collection(&mut it.log.parts, it.queue.root().id().unwrap()).unwrap(),
+        |it| it.log.parts.collect_garbage().unwrap(),
+    ];
+    for step in steps {
+        step(&mut history);
+        history.log.commit(history.queue.root());
+    }
+    let kept = numbers(&history.log.kept_by_an_old_root(&Lost::from([1, 3]), Kind::List).unwrap());
+    harbor_known_bugs::expect_failure(2183, "is back", || assert!(!kept.contains(&1), "it is back"));
 }
 
 #[test]
