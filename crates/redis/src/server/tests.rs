@@ -315,3 +315,50 @@ fn no_handshake_is_worked_out_on_a_loop() {
     let threads = threads.0.lock().unwrap();
     assert!(!threads.is_empty() && !threads.contains(&thread::current().id()));
 }
+
+/// The end of its pipeline finds no room to be decrypted, and its close lies behind that.
+#[test]
+fn a_close_under_tls_is_told_from_a_request_though_the_buffers_are_full() {
+    use harbor::tls::rustls::{ClientConnection, StreamOwned};
+    let dir = tempfile::tempdir().unwrap();
+    let harbor = Harbor::open(dir.path().join("node")).unwrap();
+    let mut config = harbor.config().clone();
+    config.tls = Some(harbor::tls::generate(&config, dir.path()).unwrap());
+    let (service, tls) = (Service::new(&harbor), harbor::tls::acceptor(&config, harbor.id()).unwrap());
+    let (buffers, strangers_buffers) = (Buffers::new(limits::OWN_BUFFER_BYTES, 0), Pool::new(MIB, 0));
+    let shared = Arc::new(Shared { service, tls, buffers, strangers_buffers });
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let stream = Arc::new(listener.accept().unwrap().0);
+    stream.set_nonblocking(true).unwrap();
+    let slots = Arc::<Slots>::default();
+    let connection = Connection { shared: shared.clone(), slot: slots.take(stream.clone()), stream };
+    thread::spawn(move || {
+        let serves = futures_lite::future::or(connection.serve(), shared.service.watch_clients());
+        loops::runtime().unwrap().block_on(serves)
+    });
+
+    let trust = harbor::tls::connector(&config).unwrap().unwrap();
+    let tls = ClientConnection::new(trust, harbor::tls::server_name(harbor.id())).unwrap();
+    let (mut client, mut reply) = (StreamOwned::new(tls, theirs), [0; 7]);
+    client.write_all(b"PING\r\n").and_then(|()| client.read_exact(&mut reply)).unwrap();
+    let ((began, has_begun), (end, has_ended)) =
+        (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+    let has_ended = Mutex::new(has_ended);
+    let holder = harbor.transaction().writes(["fees"]).run_async(move |_| {
+        _ = (began.send(()), has_ended.lock().recv());
+        Ok(())
+    });
+    has_begun.recv().unwrap();
+    client.write_all(b"INCR fees\r\n").unwrap();
+    thread::sleep(Duration::from_millis(200));
+    client.write_all(&b"PING\r\n".repeat(limits::OWN_BUFFER_BYTES / 5)).unwrap();
+    thread::sleep(Duration::from_secs(2));
+    client.conn.send_close_notify();
+    client.flush().and_then(|()| client.sock.shutdown(std::net::Shutdown::Write)).unwrap();
+    thread::sleep(Duration::from_secs(1));
+    drop(end);
+    _ = holder.wait();
+    client.read_exact(&mut reply[..4]).unwrap();
+    assert_eq!(String::from_utf8_lossy(&reply[..4]), "-TRY");
+}

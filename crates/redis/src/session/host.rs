@@ -111,6 +111,11 @@ pub trait Output: Write {
         0
     }
 
+    /// If that count may include a close: how long ago the last request came, of those that it has decrypted.
+    fn last_request_age(&self) -> Option<Duration> {
+        None
+    }
+
     /// Finds out, before it sends the buffered replies, whether the client has sent all that it will without them.
     fn has_paused(&mut self, _: Patience) -> impl Future<Output = bool> {
         async { true }

@@ -165,7 +165,8 @@ impl Service {
         let (began, Quiet { held_up, unread: mut bytes }) = (self.clock.now(), *client.quiet.lock());
         let mut quiet_since = began.saturating_sub(held_up);
         loop {
-            let has_waited = self.clock.now() >= quiet_since + OUTAGE;
+            let looked_at = self.clock.now();
+            let has_waited = looked_at >= quiet_since + OUTAGE;
             // A timer for each write would cost a wake-up.
             let look = self.clients.has_looked.listen();
             let has_closed = async {
@@ -183,11 +184,13 @@ impl Service {
             let has_closed = or(has_hung_up, has_closed).await;
             let unread = out.unread_bytes();
             let has_sent = unread > bytes;
-            if has_sent {
-                (quiet_since, bytes) = (self.clock.now(), unread);
+            bytes = bytes.max(unread);
+            if let Some(age) = out.last_request_age().or(has_sent.then_some(Duration::ZERO)) {
+                quiet_since = quiet_since.max(self.clock.now().saturating_sub(age));
             }
             if has_closed {
-                let has_timed_out = has_waited && !has_sent && !self.clients.is_stopping.load(SeqCst);
+                let has_timed_out =
+                    looked_at >= quiet_since + OUTAGE && !self.clients.is_stopping.load(SeqCst);
                 client.has_timed_out.fetch_or(has_timed_out, SeqCst);
                 // This verdict stands. The next transaction must not make another from older waits.
                 *client.quiet.lock() = Quiet::default();

@@ -11,6 +11,9 @@ use std::io::{BufReader, Write};
 use std::net::{Shutdown, TcpStream};
 use std::thread::sleep;
 
+/// As `docs/redis.md` states it.
+const DECRYPTED_AHEAD_BYTES: usize = 8 << 20;
+
 type SecureClient = Client<StreamOwned<ClientConnection, TcpStream>>;
 
 fn secure_client(cluster: &Cluster, id: usize) -> SecureClient {
@@ -98,4 +101,34 @@ fn a_close_that_is_longer_than_a_request_is_not_taken_for_one() {
     end();
     assert_eq!([sender.reply(), sender.reply()], [":1", "+PONG"]);
     secure_client(&cluster, 0).converse("INCRBY fees 0 -> :1 \n EXISTS dues -> :0");
+}
+
+/// The node holds such a client back, so the end of its pipeline lies undecrypted when its close begins.
+#[test]
+fn a_close_is_told_from_a_request_behind_more_than_the_node_decrypts() {
+    let cluster =
+        Cluster::start_with(1, |config, dir| config.tls = Some(harbor::tls::generate(config, dir).unwrap()));
+    let mut clients = [(); 2].map(|()| secure_client(&cluster, 0));
+    let end = hold(&cluster.nodes[0], "fees");
+    clients.iter_mut().for_each(|client| client.send(b"INCR fees\r\n"));
+    sleep(NOTICE / 10);
+    let padding = encode(&["EXISTS", &"x".repeat(8000)]);
+    let pipeline = padding.repeat((DECRYPTED_AHEAD_BYTES + (40 << 10)) / padding.len());
+    std::thread::scope(|scope| {
+        clients.iter_mut().for_each(|client| _ = scope.spawn(|| client.send(&pipeline)));
+    });
+    sleep(NOTICE);
+    let [impatient, sender] = clients.each_mut().map(|client| client.0.get_mut());
+    impatient.conn.send_close_notify();
+    impatient.flush().unwrap();
+    sleep(NOTICE / 10);
+    impatient.sock.shutdown(Shutdown::Write).unwrap();
+    // This is shorter than the overhead of the records before it.
+    sender.write_all(b"PING\n").unwrap();
+    sender.flush().unwrap();
+    sender.sock.shutdown(Shutdown::Write).unwrap();
+    sleep(NOTICE / 2);
+    end();
+    let replies = clients.each_mut().map(Client::reply);
+    assert!(replies[0].starts_with("-TRYAGAIN ") && replies[1] == ":1", "they got {replies:?}");
 }

@@ -81,13 +81,15 @@ impl Socket<'_> {
         Ok(true)
     }
 
-    /// Decrypts the bytes that have `arrived`. Returns how many it has no room for.
+    /// Decrypts the bytes that have `arrived`. Returns how many it has no room for, which is none once the client has closed.
     pub(super) fn decrypt_ahead(&mut self, arrived: usize) -> usize {
         let end = self.traffic + arrived;
         while self.traffic < end {
-            // One that has closed can send no more, so it need not be held back.
-            let holds_back = self.ahead_bytes() >= limits::DECRYPTED_AHEAD_BYTES && !is_closed(self.stream);
-            if holds_back || !self.room.may_hold(Side::Input, self.room_for(self.given)) {
+            let has_room = self.room.may_hold(Side::Input, self.room_for(self.given))
+                && self.ahead_bytes() < limits::DECRYPTED_AHEAD_BYTES;
+            // One that has closed can send no more, so this only moves what the kernel held for it.
+            if !has_room && !is_closed(self.stream) {
+                self.backlog.note_left(end - self.traffic);
                 return end - self.traffic;
             }
             match self.keep_one_read() {

@@ -7,12 +7,14 @@
 //! Both ways, a connection that finds no room in the node's buffers [waits for it](super::room).
 
 mod ahead;
+mod backlog;
 mod ending;
 mod pauses;
 
 use super::room::{Buffers, Room, Side};
 use crate::host::{Ahead, Output};
 use crate::limits;
+use backlog::Backlog;
 use futures_lite::future::or;
 use harbor::tls::rustls::{ServerConfig, ServerConnection};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -43,6 +45,7 @@ pub struct Socket<'a> {
     events: AsyncFd<BorrowedFd<'a>>,
     may_have_input: bool,
     tls: Option<Box<ServerConnection>>,
+    backlog: Backlog,
     unsent: VecDeque<u8>,
     /// A write has failed, so replies are thrown away. What the client has sent still runs.
     is_deaf: bool,
@@ -81,6 +84,7 @@ impl<'a> Socket<'a> {
             events,
             may_have_input: false,
             tls,
+            backlog: Backlog::new(),
             unsent: VecDeque::new(),
             is_deaf: false,
             sent_at: None,
@@ -262,8 +266,11 @@ impl<'a> Socket<'a> {
             input.extend_from_slice(bytes);
             return Ok(bytes.len());
         };
-        let count = tls.read_tls(&mut self.stream)?;
-        self.decrypt(count, input)
+        let (before, count) =
+            (input.len(), tls.read_tls(&mut self.stream.take(self.backlog.most_to_read()))?);
+        let decrypted = self.decrypt(count, input);
+        self.backlog.note_read(count, input.len() > before);
+        decrypted
     }
 
     /// Returns the `count` of bytes that TLS has just read, or 0 if the client has finished.
@@ -370,6 +377,10 @@ impl Output for Socket<'_> {
         let arrived = self.arrived().unwrap_or(0);
         let left = if self.tls.is_some() { self.decrypt_ahead(arrived) } else { arrived };
         self.ahead.iter().map(Vec::len).sum::<usize>() + left
+    }
+
+    fn last_request_age(&self) -> Option<Duration> {
+        self.tls.is_some().then(|| self.backlog.last_request_age())
     }
 
     async fn has_paused(&mut self, patience: limits::Patience) -> bool {
