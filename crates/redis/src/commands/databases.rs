@@ -5,6 +5,7 @@
 
 use super::{Request, args, keys};
 use crate::keyspace::Database;
+use harbor::config::Role;
 
 impl Request {
     /// A `MOVE` gets its target as a further argument. One with a bad database fails when it runs, as a `COPY` does.
@@ -22,6 +23,12 @@ impl Request {
             self.args[place] = home.stored_name(std::mem::take(&mut self.args[place]));
         }
         Request { database, ..self }
+    }
+
+    /// The least that may give it. A cache is cleared by its own application, but database 0 has everybody's objects.
+    pub fn role(&self) -> Role {
+        let clears_a_cache = self.database != Database::SHARED && self.command.name == "flushdb";
+        if clears_a_cache { Role::ReadWrite } else { self.command.role }
     }
 
     /// The database for what follows, if this is a `SELECT` that succeeds.

@@ -129,15 +129,19 @@ fn expired_keys_are_neither_listed_nor_kept() {
 }
 
 #[test]
-fn a_role_is_the_same_in_every_database() {
+fn a_role_is_the_same_in_every_database_but_that_a_writer_may_clear_a_cache() {
     let cluster = Cluster::start_with(1, |config, _| config.users = users());
     cluster.client(0).converse(
         "SELECT 1                  -> -NOAUTH...
          AUTH default-secret       -> +OK
-         SELECT 1                  -> +OK
-         SET page cached           -> +OK
          FLUSHDB                   -> -NOPERM...
+         SELECT 1                  -> +OK
+         SET page stale            -> +OK
+         FLUSHALL                  -> -NOPERM...
+         FLUSHDB                   -> +OK
+         SETNX page cached         -> :1
          AUTH viewer viewer-secret -> +OK
+         FLUSHDB                   -> -NOPERM...
          GET page                  -> \"cached\"
          MOVE page 0               -> -NOPERM...
          SELECT 2                  -> +OK
