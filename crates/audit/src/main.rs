@@ -73,6 +73,9 @@ struct Remote {
     user: String,
     #[arg(long, env = "REDISCLI_AUTH", hide_env_values = true)]
     password: Option<String>,
+    /// The database in which it leaves its keys
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..16))]
+    database: u8,
     #[command(flatten)]
     clients: Clients,
     /// Save the history here
@@ -143,7 +146,7 @@ impl Local {
 
 impl Remote {
     fn run(self) -> Result<bool> {
-        let mut login = Login::default();
+        let mut login = Login::default().with_database(self.database);
         if let Some(ca) = &self.cacert {
             login = login.with_tls(ca)?;
         }

@@ -50,6 +50,7 @@ pub enum Reply {
 pub struct Login {
     tls: Option<Arc<ClientConfig>>,
     auth: Option<Command>,
+    select: Option<Command>,
 }
 
 impl Login {
@@ -67,6 +68,10 @@ impl Login {
 
     pub fn with_password(self, user: &str, password: &str) -> Self {
         Login { auth: Some(vec!["AUTH".into(), user.into(), password.into()]), ..self }
+    }
+
+    pub fn with_database(self, number: u8) -> Self {
+        Login { select: (number > 0).then(|| vec!["SELECT".into(), number.to_string()]), ..self }
     }
 }
 
@@ -91,10 +96,10 @@ impl Connection {
             }
         };
         let mut connection = Connection { stream, received: Vec::new() };
-        if let Some(auth) = &login.auth
-            && let Reply::Error(why) = connection.call(std::slice::from_ref(auth))?
-        {
-            return Err(io::Error::other(why));
+        for command in login.auth.iter().chain(&login.select) {
+            if let Reply::Error(why) = connection.call(std::slice::from_ref(command))? {
+                return Err(io::Error::other(why));
+            }
         }
         Ok(connection)
     }
