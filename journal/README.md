@@ -191,7 +191,7 @@ A few entries, and files of results, still use older words, which [a table](stru
 | [Sixteen bugs](sixteen-bugs.md), [a second reading](review-of-fixes.md) | What reading found, and why our checks had missed it |
 | [The bugs](bugs/README.md) | A hundred more that reading found, each with its cause, fix, test and cost |
 | [Suspicions](suspicions.md) | What that reading only suspected, and a verdict on each |
-| [Assumptions](assumptions.md) | What the code takes for granted of clients, kernels and containers, and what of that was wrong |
+| [Assumptions](assumptions.md), [a second reading](second-reading-of-the-last-fixes.md) | What the code takes for granted of clients, kernels and containers, and what of that was wrong |
 | [Fuzzing](fuzzing.md) | Clients, peers and disks that lie |
 | [The structure of the core](structure.md), [crates](crates.md) | One folder for each part, and no cycles |
 

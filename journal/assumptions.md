@@ -26,7 +26,7 @@ On three processes of a busy machine, writers that never paused sent `INCR`, clo
 | Writes another key that is held, so its turn may use up the 2 s that it has for that | 74 | 0 |
 | Thinks for just 2 s | 33 | 1 |
 
-We had expected the third row to count twice, and were ready to move that limit. In the last row the loop itself ends its turn as the writer gives up. That is [the write that is committing just then](bugs/1553-retry-without-a-token.md), and no length of turn changes it.
+We had expected the third row to count twice, and were ready to move that limit. In the last row the loop itself ends its turn as the writer gives up. That is [the write that is committing just then](bugs/1553-retry-without-a-token.md), and no length of turn changes it. [A second reader timed it](second-reading-of-the-last-fixes.md#the-timeout-that-counted-twice).
 
 ## Needs nothing
 | Found | Why |

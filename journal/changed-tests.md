@@ -645,3 +645,19 @@ A second reader judged these from the diffs alone.
 | Test | Change | Stricter or weaker |
 |---|---|---|
 | `a_dropped_collection_leaves_no_part_even_if_all_nodes_crash` | It counts the parts around its aborted `clear` before it fills the map, and not after. [A map's last splits](tables.md#splits-that-are-put-off) may now come after the write that asked for them, and changed the count | The same: the `clear` is of a queue |
+
+## A second reader on the salvage by checksums, the closes and the databases
+| Test | Verdict |
+|---|---|
+| `a_queue_loses_no_item_with_an_inner_part` | Weaker than the rule needs: it sorted the items that were set aside, so any order passed. Mended: those pushed at the back must be in order, and of the front each leaf must be. That they go back into the queue cannot be asked, for that was the guess |
+| `older_parts_cost_no_entry_and_no_newer_value` | Weaker than the rule needs: a salvage that set everything aside passed. Mended: over 400 must be kept in place, as before, unless the top is lost |
+| `whichever_records_are_lost_no_item_is_doubled_or_thrown_away`, and the six seeds | As strict or stricter: the same histories and losses, and no item is excused. But its check of an old root was skipped for the older format. That now holds there too, unless the key is named as doubtful |
+| `Log::commit`'s imitation of the older format | Right. It keeps more records, so more removals count as left |
+| `nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_other` | Stricter, with the same limit |
+| `random_commands_pipelines_blocks_and_scripts` | The same comparison, over more cases |
+| The simulator's random runs with Redis clients | Not read |
+| The two tests that moved to `abandoned_tls.rs` | The same steps and verdicts, with the record that was added for 2022 |
+| `a_guest_that_outlives_a_rollback_of_all_disks_takes_no_outcome_of_anothers` | Stricter: the same verdict, and a planted bug must change it |
+
+That reader made two changes that nobody else has read. The salvage's random tests have a fourth setting, with the same seeds.
+`a_role_is_the_same_in_every_database` now expects that a writer [may flush database 1](bugs/2185-application-may-not-clear-its-cache.md), and checks that it may flush neither database 0 nor all, and that a reader may flush none.

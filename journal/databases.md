@@ -31,4 +31,4 @@ The homes keep one count, and it stays that of database 0. `DBSIZE` of any other
 ## How we know
 - The comparison with Redis 7.0 runs a third of its random episodes in each of databases 0, 1 and 5, and draws `SELECT`, `MOVE` and `COPY ... DB` among them.
 - In two of five simulated runs with Redis clients, those select before each command, inside blocks too. With strings, three keys of the model share each name, so any leak is a wrong answer. The planted bug `SelectAfterTheBlock` shows that.
-- The audit's clients keep to database 0.
+- The audit's clients keep to database 0, but for `harbor-audit remote --database N`. [A second reader](second-reading-of-the-last-fixes.md#numbered-databases) ran that, guests, and `FLUSHDB` under faults.

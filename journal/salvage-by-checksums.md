@@ -23,7 +23,7 @@ Emulated on the lists of seeds 0 to 19,999, which give 297,712 salvages, before 
 |---|---|---|
 | A sorted set | The CRC-32 of the child | What the top leads to by links that match. Every write reaches the top, so that is part of the last state that is left. A name without its entry by score counts only if the top counts no stale names |
 | A list | The same. An end is written without the top, so both hold the number of that end's last visit to the tree | The same, and each end whose number agrees. An end that is behind is set aside. One that is ahead may have taken any item and lost it to a pop, so all is set aside |
-| A map, hash or set | How often the child has split or merged. A checksum of its bytes would make all writers conflict at the top | For each key, what the newest leaf that covers it says. An older leaf counts only if it is proved not to have been reshaped, as `plain.rs` tells |
+| A map, hash or set | How often the child has split or merged. A checksum of its bytes would make all writers conflict at the top | For each key, what the newest leaf that covers it says. An older leaf counts only if it is proved not to have been reshaped, as `plain.rs` tells. With no gap, what a lookup finds |
 
 **The key itself** may be older than the parts, if the write that made the collection large is lost. So the parts that every removal writes hold a checksum of the key, and [such a value is set aside](bugs/2101-old-root-outlives-its-items.md).
 We thought of putting that checksum into the collection's id, which costs no byte. But 16 bits of it would set aside innocent keys, and 32 would leave too few to keep ids apart.
@@ -50,5 +50,6 @@ The rest were lost with their records, or set aside. If every link is trusted, e
 - We kept the old rule that a map whose count adds up has freed its older strays. At seed 1866 it added up by chance, and a live member was dropped. All its links must now hold too.
 - Seed 107050 failed for the test's imitation of the older format, which left out a leaf that one transaction had changed and changed back. A real transaction logs that leaf.
 
-**Not tested.** The older format is imitated by stripping what the new code writes. A forced start's hidden gaps leave no moments to go by, so such a map still gets the union of its leaves.
-A map's fences are cut at 64 bytes. Among keys that share so many, a newer leaf cannot show that it covers one. By reasoning, a member may then come back if its first removal was lost and a second, in another leaf, was not.
+**Not tested.** The older format is imitated by stripping what the new code writes.
+
+[A second reader](second-reading-of-the-last-fixes.md) then tried long keys, forced starts, older formats' lost keys, and gaps in one shard of two.

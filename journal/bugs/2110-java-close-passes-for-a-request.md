@@ -18,4 +18,4 @@
 
 **Test.** `a_close_that_is_longer_than_a_request_is_not_taken_for_one` in `crates/redis/tests/redis/abandoned_tls.rs`.
 
-**Cost.** A connection that waits may hold 8 MiB more of the node's buffers. If those are full, what lies undecrypted counts as requests, so a close behind it is not seen for what it is.
+**Cost.** A connection that waits may hold 8 MiB more of the node's buffers. What happens if those are full is [2184](2184-close-behind-undecrypted-input.md).
