@@ -655,7 +655,7 @@ A second reader judged these from the diffs alone.
 | `Log::commit`'s imitation of the older format | Right. It keeps more records, so more removals count as left |
 | `nodes_that_share_a_disk_unseen_refuse_data_as_soon_as_those_that_see_each_other` | Stricter, with the same limit |
 | `random_commands_pipelines_blocks_and_scripts` | The same comparison, over more cases |
-| The simulator's random runs with Redis clients | Not read |
+| The simulator's random runs with Redis clients | As strict, but that two seeds of five no longer see an `OK` within a block's reply. The other three still do |
 | The two tests that moved to `abandoned_tls.rs` | The same steps and verdicts, with the record that was added for 2022 |
 | `a_guest_that_outlives_a_rollback_of_all_disks_takes_no_outcome_of_anothers` | Stricter: the same verdict, and a planted bug must change it |
 

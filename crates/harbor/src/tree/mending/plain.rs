@@ -28,7 +28,7 @@ enum Linkage {
 /// Until when a leaf is proved to have kept its keys, if at all.
 type ProvedUntil = Option<Moment>;
 /// An entry, after its leaf's moment and proof.
-type Found = (Moment, ProvedUntil, (Bytes, Bytes));
+type DatedItem = (Moment, ProvedUntil, (Bytes, Bytes));
 
 pub(super) fn sort_out(wreckage: &Wreckage) -> Remains {
     let (kind, (links, lacks_parts)) = (wreckage.kind, follow(wreckage));
@@ -133,8 +133,8 @@ fn follow(wreckage: &Wreckage) -> (BTreeMap<u64, Linkage>, bool) {
 }
 
 /// Each key that the last of these leaves to cover it has.
-fn newest_entries<'a>(leaves: &[(&'a Dated, ProvedUntil)]) -> BTreeMap<&'a [u8], Found> {
-    let mut entries = BTreeMap::<&[u8], Found>::new();
+fn newest_entries<'a>(leaves: &[(&'a Dated, ProvedUntil)]) -> BTreeMap<&'a [u8], DatedItem> {
+    let mut entries = BTreeMap::<&[u8], DatedItem>::new();
     for &((moment, leaf), proof) in leaves {
         let (low, high) = leaf.fences();
         let within = entries.range(low..).take_while(|(key, _)| high.is_empty() || **key < high);
