@@ -11,7 +11,7 @@ A change of format costs the operator a cold start and a copy of the log. Checks
 | A parent holds its children's checksums | Four bytes at the end of each link. A queue's top and ends have the numbers of their visits in place of fences. Ends, tallies and a sorted set's top have a checksum of the key there | Shorter links and empty fences, which a salvage [trusts less](salvage-by-checksums.md) |
 | Redis's numbered databases | Keys under `\xffharbor:`, which no guest could store | Nothing. Database 0 is stored as before |
 | Stores | Files of their own, in a directory of their own. A member's part is a second struct in each slot of its `marks` | Zeros, which read as "no store" |
-| The feed | Objects of the protocol's own, under reserved ids; the watched prefixes in Raft's log | A user's key may have such an id, and is moved as the log is written afresh |
+| The feed | Objects of the protocol's own, under reserved ids; the watched prefixes in Raft's log | One key in 65,536 has such an id, and is moved as the log is written afresh |
 | Tables, and then streams | New `Kind`s of the tree's root, in that order | Nothing |
 | An exact restore | The phases 20 and 21 of the restore's marker | Nothing |
 | Repair of missed epochs | Only messages. It stores the batch that the member missed, under its first tag | |

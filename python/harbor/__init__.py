@@ -18,6 +18,8 @@ from ._errors import (
     Duplicate,
     EncodingError,
     Error,
+    FeedGap,
+    NotWatched,
     OutOfMemory,
     ReadOnly,
     Retry,
@@ -30,6 +32,7 @@ from ._errors import (
     UnreadableResult,
     UsageError,
 )
+from ._feed import Change, Commit, Commits, Edit, PrefixSnapshot
 from ._native import log_to_stderr
 from ._node import Harbor
 from ._results import Follow, Pending
@@ -41,19 +44,26 @@ from ._values import Object
 __all__ = [
     "Abandoned",
     "Cancelled",
+    "Change",
+    "Commit",
+    "Commits",
     "ConfigError",
     "DeadlineMissed",
     "Duplicate",
+    "Edit",
     "EncodingError",
     "Entry",
     "Error",
+    "FeedGap",
     "Follow",
     "Harbor",
     "Index",
     "Map",
+    "NotWatched",
     "Object",
     "OutOfMemory",
     "Pending",
+    "PrefixSnapshot",
     "Queue",
     "ReadOnly",
     "Retry",

@@ -64,6 +64,14 @@ class ConfigError(Error):
     """The cluster file, URL or password is wrong, or the data directory is foreign, damaged or in use."""
 
 
+class NotWatched(Error):
+    """The feed has no changes under this prefix. An operator can watch it, or `Harbor.watch`."""
+
+
+class FeedGap(Error):
+    """The feed cannot give all changes after this position. Begin again with `Harbor.snapshot_of`."""
+
+
 class UsageError(Error, RuntimeError):
     """Something was called where it cannot work, such as `atomically` within a body."""
 

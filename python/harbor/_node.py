@@ -11,7 +11,8 @@ from typing import Any, TypeVar, overload
 from . import _native, _process
 from ._codec import Codec, Upgrades
 from ._errors import Unavailable
-from ._results import SIGNAL_CHECK_SECONDS, Follow, Pending
+from ._feed import Commits, PrefixSnapshot
+from ._results import SIGNAL_CHECK_SECONDS, Follow, Pending, wait, wait_async
 from ._scan import Scan
 from ._table import Table
 from ._tx import Body, Tx
@@ -242,6 +243,91 @@ class Harbor:
     def drop_index(self, table: Table[Any, Any], index: str) -> None:
         """Drops an index, if the table has one of that name, and blocks until its entries are gone."""
         self._node.drop_index(table._handle, index)
+
+    @overload
+    def changes(
+        self,
+        prefix: str | bytes,
+        type: type[T],
+        *,
+        after: str | None = ...,
+        upgrade_from: Upgrades[T] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> Commits[T]: ...
+    @overload
+    def changes(
+        self,
+        prefix: str | bytes,
+        type: object = ...,
+        *,
+        after: str | None = ...,
+        upgrade_from: Upgrades[Any] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> Commits[Any]: ...
+    def changes(
+        self,
+        prefix: str | bytes,
+        type: object = Any,
+        *,
+        after: str | None = None,
+        upgrade_from: Upgrades[Any] | None = None,
+        or_unchecked: bool = False,
+    ) -> Commits[Any]:
+        """Every commit after a position that changes keys with `prefix`, which must have been watched ever since.
+
+        Without `after`, this blocks for `feed_position`. Values have `type`, as for an `Object`.
+        """
+        ask, start = (
+            partial(self._node.changes, key_bytes(prefix)),
+            self.feed_position() if after is None else after,
+        )
+        return Commits(ask, start, lambda key: Codec(key, type, upgrade_from, or_unchecked))
+
+    @overload
+    def snapshot_of(
+        self,
+        prefix: str | bytes,
+        type: type[T],
+        *,
+        upgrade_from: Upgrades[T] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> PrefixSnapshot[T]: ...
+    @overload
+    def snapshot_of(
+        self,
+        prefix: str | bytes,
+        type: object = ...,
+        *,
+        upgrade_from: Upgrades[Any] | None = ...,
+        or_unchecked: bool = ...,
+    ) -> PrefixSnapshot[Any]: ...
+    def snapshot_of(
+        self,
+        prefix: str | bytes,
+        type: object = Any,
+        *,
+        upgrade_from: Upgrades[Any] | None = None,
+        or_unchecked: bool = False,
+    ) -> PrefixSnapshot[Any]:
+        """Like `snapshot`, but as changes, with the items of collections, and with a position for `changes`."""
+        start = partial(self._node.snapshot_of, key_bytes(prefix))
+        return PrefixSnapshot(start, lambda key: Codec(key, type, upgrade_from, or_unchecked))
+
+    def feed_position(self) -> str:
+        """The present position in the feed: after all that was acknowledged, and before all that is submitted later."""
+        return str(wait(self._node.feed_position()))
+
+    async def feed_position_async(self) -> str:
+        """`feed_position` for asyncio."""
+        return str(await wait_async(self._node.feed_position()))
+
+    def watch(self, prefix: str | bytes) -> None:
+        """Has the feed keep the changes to keys with `prefix`, until `unwatch`. A guest cannot: use `harbor feed`."""
+        self._node.watch(key_bytes(prefix), True)
+
+    def unwatch(self, prefix: str | bytes) -> None:
+        """Undoes `watch` of just this prefix."""
+        self._node.watch(key_bytes(prefix), False)
 
     def close(self) -> None:
         """Refuses new transactions, finishes the open ones, gives this node's roles to others, and stops.

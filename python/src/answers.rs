@@ -29,7 +29,11 @@ pub enum Source {
     Ended(Arc<Answer>),
     Follow(Follow<Value>),
     Page(oneshot::Receiver<NextPage>),
+    Future(Pin<Box<dyn Future<Output = harbor::Result<Made>> + Send>>),
 }
+
+/// Makes an answer's Python form, as often as that is asked for.
+pub type Made = Box<dyn for<'py> Fn(Python<'py>) -> PyResult<Bound<'py, PyAny>> + Send + Sync>;
 
 pub enum Answer {
     Object(Py<PyAny>),
@@ -37,6 +41,7 @@ pub enum Answer {
     Committed(Value),
     Followed(Value),
     Page(Option<Vec<Listed>>),
+    Made(Made),
     Failed(Problem),
 }
 
@@ -52,6 +57,7 @@ impl Source {
             Source::Page(page) => ready!(Pin::new(page).poll(context))
                 .unwrap_or(Err(Failure::Unavailable.into()))
                 .map_or_else(failed, Answer::Page),
+            Source::Future(future) => ready!(future.as_mut().poll(context)).map_or_else(failed, Answer::Made),
             Source::Ended(answer) => return Poll::Ready(answer.clone()),
             Source::Follow(follow) => {
                 let next = ready!(pin!(follow.next_async()).poll(context))
@@ -73,12 +79,13 @@ impl Answer {
             }),
             Answer::Followed(value) => to_python(py, value),
             Answer::Page(page) => page.clone().into_pyobject(py),
+            Answer::Made(make) => make(py),
             Answer::Failed(problem) => Err(problem.to_exception(py)),
         }
     }
 }
 
-/// A transaction's one result, one page of a walk, or the values of a key that is followed.
+/// A transaction's one result, one page of a walk or of the feed, or the values of a key that is followed.
 ///
 /// Polling returns `(answer,)`, or `None` if there is none yet.
 #[pyclass(frozen, module = "harbor._native")]
@@ -151,7 +158,7 @@ impl Answers {
         match &*self.source.get()?.lock() {
             Source::Transaction(pending) => pending.cancel(),
             Source::Idempotent(pending) => pending.cancel(),
-            Source::Ended(_) | Source::Follow(_) | Source::Page(_) => {}
+            Source::Ended(_) | Source::Follow(_) | Source::Page(_) | Source::Future(_) => {}
         }
         Ok(())
     }

@@ -58,6 +58,8 @@ fn class_of(error: &Error) -> &'static str {
         Error::Encoding { .. } => "EncodingError",
         Error::Table { .. } => "TableError",
         Error::Duplicate { .. } => "Duplicate",
+        Error::FeedGap(_) => "FeedGap",
+        Error::NotWatched(_) => "NotWatched",
         Error::ReadOnly => "ReadOnly",
         Error::TimedOut => "TimedOut",
         Error::Cancelled => "Cancelled",

@@ -9,6 +9,7 @@ mod answers;
 mod body;
 mod collections;
 mod errors;
+mod feed;
 mod fork;
 mod gil;
 mod held;
@@ -26,6 +27,8 @@ mod native {
     use crate::answers::{Answers, Mailbox};
     #[pymodule_export]
     use crate::collections::{MapHandle, QueueHandle};
+    #[pymodule_export]
+    use crate::feed::{State, Unread};
     #[pymodule_export]
     use crate::interpreter::{is_collecting, is_in_body, note_collection, prepare_for_exit};
     #[pymodule_export]

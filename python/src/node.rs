@@ -3,6 +3,7 @@
 use crate::answers::{Answers, Source};
 use crate::body;
 use crate::errors::to_exception;
+use crate::feed::{self, State};
 use crate::fork::{ParentOnly, UsageError, refuse_in_child, watch_for_forks};
 use crate::held::{Held, free_dropped};
 use crate::interpreter::{is_in_body, refuse_at_exit};
@@ -127,6 +128,23 @@ impl Node {
 
     fn follow(&self, key: &[u8]) -> PyResult<Answers> {
         Ok(Answers::new(Source::Follow(self.0.get()?.follow(&Object::new(key)))))
+    }
+
+    fn watch(&self, py: Python, prefix: &[u8], is_wanted: bool) -> PyResult<()> {
+        let admin = self.0.get()?.admin();
+        blocking(py, || if is_wanted { admin.watch(prefix) } else { admin.unwatch(prefix) })
+    }
+
+    fn feed_position(&self) -> PyResult<Answers> {
+        Ok(feed::present_position(self.0.get()?.clone()))
+    }
+
+    fn changes(&self, prefix: &[u8], after: &str) -> PyResult<Answers> {
+        Ok(feed::next_commits(self.0.get()?, prefix, after.parse().map_err(PyValueError::new_err)?))
+    }
+
+    fn snapshot_of(&self, prefix: &[u8]) -> PyResult<State> {
+        Ok(State::start(self.0.get()?.clone(), prefix.into())?)
     }
 
     fn walk(&self, prefix: &[u8], is_snapshot: bool) -> PyResult<Walk> {

@@ -7,7 +7,7 @@ use crate::errors::to_exception;
 use crate::values::to_python;
 use ciborium::Value;
 use futures_channel::oneshot;
-use harbor::{Entry, Harbor, Kind, Result};
+use harbor::{Entry, Harbor, Result};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use std::collections::VecDeque;
@@ -92,15 +92,7 @@ impl Listed {
     }
 
     fn kind(&self) -> &'static str {
-        match self.0.envelope.kind {
-            Kind::List => "queue",
-            Kind::Map => "map",
-            Kind::Table => "table",
-            Kind::Hash => "hash",
-            Kind::Set => "set",
-            Kind::SortedSet => "sorted set",
-            _ => "object",
-        }
+        self.0.envelope.kind.name()
     }
 
     /// In Unix milliseconds.

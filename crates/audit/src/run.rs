@@ -65,13 +65,16 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
     if !settings.is_empty() {
         cluster.set(&settings)?;
     }
+    if plan.clients.mirrors > 0 {
+        cluster.run("feed --watch audit: --keep-mb 4096")?;
+    }
     let members = cluster.status()?.nodes;
     let mut guests = guests::start(&plan.guests, &members, &plan.dir)?;
     let load = Load::new(members.iter().map(Node::server).collect(), Login::default(), TIMEOUT)
         .with_guests(guests.iter().map(|guest| guest.server.clone()).collect());
     let mut injector = FaultInjector::new(&cluster, &load, rng.fork());
     let mut unmet = Vec::new();
-    let played = load.during(plan.clients, rng, || {
+    let play = || {
         injector.recover()?;
         guests::harm_during(&mut guests, &load, Rng::with_seed(!plan.seed), || {
             plan.episodes.iter().try_for_each(|&episode| injector.play(episode))
@@ -86,7 +89,8 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
             unmet.extend((times == 0 && expected.contains(&counter)).then_some(counter));
         }
         Ok(calm_from)
-    });
+    };
+    let played = load.with_mirrors(plan.clients.mirrors, || load.during(plan.clients, rng, play));
     let finished = played.and_then(|calm_from| {
         load.note(calm_from, State::Calm);
         load.note(Duration::ZERO, State::Supervised);
@@ -118,8 +122,12 @@ pub fn audit(plan: &Plan) -> Result<Verdict> {
 pub fn observe(servers: Vec<Server>, login: Login, clients: Clients, wait: impl FnOnce()) -> Result<Verdict> {
     // A machine that loses power closes no connection, so a silent node has broken no promise here.
     let load = Load::new(servers, login, Duration::from_secs(20));
-    load.commit_on(&load.servers()[0]).context("check the addresses, the certificate and the password")?;
-    load.during(clients, Rng::new(), wait);
+    load.with_mirrors(clients.mirrors, || {
+        load.commit_on(&load.servers()[0])
+            .context("check the addresses, the certificate and the password")?;
+        load.during(clients, Rng::new(), wait);
+        Ok(())
+    })?;
     Ok(Verdict::of(&load, load.take_census(), Duration::MAX))
 }
 
@@ -173,6 +181,10 @@ impl fmt::Display for Verdict {
         }
         if !self.history.collection_calls.is_empty() {
             write!(f, "; {} calls on collections", self.history.collection_calls.len())?;
+        }
+        if let Some(stretches) = self.history.mirrors.first() {
+            let commits: usize = stretches.iter().map(Vec::len).sum();
+            write!(f, "; a mirror took {commits} commits, with {} gaps", stretches.len() - 1)?;
         }
         let hang_ups = self.count(|answer| matches!(answer, Answer::HungUp { .. }));
         if hang_ups > 0 {

@@ -49,6 +49,10 @@ enum Command {
     Slow(operate::slow::SlowArgs),
     /// List the guests that are connected, or drop one
     Guests(operate::guests::GuestsArgs),
+    /// Show or change which prefixes the feed of changes watches, and how much it keeps
+    Feed(operate::feed::FeedArgs),
+    /// Print every commit under a watched prefix, as one line of JSON each
+    Changes(operate::feed::ChangesArgs),
     /// Delete the bad objects that `status` reports. Every key that can be read stays
     Mend(operate::mend::MendArgs),
     /// Save one consistent state of a running cluster to a file
@@ -90,6 +94,8 @@ fn main() -> ExitCode {
         Command::Top(args) => operate::top::run(args),
         Command::Slow(args) => operate::slow::run(args),
         Command::Guests(args) => operate::guests::run(args),
+        Command::Feed(args) => operate::feed::order(args),
+        Command::Changes(args) => operate::feed::print_changes(args),
         Command::Mend(args) => operate::mend::run(args),
         Command::Backup(args) => operate::backup::save(args),
         Command::Restore(args) => operate::backup::restore(args),

@@ -43,6 +43,13 @@ fn five_nodes_keep_every_promise_to_blocking_pops_and_large_collections() {
     assert!(history.queue_calls.len() >= 100 && history.collection_calls.len() >= 100, "too little load");
 }
 
+#[test]
+fn five_nodes_keep_every_promise_to_mirrors_of_the_feed() {
+    let further = Clients { mirrors: 2, ..Clients::default() };
+    let history = run_with(5, further, &[Minority, Blackout, Membership, Partition]);
+    assert!(history.mirrors.len() == 2 && history.mirrors[0][0].len() >= 100, "too little load");
+}
+
 /// Of the hard episodes and clients, those that ask nothing of the machine's speed.
 #[test]
 fn three_nodes_keep_every_promise_to_rude_clients_with_wrong_clocks_and_bad_disks() {

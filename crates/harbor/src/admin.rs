@@ -6,11 +6,13 @@ use crate::backup::order::RestoreOrder;
 use crate::backup::{Contents, Restore, RestoreMode, Restored, attempt, restore, save, tables};
 use crate::config::NodeConfig;
 use crate::error::{Error, Result};
+use crate::feed::{Policy, policy};
 use crate::http::monitor::{refusal_to_grow, refusal_to_remove};
 use harbor_core::NodeId;
 use harbor_core::inspect::ViewStatus;
 use harbor_core::views::Command;
 use std::path::Path;
+use std::time::Duration;
 
 /// An operator's actions, from [`Harbor::admin`]. Any node may take them for the whole cluster. A guest can
 /// take backups, but it cannot restore one, and its changes of members have no effect.
@@ -90,6 +92,30 @@ impl<'a> Admin<'a> {
     /// It holds for one start, so call it again if the cluster waits again.
     pub fn write_off(self, nodes: &[NodeId]) {
         self.0.runtime().command(Command::WriteOff(nodes.to_vec()));
+    }
+
+    /// Has the [feed](crate::feed) keep the changes to all keys with this prefix, from the call's return on. That lasts until
+    /// [`Admin::unwatch`], across restarts. It does nothing if the prefix is watched already. Otherwise it takes a change of
+    /// view, which pauses commits for a moment. A guest cannot do this.
+    pub fn watch(self, prefix: impl AsRef<[u8]>) -> Result<()> {
+        policy::change(self.0, |policy| _ = policy.prefixes.insert(prefix.as_ref().into())).map(drop)
+    }
+
+    /// Undoes [`Admin::watch`] of just this prefix.
+    pub fn unwatch(self, prefix: impl AsRef<[u8]>) -> Result<()> {
+        policy::change(self.0, |policy| _ = policy.prefixes.remove(prefix.as_ref())).map(drop)
+    }
+
+    /// Has the feed drop a change once it is so old, or once the newer ones take so many bytes in the whole cluster. At first
+    /// that is a day, and 256 MiB. Changes are kept as data is, in memory and in the log, but beside any memory limit.
+    pub fn keep_changes(self, age: Duration, bytes: u64) -> Result<()> {
+        let millis = age.as_millis().try_into().unwrap_or(u64::MAX);
+        policy::change(self.0, |policy| (policy.keep_ms, policy.keep_bytes) = (millis, bytes)).map(drop)
+    }
+
+    /// What the feed watches and keeps.
+    pub fn feed_policy(self) -> Result<Policy> {
+        policy::change(self.0, |_| {})
     }
 
     /// Closes the connection of the guest that has that [seat](crate::inspect::GuestInfo::seat) at this node, which frees

@@ -76,6 +76,12 @@ pub enum Error {
     /// The [`Snapshot`](crate::Snapshot) has ended early. Take a new one.
     #[error("the snapshot ended, with a change of view, a broken link or a minute of disuse; take a new one")]
     SnapshotLost,
+    /// The [feed](crate::feed) has no changes under this prefix.
+    #[error("the feed does not watch the prefix \"{0}\"; an operator can, with `harbor feed --watch`")]
+    NotWatched(String),
+    /// The [feed](crate::feed) cannot give all changes after the reader's position, for this reason.
+    #[error("the changes after this position cannot be had ({0}); begin again with a snapshot")]
+    FeedGap(&'static str),
     /// A backup file is damaged, or does not fit the cluster into which it was to be restored.
     #[error("{0}")]
     Backup(String),

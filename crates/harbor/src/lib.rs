@@ -47,6 +47,7 @@
 //! - A [`Table`] holds rows by key, and keeps indexes of their fields.
 //! - A [`Queue`] or a [`Map`] holds any number of items, and an operation moves only those near it.
 //! - A [`Procedure`] is a body that Harbor may run on another node, which helps with the very busiest objects.
+//! - The [`feed`] gives every commit under a prefix, in order.
 //! - [`Harbor::inspect`] watches a node, and [`Harbor::admin`] changes the cluster and takes [backups](backup).
 //! - [`config`] describes a cluster, and [`tls`] secures it.
 //! - Harbor logs through `tracing`. Give your subscriber [`QueuedStderr`], or another writer that never blocks.
@@ -58,7 +59,7 @@
 //   guest_port         the port for guests
 //   http               the port for metrics, the web page and the `harbor` command
 //   admin, internal    the handles for operators, and for Harbor's other crates
-//   backup             saving, salvaging and restoring
+//   backup, feed       saving, salvaging and restoring; reading the feed of changes
 //   api                `Harbor`, and submitting transactions
 //   runtime            the event loop and the worker threads, which drive the protocol
 //   collections        typed tables, queues and maps
@@ -82,6 +83,7 @@ mod disk;
 mod embedded;
 mod encoding;
 mod error;
+pub mod feed;
 mod guest_port;
 #[doc(hidden)]
 pub mod http;

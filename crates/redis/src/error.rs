@@ -38,6 +38,7 @@ impl Error {
             Error::Harbor(error) if error.is_unknown() => format!("UNKNOWN {error}"),
             Error::Harbor(error) if is_interruption(error) => format!("TRYAGAIN {error}"),
             Error::Harbor(error @ harbor::Error::Failed(Failure::OutOfMemory)) => format!("OOM {error}"),
+            Error::Harbor(error @ harbor::Error::FeedGap(_)) => format!("FEEDGAP {error}"),
             Error::Harbor(error) => format!("ERR {error}"),
         })
     }

@@ -22,7 +22,7 @@ const STORED: [(&str, &[&str]); 3] = [
             "RaftLog30",
         ],
     ),
-    ("harbor", &["Frame", "Header", "NodeHeader", "Receipt", "Schema", "Tally"]),
+    ("harbor", &["Frame", "Header", "KeyNote", "NodeHeader", "Receipt", "Schema", "Tally"]),
     ("redis", &["Reply"]),
 ];
 

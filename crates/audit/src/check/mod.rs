@@ -2,6 +2,7 @@
 
 mod collections;
 mod effects;
+mod feed;
 mod order;
 mod service;
 #[cfg(test)]
@@ -50,6 +51,8 @@ pub enum Promise {
     CollectionIsWhole,
     /// `KEYS`, `SCAN` and `DBSIZE` show every collection, and none of its parts.
     OnlyKeysAreListed,
+    /// Once and whole, in an order that explains what they read; or else it says that there is a gap, after a restore.
+    FeedHasEveryCommit,
     /// The audit's own: without a last read of everything, a loss could go unseen.
     CensusIsComplete,
 }
@@ -63,7 +66,9 @@ impl Promise {
 /// Every broken promise that `history` shows. A running node must answer within `answer_within`.
 pub fn check(history: &History, answer_within: Duration) -> Vec<Violation> {
     let mut found = Vec::new();
-    check_lists(history, &mut found).check_census(history, &mut found);
+    let effects = check_lists(history, &mut found);
+    effects.check_census(history, &mut found);
+    feed::check(history, &effects, &mut found);
     service::check(history, answer_within, &mut found);
     waiting::check(history, answer_within, &mut found);
     collections::check(history, &mut found);

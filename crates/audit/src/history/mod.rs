@@ -22,6 +22,25 @@ pub struct History {
     pub queue_calls: Vec<QueueCall>,
     pub collection_calls: Vec<CollectionCall>,
     pub listings: Vec<Listing>,
+    /// What each reader of the feed got. A gap begins its next stretch.
+    pub mirrors: Vec<Vec<FedStretch>>,
+}
+
+pub type FedStretch = Vec<FedCommit>;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct FedCommit {
+    pub appends: Vec<FedAppend>,
+    /// The accounts that it has changed, as it left them.
+    pub balances: Vec<(usize, i64)>,
+}
+
+/// A list as a commit left it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FedAppend {
+    pub key: Key,
+    pub length: usize,
+    pub last: TxnId,
 }
 
 pub type NodeId = u32;

@@ -4,6 +4,7 @@ mod backups;
 mod client;
 mod codec;
 mod collector;
+mod mirrors;
 mod mix;
 mod queues;
 mod resp;
@@ -88,6 +89,9 @@ pub struct Clients {
     /// Further clients, which send each token to two nodes at once, and to others for minutes
     #[arg(long, default_value_t = 0)]
     pub repeaters: usize,
+    /// Further clients, which follow the feed of changes. A remote cluster must watch the prefix `audit:`
+    #[arg(long, default_value_t = 0)]
+    pub mirrors: usize,
     /// So many new clients come each second, with a transaction each, however many still wait
     #[arg(long, default_value_t = 0)]
     pub arrivals: u32,

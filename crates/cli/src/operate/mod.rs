@@ -3,6 +3,7 @@
 
 pub mod backup;
 pub mod cluster;
+pub mod feed;
 pub mod found;
 pub mod guests;
 pub mod init;
@@ -41,7 +42,12 @@ fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [St
 
 /// Like `println!`, except that a reader who has had enough, such as `head`, is no cause for panic.
 fn show(text: impl std::fmt::Display) -> Result<()> {
-    match writeln!(std::io::stdout().lock(), "{text}") {
+    show_part(format!("{text}\n").as_bytes())
+}
+
+/// The same, with no end of line added.
+fn show_part(text: &[u8]) -> Result<()> {
+    match std::io::stdout().lock().write_all(text) {
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => std::process::exit(0),
         written => Ok(written?),
     }

@@ -3,10 +3,11 @@
 use super::{Dir, show, show_json, table};
 use anyhow::Result;
 use harbor::NodeId;
-use harbor_admin::monitor::{ClusterStatus, Health, NodeRole, NodeStatus};
+use harbor_admin::monitor::{ClusterStatus, FeedSummary, Health, NodeRole, NodeStatus};
 use harbor_admin::words::{self, count, thousands};
-use indicatif::HumanBytes;
+use indicatif::{HumanBytes, HumanDuration};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// In a cluster larger than this, nodes with no role are listed only on request.
 const FITS_A_SCREEN: usize = 30;
@@ -35,6 +36,13 @@ pub fn run(args: StatusArgs) -> Result<()> {
     }
     if status.guests > 0 {
         show(format_args!("Connected: {}. `harbor guests` lists them.", count(status.guests, "guest")))?;
+    }
+    if let Some(FeedSummary { kept_bytes, kept_ms, waiting_readers, lag_ms }) = status.feed {
+        let (bytes, age) = (HumanBytes(kept_bytes), HumanDuration(Duration::from_millis(kept_ms)));
+        let (readers, lag) = (count(waiting_readers, "reader"), words::milliseconds(lag_ms as f64));
+        show(format_args!(
+            "The feed keeps {bytes}, over {age}. Waiting for changes: {readers}. Furthest behind: {lag}."
+        ))?;
     }
     show_builds(&status)?;
     show_preference(&status.nodes)?;

@@ -9,6 +9,7 @@ mod cluster;
 mod compose;
 mod disks;
 mod embedded;
+mod feed;
 mod first_starts;
 mod founding;
 mod full_disks;

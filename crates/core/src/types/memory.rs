@@ -50,7 +50,7 @@ pub struct Appraisal {
 }
 
 impl Default for Appraiser {
-    /// Each object counts once, and none ends. Its name is its id, and a note has its new value.
+    /// Each object counts once, and none ends. No change can be described, so each is a gap in the feed.
     fn default() -> Appraiser {
         Appraiser {
             appraise: |_| Appraisal { count: 1, ..Appraisal::default() },
@@ -58,12 +58,7 @@ impl Default for Appraiser {
             id_keys: IdKeys::NONE,
             date: || 0,
             expire: |_, _| None,
-            describe: |watched, _, writes, notes| {
-                let named = writes.iter().map(|(object, value)| (object.0.to_be_bytes(), value));
-                for (name, value) in named.filter(|(name, _)| watched.cover(name)) {
-                    notes.add(NoteSubject::Name(&name), value);
-                }
-            },
+            describe: |_, _, _, notes| notes.add(NoteSubject::Unknown, &[]),
         }
     }
 }

@@ -53,7 +53,8 @@ impl Harbor {
         let (first, welcome) = dialer.dial_first()?;
         let config = Config { cluster: welcome.cluster, settings: welcome.settings, ..config };
         let terms = GuestTerms { may_write: dialer.may_write.clone() };
-        let (settings, hasher) = (config.settings_for_guest(id)?, Hasher::with_keys(welcome.hash_keys));
+        let (mut settings, hasher) = (config.settings_for_guest(id)?, Hasher::with_keys(welcome.hash_keys));
+        settings.appraiser = crate::body::appraisal::appraiser(&hasher);
         let runtime = runtime::start(config, settings, Footing::Guest(Dialling::new(dialer, first), hasher))?;
         let patience = runtime.timing.give_up_after;
         let harbor = Harbor::owning(Arc::new(LocalNode {

@@ -20,7 +20,7 @@ use std::time::Duration;
 ///
 /// It is a blocking [`Iterator`], and an async [`Stream`](futures_core::Stream). Each value is durable, and none is older
 /// than the one before. Changes that come faster than they are asked for are merged, so a slow follower delays nobody, and
-/// still ends up with the last value. For every change, use a queue.
+/// still ends up with the last value. For every change, read the [feed](crate::feed).
 ///
 /// An error does not end it, and the next call carries on. It ends once its node stops.
 ///
@@ -44,7 +44,7 @@ pub struct Follow<T> {
     last: Option<Stored>,
     /// What `last` was at the latest [`Follow::settle`].
     settled: Option<Stored>,
-    pending: Option<Pending<Change<T>>>,
+    pending: Option<Pending<Sighting<T>>>,
     has_ended: bool,
 }
 
@@ -53,7 +53,7 @@ type Getter<T> = dyn Fn(&mut Tx, &[u8]) -> Result<Option<T>> + Send + Sync;
 type ReadsAlike = dyn Fn([Kind; 2], &[u8]) -> bool + Send + Sync;
 type Stored = Option<(Kind, Bytes)>;
 /// A value that does not fit its type is a change too.
-type Change<T> = (Stored, Result<Option<T>>);
+type Sighting<T> = (Stored, Result<Option<T>>);
 
 impl Harbor {
     /// Follows an object's changes.
@@ -130,7 +130,7 @@ impl<T: Send + 'static> Follow<T> {
         Poll::Ready(Some(self.take(change)))
     }
 
-    fn ask(&self, timeout: Option<Duration>) -> Pending<Change<T>> {
+    fn ask(&self, timeout: Option<Duration>) -> Pending<Sighting<T>> {
         let (key, read, last) = (self.key.clone(), self.read.clone(), self.last.clone());
         let reads_alike = self.reads_alike.clone();
         let transaction = Transaction::new(&self.node).reads([&key]);
@@ -148,7 +148,7 @@ impl<T: Send + 'static> Follow<T> {
         })
     }
 
-    fn take(&mut self, change: Result<Change<T>>) -> Result<Option<T>> {
+    fn take(&mut self, change: Result<Sighting<T>>) -> Result<Option<T>> {
         self.has_ended = change.is_err() && self.node.runtime.inbox.is_draining();
         let (stored, value) = change?;
         self.last = Some(stored);

@@ -15,8 +15,8 @@ use harbor_core::client::Mode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-/// Its value is a [`Marker`]. Any other value stands for no restore.
-pub(crate) const MARKER: Key = Key { name: b"unfinished restore", hidden: true };
+pub(crate) use crate::encoding::marker::MARKER;
+
 /// See [`RestoreOrder`](crate::backup::order::RestoreOrder). It belongs to the cluster, and to no backup.
 pub(crate) const LAST_ORDER: Key = Key { name: b"last restore order", hidden: true };
 

@@ -17,6 +17,7 @@ use crate::encoding::typed;
 use crate::error::{Error, Result};
 use harbor_core::ObjectId;
 use harbor_core::client::{Failure, Mode};
+use harbor_core::feed::{FeedPage, FeedPosition};
 use harbor_core::scan::{self, Scan, ScanFailure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
@@ -52,6 +53,9 @@ pub struct Snapshot {
     harbor: Harbor,
     next: Option<Scan>,
     listing: Listing,
+    position: Option<FeedPosition>,
+    /// The first page, if it was read for the position.
+    ahead: Option<Vec<Entry>>,
 }
 
 /// Which entries a walk returns.
@@ -196,7 +200,7 @@ impl Harbor {
             let (answer, answered) = std::sync::mpsc::sync_channel(1);
             self.runtime().with_driver(|driver, now| {
                 let id = driver.client_mut().scan(now, scan.clone(), count);
-                driver.scans.insert(id, answer);
+                driver.scans.blocked.insert(id, answer);
             });
             match answered.recv().unwrap_or(Err(ScanFailure::Unavailable)) {
                 Ok(page) => return Ok(page),
@@ -241,18 +245,32 @@ impl Iterator for Snapshot {
 
 impl Snapshot {
     pub(crate) fn new(harbor: &Harbor, listing: Listing) -> Snapshot {
-        Snapshot { harbor: harbor.clone(), next: Some(Scan::Snapshot), listing }
+        Snapshot { harbor: harbor.clone(), next: Some(Scan::Snapshot), listing, position: None, ahead: None }
+    }
+
+    /// Its place in the [feed](crate::feed): it has every commit up to there, and none after. This blocks if no page has come yet.
+    pub fn position(&mut self) -> Result<FeedPosition> {
+        if self.position.is_none() {
+            self.ahead = self.next().transpose()?;
+        }
+        self.position.ok_or(Error::SnapshotLost)
     }
 
     /// As `next`, with about `count` entries. However few they are, its minute begins anew.
     #[doc(hidden)]
     pub fn next_page(&mut self, count: usize) -> Option<Result<Vec<Entry>>> {
+        if let Some(page) = self.ahead.take() {
+            return Some(Ok(page));
+        }
         let scan = self.next.take()?;
         let page = match (&scan, self.listing) {
             (Scan::Snapshot, Listing::Values(_)) => self.first_unexpired_page(count),
             _ => self.harbor.page(scan, count, self.listing),
         };
         Some(page.and_then(|page| {
+            if let Some(&FeedPage::Commits { next, .. }) = page.feed.as_deref() {
+                self.position = Some(next);
+            }
             self.next = page.cursor.map(|cursor| Scan::SnapshotFrom { cursor });
             self.listing.entries(&self.harbor.runtime().hasher, &page).inspect_err(|_| self.end())
         }))

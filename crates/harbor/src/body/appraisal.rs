@@ -1,12 +1,11 @@
 //! What a home is told of each bucket that it holds: how many keys of database 0 it has, and when it is mere waste.
 
+use super::describe::describe;
 use crate::encoding::database::Database;
-use crate::encoding::envelope::{Envelope, Kind, unix_millis};
+use crate::encoding::envelope::{Envelope, unix_millis};
 use crate::encoding::keys::{self, Hasher, Key};
 use crate::error::Result;
 use crate::tree::{garbage, is_large};
-use harbor_core::client::Objects;
-use harbor_core::feed::{NoteSubject, Notes, Prefixes};
 use harbor_core::memory::{Appraisal, Appraiser, IdKeys, LONG_PAST};
 use harbor_core::{ObjectId, Value};
 
@@ -17,10 +16,6 @@ pub const APPRAISER: Appraiser =
 /// It counts only what a read would find.
 pub(crate) fn appraiser(hasher: &Hasher) -> Appraiser {
     Appraiser { sift, id_keys: IdKeys(hasher.keys()), ..APPRAISER }
-}
-
-fn describe(_: &Prefixes, _: &Objects, _: &[(ObjectId, Value)], notes: &mut Notes) {
-    notes.add(NoteSubject::Unknown, &[]);
 }
 
 fn sift(keys: &IdKeys, object: ObjectId, bucket: &[u8]) -> Option<Value> {
@@ -50,7 +45,7 @@ fn appraise(bucket: &[u8]) -> Appraisal {
 
 /// Whether it is a key of this database, with a value that nobody has found expired.
 pub(crate) fn is_listed(database: Database, key: Key, envelope: Envelope) -> bool {
-    key.is_in(database) && envelope.kind != Kind::Placeholder && !envelope.has_expired(LONG_PAST + 1)
+    key.is_in(database) && envelope.has_value()
 }
 
 fn expire(bucket: &[u8], before: i64) -> Option<Value> {

@@ -5,6 +5,7 @@
 pub(crate) mod alert;
 pub(crate) mod appraisal;
 mod bookkeeping;
+pub(crate) mod describe;
 mod expiry;
 mod habits;
 pub(crate) mod handle;

@@ -1,7 +1,10 @@
 //! The values in collections.
 
+use crate::body::stack::with_room;
 use crate::encoding::envelope::Kind;
-use crate::encoding::typed::{Storable, Upgrades};
+use crate::encoding::keys::Key;
+use crate::encoding::typed::{self, Storable, Upgrades};
+use serde::{Serialize, de::DeserializeOwned};
 
 /// What a queue or a map can hold: whatever an [`Object`](crate::Object) can, and in the same form; or an [`Item`].
 pub trait Element: Sized {
@@ -21,6 +24,12 @@ pub struct Item {
 }
 
 impl Item {
+    /// The value, as [`Tx::get`](crate::Tx::get) would return it for an object with no upgrades.
+    pub fn decode<T: Serialize + DeserializeOwned>(&self) -> crate::Result<T> {
+        with_room(|| typed::decode(self.kind, &self.bytes))
+            .map_err(|problem| Key::plain("an item").encoding_error(problem))
+    }
+
     /// Its form in a [raw](super::raw) collection.
     pub fn to_stored(&self) -> Vec<u8> {
         Item::stored(self.kind, &self.bytes)

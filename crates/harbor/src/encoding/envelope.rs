@@ -53,6 +53,11 @@ impl Envelope {
         Envelope { kind, ..Envelope::default() }
     }
 
+    /// Whether the key has a value that nobody has found expired.
+    pub(crate) fn has_value(&self) -> bool {
+        self.kind != Kind::Placeholder && !self.has_expired(harbor_core::memory::LONG_PAST + 1)
+    }
+
     /// `now` is in Unix milliseconds.
     pub fn has_expired(&self, now: i64) -> bool {
         self.expires.is_some_and(|expires| expires < now)
@@ -60,6 +65,19 @@ impl Envelope {
 }
 
 impl Kind {
+    /// What users call a key of this kind.
+    pub fn name(self) -> &'static str {
+        match self {
+            Kind::List => "queue",
+            Kind::Map => "map",
+            Kind::Table => "table",
+            Kind::Hash => "hash",
+            Kind::Set => "set",
+            Kind::SortedSet => "sorted set",
+            Kind::String | Kind::Integer | Kind::Typed | Kind::Placeholder | Kind::Bytes => "object",
+        }
+    }
+
     /// Whether the value is its bytes and no more.
     pub fn is_string(self) -> bool {
         matches!(self, Kind::String | Kind::Integer | Kind::Bytes)

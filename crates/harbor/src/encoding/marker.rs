@@ -3,6 +3,9 @@
 use super::database::Database;
 use super::keys::{Key, REDIS_SCRIPTS};
 
+/// Its value is a [`Marker`]. Any other value stands for no restore.
+pub(crate) const MARKER: Key = Key { name: b"unfinished restore", hidden: true };
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Marker {
     /// The [id](crate::backup::Contents::id) of the backup.

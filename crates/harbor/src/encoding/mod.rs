@@ -7,5 +7,6 @@ pub(crate) mod envelope;
 pub(crate) mod fields;
 pub(crate) mod keys;
 pub(crate) mod marker;
+pub(crate) mod notes;
 pub(crate) mod ordered;
 pub(crate) mod typed;

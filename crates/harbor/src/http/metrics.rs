@@ -4,6 +4,7 @@
 //! atomic on a transaction's path. No label names an object or a peer, so the number of series is fixed.
 
 use crate::Harbor;
+use crate::http::monitor::FeedSummary;
 use crate::inspect::Latencies;
 use crate::internal::Status;
 use std::fmt::{Display, Write};
@@ -18,6 +19,7 @@ pub fn render(harbor: &Harbor, build: &'static str) -> String {
     transactions(&mut page, harbor, &status);
     latency(&mut page, &harbor.inspect().latencies());
     storage(&mut page, harbor, &status);
+    feed(&mut page, &status);
     process(&mut page, harbor);
     page.0
 }
@@ -123,6 +125,27 @@ fn latency(page: &mut MetricsPage, latencies: &Latencies) {
     ];
     let stages = stages.map(|(stage, time)| (stage, time.as_secs_f64()));
     page.labelled("commit_stage_seconds_total", COUNTER, "Where the time of commits went.", "stage", stages);
+}
+
+fn feed(page: &mut MetricsPage, status: &Status) {
+    let feed = FeedSummary::of([&status.log.feed]);
+    page.gauge(
+        "feed_kept_bytes",
+        "The changes that this node keeps for the feed, as a home.",
+        feed.kept_bytes,
+    );
+    page.gauge("feed_kept_seconds", "The age of the oldest of them.", feed.kept_ms as f64 / 1e3);
+    page.gauge(
+        "feed_waiting_readers",
+        "Readers of the feed that wait at this hub for a change.",
+        feed.waiting_readers,
+    );
+    let lag = feed.lag_ms as f64 / 1e3;
+    page.gauge(
+        "feed_lag_seconds",
+        "The age of the oldest change that this hub has lately given a reader.",
+        lag,
+    );
 }
 
 fn storage(page: &mut MetricsPage, harbor: &Harbor, status: &Status) {

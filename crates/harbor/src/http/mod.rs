@@ -8,6 +8,7 @@
 mod access;
 pub mod backup;
 mod client;
+pub mod feed;
 mod metrics;
 pub mod monitor;
 mod runtime;

@@ -6,6 +6,7 @@ use super::inbox::{Inbox, Input};
 use super::procedures::Procedures;
 use super::pulse::{BEAT_EVERY, Pulse};
 use super::runs::Runs;
+use super::scans::OpenScans;
 use super::state_log::StateLog;
 use super::stats::TransactionStats;
 use super::timers::Timers;
@@ -22,15 +23,12 @@ use crate::troubles::describe_halt;
 use futures_channel::oneshot;
 use harbor_core::client::Failure;
 use harbor_core::pacer::Pacer;
-use harbor_core::scan::{Page, ScanFailure, ScanId};
 use harbor_core::{
     Boot, Client, Effect, Format, Guest, Incarnation, Node, NodeId, Packet, Party, Settings, Time, ViewId,
 };
-use rustc_hash::FxHashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 pub(crate) struct Driver {
@@ -41,7 +39,7 @@ pub(crate) struct Driver {
     pub workers: WorkerPool,
     pub stats: TransactionStats,
     /// Who waits for each page of a scan.
-    pub scans: FxHashMap<ScanId, SyncSender<Result<Page, ScanFailure>>>,
+    pub scans: OpenScans,
     pub(super) config: Arc<Config>,
     /// What the data directory says of itself.
     pub(super) disk_format: Format,
@@ -162,7 +160,7 @@ impl Driver {
             runs: Runs::default(),
             workers: WorkerPool::default(),
             stats: TransactionStats::new(config.settings.slow_after()),
-            scans: FxHashMap::default(),
+            scans: OpenScans::default(),
             clock,
             pulse: Pulse::new(clock).into(),
             alarm,
@@ -340,7 +338,7 @@ impl Driver {
                     resources.disk.as_mut().expect("a guest stores nothing").push(id, file, op)
                 }
                 Effect::Client(call) => self.handle_call(now, call),
-                Effect::Page(id, page) => drop(self.scans.remove(&id).map(|asker| asker.try_send(page))),
+                Effect::Page(id, page) => self.scans.answer(id, page, &mut self.workers),
                 Effect::Discard(garbage) => resources.chore_thread.run(|| drop(garbage)),
                 Effect::Stop(halt) => self.stop(Err(describe_halt(&halt))),
             }
@@ -474,7 +472,7 @@ impl Driver {
         }
         self.resources = Err(why);
         self.workers.drop_own_calls();
-        self.scans.clear();
+        self.scans.fail_all(&mut self.workers);
         self.on_stop.clear();
         self.fail_open_transactions();
         for input in self.inbox.close() {

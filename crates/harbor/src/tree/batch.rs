@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 /// Each key's new value, or `None` if it is to go.
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
-type Edit<'a> = (&'a [u8], Option<&'a [u8]>);
+type KeyEdit<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// So few changes to a plain map are made one by one. That reads no inner node, and so conflicts with no distant split.
 const FEW: usize = 64;
@@ -115,7 +115,7 @@ impl RawMap {
 }
 
 /// A copy of `leaf`, with these sorted changes.
-fn changed(leaf: &Node, changes: &[Edit]) -> Node {
+fn changed(leaf: &Node, changes: &[KeyEdit]) -> Node {
     let start = leaf.search(changes[0].0).0;
     let (mut old, mut end, mut new) = (leaf.iter().skip(start).peekable(), start, Vec::new());
     for &(key, value) in changes {

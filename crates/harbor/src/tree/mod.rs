@@ -17,6 +17,7 @@
 mod batch;
 mod btree;
 mod collect;
+mod diff;
 pub(crate) mod garbage;
 mod gather;
 mod hints;
@@ -41,6 +42,7 @@ mod tests;
 
 pub use batch::Changes;
 pub(crate) use collect::collect_some;
+pub(crate) use diff::HeldParts;
 pub use hints::{Hints, Touch};
 pub use map::RawMap;
 pub(crate) use map::settle_growth;

@@ -120,6 +120,10 @@ impl PartId {
         PartId::new(collection, TOP)
     }
 
+    pub(super) fn all_of(collection: u64) -> std::ops::RangeInclusive<PartId> {
+        PartId::new(collection, 0)..=PartId::new(collection, u64::MAX)
+    }
+
     /// Whether it is the garbage list, or a page of that.
     pub(crate) fn lists_garbage(self) -> bool {
         self.collection() == 0

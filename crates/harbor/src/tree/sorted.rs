@@ -43,6 +43,11 @@ pub fn by_score(score: u64, member: &[u8]) -> Vec<u8> {
     [BY_SCORE, &score.to_be_bytes(), member].concat()
 }
 
+/// The score that is stored as this number. The next score up has the next number.
+pub fn score_of(ordered: u64) -> f64 {
+    f64::from_bits(if ordered >> 63 == 0 { !ordered } else { ordered ^ 1 << 63 })
+}
+
 /// The score and the member in the key of an entry by score.
 pub(super) fn score_and_member(key: &[u8]) -> (&[u8], &[u8]) {
     key.split_at(key.len().min(BY_SCORE.len() + size_of::<u64>()))

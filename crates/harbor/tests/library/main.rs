@@ -7,6 +7,7 @@ mod collections;
 mod config;
 mod discovery;
 mod expiry;
+mod feed;
 mod guest_faults;
 mod guests;
 mod large_values;

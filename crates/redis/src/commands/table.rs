@@ -174,6 +174,7 @@ pub static COMMANDS: &[Command] = &[
     command("pttl",          2, ReadOnly,  ONE, Data(|space, args| expiry::ttl(space, args, Px))),
     command("ttl",           2, ReadOnly,  ONE, Data(|space, args| expiry::ttl(space, args, Ex))),
     // All keys
+    command("changes",      -3, ReadOnly,  NONE, Handler::Feed),
     command("dbsize",        1, ReadOnly,  NONE, Walk(walks::dbsize)),
     command("flushall",     -1, Admin,     NONE, Walk(walks::flushall)),
     command("flushdb",      -1, Admin,     NONE, Walk(walks::flushdb)),

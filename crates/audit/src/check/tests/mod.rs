@@ -1,6 +1,7 @@
 //! The checker accepts what Harbor may do, and names what it may not. Times are in seconds.
 
 mod collections;
+mod feed;
 mod waiting;
 
 use std::time::Duration;

@@ -9,7 +9,7 @@ mod save;
 pub(crate) use restore::take_step;
 pub use restore::{abort_restore, restore};
 pub use save::{SaveProgress, save, save_tables};
-pub(crate) use save::{stream, stream_tables};
+pub(crate) use save::{stream, stream_from, stream_tables};
 
 use crate::NodeId;
 use crate::http::Client;
@@ -22,7 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Waits out a change of view.
-async fn await_serving_node(client: &Client, timeout: Duration) -> Result<NodeId> {
+pub(super) async fn await_serving_node(client: &Client, timeout: Duration) -> Result<NodeId> {
     let start = Instant::now();
     loop {
         match client.serving_node().await {

@@ -104,7 +104,9 @@ pub(crate) fn stream_tables(harbor: Harbor, permit: OwnedSemaphorePermit) -> Cha
 type Sink<'a> = &'a mut dyn FnMut(Vec<u8>) -> crate::Result<()>;
 
 /// The body ends in good order only if the reader has been sent all that was written, which tells of any failure.
-fn stream_from(write: impl FnOnce(Sink) -> crate::Result<()> + Send + 'static) -> Channel<Bytes, Error> {
+pub(crate) fn stream_from(
+    write: impl FnOnce(Sink) -> crate::Result<()> + Send + 'static,
+) -> Channel<Bytes, Error> {
     let (mut sender, body) = Channel::new(2);
     let runtime = tokio::runtime::Handle::current();
     let left = || Error::BackupInterrupted("the reader has left".into());

@@ -23,5 +23,5 @@ pub use poll::{ClusterPoll, NodeRole, NodeStatus, State};
 pub use report::{NodeReport, Slow};
 pub(crate) use sampler::Sampler;
 pub use sampler::{Overview, Sample};
-pub use status::ClusterStatus;
+pub use status::{ClusterStatus, FeedSummary};
 pub use why::{Waiting, Whereabouts, Why};

@@ -6,7 +6,7 @@ use crate::http::access::{
 };
 use crate::http::monitor::{NodeReport, Slow};
 use crate::http::runtime::with_node;
-use crate::http::{backup, metrics, words};
+use crate::http::{backup, feed, metrics, words};
 use crate::internal::{Command, ObjectId};
 use crate::{Format, Harbor};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -141,6 +141,15 @@ impl Endpoint {
                 json(&self.long_call(move |harbor| harbor.mend_page(cursor)).await??)
             }
             "/api/strays" => json(&self.long_call(Harbor::delete_strays).await??),
+            "/api/feed" => {
+                let order = serde_json::from_slice(&body)?;
+                json(&self.long_call(move |harbor| feed::take_order(harbor, &order)).await??)
+            }
+            "/api/changes" => json(&feed::lines(&self.harbor, serde_json::from_slice(&body)?).await?),
+            "/api/snapshot" => Ok(respond(
+                TEXT,
+                feed::stream_snapshot(self.harbor.clone(), body, self.permit().await?).boxed(),
+            )),
             "/api/backup" => {
                 Ok(respond(BINARY, backup::stream(self.harbor.clone(), self.permit().await?).boxed()))
             }

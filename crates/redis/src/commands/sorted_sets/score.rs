@@ -2,6 +2,7 @@
 
 use crate::commands::float::format_number;
 use crate::resp::Reply;
+pub use harbor::collections::raw::sorted::score_of as from_ordered;
 
 const SIGN: u64 = 1 << 63;
 
@@ -33,8 +34,4 @@ pub fn reply(score: f64) -> Reply {
 pub fn to_ordered(score: f64) -> u64 {
     let bits = (score + 0.0).to_bits();
     if bits & SIGN == 0 { bits | SIGN } else { !bits }
-}
-
-pub fn from_ordered(ordered: u64) -> f64 {
-    f64::from_bits(if ordered & SIGN == 0 { !ordered } else { ordered & !SIGN })
 }

@@ -1,0 +1,88 @@
+//! The feed of changes, as an operator and Redis clients meet it.
+
+use crate::support::Cluster;
+use serde_json::{Value, json};
+
+fn lines(output: &str) -> Vec<Value> {
+    output.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// The changes of each line that has any, and the last position.
+fn catch_up(cluster: &Cluster, flags: &str) -> (Vec<Value>, String) {
+    let lines = lines(&cluster.run(&format!("changes yard: --catch-up {flags}")));
+    let changes = lines.iter().map(|line| line["changes"].clone()).filter(|changes| *changes != json!([]));
+    (changes.collect(), lines.last().unwrap()["position"].as_str().unwrap().into())
+}
+
+#[test]
+fn what_redis_clients_do_is_printed_as_json_lines() {
+    let cluster = Cluster::up("--nodes 1");
+    let redis = |line: &str| _ = cluster.redis::<redis::Value>(0, line).unwrap();
+    cluster.refuses("changes yard: --catch-up --snapshot", "does not watch the prefix");
+    cluster.refuses("changes yard: --after 17", "is no position in the feed");
+    assert!(cluster.run("feed").contains("watches nothing"));
+    redis("SET yard:old Ærø");
+    assert!(
+        cluster
+            .run("feed --watch yard: --keep-mb 8")
+            .contains(r#"watches "yard:", and keeps 24 hours or 8.00 MiB"#)
+    );
+    let (state, start) = catch_up(&cluster, "--snapshot");
+    assert_eq!(state, [json!([{"change": "set", "key": "yard:old", "value": "Ærø", "expires": null}])]);
+
+    let edited = |key: &str, kind: &str, edits: Value| json!([{"change": "edited", "key": key, "kind": kind, "edits": edits, "expires": null}]);
+    let steps = [
+        (
+            "SET yard:a 1 PXAT 99999999999999",
+            json!([{"change": "set", "key": "yard:a", "value": "1", "expires": 99999999999999u64}]),
+        ),
+        ("DEL yard:old other", json!([{"change": "deleted", "key": "yard:old", "had_expired": false}])),
+        (
+            "HSET yard:h crane up",
+            edited("yard:h", "hash", json!([{"edit": "put", "key": "crane", "value": "up"}])),
+        ),
+        ("SADD yard:s tug", edited("yard:s", "set", json!([{"edit": "add", "key": "tug", "score": null}]))),
+        (
+            "ZADD yard:z -1.5 tug",
+            edited("yard:z", "sorted set", json!([{"edit": "add", "key": "tug", "score": -1.5}])),
+        ),
+        (
+            "ZADD yard:z inf tug",
+            edited("yard:z", "sorted set", json!([{"edit": "add", "key": "tug", "score": "inf"}])),
+        ),
+        (
+            "RPUSH yard:l a b",
+            edited(
+                "yard:l",
+                "queue",
+                json!([{"edit": "splice", "from": "back", "skipped": 0, "removed": 0, "items": ["a", "b"]}]),
+            ),
+        ),
+        ("RENAME large yard:large", json!([{"change": "read_again", "key": "yard:large"}])),
+        ("FLUSHALL", json!([{"change": "cleared"}])),
+    ];
+    redis(&format!("SADD large{}", String::from_iter((0..2000).map(|number| format!(" {number}")))));
+    redis("WATCH yard:old yard:missing");
+    steps.iter().for_each(|(command, _)| redis(command));
+    let (changes, end) = catch_up(&cluster, &format!("--after {start}"));
+    assert_eq!(changes, steps.map(|(_, changes)| changes));
+    assert_eq!(catch_up(&cluster, &format!("--after {end}")).0, [] as [Value; 0]);
+
+    let (next, commits): (String, Vec<String>) =
+        cluster.redis(0, &format!("CHANGES yard: {start} COUNT 2")).unwrap();
+    let commits = lines(&commits.join("\n"));
+    assert!(commits.iter().map(|commit| &commit["changes"]).eq(&changes[..2]));
+    assert_eq!(commits[1]["position"], next);
+    let (now, commits): (String, Vec<String>) = cluster.redis(0, "CHANGES yard: $").unwrap();
+    assert!(now > end && commits.is_empty());
+    let refusal = |line: &str| cluster.redis::<()>(0, line).unwrap_err().to_string();
+    assert!(refusal("CHANGES yard: 0000000000000000-000000000001-000000").contains("FEEDGAP"));
+    assert!(
+        refusal("CHANGES yard: 7").contains("is no position") && refusal("CHANGES y $").contains("not watch")
+    );
+
+    assert!(cluster.run("status").contains("The feed keeps "));
+    assert!(cluster.metric(0, "harbor_feed_kept_bytes") > 0.0);
+    assert!(cluster.run("feed --unwatch yard:").contains("watches nothing"));
+    assert_eq!(cluster.json("status")["feed"], Value::Null);
+}

@@ -1,0 +1,120 @@
+//! The feed's notes on a record, from the objects that its transaction found and those that it leaves.
+//!
+//! So every writer is described alike: a body, a procedure at a hub, a Redis command, the sweeper. A write that leaves a key
+//! as it was, or changes only its mark, is no change.
+
+use crate::encoding::bytes::Bytes;
+use crate::encoding::database::Database;
+use crate::encoding::envelope::{Envelope, unix_millis};
+use crate::encoding::keys::{self, Key};
+use crate::encoding::marker::{MARKER, Marker, Phase};
+use crate::encoding::notes::{CLEARED, KeyNote};
+use crate::tree::{HeldParts, PartId, id_of};
+use harbor_core::client::Objects;
+use harbor_core::feed::{NoteSubject, Notes, Prefixes};
+use harbor_core::{ObjectId, Value};
+use smallvec::SmallVec;
+use std::cell::LazyCell;
+
+type Side = Option<(Envelope, Bytes)>;
+
+/// One entry of a bucket, as it was and as it is.
+type Sides<'a> = (Key<'a>, [Side; 2]);
+
+pub(crate) fn describe(watched: &Prefixes, held: &Objects, writes: &[(ObjectId, Value)], notes: &mut Notes) {
+    let mut written = SmallVec::<[_; 8]>::from_iter(writes);
+    written.sort_unstable_by_key(|(object, _)| object);
+    let buckets = held.iter().map(|(object, old)| {
+        [old, written.binary_search_by_key(object, |write| write.0).map_or(old, |at| &written[at].1)]
+    });
+    let matters = |key: Key| key == MARKER || key.is_in(Database::SHARED) && watched.cover(key.name);
+    let entries = SmallVec::<[_; 4]>::from_iter(buckets.clone().flat_map(|it| entries_of(it, matters)));
+    if entries.iter().any(|(key, sides)| *key == MARKER && describe_marker(sides, notes)) {
+        return;
+    }
+    let parts = LazyCell::new(|| {
+        let mut parts = HeldParts::default();
+        for (key, [old, new]) in buckets.flat_map(|it| entries_of(it, |key| PartId::of(key).is_some())) {
+            let id = PartId::of(key).expect("it is a part");
+            parts.insert(id, old.map(|(_, bytes)| bytes), new.map(|(_, bytes)| bytes));
+        }
+        parts
+    });
+    let mut body = Vec::new();
+    for (key, sides) in entries.into_iter().filter(|(key, _)| !key.hidden) {
+        let [old, new] = sides.map(|it| it.filter(|(envelope, _)| envelope.has_value()));
+        describe_key(
+            &old,
+            &new,
+            || &parts,
+            |note| {
+                body.clear();
+                postcard::to_io(&note, &mut body).expect("a vector takes any write");
+                notes.add(NoteSubject::Name(key.name), &body);
+            },
+        );
+    }
+}
+
+/// The keys of a bucket that was and is so.
+fn entries_of<'a>(buckets: [&'a Value; 2], matters: impl Fn(Key) -> bool) -> SmallVec<[Sides<'a>; 1]> {
+    let mut found = SmallVec::<[Sides; 1]>::new();
+    for (side, bucket) in buckets.into_iter().enumerate() {
+        for (key, envelope, place) in keys::entries(bucket).flatten().filter(|(key, ..)| matters(*key)) {
+            let at = found.iter().position(|(other, _)| *other == key).unwrap_or_else(|| {
+                found.push((key, [None, None]));
+                found.len() - 1
+            });
+            found[at].1[side].get_or_insert((envelope, Bytes { bucket: bucket.clone(), place }));
+        }
+    }
+    found
+}
+
+/// A flush and a restore are each many transactions, and one note. Returns whether this transaction is of such a one.
+fn describe_marker(sides: &[Side; 2], notes: &mut Notes) -> bool {
+    let markers = sides.each_ref().map(|side| Marker::decode(&side.as_ref()?.1));
+    let clears = markers.map(|it| it.is_some_and(|marker| marker.phase.dooms(Key::plain(""))));
+    let has_begun = |marker: Marker| !matches!(marker.phase, Phase::Closing | Phase::ClosingToClear);
+    let restores = markers.map(|it| it.is_some_and(|marker| !marker.is_flush() && has_begun(marker)));
+    if clears == [false, true] {
+        notes.add(NoteSubject::Everything, CLEARED);
+    }
+    // At its end too, for a reader that began in its midst.
+    if restores[0] != restores[1] {
+        notes.add(NoteSubject::Unknown, &[]);
+    }
+    clears.contains(&true) || restores.contains(&true)
+}
+
+/// Gives the notes that make `new` of `old`.
+pub(crate) fn describe_key<'a>(
+    old: &Side,
+    new: &Side,
+    parts: impl Fn() -> &'a HeldParts,
+    mut note: impl FnMut(KeyNote),
+) {
+    let Some(&(Envelope { kind, expires, .. }, ref value)) = new.as_ref() else {
+        let had_expired = |old: &Envelope| old.expires.is_some() && old.has_expired(unix_millis());
+        return old.iter().for_each(|(old, _)| note(KeyNote::Deleted { had_expired: had_expired(old) }));
+    };
+    let alike = old.as_ref().filter(|(old, _)| old.kind == kind);
+    let has_same_expiry = alike.is_some_and(|(old, _)| old.expires == expires);
+    let has_new_parts = || id_of(kind, value).is_some_and(|id| parts().has_changed(id));
+    if has_same_expiry && alike.is_some_and(|(_, old)| old == value) && !has_new_parts() {
+        return;
+    }
+    if !kind.is_collection() {
+        return note(KeyNote::Set { kind, expires, value: value[..].into() });
+    }
+    let diff = parts().diff(kind, alike.map(|(_, root)| root), value);
+    let Some((diff, edits)) = diff.as_ref().and_then(|diff| Some((diff, diff.edits()?))) else {
+        return note(KeyNote::ReadAgain);
+    };
+    if diff.starts_afresh || old.is_some() && alike.is_none() {
+        note(KeyNote::Deleted { had_expired: false });
+    }
+    if !edits.is_empty() || !has_same_expiry || diff.starts_afresh {
+        note(KeyNote::Edited { kind, expires, edits });
+    }
+}

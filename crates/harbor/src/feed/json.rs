@@ -1,0 +1,109 @@
+//! Commits as JSON, for `harbor changes` and the Redis port. `docs/feed.md` has the form.
+
+use super::{Change, Commit, Edit, End};
+use crate::collections::{AnyKey, Item};
+use crate::encoding::envelope::Kind;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ciborium::Value as Cbor;
+use serde_json::{Value, json};
+
+impl Commit {
+    /// One line, as `harbor changes` prints it.
+    pub fn to_json(&self) -> String {
+        let Commit { position, unix_millis, changes } = self;
+        format!(r#"{{"position":"{position}","unix_millis":{unix_millis},"changes":{}}}"#, list(changes))
+    }
+}
+
+pub(crate) fn list(changes: &[Change]) -> Value {
+    changes.iter().map(of_change).collect()
+}
+
+fn of_change(change: &Change) -> Value {
+    match change {
+        Change::Set { key, value, expires } => {
+            json!({"change": "set", "key": text(key), "value": of_item(value), "expires": expires})
+        }
+        Change::Deleted { key, had_expired } => {
+            json!({"change": "deleted", "key": text(key), "had_expired": had_expired})
+        }
+        Change::Edited { key, kind, edits, expires } => {
+            let edits = Value::from_iter(edits.iter().map(of_edit));
+            json!({"change": "edited", "key": text(key), "kind": kind.name(), "edits": edits, "expires": expires})
+        }
+        Change::ReadAgain { key } => json!({"change": "read_again", "key": text(key)}),
+        Change::Cleared => json!({"change": "cleared"}),
+    }
+}
+
+fn of_edit(edit: &Edit) -> Value {
+    match edit {
+        Edit::Put { key, value } => json!({"edit": "put", "key": of_key(key), "value": of_item(value)}),
+        Edit::Add { member, score } => json!({"edit": "add", "key": text(member), "score": score.map(float)}),
+        Edit::Remove { key } => json!({"edit": "remove", "key": of_key(key)}),
+        Edit::Splice { from, skipped, removed, items } => {
+            let (from, items) =
+                (if *from == End::Front { "front" } else { "back" }, items.iter().map(of_item));
+            json!({"edit": "splice", "from": from, "skipped": skipped, "removed": removed, "items": Value::from_iter(items)})
+        }
+    }
+}
+
+fn of_key(key: &AnyKey) -> Value {
+    match key {
+        AnyKey::Bool(flag) => (*flag).into(),
+        AnyKey::Int(number) => integer(*number),
+        AnyKey::Float(number) => float(*number),
+        AnyKey::Bytes(bytes) => text(bytes),
+        AnyKey::Text(text) => text[..].into(),
+        AnyKey::Tuple(fields) => fields.iter().map(of_key).collect(),
+    }
+}
+
+fn of_item(item: &Item) -> Value {
+    match item.kind {
+        Kind::String => text(&item.bytes),
+        Kind::Bytes => binary(&item.bytes),
+        _ => item.decode().map_or_else(|_| text(&item.bytes), |value| of_cbor(&value)),
+    }
+}
+
+fn of_cbor(value: &Cbor) -> Value {
+    match value {
+        Cbor::Integer(number) => integer((*number).into()),
+        Cbor::Bytes(bytes) => binary(bytes),
+        Cbor::Float(number) => float(*number),
+        Cbor::Text(text) => text[..].into(),
+        Cbor::Bool(flag) => (*flag).into(),
+        Cbor::Tag(tag, inner) => {
+            let wide = value.deserialized::<u128>().map(|it| it.to_string());
+            let wide = wide.or_else(|_| value.deserialized::<i128>().map(|it| it.to_string()));
+            wide.ok().filter(|_| matches!(tag, 2 | 3)).map_or_else(|| of_cbor(inner), Value::from)
+        }
+        Cbor::Array(items) => items.iter().map(of_cbor).collect(),
+        Cbor::Map(entries) => {
+            let named = entries.iter().map(|(key, value)| Some((key.as_text()?.to_owned(), of_cbor(value))));
+            match entries.iter().all(|(key, _)| key.is_text()) {
+                true => Value::Object(named.flatten().collect()),
+                false => entries.iter().map(|(key, value)| json!([of_cbor(key), of_cbor(value)])).collect(),
+            }
+        }
+        _ => Value::Null,
+    }
+}
+
+fn text(bytes: &[u8]) -> Value {
+    str::from_utf8(bytes).map_or_else(|_| binary(bytes), Value::from)
+}
+
+fn binary(bytes: &[u8]) -> Value {
+    json!({"base64": BASE64_STANDARD.encode(bytes)})
+}
+
+fn integer(number: i128) -> Value {
+    serde_json::Number::from_i128(number).map_or_else(|| number.to_string().into(), Value::Number)
+}
+
+fn float(number: f64) -> Value {
+    serde_json::Number::from_f64(number).map_or_else(|| number.to_string().into(), Value::Number)
+}

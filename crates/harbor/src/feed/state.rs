@@ -1,0 +1,109 @@
+//! One consistent state of a prefix, as the changes that would make it of nothing.
+
+use super::{Change, Position};
+use crate::api::scan::Listing;
+use crate::api::{Entry, Harbor, Snapshot};
+use crate::body::describe::describe_key;
+use crate::encoding::database::Database;
+use crate::error::Result;
+use crate::tree::{HeldParts, PartId, id_of};
+use std::collections::BTreeSet;
+
+/// All the keys with a prefix at one [position](PrefixSnapshot::position), page by page. Each page blocks.
+///
+/// A key is a [`Change::Set`], and a collection is a [`Change::Edited`] with all its items. So a copy applies them as it does
+/// the commits that follow. A key that has expired is among them until it has been deleted.
+///
+/// Like a [`Snapshot`], it walks the whole cluster, and may end with [`Error::SnapshotLost`](crate::Error::SnapshotLost). Large
+/// collections come last, and are gathered in this process's memory until then, with some of those of other prefixes.
+pub struct PrefixSnapshot {
+    prefix: Vec<u8>,
+    position: Position,
+    snapshot: Snapshot,
+    parts: HeldParts,
+    /// The roots of the large collections that it has met, and the ids of those that are not its own.
+    roots: Vec<Entry>,
+    foreign: BTreeSet<u64>,
+}
+
+impl Harbor {
+    /// Blocks for a snapshot of the keys with this prefix, from whose position their [changes](Harbor::changes) go on.
+    ///
+    /// ```
+    /// # let dir = tempfile::tempdir().unwrap();
+    /// # let harbor = harbor::Harbor::open(dir.path())?;
+    /// harbor.atomically(|tx| tx.set_raw("berth:1", "Aurora"))?;
+    /// harbor.admin().watch("berth:")?;
+    /// let snapshot = harbor.snapshot_of("berth:")?;
+    /// let mut later = harbor.changes("berth:", snapshot.position());
+    /// harbor.atomically(|tx| tx.set_raw("berth:2", "Borealis"))?;
+    ///
+    /// let mut changes = snapshot.collect::<harbor::Result<Vec<_>>>()?.concat();
+    /// changes.extend(later.next().unwrap()?.changes);
+    /// assert!(changes.iter().filter_map(|change| change.key()).eq([b"berth:1", b"berth:2"]));
+    /// # Ok::<(), harbor::Error>(())
+    /// ```
+    pub fn snapshot_of(&self, prefix: impl AsRef<[u8]>) -> Result<PrefixSnapshot> {
+        let mut snapshot = Snapshot::new(self, Listing::Backup);
+        Ok(PrefixSnapshot {
+            prefix: prefix.as_ref().into(),
+            position: snapshot.position()?,
+            snapshot,
+            parts: HeldParts::default(),
+            roots: Vec::new(),
+            foreign: BTreeSet::new(),
+        })
+    }
+}
+
+impl PrefixSnapshot {
+    /// It has every commit up to here, and none after.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    fn take(&mut self, entry: Entry, changes: &mut Vec<Change>) {
+        let key = entry.as_key();
+        let is_wanted =
+            key.is_in(Database::SHARED) && key.name.starts_with(&self.prefix) && entry.envelope.has_value();
+        match (PartId::of(key), id_of(entry.envelope.kind, &entry.value)) {
+            (Some(part), _) if self.foreign.contains(&part.collection()) => {}
+            (Some(part), _) => self.parts.insert(part, None, Some(entry.value[..].into())),
+            (None, Some(_)) if is_wanted => self.roots.push(entry),
+            (None, Some(id)) => {
+                self.foreign.insert(id);
+                self.parts.forget(id);
+            }
+            (None, None) if is_wanted => self.describe(&entry, changes),
+            (None, None) => {}
+        }
+    }
+
+    fn describe(&self, entry: &Entry, changes: &mut Vec<Change>) {
+        let stored = Some((entry.envelope, entry.value[..].into()));
+        describe_key(&None, &stored, || &self.parts, |note| changes.push(Change::of(&entry.key, note)));
+    }
+}
+
+impl Iterator for PrefixSnapshot {
+    /// A page may be empty.
+    type Item = Result<Vec<Change>>;
+
+    fn next(&mut self) -> Option<Result<Vec<Change>>> {
+        let mut changes = Vec::new();
+        match self.snapshot.next() {
+            Some(Ok(entries)) => entries.into_iter().for_each(|entry| self.take(entry, &mut changes)),
+            Some(Err(error)) => {
+                // Their parts have not all come.
+                self.roots.clear();
+                return Some(Err(error));
+            }
+            None => {
+                let root = self.roots.pop()?;
+                self.describe(&root, &mut changes);
+                id_of(root.envelope.kind, &root.value).into_iter().for_each(|id| self.parts.forget(id));
+            }
+        }
+        Some(Ok(changes))
+    }
+}

@@ -1,0 +1,143 @@
+//! The feed of changes, page by page. The other end is `harbor/_feed.py`, which keeps the position.
+
+use crate::answers::{Answers, Made, Source};
+use crate::errors::to_exception;
+use crate::fork::ParentOnly;
+use crate::values::{key_to_python, to_python};
+use ciborium::Value;
+use futures_channel::oneshot;
+use harbor::collections::{AnyKey, Item};
+use harbor::feed::{Change, Commit, Edit, End, Position};
+use harbor::{Failure, Harbor, Result};
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use std::sync::mpsc;
+
+/// A value, still as it is stored. So one that Python cannot read fails only whoever looks at it.
+#[pyclass(frozen, module = "harbor._native")]
+pub struct Unread(Item);
+
+#[pymethods]
+impl Unread {
+    fn plain<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        to_python(py, &self.0.decode::<Value>().map_err(|error| to_exception(py, error))?)
+    }
+}
+
+/// Gives `(commits, position)`.
+pub fn next_commits(harbor: &Harbor, prefix: &[u8], after: Position) -> Answers {
+    let mut reader = harbor.changes(prefix, after);
+    answer(async move {
+        let commits = reader.next_batch(usize::MAX).await?;
+        let position = reader.position().to_string();
+        Ok(made(move |py| {
+            let of_commit =
+                |it: &Commit| Ok((it.position.to_string(), it.unix_millis, of_changes(py, &it.changes)?));
+            let commits = commits.iter().map(of_commit).collect::<PyResult<Vec<_>>>()?;
+            Ok((commits, &position).into_pyobject(py)?.into_any())
+        }))
+    })
+}
+
+pub fn present_position(harbor: Harbor) -> Answers {
+    answer(async move {
+        let position = harbor.feed_position_async().await?.to_string();
+        Ok(made(move |py| Ok((&position).into_pyobject(py)?.into_any())))
+    })
+}
+
+/// A snapshot of a prefix. The library blocks for each page, so it has a thread, which ends once this is dropped.
+#[pyclass(frozen, module = "harbor._native")]
+pub struct State(ParentOnly<mpsc::Sender<oneshot::Sender<Result<Made>>>>);
+
+impl State {
+    pub fn start(harbor: Harbor, prefix: Vec<u8>) -> std::io::Result<State> {
+        let (requests, received) = mpsc::channel::<oneshot::Sender<_>>();
+        std::thread::Builder::new().name("harbor-scan".into()).spawn(move || {
+            let mut begun = None;
+            let mut next_page = || {
+                let snapshot = begun.take().map_or_else(|| harbor.snapshot_of(&prefix), Ok)?;
+                let position = snapshot.position().to_string();
+                let page = begun.insert(snapshot).next().transpose()?;
+                Ok(made(move |py| {
+                    let page = page.as_ref().map(|page| of_changes(py, page)).transpose()?;
+                    Ok((page, &position).into_pyobject(py)?.into_any())
+                }))
+            };
+            received.into_iter().for_each(|asker| _ = asker.send(next_page()));
+        })?;
+        Ok(State(ParentOnly::new(requests)))
+    }
+}
+
+#[pymethods]
+impl State {
+    /// Gives `(changes, position)`, with `None` for the changes at the end.
+    fn next_page(&self) -> PyResult<Answers> {
+        let (asker, page) = oneshot::channel();
+        // If the thread is gone, so is the question, and the answer says so.
+        _ = self.0.get()?.send(asker);
+        Ok(answer(async { page.await.unwrap_or(Err(Failure::Unavailable.into())) }))
+    }
+}
+
+fn answer(future: impl Future<Output = Result<Made>> + Send + 'static) -> Answers {
+    Answers::new(Source::Future(Box::pin(future)))
+}
+
+fn made(make: impl for<'py> Fn(Python<'py>) -> PyResult<Bound<'py, PyAny>> + Send + Sync + 'static) -> Made {
+    Box::new(make)
+}
+
+/// Each as the arguments of its class.
+fn of_changes<'py>(py: Python<'py>, changes: &[Change]) -> PyResult<Vec<Bound<'py, PyDict>>> {
+    let of_change = |change: &Change| {
+        let fields = PyDict::new(py);
+        let what = match change {
+            Change::Set { value, expires, .. } => {
+                fields.set_item("_value", Unread(value.clone()))?;
+                fields.set_item("expires", expires.map(|millis| millis as f64 / 1000.0))?;
+                "set"
+            }
+            Change::Deleted { had_expired, .. } => {
+                fields.set_item("had_expired", had_expired).map(|()| "deleted")?
+            }
+            Change::Edited { kind, edits, expires, .. } => {
+                fields.set_item("kind", kind.name())?;
+                fields.set_item(
+                    "_edits",
+                    edits.iter().map(|it| of_edit(py, it)).collect::<PyResult<Vec<_>>>()?,
+                )?;
+                fields.set_item("expires", expires.map(|millis| millis as f64 / 1000.0))?;
+                "edited"
+            }
+            Change::ReadAgain { .. } => "read_again",
+            Change::Cleared => "cleared",
+        };
+        fields
+            .set_item("what", what)
+            .and(fields.set_item("key", change.key().unwrap_or_default()))
+            .map(|()| fields)
+    };
+    changes.iter().map(of_change).collect()
+}
+
+fn of_edit<'py>(py: Python<'py>, edit: &Edit) -> PyResult<Bound<'py, PyDict>> {
+    let fields = PyDict::new(py);
+    let set_key = |key: AnyKey| fields.set_item("key", key_to_python(py, key)?);
+    let what = match edit {
+        Edit::Put { key, value } => {
+            set_key(key.clone()).and(fields.set_item("_value", Unread(value.clone()))).map(|()| "put")?
+        }
+        Edit::Add { member, score } => {
+            set_key(AnyKey::Bytes(member.clone())).and(fields.set_item("score", score)).map(|()| "add")?
+        }
+        Edit::Remove { key } => set_key(key.clone()).map(|()| "remove")?,
+        Edit::Splice { from, skipped, removed, items } => {
+            fields.set_item("end", if *from == End::Front { "front" } else { "back" })?;
+            fields.set_item("skipped", skipped).and(fields.set_item("removed", removed))?;
+            fields.set_item("_items", Vec::from_iter(items.iter().cloned().map(Unread))).map(|()| "splice")?
+        }
+    };
+    fields.set_item("what", what).map(|()| fields)
+}
