@@ -8,6 +8,7 @@ mod loans;
 mod log_end;
 mod marks;
 mod spans;
+mod stores;
 
 use cluster::{Cluster, ENTRIES_SURVIVE, Rules, STARTS_AFTER_WRITE_OFF, STARTS_WITHOUT_ONE, WRITE_SURVIVES};
 use elections::{ALL_SERVE, Elections, NO_EARLY_VOTE, NO_EMPTY_VOTE, NO_LONGER_WAIT, SOUND_MAJORITY_SERVES};
@@ -21,6 +22,9 @@ use loans::{LENT_WRITE_SURVIVES, Loans};
 use marks::{EMPTIED_JOINER_IS_NEW, LOSS_IS_MENDED, LOSS_SHOWS, Marks, NO_FALSE_LOSS};
 use spans::{MARGIN_IS_TRUE, RECOVERS, Spans};
 use stateright::{Checker, HasDiscoveries, Model};
+use stores::KeeperStep::{LookForSeal, Mark, Record, SyncMark, SyncRecord};
+use stores::SealStep::{CloseBookmarks, Read, Seal};
+use stores::{EMPTIED_LISTS_NOTHING, KEPT_WRITE_SURVIVES, NO_FALSE_BRANCH, NO_FALSE_DAMAGE, Stores};
 
 const RULES: Rules = Rules {
     write_quorum,
@@ -425,6 +429,66 @@ fn each_rule_of_lending_is_needed() {
     ] {
         let checker = loans.checker().finish_when(HasDiscoveries::AnyOf([LENT_WRITE_SURVIVES].into()));
         let path = checker.spawn_bfs().join().discovery(LENT_WRITE_SURVIVES);
+        println!("{:?}", path.expect("the weakened rule went unnoticed").into_actions());
+    }
+}
+
+const STORES: Stores = Stores {
+    members: 3,
+    sharers: 2,
+    k: 1,
+    views: 2,
+    tenures: 1,
+    order: [Record, SyncRecord, Mark, SyncMark, LookForSeal],
+    sealing: &[Seal, Read, CloseBookmarks],
+    needs_bookmark: true,
+    dismisses: true,
+    heeds_bookmark: true,
+    closes_before_reporting: true,
+};
+
+fn keeps_stored_write(stores: Stores) {
+    let checker = stores.checker().threads(2).spawn_bfs().join();
+    let Stores { members, sharers, k, views, tenures, .. } = stores;
+    let states = checker.unique_state_count();
+    println!("{sharers} of {members}, k = {k}, {views} views, {tenures} tenures: {states} states");
+    checker.assert_properties();
+}
+
+#[test]
+fn a_write_to_a_store_survives_a_keeper_that_stands_still() {
+    [STORES, Stores { k: 2, ..STORES }, Stores { sharers: 3, ..STORES }]
+        .into_iter()
+        .for_each(keeps_stored_write);
+}
+
+#[test]
+fn a_write_survives_a_second_keeper_and_the_loss_of_a_minoritys_store() {
+    keeps_stored_write(Stores { sharers: 1, tenures: 2, ..STORES });
+}
+
+#[test]
+#[ignore = "takes minutes, and gigabytes"]
+fn a_write_to_a_store_survives_further() {
+    keeps_stored_write(Stores { views: 3, ..STORES });
+    keeps_stored_write(Stores { tenures: 2, ..STORES });
+}
+
+#[test]
+fn each_rule_of_stores_is_needed() {
+    for (property, stores) in [
+        (KEPT_WRITE_SURVIVES, Stores { order: [Record, SyncRecord, LookForSeal, Mark, SyncMark], ..STORES }),
+        (KEPT_WRITE_SURVIVES, Stores { order: [Record, SyncRecord, SyncMark, Mark, LookForSeal], ..STORES }),
+        (NO_FALSE_DAMAGE, Stores { order: [Record, Mark, SyncRecord, SyncMark, LookForSeal], ..STORES }),
+        (KEPT_WRITE_SURVIVES, Stores { sealing: &[Read, Seal, CloseBookmarks], ..STORES }),
+        (KEPT_WRITE_SURVIVES, Stores { sealing: &[Read, CloseBookmarks], ..STORES }),
+        (KEPT_WRITE_SURVIVES, Stores { needs_bookmark: false, ..STORES }),
+        (KEPT_WRITE_SURVIVES, Stores { dismisses: false, sharers: 1, tenures: 2, ..STORES }),
+        (EMPTIED_LISTS_NOTHING, Stores { heeds_bookmark: false, ..STORES }),
+        (NO_FALSE_BRANCH, Stores { closes_before_reporting: false, ..STORES }),
+    ] {
+        let checker = stores.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+        let path = checker.spawn_bfs().join().discovery(property);
         println!("{:?}", path.expect("the weakened rule went unnoticed").into_actions());
     }
 }
